@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A seeded in-memory disk with the weakest behavior that {@link Disk} allows. On a power loss, each
@@ -152,6 +153,12 @@ public final class SimulatedDisk implements Disk {
   @Override
   public ByteBuffer allocateBuffer(int capacityBytes) {
     return ByteBuffer.allocate(capacityBytes);
+  }
+
+  /** Overwrites the buffer, so that a use after its release fails a checksum. */
+  @Override
+  public void releaseBuffer(ByteBuffer buffer) {
+    new UnsafeBuffer(buffer).setMemory(0, buffer.capacity(), (byte) -1);
   }
 
   @Override

@@ -138,8 +138,8 @@ final class DirectoryInspector implements StoredLog.Visitor {
     var snapshots = new ArrayList<DirectoryInspection.Snapshot>();
     for (long blockIndex : FileNames.listNumbers(disk, FileNames.SNAPSHOT_SUFFIX)) {
       String name = SnapshotStore.formatName(blockIndex);
-      try (Disk.File file = disk.open(name, Disk.Mode.READ)) {
-        var snapshot = new SnapshotFile(disk, file, clusterId, blockIndex);
+      try (var snapshot =
+          new SnapshotFile(disk, disk.open(name, Disk.Mode.READ), clusterId, blockIndex)) {
         snapshot.verifyChecksum();
         snapshots.add(
             new DirectoryInspection.Snapshot(

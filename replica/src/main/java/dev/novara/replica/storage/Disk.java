@@ -27,6 +27,9 @@ public interface Disk {
   /** Returns a zeroed buffer that is aligned for transfers. */
   ByteBuffer allocateBuffer(int capacityBytes);
 
+  /** Takes back a buffer of {@link #allocateBuffer}, which the caller must not use again. */
+  void releaseBuffer(ByteBuffer buffer);
+
   /** Creates the directory durably if it is absent, and locks it until the lock is closed. */
   Lock acquireLock();
 

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
-import org.agrona.BufferUtil;
 
 /** A directory of the local file system. It uses direct I/O where the file system supports it. */
 public final class FileSystemDisk implements Disk {
@@ -29,6 +28,7 @@ public final class FileSystemDisk implements Disk {
 
   private final Path directory;
   private final boolean isDirectPreferred;
+  private final BufferPool bufferPool = new BufferPool();
 
   /** Does not access the file system. */
   public FileSystemDisk(Path directory) {
@@ -47,7 +47,12 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public ByteBuffer allocateBuffer(int capacityBytes) {
-    return BufferUtil.allocateDirectAligned(capacityBytes, PAGE_BYTES);
+    return bufferPool.acquireBuffer(capacityBytes);
+  }
+
+  @Override
+  public void releaseBuffer(ByteBuffer buffer) {
+    bufferPool.releaseBuffer(buffer);
   }
 
   @Override

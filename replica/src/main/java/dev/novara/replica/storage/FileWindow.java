@@ -5,7 +5,7 @@ import static dev.novara.replica.storage.Disk.PAGE_BYTES;
 import org.agrona.DirectBuffer;
 
 /** Unaligned reads through a buffer whose read-ahead grows while the reads are sequential. */
-final class FileWindow {
+final class FileWindow implements AutoCloseable {
   private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
 
   /** Fills a buffer with whole pages, and returns the byte count. */
@@ -20,7 +20,7 @@ final class FileWindow {
 
   FileWindow(Disk disk, PageSource source) {
     this.source = source;
-    buffer = new PageBuffer(disk, PAGE_BYTES);
+    buffer = new PageBuffer(disk, 0);
   }
 
   DirectBuffer getBytes() {
@@ -50,5 +50,12 @@ final class FileWindow {
 
   void discard() {
     loadedBytes = 0;
+  }
+
+  /** Releases the buffer until the next {@link #load}. */
+  @Override
+  public void close() {
+    discard();
+    buffer.close();
   }
 }

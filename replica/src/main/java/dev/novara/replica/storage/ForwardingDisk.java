@@ -34,6 +34,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public void releaseBuffer(ByteBuffer buffer) {
+    delegate.releaseBuffer(buffer);
+  }
+
+  @Override
   public Lock acquireLock() {
     return delegate.acquireLock();
   }

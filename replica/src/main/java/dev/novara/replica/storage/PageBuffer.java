@@ -6,15 +6,15 @@ import java.nio.ByteBuffer;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** An aligned transfer buffer that grows on demand. */
-final class PageBuffer {
+/** An aligned transfer buffer that grows on demand. It can grow again after {@link #close}. */
+final class PageBuffer implements AutoCloseable {
   private final Disk disk;
   private final UnsafeBuffer bytes;
   private ByteBuffer buffer;
 
   PageBuffer(Disk disk, int capacityBytes) {
     this.disk = disk;
-    buffer = disk.allocateBuffer(capacityBytes);
+    buffer = capacityBytes == 0 ? ByteBuffer.allocate(0) : disk.allocateBuffer(capacityBytes);
     bytes = new UnsafeBuffer(buffer);
   }
 
@@ -29,10 +29,9 @@ final class PageBuffer {
   /** Keeps the content. */
   void ensureCapacity(int capacityBytes) {
     if (capacityBytes > buffer.capacity()) {
-      buffer =
+      replaceBuffer(
           disk.allocateBuffer(BitUtil.findNextPositivePowerOfTwo(capacityBytes))
-              .put(buffer.clear());
-      bytes.wrap(buffer);
+              .put(buffer.clear()));
     }
   }
 
@@ -49,5 +48,19 @@ final class PageBuffer {
     bytes.setMemory(length, paddedLength - length, (byte) 0);
     file.write(buffer.clear().limit(paddedLength), position);
     return paddedLength;
+  }
+
+  /** Returns the memory to the disk, and leaves a capacity of 0. */
+  @Override
+  public void close() {
+    replaceBuffer(ByteBuffer.allocate(0));
+  }
+
+  private void replaceBuffer(ByteBuffer replacement) {
+    if (buffer.capacity() > 0) {
+      disk.releaseBuffer(buffer);
+    }
+    buffer = replacement;
+    bytes.wrap(buffer);
   }
 }

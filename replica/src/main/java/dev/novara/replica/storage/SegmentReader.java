@@ -163,6 +163,11 @@ final class SegmentReader implements AutoCloseable {
 
   @Override
   public void close() {
+    window.close();
+    closeFile();
+  }
+
+  private void closeFile() {
     if (file != null) {
       file.close();
       file = null;
@@ -170,7 +175,7 @@ final class SegmentReader implements AutoCloseable {
   }
 
   private void openFile(long fileSequence) {
-    close();
+    closeFile();
     window.discard();
     segment = null;
     sequence = fileSequence;

@@ -16,17 +16,26 @@ public final class SnapshotFile implements AutoCloseable {
   private final SnapshotHeader header;
   private final LogPrefix prefix;
 
-  /** A null {@code clusterId} accepts any cluster. */
+  /** Owns {@code file}, also if it throws. A null {@code clusterId} accepts any cluster. */
   SnapshotFile(Disk disk, Disk.File file, @Nullable Long clusterId, long blockIndex) {
     this.file = file;
     window =
         new FileWindow(disk, (buffer, position, length) -> buffer.read(file, position, length));
-    header = SnapshotHeader.decode(window.getBytes(), loadRange(0, SnapshotHeader.BYTES));
-    prefix =
-        LogPrefix.decode(
-            window.getBytes(),
-            loadRange(SnapshotHeader.BYTES, header.prefixBytes()),
-            header.prefixBytes());
+    try {
+      header = SnapshotHeader.decode(window.getBytes(), loadRange(0, SnapshotHeader.BYTES));
+      prefix =
+          LogPrefix.decode(
+              window.getBytes(),
+              loadRange(SnapshotHeader.BYTES, header.prefixBytes()),
+              header.prefixBytes());
+      checkIdentity(clusterId, blockIndex);
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  private void checkIdentity(@Nullable Long clusterId, long blockIndex) {
     if ((clusterId != null && header.clusterId() != clusterId)
         || prefix.position().blockIndex() != blockIndex) {
       throw new MalformedDataException(
@@ -72,6 +81,7 @@ public final class SnapshotFile implements AutoCloseable {
 
   @Override
   public void close() {
+    window.close();
     file.close();
   }
 

@@ -5,8 +5,6 @@ import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,6 @@ public final class SnapshotStore {
   private final long clusterId;
   private final int chunkBytes;
   private final AtomicLong temporaryFileCount = new AtomicLong();
-  private final Queue<PageBuffer> freeChunks = new ConcurrentLinkedQueue<>();
   private volatile LongSupplier firstBlockIndexSupplier = () -> 1;
 
   SnapshotStore(Disk disk, long clusterId, StorageSettings settings) {
@@ -90,9 +87,9 @@ public final class SnapshotStore {
    */
   @Nullable SnapshotFile openSnapshot(long blockIndex, long maxStep) {
     Disk.File file = disk.open(formatName(blockIndex), Disk.Mode.READ);
+    var snapshot = new SnapshotFile(disk, file, clusterId, blockIndex);
     boolean isReturned = false;
     try {
-      var snapshot = new SnapshotFile(disk, file, clusterId, blockIndex);
       if (snapshot.getPrefix().position().lastStep() > maxStep) {
         return null;
       }
@@ -101,7 +98,7 @@ public final class SnapshotStore {
       return snapshot;
     } finally {
       if (!isReturned) {
-        file.close();
+        snapshot.close();
       }
     }
   }
@@ -144,14 +141,8 @@ public final class SnapshotStore {
     return clusterId;
   }
 
-  // Chunks are pooled, because the collector frees direct buffers late.
-  PageBuffer acquireChunk() {
-    PageBuffer chunk = freeChunks.poll();
-    return chunk == null ? new PageBuffer(disk, chunkBytes) : chunk;
-  }
-
-  void releaseChunk(PageBuffer chunk) {
-    freeChunks.add(chunk);
+  int getChunkBytes() {
+    return chunkBytes;
   }
 
   static String formatName(long blockIndex) {

@@ -30,8 +30,8 @@ public final class SnapshotWriter extends OutputStream {
     this.store = store;
     this.temporaryName = temporaryName;
     this.prefix = prefix;
-    chunks.add(store.acquireChunk());
-    chunkBytes = chunks.getFirst().getBytes().capacity();
+    chunkBytes = store.getChunkBytes();
+    chunks.add(new PageBuffer(disk, chunkBytes));
     byte[] prefixBytes = new byte[prefix.getEncodedLength()];
     prefix.encode(new UnsafeBuffer(prefixBytes), 0);
     write(prefixBytes, 0, prefixBytes.length);
@@ -51,7 +51,7 @@ public final class SnapshotWriter extends OutputStream {
     for (int copied = 0; copied < length; ) {
       int chunkOffset = (int) (sizeBytes % chunkBytes);
       if (chunkOffset == 0) {
-        chunks.add(store.acquireChunk());
+        chunks.add(new PageBuffer(disk, chunkBytes));
       }
       int count = Math.min(length - copied, chunkBytes - chunkOffset);
       chunks.getLast().getBytes().putBytes(chunkOffset, bytes, offset + copied, count);
@@ -92,7 +92,7 @@ public final class SnapshotWriter extends OutputStream {
   @Override
   public void close() {
     isContentComplete = true;
-    chunks.forEach(store::releaseChunk);
+    chunks.forEach(PageBuffer::close);
     chunks.clear();
     if (file != null) {
       file.close();
@@ -111,7 +111,7 @@ public final class SnapshotWriter extends OutputStream {
     int length = (int) Math.min(chunkBytes, sizeBytes - writtenBytes);
     chunks.getFirst().write(file, writtenBytes, length);
     file.flush();
-    store.releaseChunk(chunks.removeFirst());
+    chunks.removeFirst().close();
     writtenBytes += length;
   }
 }
