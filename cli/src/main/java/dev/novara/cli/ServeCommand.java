@@ -22,8 +22,6 @@ abstract class ServeCommand implements Callable<Integer> {
   private static final Pattern BACKGROUND_THREAD_NAMES =
       Pattern.compile("C[12] Compiler|applier|feed-que|feed-rep");
 
-  private static final Pattern URGENT_THREAD_NAMES = Pattern.compile("voter|flush");
-
   private final Role role;
 
   @Mixin private ConfigOption configOption = new ConfigOption();
@@ -56,7 +54,6 @@ abstract class ServeCommand implements Callable<Integer> {
     AutoCloseable process = startProcess(config, index);
     if (config.idleMode() == IdleMode.SPIN) {
       ThreadPriority.BACKGROUND.applyToThreads(BACKGROUND_THREAD_NAMES);
-      ThreadPriority.URGENT.applyToThreads(URGENT_THREAD_NAMES);
     }
     System.Logger logger = System.getLogger(ServeCommand.class.getName());
     ShutdownSignal.registerStopAction(

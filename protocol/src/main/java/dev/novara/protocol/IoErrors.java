@@ -6,7 +6,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 
-/** Words I/O exceptions for users. */
+/** Converts I/O exceptions to messages for users. */
 public final class IoErrors {
   private IoErrors() {}
 

@@ -2,10 +2,10 @@ package dev.novara.cli.launch;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.novara.protocol.runtime.Libc;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,10 +20,7 @@ public final class ChildProcess {
   private static final int SIGCONT = 18;
   private static final int SIGSTOP = 19;
   private static final MethodHandle KILL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("kill"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+      Libc.findFunction("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
 
   private final String name;
   private final Process process;

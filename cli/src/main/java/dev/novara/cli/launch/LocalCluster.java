@@ -125,7 +125,7 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
   }
 
   /** Waits until every process is ready, every replica is synced and a sequencer is active. */
-  public void waitUntilReady() {
+  private void waitUntilReady() {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       for (Member member : Members.listAll(config)) {

@@ -1,6 +1,7 @@
 package dev.novara.protocol.block;
 
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.runtime.UncheckedArrays;
 import org.agrona.DirectBuffer;
 
 /** Reads untrusted bits, most significant first. */

@@ -1,7 +1,9 @@
 package dev.novara.protocol.block;
 
-import static dev.novara.protocol.block.UncheckedArrays.getInt;
-import static dev.novara.protocol.block.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+
+import dev.novara.protocol.runtime.UncheckedArrays;
 
 /** Writes bits, most significant first. The caller does not exceed the capacity. */
 final class BitWriter {
@@ -50,7 +52,7 @@ final class BitWriter {
   /** Sets a field that was written as zeros and ends before the incomplete byte. */
   void patchBits(int fieldPosition, long value, int bitCount) {
     long word = UncheckedArrays.getBits(bytes, fieldPosition & -Byte.SIZE);
-    UncheckedArrays.setBigEndianLong(
+    UncheckedArrays.putBigEndianLong(
         bytes, fieldPosition >>> 3, word | value << -((fieldPosition & 7) + bitCount));
   }
 
@@ -120,7 +122,7 @@ final class BitWriter {
    * Stores the incomplete byte and the {@code bitCount} newest bits, and returns the next position.
    */
   private static long storeBits(byte[] target, long bitPosition, long bits, long bitCount) {
-    UncheckedArrays.setBigEndianLong(
+    UncheckedArrays.putBigEndianLong(
         target, bitPosition >>> 3, bits << -((bitPosition & 7) + bitCount));
     return bitPosition + bitCount;
   }

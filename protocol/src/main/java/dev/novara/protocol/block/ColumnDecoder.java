@@ -1,9 +1,9 @@
 package dev.novara.protocol.block;
 
-import static dev.novara.protocol.block.UncheckedArrays.getBits;
-import static dev.novara.protocol.block.UncheckedArrays.getLong;
-import static dev.novara.protocol.block.UncheckedArrays.setInt;
-import static dev.novara.protocol.block.UncheckedArrays.setLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.getBits;
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.protocol.MalformedDataException;
 import java.util.Arrays;
@@ -178,16 +178,16 @@ final class ColumnDecoder {
       byte[] bytes, long position, long[] entries, int shift, int[] target, long index) {
     long bits = getBits(bytes, position);
     long first = getLong(entries, bits >>> shift);
-    setInt(target, index, (int) first);
+    putInt(target, index, (int) first);
     bits <<= first;
     long second = getLong(entries, bits >>> shift);
-    setInt(target, index + 1, (int) second);
+    putInt(target, index + 1, (int) second);
     bits <<= second;
     long third = getLong(entries, bits >>> shift);
-    setInt(target, index + 2, (int) third);
+    putInt(target, index + 2, (int) third);
     bits <<= third;
     long fourth = getLong(entries, bits >>> shift);
-    setInt(target, index + 3, (int) fourth);
+    putInt(target, index + 3, (int) fourth);
     return position + ((first + second + third + fourth) & 0xFF);
   }
 
@@ -198,7 +198,7 @@ final class ColumnDecoder {
       byte[] bytes, long position, long[] entries, int shift, long[] target, long index) {
     long bits = getBits(bytes, position);
     long entry = getLong(entries, bits >>> shift);
-    setLong(target, index, (bits >>> -entry) + (entry >> 8));
+    putLong(target, index, (bits >>> -entry) + (entry >> 8));
     return position + (entry & 0xFF);
   }
 

@@ -1,8 +1,8 @@
 package dev.novara.protocol.block;
 
-import static dev.novara.protocol.block.UncheckedArrays.getInt;
-import static dev.novara.protocol.block.UncheckedArrays.getLong;
-import static dev.novara.protocol.block.UncheckedArrays.setInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putInt;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ final class ColumnEncoder {
     int[] counts = frequencies;
     for (int index = 0; index < count; index++) {
       int symbol = getInt(symbols, index);
-      setInt(counts, symbol, getInt(counts, symbol) + 1);
+      putInt(counts, symbol, getInt(counts, symbol) + 1);
     }
     writeCodeTable(count, symbolLimit);
     writeQuarters(count, symbols, null, ColumnFormat.MAX_CODE_BITS);
@@ -76,8 +76,8 @@ final class ColumnEncoder {
       if (symbol < 0) {
         symbol = ColumnFormat.getValueSymbol(value);
       }
-      setInt(symbols, index, symbol);
-      setInt(counts, symbol, getInt(counts, symbol) + 1);
+      putInt(symbols, index, symbol);
+      putInt(counts, symbol, getInt(counts, symbol) + 1);
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.novara.protocol.block;
 
-import static dev.novara.protocol.block.UncheckedArrays.getInt;
-import static dev.novara.protocol.block.UncheckedArrays.getLong;
-import static dev.novara.protocol.block.UncheckedArrays.setLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
@@ -106,11 +106,11 @@ final class StepDecoder {
       int firm = (firmEntry >>> 16) + lane;
       long gapMask = getMask(operation, ID_GAP_BIT);
       long id = getLong(ids, firm & FIRM_MASK) + 1 + ((getLong(gaps, gapIndex) - 1) & gapMask);
-      setLong(ids, firm & FIRM_MASK, id);
+      putLong(ids, firm & FIRM_MASK, id);
       gapIndex -= gapMask;
       firmBits |= firm;
-      setLong(words, (long) index * WORDS, firm | (operation & HEADER_MASK));
-      setLong(words, (long) index * WORDS + 1, id);
+      putLong(words, (long) index * WORDS, firm | (operation & HEADER_MASK));
+      putLong(words, (long) index * WORDS + 1, id);
     }
     Arrays.fill(ids, 0, (firmBits & FIRM_MASK) + 1, 0);
     if (firmBits > FIRM_MASK) {
@@ -125,7 +125,7 @@ final class StepDecoder {
     long targetIndex = 0;
     for (int index = 0; index < stepCount; index++) {
       long mask = getMask(getInt(operationEntries, index), TARGET_BIT);
-      setLong(
+      putLong(
           words,
           (long) index * WORDS + 2,
           (getLong(words, (long) index * WORDS + 1) - getLong(distances, targetIndex)) & mask);
@@ -148,7 +148,7 @@ final class StepDecoder {
       int price =
           referencePrice
               + StepFormat.orientBySide((int) getLong(distances, priceIndex), operation >> 16);
-      setLong(
+      putLong(
           words,
           (long) index * WORDS + 3,
           (getLong(sizes, quantityIndex) & quantityMask) << 32

@@ -1,9 +1,9 @@
 package dev.novara.protocol.block;
 
-import static dev.novara.protocol.block.UncheckedArrays.getInt;
-import static dev.novara.protocol.block.UncheckedArrays.getLong;
-import static dev.novara.protocol.block.UncheckedArrays.setInt;
-import static dev.novara.protocol.block.UncheckedArrays.setLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
@@ -108,11 +108,11 @@ final class StepEncoder {
       long firm = header & FIRM_MASK;
       long gap = id - getLong(ids, firm);
       long hasGap = ((long) Long.numberOfTrailingZeros(gap - 1) >>> 6) ^ 1;
-      setLong(ids, firm, id);
-      setLong(gaps, gapCount, gap);
+      putLong(ids, firm, id);
+      putLong(gaps, gapCount, gap);
       gapCount += hasGap;
-      setInt(firms, index, (int) firm);
-      setInt(symbols, index, (header >>> 16 & 0x3F) | (int) hasGap << StepFormat.ID_GAP_BIT);
+      putInt(firms, index, (int) firm);
+      putInt(symbols, index, (header >>> 16 & 0x3F) | (int) hasGap << StepFormat.ID_GAP_BIT);
       headerBits |= header;
     }
     Arrays.fill(ids, 0, (headerBits & FIRM_MASK) + 1, 0);
@@ -138,12 +138,12 @@ final class StepEncoder {
       long word = firstWord + (long) index * WORDS;
       int operation = getInt(symbols, index);
       long priceQuantity = getLong(words, word + 3);
-      setLong(targets, targetIndex, getLong(words, word + 1) - getLong(words, word + 2));
-      setLong(
+      putLong(targets, targetIndex, getLong(words, word + 1) - getLong(words, word + 2));
+      putLong(
           prices,
           priceIndex,
           StepFormat.orientBySide((int) priceQuantity - referencePrice, operation));
-      setLong(sizes, quantityIndex, priceQuantity >> 32);
+      putLong(sizes, quantityIndex, priceQuantity >> 32);
       targetIndex += StepFormat.TARGET_OPERATIONS >>> operation & 1;
       priceIndex += StepFormat.PRICE_OPERATIONS >>> operation & 1;
       quantityIndex += StepFormat.QUANTITY_OPERATIONS >>> operation & 1;
@@ -174,7 +174,7 @@ final class StepEncoder {
     for (int index = 0; index < stepCount; index++) {
       int firm = getInt(symbols, index);
       int lane = getInt(lanes, firm);
-      setInt(symbols, index, firm - previousLane + (modulus & ((lane - previousLane) >> 31)));
+      putInt(symbols, index, firm - previousLane + (modulus & ((lane - previousLane) >> 31)));
       previousLane = lane;
     }
   }

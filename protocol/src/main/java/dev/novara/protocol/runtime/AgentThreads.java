@@ -28,7 +28,7 @@ public final class AgentThreads implements AutoCloseable {
 
   /** Runs an unpinned agent that sleeps often and must not wait for a CPU when it wakes. */
   public void startWithShortSlice(Agent agent, IdleStrategy idleStrategy) {
-    startThread(agent, idleStrategy, SchedulerSlice::shortenForCurrentThread);
+    startThread(agent, idleStrategy, ThreadPriority.URGENT::applyToCurrentThread);
   }
 
   private void startThread(Agent agent, IdleStrategy idleStrategy, Runnable schedulingSetUp) {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.UnsupportedVersionException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -38,7 +39,7 @@ public final class Counters {
   public static final String READY = "ready";
 
   private static final long MAGIC = 0x4e4f_5641_434e_5452L;
-  private static final long FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 1;
   private static final int VERSION_OFFSET = 8;
   private static final int PROCESS_ID_OFFSET = 16;
   private static final int START_TICKS_OFFSET = 24;
@@ -105,12 +106,7 @@ public final class Counters {
       }
       long version = segment.get(JAVA_LONG, VERSION_OFFSET);
       if (version != FORMAT_VERSION) {
-        throw new NovaraException(
-            path
-                + " has format version "
-                + version
-                + ", but this build reads version "
-                + FORMAT_VERSION);
+        throw new UnsupportedVersionException(path.toString(), (int) version, FORMAT_VERSION);
       }
       if (segment.byteSize() != FILE_BYTES) {
         throw new NovaraException(

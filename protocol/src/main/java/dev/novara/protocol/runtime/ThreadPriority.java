@@ -18,35 +18,50 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
- * Scheduling hints for threads that share CPUs, on Linux. They need no privilege, and a kernel that
- * refuses one changes nothing. See journal/replica-scheduling.md.
+ * Scheduling hints for threads that share CPUs, on Linux. They need no privilege. A kernel that
+ * refuses one changes nothing, and a thread with another policy than {@code SCHED_OTHER} is left
+ * alone. See journal/replica-scheduling.md.
  */
 public enum ThreadPriority {
-  /** A short time slice, with which a waking thread preempts others, from Linux 6.12 on. */
-  URGENT(0, 100_000),
+  /**
+   * The shortest time slice. From Linux 6.12 on, such a thread preempts the running one when it
+   * wakes, instead of waiting up to 3 ms. It gets no larger share of the CPU.
+   */
+  URGENT(Integer.MIN_VALUE, 100_000),
   BACKGROUND(10, 0);
 
-  /** The numbers of {@code sched_setattr}, which glibc wraps only from version 2.41 on. */
-  private static final Map<String, Long> SYSTEM_CALLS = Map.of("amd64", 314L, "aarch64", 274L);
+  /**
+   * The numbers of {@code sched_setattr}, which glibc wraps only from version 2.41 on. {@code
+   * sched_getattr} has the next number.
+   */
+  private static final Map<String, Long> SET_ATTRIBUTES_NUMBERS =
+      Map.of("amd64", 314L, "aarch64", 274L);
 
-  // The layout of struct sched_attr. Its policy and flags stay 0.
+  // The first version of struct sched_attr.
   private static final int ATTRIBUTES_BYTES = 48;
+  private static final int POLICY_OFFSET = 4;
   private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
 
-  private static final MethodHandle SYSCALL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-              FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
-              Linker.Option.firstVariadicArg(1));
+  private static final int SCHED_OTHER = 0;
+  private static final long CURRENT_THREAD = 0;
 
-  private final int niceValue;
+  private static final MethodHandle SYSCALL =
+      Libc.findFunction(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
+
+  private final int minNiceValue;
   private final long sliceNanos;
 
-  ThreadPriority(int niceValue, long sliceNanos) {
-    this.niceValue = niceValue;
+  ThreadPriority(int minNiceValue, long sliceNanos) {
+    this.minNiceValue = minNiceValue;
     this.sliceNanos = sliceNanos;
+  }
+
+  public void applyToCurrentThread() {
+    applyToThread(CURRENT_THREAD);
   }
 
   /**
@@ -75,18 +90,29 @@ public enum ThreadPriority {
   }
 
   private void applyToThread(long threadId) {
-    Long systemCall = SYSTEM_CALLS.get(System.getProperty("os.arch"));
-    if (systemCall == null) {
+    Long setNumber = SET_ATTRIBUTES_NUMBERS.get(System.getProperty("os.arch"));
+    if (setNumber == null) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
-      attributes.set(JAVA_INT, NICE_OFFSET, niceValue);
-      attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
-      SYSCALL.invokeExact(systemCall.longValue(), threadId, attributes, 0L);
+      if (invokeSystemCall(setNumber + 1, threadId, attributes, ATTRIBUTES_BYTES)
+          && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
+        int niceValue = Math.max(attributes.get(JAVA_INT, NICE_OFFSET), minNiceValue);
+        attributes.set(JAVA_INT, NICE_OFFSET, niceValue);
+        attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
+        invokeSystemCall(setNumber, threadId, attributes, 0);
+      }
+    }
+  }
+
+  private static boolean invokeSystemCall(
+      long number, long threadId, MemorySegment attributes, long sizeOrFlags) {
+    try {
+      return (long) SYSCALL.invokeExact(number, threadId, attributes, sizeOrFlags, 0L) == 0;
     } catch (Throwable throwable) {
-      throw new IllegalStateException(throwable);
+      throw new IllegalStateException(
+          "the downcall of system call " + number + " failed", throwable);
     }
   }
 }

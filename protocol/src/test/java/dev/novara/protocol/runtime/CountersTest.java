@@ -47,6 +47,6 @@ class CountersTest {
       file.getSegment().set(JAVA_LONG, 8, 2);
     }
     assertThatThrownBy(() -> Counters.read(path))
-        .hasMessageEndingWith("has format version 2, but this build reads version 1");
+        .hasMessageEndingWith("has format version 2, but this release supports version 1");
   }
 }

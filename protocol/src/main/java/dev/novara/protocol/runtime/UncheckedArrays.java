@@ -1,4 +1,4 @@
-package dev.novara.protocol.block;
+package dev.novara.protocol.runtime;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,41 +9,41 @@ import org.agrona.UnsafeApi;
  * are in range, and assertions check that in tests and fuzzing. The null checks let the compiler
  * prove that an access is on the heap, so it emits no barrier.
  */
-final class UncheckedArrays {
+public final class UncheckedArrays {
   private static final long BYTE_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
   private static final long INT_BASE = UnsafeApi.arrayBaseOffset(int[].class);
   private static final long LONG_BASE = UnsafeApi.arrayBaseOffset(long[].class);
 
   private UncheckedArrays() {}
 
-  static long getLong(long[] array, long index) {
+  public static long getLong(long[] array, long index) {
     assert index >= 0 && index < array.length;
     return UnsafeApi.getLong(requireNonNull(array), LONG_BASE + (index << 3));
   }
 
-  static void setLong(long[] array, long index, long value) {
+  public static void putLong(long[] array, long index, long value) {
     assert index >= 0 && index < array.length;
     UnsafeApi.putLong(requireNonNull(array), LONG_BASE + (index << 3), value);
   }
 
-  static int getInt(int[] array, long index) {
+  public static int getInt(int[] array, long index) {
     assert index >= 0 && index < array.length;
     return UnsafeApi.getInt(requireNonNull(array), INT_BASE + (index << 2));
   }
 
-  static void setInt(int[] array, long index, int value) {
+  public static void putInt(int[] array, long index, int value) {
     assert index >= 0 && index < array.length;
     UnsafeApi.putInt(requireNonNull(array), INT_BASE + (index << 2), value);
   }
 
   /** Returns a word whose high 57 bits are those of {@code bytes} from {@code bitPosition} on. */
-  static long getBits(byte[] bytes, long bitPosition) {
+  public static long getBits(byte[] bytes, long bitPosition) {
     assert bitPosition >= 0 && bitPosition / Byte.SIZE + Long.BYTES <= bytes.length;
     return UnsafeApi.getLongUnaligned(requireNonNull(bytes), BYTE_BASE + (bitPosition >>> 3), true)
         << (bitPosition & 7);
   }
 
-  static void setBigEndianLong(byte[] bytes, long offset, long value) {
+  public static void putBigEndianLong(byte[] bytes, long offset, long value) {
     assert offset >= 0 && offset + Long.BYTES <= bytes.length;
     UnsafeApi.putLongUnaligned(requireNonNull(bytes), BYTE_BASE + offset, value, true);
   }
