@@ -30,7 +30,10 @@ public interface Disk {
   /** Takes back a buffer of {@link #allocateBuffer}, which the caller must not use again. */
   void releaseBuffer(ByteBuffer buffer);
 
-  /** Creates the directory durably if it is absent, and locks it until the lock is closed. */
+  /**
+   * Creates the directory durably if it is absent, and locks it until the lock is closed. What is
+   * read afterwards is durable, or becomes so by a flush.
+   */
   Lock acquireLock();
 
   /** Returns the file names in ascending order. The lock and archived files are not listed. */

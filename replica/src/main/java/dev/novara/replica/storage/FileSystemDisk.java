@@ -57,6 +57,30 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public Lock acquireLock() {
+    Lock lock = lockDirectory();
+    try {
+      syncParentIfPossible();
+      listFiles().stream()
+          .map(directory::resolve)
+          .filter(Files::isRegularFile)
+          .forEach(PageCache::evictFile);
+      return lock;
+    } catch (RuntimeException exception) {
+      lock.close();
+      throw exception;
+    }
+  }
+
+  /** The directory's entry may not be durable if an operator or a killed process created it. */
+  private void syncParentIfPossible() {
+    try {
+      syncDirectory(directory.resolve(".."));
+    } catch (IOException exception) {
+      // The replica needs no access to the parent, which may also be on a read-only file system.
+    }
+  }
+
+  private Lock lockDirectory() {
     try {
       createDirectoryDurably(directory);
     } catch (IOException exception) {

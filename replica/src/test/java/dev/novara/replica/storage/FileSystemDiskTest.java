@@ -2,12 +2,15 @@ package dev.novara.replica.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -51,6 +54,16 @@ class FileSystemDiskTest {
   }
 
   @Test
+  void recoveryReadsNoPageThatAnEarlierProcessCached() throws IOException {
+    assumeThat(Files.getFileStore(path).type()).isNotIn("tmpfs", "ramfs");
+    var disk = new FileSystemDisk(path, false);
+    ReplicaDirectory.format(disk, IDENTITY);
+    assertThat(isCached(path.resolve(FileNames.METADATA))).isTrue();
+    disk.acquireLock().close();
+    assertThat(isCached(path.resolve(FileNames.METADATA))).isFalse();
+  }
+
+  @Test
   void onlyFormatCreatesClusterMember() {
     var disk = new FileSystemDisk(path.resolve("absent"));
     for (Outcome expected : List.of(Outcome.ABSENT, Outcome.INTACT)) {
@@ -85,6 +98,13 @@ class FileSystemDiskTest {
     assertThat(disk.listFiles()).isEmpty();
     assertThat(path.resolve("archive/file")).hasContent("first");
     assertThat(path.resolve("archive/file.1")).hasContent("second");
+  }
+
+  private static boolean isCached(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file);
+        Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, Disk.PAGE_BYTES, arena).isLoaded();
+    }
   }
 
   private static ReplicaDirectory openDirectory(Disk disk, ReplicaIdentity identity) {
