@@ -49,7 +49,7 @@ public final class BlockValidator {
   }
 
   /** Returns whether the hash matches the header. Reads only the header's bytes. */
-  public boolean isHeaderHashValid(BlockHeader block) {
+  private boolean isHeaderHashValid(BlockHeader block) {
     digests.computeHeaderHash(block.getBuffer(), block.getOffset(), hash);
     return isHashStoredAt(block, BlockHeader.HASH_OFFSET);
   }

@@ -166,11 +166,6 @@ public final class BlockLog {
         });
   }
 
-  /** Returns the end of the appended blocks. Only the appending thread may read it. */
-  public ChainCursor getAppendedCursor() {
-    return appendedCursor;
-  }
-
   public LogPosition getFlushedPosition() {
     return view.getState().flushed();
   }

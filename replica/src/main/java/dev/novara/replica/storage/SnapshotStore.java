@@ -48,14 +48,9 @@ public final class SnapshotStore {
   }
 
   /**
-   * Passes the newest intact snapshot to {@code reader}, and returns its prefix or null if there is
-   * none.
+   * Passes the newest intact snapshot whose last step is at most {@code step} to {@code reader},
+   * and returns its prefix or null if there is none.
    */
-  public @Nullable LogPrefix loadNewest(ContentReader reader) {
-    return loadNewestAtOrBefore(Long.MAX_VALUE, reader);
-  }
-
-  /** As {@link #loadNewest}, among the snapshots whose last step is at most {@code step}. */
   public @Nullable LogPrefix loadNewestAtOrBefore(long step, ContentReader reader) {
     try (SnapshotFile snapshot = openNewestAtOrBefore(step)) {
       if (snapshot == null) {

@@ -139,17 +139,14 @@ final class LaneClientRandomTest {
       for (RecordedClient client : clients) {
         moveClient(client, venue.getActiveHost());
       }
-      for (int tick = 0; tick < 100 || !clients.stream().allMatch(this::isDrained); tick++) {
+      for (int tick = 0;
+          tick < 100 || !clients.stream().allMatch(RecordedClient::isDrained);
+          tick++) {
         assertThat(tick).as("ticks until drained").isLessThan(10_000);
         venue.tick();
         venue.finalizeAll();
         clients.forEach(client -> client.poll(20));
       }
-    }
-
-    private boolean isDrained(RecordedClient client) {
-      return !client.getClient().hasOpenResults()
-          && client.getClient().getDeliveredEventStep() == venue.log.getLastStep();
     }
   }
 }

@@ -66,6 +66,11 @@ final class RecordedClient {
     return lines;
   }
 
+  /** Returns whether every result and event of the log has had its outcome. */
+  boolean isDrained() {
+    return !client.hasOpenResults() && client.getDeliveredEventStep() == venue.log.getLastStep();
+  }
+
   void verifyAgainstLog() {
     ledger.verifyAgainstLog(requestCount);
   }

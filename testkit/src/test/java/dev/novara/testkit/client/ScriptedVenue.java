@@ -210,6 +210,19 @@ final class ScriptedVenue implements AutoCloseable {
     return history;
   }
 
+  int getActiveSeat() {
+    return activeSeat;
+  }
+
+  /** Returns the address of a lane's request file on the active host. */
+  long getLaneAddress(int lane) {
+    return hosts[activeHost].laneAddresses[lane];
+  }
+
+  EventFiles getEventFiles() {
+    return hosts[activeHost].files;
+  }
+
   int getActiveHost() {
     return activeHost;
   }

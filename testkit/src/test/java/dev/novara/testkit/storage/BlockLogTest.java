@@ -85,7 +85,8 @@ class BlockLogTest {
         .isInstanceOf(MalformedDataException.class);
     assertThatThrownBy(() -> BlockChain.appendBlock(log, chain.getBlock(1)))
         .isInstanceOf(MalformedDataException.class);
-    assertThat(log.getAppendedCursor().getBlockIndex()).isEqualTo(1);
+    log.flush();
+    assertThat(log.getFlushedBlockIndex()).isEqualTo(1);
   }
 
   @Test

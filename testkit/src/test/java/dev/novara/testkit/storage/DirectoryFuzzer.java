@@ -60,7 +60,7 @@ public final class DirectoryFuzzer {
       assertThat(exception).hasMessageContaining("but the configuration has");
       return null;
     }
-    directory.getSnapshots().loadNewest(InputStream::readAllBytes);
+    directory.getSnapshots().loadNewestAtOrBefore(Long.MAX_VALUE, InputStream::readAllBytes);
     readAndRepairLog(directory);
     BlockLog log = directory.getLog();
     LogPosition end = log.getFlushedPosition();

@@ -86,7 +86,9 @@ class FormatFixtureTest {
     LogPrefix snapshot =
         directory
             .getSnapshots()
-            .loadNewest(content -> assertThat(content).hasBinaryContent("epoch 7".getBytes(UTF_8)));
+            .loadNewestAtOrBefore(
+                Long.MAX_VALUE,
+                content -> assertThat(content).hasBinaryContent("epoch 7".getBytes(UTF_8)));
     assertThat(snapshot.position().lastStep()).isEqualTo(773);
 
     LogReader reader = directory.getLog().newReader();

@@ -3,6 +3,7 @@ package dev.novara.testkit.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.replica.storage.RecoveryReport.Outcome;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.SplittableRandom;
@@ -32,6 +33,25 @@ class FuzzRegressionTest {
       }
     }
     assertThat(Math.min(validCount, invalidCount)).isGreaterThan(500);
+  }
+
+  @Test
+  void bookSnapshotTargetSurvivesMutations() throws IOException {
+    int validCount = 0;
+    int invalidCount = 0;
+    for (byte[] input : BookSnapshotFuzzer.createSeeds()) {
+      assertThat(BookSnapshotFuzzer.checkSnapshot(input)).isTrue();
+      for (int run = 0; run < 300; run++) {
+        byte[] mutated = input.clone();
+        mutated[random.nextInt(mutated.length)] ^= (byte) (1 << random.nextInt(8));
+        if (BookSnapshotFuzzer.checkSnapshot(mutated)) {
+          validCount++;
+        } else {
+          invalidCount++;
+        }
+      }
+    }
+    assertThat(Math.min(validCount, invalidCount)).isGreaterThan(300);
   }
 
   @Test

@@ -28,14 +28,16 @@ class SnapshotStoreTest {
         List.of(0, 4, 6, 7, 8, 16, 24, 28, 32, 84, contentBytes / 2 + 100, contentBytes + 100)) {
       disk.flipBit(name, position * 8);
       assertThat(
-              store.loadNewest(
+              store.loadNewestAtOrBefore(
+                  Long.MAX_VALUE,
                   content ->
                       assertThat(content)
                           .hasBinaryContent(BlockChain.createContent(chain.getPrefix(2)))))
           .isEqualTo(chain.getPrefix(2));
       disk.flipBit(name, position * 8);
     }
-    assertThat(store.loadNewest(content -> {})).isEqualTo(chain.getPrefix(4));
+    assertThat(store.loadNewestAtOrBefore(Long.MAX_VALUE, content -> {}))
+        .isEqualTo(chain.getPrefix(4));
   }
 
   @Test

@@ -89,7 +89,9 @@ final class StorageWorkload {
         .isEqualTo(chain.getPrefix(durableBlockIndex));
     byte[][] content = new byte[1][];
     LogPrefix prefix =
-        directory.getSnapshots().loadNewest(stream -> content[0] = stream.readAllBytes());
+        directory
+            .getSnapshots()
+            .loadNewestAtOrBefore(Long.MAX_VALUE, stream -> content[0] = stream.readAllBytes());
     long foundIndex = prefix == null ? 0 : prefix.position().blockIndex();
     assertThat(foundIndex)
         .isBetween(Math.max(snapshotBlockIndex, baseIndex), attemptedSnapshotIndex);

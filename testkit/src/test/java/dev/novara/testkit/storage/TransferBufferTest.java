@@ -63,7 +63,10 @@ class TransferBufferTest {
   private static void runOperations(ReplicaDirectory directory, BlockChain chain) {
     BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(3));
     directory.archiveSegments(1);
-    assertThat(directory.getSnapshots().loadNewest(InputStream::readAllBytes))
+    assertThat(
+            directory
+                .getSnapshots()
+                .loadNewestAtOrBefore(Long.MAX_VALUE, InputStream::readAllBytes))
         .isEqualTo(chain.getPrefix(3));
     assertThat(directory.getSnapshots().loadNewestAtOrBefore(-1, _ -> {})).isNull();
     assertThat(BlockChain.readPositions(directory.getLog().newReader()))
