@@ -16,8 +16,9 @@ import org.agrona.UnsafeApi;
  * <pre>
  *   0  null record
  *  64  header: the scalar fields below
- * 192  ring of the UnlinkQueue
- * 704  regions that {@link Layout} assigns, starting with the firm records
+ * 192  UnlinkQueue
+ *      StepRecords
+ *      regions that {@link Layout} assigns, starting with the firm records
  * </pre>
  *
  * <p>The structures are static functions of the base address, not objects. The compiled code then
@@ -51,12 +52,11 @@ final class BookMemory implements AutoCloseable {
   static final int RETAINED_TAIL = 180;
 
   // Fields of UnlinkQueue.
-  static final int UNLINK_HEAD = 144;
-  static final int UNLINK_COMMITTED = 148;
-  static final int UNLINK_TAIL = 152;
-  static final int UNLINK_RING = 192;
+  static final int UNLINK_END = 108;
+  static final int UNLINK_QUEUE = 192;
 
-  static final int FIRST_REGION = UNLINK_RING + UnlinkQueue.RING_BYTES;
+  static final int STEP_RECORDS = UNLINK_QUEUE + UnlinkQueue.REGION_BYTES;
+  static final int FIRST_REGION = STEP_RECORDS + StepRecords.REGION_BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int HUGE_PAGE_BYTES = 2 << 20;

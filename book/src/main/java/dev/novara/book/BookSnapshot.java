@@ -114,8 +114,7 @@ final class BookSnapshot {
     require(
         firm < firmCount && side <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
-    require(!BookState.mayCross(base, side, price), "a bid crosses an ask");
-    BookState.addOrder(base, firm, id, side, price, quantity);
+    require(BookState.tryAddOrder(base, firm, id, side, price, quantity), "a bid crosses an ask");
     BookState.commit(base);
   }
 

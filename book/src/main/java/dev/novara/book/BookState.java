@@ -11,6 +11,7 @@ import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
 
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 
 /**
@@ -68,6 +69,7 @@ final class BookState implements AutoCloseable {
     regions.orders.initialize(base, hashSeed);
     regions.trie.initialize(base, hashSeed);
     regions.undoLog.initialize(base);
+    UnlinkQueue.clear(base);
     putInt(base + ORDER_CAPACITY, orderCapacity);
     setRankBound(base, BUY, NO_BID_RANK);
     setRankBound(base, SELL, NO_ASK_RANK);
@@ -83,12 +85,27 @@ final class BookState implements AutoCloseable {
     return (price ^ -side) + side;
   }
 
-  static boolean isFull(long base) {
-    return OrderStore.getOrderCount(base) >= getInt(base + ORDER_CAPACITY);
+  static int getFreeOrderCount(long base) {
+    return getInt(base + ORDER_CAPACITY) - OrderStore.getOrderCount(base);
+  }
+
+  /**
+   * Makes the bound of {@code side} cover {@code price} and returns true, unless an order at that
+   * price may cross.
+   */
+  static boolean tryRaiseBound(long base, int side, int price) {
+    int rank = getRank(side, price);
+    if (rank > getRankBound(base, side)) {
+      if (mayCross(base, side, price)) {
+        return false;
+      }
+      setRankBound(base, side, rank);
+    }
+    return true;
   }
 
   /** Returns false if an order on {@code side} at {@code price} certainly does not cross. */
-  static boolean mayCross(long base, int side, int price) {
+  private static boolean mayCross(long base, int side, int price) {
     return getRank(side, price) + getRankBound(base, side ^ 1) >= 0;
   }
 
@@ -134,45 +151,39 @@ final class BookState implements AutoCloseable {
     return OrderStore.getNextInLevel(base, level, level);
   }
 
-  /** Makes {@code id} the firm's last id and returns true, unless it is a duplicate. */
-  static boolean claimId(long base, int firm, long id) {
-    long lastId = OrderStore.getLastId(base, firm);
-    if (id <= lastId) {
+  /** Adds an order to a book that is not full and returns true, unless the order may cross. */
+  static boolean tryAddOrder(long base, int firm, long id, int side, int price, int quantity) {
+    if (!tryRaiseBound(base, side, price)) {
       return false;
     }
-    OrderStore.setLastId(base, firm, id);
-    UndoLog.recordLastId(base, firm, lastId);
+    addOrder(
+        base,
+        OrderStore.getBucket(base, firm, id),
+        StepBatch.packHeader(firm, 0, side),
+        id,
+        PriceTrie.findOrCreateLevel(base, price),
+        quantity);
     return true;
   }
 
-  /** Adds an order that does not cross to a book that is not full. */
-  static void addOrder(long base, int firm, long id, int side, int price, int quantity) {
-    setRankBound(base, side, Math.max(getRankBound(base, side), getRank(side, price)));
+  /** Adds an order within its side's bound to a book that is not full. */
+  static void addOrder(long base, long bucket, long owner, long id, long level, int quantity) {
     UndoLog.recordAdd(base, OrderStore.getFreeOrder(base));
-    OrderStore.add(base, firm, id, side, PriceTrie.findOrCreateLevel(base, price), quantity);
+    OrderStore.add(base, bucket, owner, id, level, quantity);
   }
 
-  /** Removes {@code order}, to which {@code link} refers, without waiting for its neighbors. */
-  static void cancelOrder(long base, long order, long link) {
-    if (!UnlinkQueue.hasRoom(base)) {
-      removeOrder(base, order, link);
-      return;
-    }
-    UndoLog.recordRemove(base, order);
+  /** Removes {@code order}, to which {@code link} refers. The unlink queue must have room. */
+  static void makeTombstone(long base, long order, long link) {
     UnlinkQueue.add(base, order);
     OrderStore.makeTombstone(base, order, link);
-  }
-
-  private static void removeOrder(long base, long order, long link) {
-    UndoLog.recordRemove(base, order);
-    OrderStore.remove(base, order, link);
   }
 
   /** Removes up to {@code quantity} from the order, and returns the quantity removed. */
   static int takeQuantity(long base, long order, int quantity) {
     int available = OrderStore.getQuantity(base, order);
     if (quantity >= available) {
-      removeOrder(base, order, OrderStore.findLinkOf(base, order));
+      UndoLog.recordRemove(base, order);
+      OrderStore.remove(base, order, OrderStore.findLinkOf(base, order));
       return available;
     }
     UndoLog.recordReduce(base, order, quantity);
@@ -189,8 +200,8 @@ final class BookState implements AutoCloseable {
   }
 
   static void rollback(long base) {
-    UndoLog.undoChanges(base);
     UnlinkQueue.rollback(base);
+    UndoLog.undoChanges(base);
     putLong(base + RANK_BOUNDS, getLong(base + COMMITTED_RANK_BOUNDS));
     commit(base);
   }

@@ -44,7 +44,7 @@ final class BucketTable {
   }
 
   /** Returns the offset of the bucket of {@code key}. Each {@code namespace} hashes differently. */
-  static long getBucket(long base, int table, long key, int namespace) {
+  static long getBucket(long base, int table, long key, long namespace) {
     long hash = key * getLong(base + table + MULTIPLIER) + namespace * NAMESPACE_MULTIPLIER;
     long index = hash >>> getInt(base + table + SHIFT);
     return getReference(base, table + REGION) + index * Integer.BYTES;

@@ -63,7 +63,9 @@ final class Matcher {
     long level = BookState.findCrossedLevel(base, side, limitPrice);
     if (level == NULL) {
       // An order that crosses needs no such check: it has a remainder only after removing a maker.
-      return restsRemainder && BookState.isFull(base) ? ResultCode.BOOK_FULL : finishOrder();
+      return restsRemainder && BookState.getFreeOrderCount(base) == 0
+          ? ResultCode.BOOK_FULL
+          : finishOrder();
     }
     if (type == OrderType.POST_ONLY) {
       return ResultCode.WOULD_CROSS;
@@ -157,7 +159,9 @@ final class Matcher {
     if (!restsRemainder) {
       return ResultCode.ACCEPTED;
     }
-    BookState.addOrder(base, firm, orderId, side, limitPrice, remainingQuantity);
+    if (!BookState.tryAddOrder(base, firm, orderId, side, limitPrice, remainingQuantity)) {
+      throw new IllegalStateException("the remainder of step " + step + " crosses the book");
+    }
     return ResultCode.RESTING;
   }
 

@@ -1,11 +1,6 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.NULL;
-import static dev.novara.protocol.OrderFlags.SELF_TRADE_PREVENTION;
-import static dev.novara.protocol.OrderFlags.SELL;
-
 import dev.novara.protocol.EventBatch;
-import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
@@ -24,10 +19,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * resuming, committing and rolling back do bounded work and allocate nothing.
  */
 public final class OrderBook implements AutoCloseable {
-  /** The most calls of {@link #apply} between two commits. */
+  /** The most steps between two commits. */
   public static final int MAX_STEPS_PER_ROUND = 1024;
 
-  /** The most events that one call of {@link #apply} or {@link #resume} adds. */
+  /** The most events that one step or one call of {@link #resume} adds. */
   public static final int MAX_EVENTS_PER_CALL = Matcher.WORK_BUDGET + 1;
 
   /** Steps between commits in {@link #applyAll}. Short rounds reuse records while still cached. */
@@ -41,16 +36,17 @@ public final class OrderBook implements AutoCloseable {
   private final long base;
   private final EventBatch events;
   private final Matcher matcher;
+  private final StepRules rules;
   private final Prefetcher prefetcher;
 
-  private long lastStep;
   private long committedStep;
 
-  /** The last step that {@link #apply} may reach before a commit or the end of a long order. */
-  private long stepLimit = MAX_STEPS_PER_ROUND;
+  // Counts of the current round's records.
+  private int appliedCount;
+  private int stagedCount;
 
-  private long resultDetail;
-  private long removedOrder;
+  /** The record whose step the result getters describe. */
+  private long resultRecord;
 
   /**
    * Allocates 110 to 140 bytes for each order of capacity. The hash seed is random so that a firm
@@ -67,7 +63,9 @@ public final class OrderBook implements AutoCloseable {
     base = state.getBaseAddress();
     events = new EventBatch(getMaxEventsPerRound(settings));
     matcher = new Matcher(base, events);
+    rules = new StepRules(base, matcher);
     prefetcher = new Prefetcher(base);
+    resultRecord = StepRecords.getRecord(base, 0);
   }
 
   /** An event removes an order that rested or that a step added, or else it is a step's last. */
@@ -89,32 +87,52 @@ public final class OrderBook implements AutoCloseable {
    * returns true.
    */
   public int apply(long header, long clientOrderId, long targetOrderId, long priceQuantity) {
-    int firm = StepBatch.unpackFirm(header);
-    if (lastStep >= stepLimit || firm >= firmCount) {
-      throw createApplyException(firm);
+    long record = getFreeRecord(1);
+    StepRecords.setInput(record, header, clientOrderId, targetOrderId, priceQuantity);
+    hashSteps(record, 1);
+    applyStaged(stagedCount);
+    resultRecord = record;
+    return StepRecords.getResultCode(record);
+  }
+
+  /**
+   * Copies the steps at indexes {@code fromStep} to {@code toStep - 1} of a {@link StepBatch} word
+   * array, and loads the memory that they will use. They follow the round's applied steps, and
+   * replace its other staged steps. A commit or a rollback discards those that are not applied.
+   */
+  public void stage(long[] words, int fromStep, int toStep) {
+    int count = toStep - fromStep;
+    long first = getFreeRecord(count);
+    StepRecords.copyInputs(words, fromStep, count, first);
+    hashSteps(first, count);
+    prefetcher.prefetch(first, StepRecords.getRecord(base, stagedCount));
+  }
+
+  /**
+   * Applies staged steps until the round has {@code roundStepCount} steps or one is PENDING, and
+   * returns the round's step count.
+   */
+  public int applyStaged(int roundStepCount) {
+    Objects.checkIndex(roundStepCount, stagedCount + 1);
+    while (!isPending() && applyPassiveSteps(roundStepCount)) {
+      applyNextStep();
     }
-    lastStep++;
-    resultDetail = 0;
-    int type = StepBatch.unpackType(header);
-    if (Integer.compareUnsigned(type - OrderType.LIMIT, OrderType.MASS_CANCEL) >= 0) {
-      return applyStepWithoutId(firm, type, priceQuantity);
-    }
-    if (!BookState.claimId(base, firm, clientOrderId)) {
-      resultDetail = OrderStore.getLastId(base, firm);
-      return ResultCode.DUPLICATE_ID;
-    }
-    if (type == OrderType.LIMIT) {
-      return applyLimit(firm, StepBatch.unpackFlags(header), clientOrderId, priceQuantity);
-    }
-    if (type == OrderType.CANCEL) {
-      return applyCancel(firm, targetOrderId);
-    }
-    return applyOtherType(header, clientOrderId, targetOrderId, priceQuantity);
+    return appliedCount;
+  }
+
+  /** Returns the result code of the round's applied step at {@code index}, counted from 0. */
+  public int getResultCode(int index) {
+    return StepRecords.getResultCode(getMaskedRecord(index));
+  }
+
+  /** Returns {@link #getResultDetail()} of the round's applied step at {@code index}. */
+  public long getResultDetail(int index) {
+    return StepRecords.getDetail(getMaskedRecord(index));
   }
 
   /** Returns the quantity that the last {@link #apply} traded, unless it was a DUPLICATE_ID. */
   public int getTradedQuantity() {
-    return (int) resultDetail;
+    return (int) getResultDetail();
   }
 
   /**
@@ -122,17 +140,17 @@ public final class OrderBook implements AutoCloseable {
    * for other steps, but undefined after DUPLICATE_ID.
    */
   public int getRemovedQuantity() {
-    return (int) (resultDetail >>> 32);
+    return (int) (getResultDetail() >>> 32);
   }
 
   /** Returns the target's price, directly after an {@link #apply} that removed quantity from it. */
   public int getRemovedPrice() {
-    return OrderStore.getPrice(base, removedOrder);
+    return OrderStore.getPrice(base, StepRecords.getTarget(resultRecord));
   }
 
   /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
   public long getResultDetail() {
-    return resultDetail;
+    return StepRecords.getDetail(resultRecord);
   }
 
   /**
@@ -153,8 +171,8 @@ public final class OrderBook implements AutoCloseable {
    * changes are committed at once, because the step that causes them already is.
    */
   public boolean resume() {
-    if (lastStep != committedStep) {
-      throw new IllegalStateException("resume requires a commit of step " + lastStep);
+    if (appliedCount > 0) {
+      throw new IllegalStateException("resume requires a commit of step " + getLastStep());
     }
     boolean isComplete = matcher.resume();
     commit();
@@ -164,13 +182,15 @@ public final class OrderBook implements AutoCloseable {
   /** Makes the steps since the last commit permanent. */
   public void commit() {
     BookState.commit(base);
-    committedStep = lastStep;
-    stepLimit = matcher.isPending() ? lastStep : lastStep + MAX_STEPS_PER_ROUND;
+    committedStep += appliedCount;
+    appliedCount = 0;
+    stagedCount = 0;
   }
 
   /** Reverts the steps since the last commit, and removes their events. */
   public void rollback() {
-    if (lastStep == committedStep) {
+    stagedCount = 0;
+    if (appliedCount == 0) {
       return;
     }
     int eventCount = events.getCount();
@@ -180,16 +200,11 @@ public final class OrderBook implements AutoCloseable {
     events.setCount(eventCount);
     matcher.abort();
     BookState.rollback(base);
-    lastStep = committedStep;
-    commit();
-  }
-
-  /**
-   * Loads the memory that the steps at indexes {@code fromStep} to {@code toStep - 1} of a {@link
-   * StepBatch} word array will use. It changes nothing, and accepts invalid steps.
-   */
-  public void prefetch(long[] words, int fromStep, int toStep) {
-    prefetcher.prefetch(words, fromStep, toStep);
+    while (appliedCount > 0) {
+      long record = StepRecords.getRecord(base, --appliedCount);
+      int firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
+      OrderStore.setLastId(base, firm, StepRecords.getEarlierId(record));
+    }
   }
 
   /** Applies and commits every step, long orders included, and discards the events. */
@@ -199,26 +214,20 @@ public final class OrderBook implements AutoCloseable {
 
   /** Applies and commits every step, long orders included. It leaves no events behind. */
   public void applyAll(StepBatch steps, StepListener listener) {
-    long[] words = steps.getWords();
     events.setCount(0);
-    for (int start = 0; start < steps.getCount(); start += BULK_ROUND_STEPS) {
-      int end = Math.min(start + BULK_ROUND_STEPS, steps.getCount());
-      prefetch(words, start, end);
-      for (int index = start; index < end; index++) {
-        int offset = index * StepBatch.WORDS_PER_STEP;
-        int code = apply(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
-        listener.onStep(index, code, resultDetail);
-        events.setCount(0);
-        if (code == ResultCode.PENDING) {
-          completeLongOrder(index, listener);
-        }
-      }
+    for (int start = 0; start < steps.getCount(); ) {
       commit();
+      stage(steps.getWords(), start, Math.min(start + BULK_ROUND_STEPS, steps.getCount()));
+      start += applyBulkRound(start, listener);
+      if (isPending()) {
+        completeLongOrder(start - 1, listener);
+      }
     }
+    commit();
   }
 
   public long getLastStep() {
-    return lastStep;
+    return committedStep + appliedCount;
   }
 
   public int getRestingOrderCount() {
@@ -251,16 +260,16 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns a non-cryptographic hash of the last step, the last ids and the orders by priority. */
   public long computeStateHash() {
-    return BookQueries.computeStateHash(base, firmCount, lastStep);
+    return BookQueries.computeStateHash(base, firmCount, getLastStep());
   }
 
   /** Writes the state, which must have no unfinished long order. It leaves the stream open. */
   public void writeSnapshot(OutputStream output) throws IOException {
     if (isPending()) {
       throw new IllegalStateException(
-          "cannot write a snapshot while step " + lastStep + " is pending");
+          "cannot write a snapshot while step " + getLastStep() + " is pending");
     }
-    BookSnapshot.write(base, settings, lastStep, output);
+    BookSnapshot.write(base, settings, getLastStep(), output);
   }
 
   /**
@@ -270,7 +279,7 @@ public final class OrderBook implements AutoCloseable {
   public void readSnapshot(InputStream input) throws IOException {
     reset();
     try {
-      lastStep = BookSnapshot.read(base, settings, input);
+      committedStep = BookSnapshot.read(base, settings, input);
     } catch (IOException | RuntimeException exception) {
       reset();
       throw exception;
@@ -283,7 +292,8 @@ public final class OrderBook implements AutoCloseable {
     state.reset();
     matcher.abort();
     events.setCount(0);
-    lastStep = 0;
+    committedStep = 0;
+    appliedCount = 0;
     commit();
   }
 
@@ -296,88 +306,76 @@ public final class OrderBook implements AutoCloseable {
     return base;
   }
 
-  /** Adds a limit order that only rests, and leaves every other case to the general path. */
-  private int applyLimit(int firm, int flags, long orderId, long priceQuantity) {
-    int price = (int) priceQuantity;
-    int quantity = (int) (priceQuantity >>> 32);
-    int side = flags & SELL;
-    if (price <= 0
-        || quantity <= 0
-        || BookState.mayCross(base, side, price)
-        || BookState.isFull(base)) {
-      return applyOtherType(
-          StepBatch.packHeader(firm, OrderType.LIMIT, flags), orderId, 0, priceQuantity);
-    }
-    BookState.addOrder(base, firm, orderId, side, price, quantity);
-    return ResultCode.RESTING;
+  private long getMaskedRecord(int index) {
+    return StepRecords.getRecord(base, index & (MAX_STEPS_PER_ROUND - 1));
   }
 
-  private int applyCancel(int firm, long targetId) {
-    long link = OrderStore.findLink(base, firm, targetId);
-    long target = BookMemory.getReference(base, link);
-    if (target == NULL) {
-      return ResultCode.UNKNOWN_ORDER;
+  /** Returns the record after the applied ones, if {@code count} more steps may follow. */
+  private long getFreeRecord(int count) {
+    if (isPending()) {
+      throw new IllegalStateException(
+          "cannot apply a step while step " + getLastStep() + " is pending");
     }
-    setRemoved(target, OrderStore.getQuantity(base, target));
-    BookState.cancelOrder(base, target, link);
-    return ResultCode.ACCEPTED;
+    if (count > MAX_STEPS_PER_ROUND - appliedCount) {
+      throw new IllegalStateException("a round exceeds " + MAX_STEPS_PER_ROUND + " steps");
+    }
+    stagedCount = appliedCount;
+    return StepRecords.getRecord(base, appliedCount);
   }
 
-  private int applyOtherType(long header, long orderId, long targetId, long priceQuantity) {
-    int firm = StepBatch.unpackFirm(header);
-    int type = StepBatch.unpackType(header);
-    int flags = StepBatch.unpackFlags(header);
-    int price = (int) priceQuantity;
-    int quantity = (int) (priceQuantity >>> 32);
-    if (type == OrderType.MASS_CANCEL) {
-      return recordMatch(matcher.startMassCancel(lastStep, firm, orderId));
+  private void hashSteps(long first, int count) {
+    int maxFirm =
+        Prefetcher.hashIds(base, first, StepRecords.getRecord(base, appliedCount + count));
+    if (maxFirm >= firmCount) {
+      throw new IllegalStateException("firm " + maxFirm + " is not below firmCount " + firmCount);
     }
-    if (price <= 0 && type != OrderType.MARKET && type != OrderType.REDUCE) {
-      return ResultCode.INVALID_PRICE;
+    stagedCount += count;
+  }
+
+  /** Returns true if the round still has fewer than {@code roundStepCount} steps. */
+  private boolean applyPassiveSteps(int roundStepCount) {
+    int count = Math.min(roundStepCount - appliedCount, PassiveSteps.getMaxStepCount(base));
+    if (count > 0) {
+      long first = StepRecords.getRecord(base, appliedCount);
+      long end = StepRecords.getRecord(base, appliedCount + count);
+      appliedCount = StepRecords.getIndex(base, PassiveSteps.applySteps(base, first, end));
     }
-    if (quantity <= 0) {
-      return ResultCode.INVALID_QUANTITY;
+    return appliedCount < roundStepCount;
+  }
+
+  private void applyNextStep() {
+    long record = StepRecords.getRecord(base, appliedCount++);
+    if (rules.applyStep(record, getLastStep()) == ResultCode.PENDING) {
+      stagedCount = appliedCount;
     }
-    if (type == OrderType.REPLACE) {
-      if (applyCancel(firm, targetId) == ResultCode.UNKNOWN_ORDER) {
-        return ResultCode.UNKNOWN_ORDER;
+  }
+
+  /** Applies the staged steps, whose first has {@code firstIndex} in its batch. */
+  private int applyBulkRound(int firstIndex, StepListener listener) {
+    while (appliedCount < stagedCount) {
+      int reportedCount = appliedCount;
+      boolean hasNextStep = applyPassiveSteps(stagedCount);
+      reportSteps(firstIndex, reportedCount, listener);
+      if (hasNextStep) {
+        applyNextStep();
+        reportSteps(firstIndex, appliedCount - 1, listener);
+        events.setCount(0);
       }
-      int side = OrderStore.getSide(base, removedOrder);
-      return applyLimit(firm, (flags & SELF_TRADE_PREVENTION) | side, orderId, priceQuantity);
     }
-    if (type == OrderType.REDUCE) {
-      return applyReduce(firm, targetId, quantity);
-    }
-    return recordMatch(matcher.startOrder(lastStep, firm, orderId, type, flags, price, quantity));
+    return appliedCount;
   }
 
-  private int applyReduce(int firm, long targetId, int quantity) {
-    long target = OrderStore.findOrder(base, firm, targetId);
-    if (target == NULL) {
-      return ResultCode.UNKNOWN_ORDER;
+  private void reportSteps(int firstIndex, int reportedCount, StepListener listener) {
+    if (listener == NO_LISTENER) {
+      return;
     }
-    setRemoved(target, BookState.takeQuantity(base, target, quantity));
-    return ResultCode.ACCEPTED;
-  }
-
-  private int applyStepWithoutId(int firm, int type, long priceQuantity) {
-    if (type == OrderType.DISCONNECT_CANCEL) {
-      return recordMatch(matcher.startMassCancel(lastStep, firm, 0));
+    int endCount = appliedCount;
+    // The count is wound back, so that the listener finds its step in getLastStep.
+    for (appliedCount = reportedCount; appliedCount < endCount; ) {
+      int index = appliedCount++;
+      resultRecord = StepRecords.getRecord(base, index);
+      listener.onStep(firstIndex + index, getResultCode(index), getResultDetail());
     }
-    return type == OrderType.MALFORMED ? (int) (priceQuantity >>> 32) : ResultCode.INVALID_TYPE;
-  }
-
-  private void setRemoved(long order, int quantity) {
-    removedOrder = order;
-    resultDetail = (long) quantity << 32;
-  }
-
-  private int recordMatch(int resultCode) {
-    resultDetail |= matcher.getTradedQuantity();
-    if (resultCode == ResultCode.PENDING) {
-      stepLimit = lastStep;
-    }
-    return resultCode;
   }
 
   private void completeLongOrder(int index, StepListener listener) {
@@ -387,15 +385,5 @@ public final class OrderBook implements AutoCloseable {
       listener.onResume(index);
       events.setCount(0);
     }
-  }
-
-  private IllegalStateException createApplyException(int firm) {
-    if (firm >= firmCount) {
-      return new IllegalStateException("firm " + firm + " is not below firmCount " + firmCount);
-    }
-    return new IllegalStateException(
-        isPending()
-            ? "cannot apply a step while step " + lastStep + " is pending"
-            : "a round exceeds " + MAX_STEPS_PER_ROUND + " steps");
   }
 }

@@ -15,6 +15,8 @@ import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
 
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 
 /**
@@ -24,7 +26,7 @@ import dev.novara.protocol.VenueSettings;
  *
  * <pre>
  *  0  previous order of the level      24  next order in the hash chain or in a free list
- *  4  next order of the level          28  bits 0-15 firm, bit 16 side, bit 31 tombstone
+ *  4  next order of the level          28  bits 0-15 firm, bit 20 side, bit 31 tombstone
  *  8  client order id                  32  previous order of the firm
  * 16  quantity                         36  next order of the firm
  * 20  level
@@ -34,6 +36,11 @@ import dev.novara.protocol.VenueSettings;
  * changes in reverse order therefore restores each order to its position.
  */
 final class OrderStore {
+  /** An owner has the firm and the side in the bits where a step's header has them. */
+  static final long FIRM_MASK = StepBatch.packHeader(0xFFFF, 0, 0);
+
+  static final long OWNER_MASK = StepBatch.packHeader(0xFFFF, 0, OrderFlags.SELL);
+
   private static final int ID = 8;
   private static final int QUANTITY = 16;
   private static final int LEVEL = 20;
@@ -48,8 +55,6 @@ final class OrderStore {
 
   private static final int FIRM_BYTES = 16;
   private static final int TOMBSTONE = Integer.MIN_VALUE;
-  private static final int SIDE_SHIFT = 16;
-  private static final int FIRM_MASK = (1 << SIDE_SHIFT) - 1;
 
   private final BucketTable buckets;
   private final int firmCount;
@@ -62,8 +67,7 @@ final class OrderStore {
     if (layout.reserveRegion(firmCount, FIRM_BYTES) != BookMemory.FIRST_REGION) {
       throw new IllegalArgumentException("layout already has a region");
     }
-    recordCount =
-        settings.bookCapacity() + OrderBook.MAX_STEPS_PER_ROUND + UnlinkQueue.MAX_ORDERS_PER_ROUND;
+    recordCount = settings.bookCapacity() + OrderBook.MAX_STEPS_PER_ROUND;
     buckets = new BucketTable(layout, recordCount * 3 / 2);
     orderRegion = layout.reserveRegion(recordCount, ORDER_BYTES);
   }
@@ -85,11 +89,11 @@ final class OrderStore {
     return getInt(base + ORDER_COUNT);
   }
 
-  static long getLastId(long base, int firm) {
+  static long getLastId(long base, long firm) {
     return getLong(base + getFirmSentinel(firm) + FIRM_LAST_ID);
   }
 
-  static void setLastId(long base, int firm, long id) {
+  static void setLastId(long base, long firm, long id) {
     putLong(base + getFirmSentinel(firm) + FIRM_LAST_ID, id);
   }
 
@@ -109,12 +113,20 @@ final class OrderStore {
     return PriceTrie.getPrice(base, getLevel(base, order));
   }
 
+  static long getOwner(long base, long order) {
+    return getInt(base + order + OWNER);
+  }
+
+  static int unpackSide(long owner) {
+    return StepBatch.unpackFlags(owner) & OrderFlags.SELL;
+  }
+
   static int getFirm(long base, long order) {
-    return getInt(base + order + OWNER) & FIRM_MASK;
+    return StepBatch.unpackFirm(getOwner(base, order));
   }
 
   static int getSide(long base, long order) {
-    return (getInt(base + order + OWNER) >>> SIDE_SHIFT) & 1;
+    return unpackSide(getOwner(base, order));
   }
 
   /** Returns the successor in a level's queue, which starts and ends at the level itself. */
@@ -122,8 +134,8 @@ final class OrderStore {
     return skipTombstones(base, level, orderOrLevel, NEXT);
   }
 
-  static long getFirmSentinel(int firm) {
-    return (long) firm * FIRM_BYTES + (BookMemory.FIRST_REGION - FIRM_LAST_ID);
+  static long getFirmSentinel(long firm) {
+    return firm * FIRM_BYTES + (BookMemory.FIRST_REGION - FIRM_LAST_ID);
   }
 
   /** Returns the successor in a firm's list, which starts and ends at the firm's sentinel. */
@@ -132,8 +144,8 @@ final class OrderStore {
   }
 
   /** Returns the offset of the hash chain link that refers to the order, or else to NULL. */
-  static long findLink(long base, int firm, long id) {
-    long link = getBucket(base, firm, id);
+  static long findLink(long base, long bucket, long firm, long id) {
+    long link = bucket;
     long order = getReference(base, link);
     while ((getId(base, order) != id || getFirm(base, order) != firm) && order != NULL) {
       link = order + CHAIN;
@@ -143,12 +155,12 @@ final class OrderStore {
   }
 
   static long findLinkOf(long base, long order) {
-    return findLink(base, getFirm(base, order), getId(base, order));
+    return findLink(base, getBucketOf(base, order), getFirm(base, order), getId(base, order));
   }
 
   /** Returns the firm's order with {@code id}, or NULL. */
   static long findOrder(long base, int firm, long id) {
-    return getReference(base, findLink(base, firm, id));
+    return getReference(base, findLink(base, getBucket(base, firm, id), firm, id));
   }
 
   /** Returns the record that the next {@link #add} will use. */
@@ -157,15 +169,15 @@ final class OrderStore {
   }
 
   /** Appends an order to the queue of {@code level} and to its firm's list. */
-  static void add(long base, int firm, long id, int side, long level, int quantity) {
+  static void add(long base, long bucket, long owner, long id, long level, int quantity) {
     long order = getFreeOrder(base);
     putReference(base, FREE_ORDER, getReference(base, order + CHAIN));
     putLong(base + order + ID, id);
     putInt(base + order + QUANTITY, quantity);
     putReference(base, order + LEVEL, level);
-    putInt(base + order + OWNER, firm | side << SIDE_SHIFT);
-    addToChain(base, order, firm, id);
-    append(base, order, getFirmSentinel(firm), FIRM_PREVIOUS, FIRM_NEXT);
+    putInt(base + order + OWNER, (int) owner);
+    addToChain(base, order, bucket);
+    append(base, order, getFirmSentinel(owner & FIRM_MASK), FIRM_PREVIOUS, FIRM_NEXT);
     append(base, order, level, PREVIOUS, NEXT);
     addToOrderCount(base, 1);
     PriceTrie.addQuantity(base, level, quantity);
@@ -222,15 +234,14 @@ final class OrderStore {
   }
 
   static void undoRemove(long base, long order) {
-    if (isTombstone(base, order)) {
-      toggleTombstone(base, order);
-    } else {
-      relink(base, order, PREVIOUS, NEXT);
-      relink(base, order, FIRM_PREVIOUS, FIRM_NEXT);
-    }
-    addToChain(base, order, getFirm(base, order), getId(base, order));
-    addToOrderCount(base, 1);
-    PriceTrie.addQuantity(base, getLevel(base, order), getQuantity(base, order));
+    relink(base, order, PREVIOUS, NEXT);
+    relink(base, order, FIRM_PREVIOUS, FIRM_NEXT);
+    addToIndexes(base, order);
+  }
+
+  static void undoTombstone(long base, long order) {
+    toggleTombstone(base, order);
+    addToIndexes(base, order);
   }
 
   static void undoReduce(long base, long order, int quantity) {
@@ -243,8 +254,18 @@ final class OrderStore {
     return getInt(base + order + PREVIOUS) + getInt(base + order + FIRM_NEXT);
   }
 
-  static long getBucket(long base, int firm, long id) {
+  static long getBucket(long base, long firm, long id) {
     return BucketTable.getBucket(base, ORDER_BUCKETS, id, firm);
+  }
+
+  private static long getBucketOf(long base, long order) {
+    return getBucket(base, getFirm(base, order), getId(base, order));
+  }
+
+  private static void addToIndexes(long base, long order) {
+    addToChain(base, order, getBucketOf(base, order));
+    addToOrderCount(base, 1);
+    PriceTrie.addQuantity(base, getLevel(base, order), getQuantity(base, order));
   }
 
   /** Removes the order from its hash chain, the order count and the trie's totals. */
@@ -274,8 +295,7 @@ final class OrderStore {
     putInt(base + ORDER_COUNT, getOrderCount(base) + delta);
   }
 
-  private static void addToChain(long base, long order, int firm, long id) {
-    long bucket = getBucket(base, firm, id);
+  private static void addToChain(long base, long order, long bucket) {
     putReference(base, order + CHAIN, getReference(base, bucket));
     putReference(base, bucket, order);
   }

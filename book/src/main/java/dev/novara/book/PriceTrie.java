@@ -56,7 +56,8 @@ final class PriceTrie {
   private static final int PARENT = 24;
   private static final int NODE_BYTES = 28;
 
-  private static final long ONE_REFERENCE = 1L << 56;
+  private static final int REFERENCE_BITS = 8;
+  private static final long ONE_REFERENCE = 1L << (Long.SIZE - REFERENCE_BITS);
   private static final long QUANTITY_MASK = ONE_REFERENCE - 1;
   private static final int ROOT_KEY = 0;
   private static final int MAX_RETAINED_LEVELS = 1024;
@@ -73,9 +74,8 @@ final class PriceTrie {
   /** Reserves room for the worst case, in which no two levels share a parent. */
   PriceTrie(BookMemory.Layout layout, int orderCapacity) {
     retainedLimit = Math.min(orderCapacity, MAX_RETAINED_LEVELS);
-    int retainedCount = retainedLimit + UnlinkQueue.MAX_ORDERS_PER_ROUND;
-    int levelCapacity = orderCapacity + retainedCount + OrderBook.MAX_STEPS_PER_ROUND;
-    int maxRetainedCount = Math.min(levelCapacity, retainedCount + UndoLog.MAX_CHANGES_PER_ROUND);
+    int levelCapacity = orderCapacity + retainedLimit + OrderBook.MAX_STEPS_PER_ROUND;
+    int maxRetainedCount = Math.min(levelCapacity, retainedLimit + UndoLog.MAX_CHANGES_PER_ROUND);
     queueLength = BitUtil.findNextPositivePowerOfTwo(maxRetainedCount);
     queueRegion = layout.reserveRegion(queueLength, Integer.BYTES);
     int nodeCount = 1;
@@ -96,7 +96,7 @@ final class PriceTrie {
     putInt(base + RETAINED_LIMIT, retainedLimit);
     putReference(base, FREE_NODE, nodeRegion);
     BookMemory.linkRecords(base, nodeRegion, nodeCapacity, NODE_BYTES, CHAIN);
-    addToTotal(base, allocateNode(base, ROOT_KEY, NULL), ONE_REFERENCE);
+    addToTotal(base, allocateNode(base, ROOT_KEY), ONE_REFERENCE);
   }
 
   static int getLevelKey(int price) {
@@ -156,29 +156,22 @@ final class PriceTrie {
   }
 
   static void addQuantity(long base, long level, long quantity) {
-    long parent = getParent(base, level);
-    long bitmap = getBitmap(base, parent);
-    putLong(base + parent + BITMAP, bitmap | 1L << getKey(base, level));
-    addToTotal(base, level, quantity);
-    addToInnerTotals(base, parent, quantity);
-    if (bitmap == 0) {
-      toggleAncestorBits(base, parent);
+    long total = getLong(base + level + TOTAL);
+    putLong(base + level + TOTAL, total + quantity);
+    addToInnerTotals(base, getParent(base, level), quantity);
+    if (total << REFERENCE_BITS == 0) {
+      toggleAncestorBits(base, level);
     }
   }
 
   static void subtractQuantity(long base, long level, long quantity) {
-    long parent = getParent(base, level);
     long total = addToTotal(base, level, -quantity);
-    addToInnerTotals(base, parent, -quantity);
-    // Near the spread a branch on emptiness would be unpredictable.
-    long emptyBit = ((total & QUANTITY_MASK) - 1) >>> 63;
-    long bitmap = getBitmap(base, parent) ^ (emptyBit << getKey(base, level));
-    putLong(base + parent + BITMAP, bitmap);
-    if (total == 0) {
-      retainLevel(base, level);
-    }
-    if (bitmap == 0) {
-      toggleAncestorBits(base, parent);
+    addToInnerTotals(base, getParent(base, level), -quantity);
+    if (total << REFERENCE_BITS == 0) {
+      if (total == 0) {
+        retainLevel(base, level);
+      }
+      toggleAncestorBits(base, level);
     }
   }
 
@@ -188,10 +181,6 @@ final class PriceTrie {
     int excessCount = getInt(base + RETAINED_TAIL) - head - getInt(base + RETAINED_LIMIT);
     for (; excessCount > 0; excessCount--) {
       long node = getReference(base, getQueueSlot(base, head++));
-      if (getQuantity(base, node) == 0 && getReference(base, node + NEXT) != node) {
-        // Its queue still holds a tombstone.
-        retainLevel(base, node);
-      }
       // The totals above MAX_SUM_HEIGHT hold no quantity, but a node with quantity has children.
       while (addToTotal(base, node, -ONE_REFERENCE) == 0) {
         freeNode(base, node);
@@ -245,7 +234,7 @@ final class PriceTrie {
     addToTotal(base, getParent(base, node), delta);
   }
 
-  /** Propagates a change between empty and occupied from the inner {@code node} upward. */
+  /** Propagates a change between empty and occupied from {@code node} upward. */
   private static void toggleAncestorBits(long base, long node) {
     for (long parent = getParent(base, node); parent != NULL; parent = getParent(base, parent)) {
       long bit = 1L << getKey(base, node);
@@ -258,23 +247,30 @@ final class PriceTrie {
     }
   }
 
+  /** Allocates the level and each missing ancestor. */
   private static long createLevel(long base, int key) {
-    long level = createNode(base, key);
+    long level = allocateNode(base, key);
     putReference(base, level + PREVIOUS, level);
     putReference(base, level + NEXT, level);
-    return level;
-  }
-
-  private static long createNode(long base, int key) {
-    long parent = findNode(base, key >>> DIGIT_BITS);
-    if (parent == NULL) {
-      parent = createNode(base, key >>> DIGIT_BITS);
+    for (long node = level; ; ) {
+      int parentKey = getKey(base, node) >>> DIGIT_BITS;
+      long parent = findNode(base, parentKey);
+      if (parent != NULL) {
+        setParent(base, node, parent);
+        return level;
+      }
+      parent = allocateNode(base, parentKey);
+      setParent(base, node, parent);
+      node = parent;
     }
-    addToTotal(base, parent, ONE_REFERENCE);
-    return allocateNode(base, key, parent);
   }
 
-  private static long allocateNode(long base, int key, long parent) {
+  private static void setParent(long base, long node, long parent) {
+    putReference(base, node + PARENT, parent);
+    addToTotal(base, parent, ONE_REFERENCE);
+  }
+
+  private static long allocateNode(long base, int key) {
     long node = getReference(base, FREE_NODE);
     if (node == NULL) {
       throw new IllegalStateException("all price trie nodes are in use");
@@ -284,7 +280,6 @@ final class PriceTrie {
     putLong(base + node + BITMAP, 0);
     putInt(base + node + KEY, key);
     putReference(base, node + CHAIN, getReference(base, bucket));
-    putReference(base, node + PARENT, parent);
     putReference(base, bucket, node);
     putInt(base + NODE_COUNT, getNodeCount(base) + 1);
     return node;

@@ -5,7 +5,8 @@ package dev.novara.book;
 public interface StepListener {
   /**
    * Called once for each step, with the first response that the sequencer gave for it. The book's
-   * {@link OrderBook#getEvents() events} are those of this step so far.
+   * {@link OrderBook#getEvents() events} are those of this step so far, and its result getters and
+   * last step describe this step. Its orders may already reflect later steps.
    *
    * @param index the position of the step in its batch
    */

@@ -9,27 +9,25 @@ import static org.agrona.UnsafeApi.putLong;
 
 /**
  * The changes since the last commit. A change is one word: its kind in bits 0-1, an order's offset
- * or a firm in bits 2-31, and a quantity in bits 32-63. A LAST_ID word follows the earlier id.
+ * in bits 2-31, and a quantity in bits 32-63. Tombstones are in the {@link UnlinkQueue} instead.
  */
 final class UndoLog {
   /** A step makes a change for each unit of work, and a replace also removes and adds an order. */
   static final int MAX_CHANGES_PER_ROUND =
       OrderBook.MAX_STEPS_PER_ROUND * (Matcher.WORK_BUDGET + 2);
 
-  private static final int LAST_ID = 0;
-  private static final int ADD = 1;
-  private static final int REMOVE = 2;
-  private static final int REDUCE = 3;
-  private static final int KIND_BITS = 2;
-  private static final int KIND_MASK = (1 << KIND_BITS) - 1;
+  private static final int ADD = 0;
+  private static final int REMOVE = 1;
+  private static final int REDUCE = 2;
+  private static final int KIND_MASK = 3;
 
   private final int region;
 
   UndoLog(BookMemory.Layout layout, int orderCapacity) {
-    // A step writes two words for its id, one for an add and one for a partial fill. Each other
+    // A step writes one word for an add and one for a partial fill. Each other
     // word removes an order that rested at the last commit or that a step added.
     int stepCount = OrderBook.MAX_STEPS_PER_ROUND;
-    int wordCount = 4 * stepCount + Math.min(MAX_CHANGES_PER_ROUND, orderCapacity + stepCount);
+    int wordCount = 2 * stepCount + Math.min(MAX_CHANGES_PER_ROUND, orderCapacity + stepCount);
     region = layout.reserveRegion(wordCount, Long.BYTES);
   }
 
@@ -50,13 +48,6 @@ final class UndoLog {
     pushWord(base, (long) quantity << 32 | order | REDUCE);
   }
 
-  static void recordLastId(long base, int firm, long earlierId) {
-    long end = getReference(base, UNDO_END);
-    putLong(base + end, earlierId);
-    putLong(base + end + Long.BYTES, (long) firm << KIND_BITS | LAST_ID);
-    putReference(base, UNDO_END, end + 2 * Long.BYTES);
-  }
-
   static void clear(long base) {
     putReference(base, UNDO_END, getReference(base, UNDO_START));
   }
@@ -70,8 +61,7 @@ final class UndoLog {
       switch ((int) word & KIND_MASK) {
         case ADD -> OrderStore.undoAdd(base, operand);
         case REMOVE -> OrderStore.undoRemove(base, operand);
-        case REDUCE -> OrderStore.undoReduce(base, operand, (int) (word >>> 32));
-        default -> OrderStore.setLastId(base, operand >>> KIND_BITS, popWord(base));
+        default -> OrderStore.undoReduce(base, operand, (int) (word >>> 32));
       }
     }
   }

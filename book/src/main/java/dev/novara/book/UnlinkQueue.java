@@ -1,54 +1,51 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.UNLINK_COMMITTED;
-import static dev.novara.book.BookMemory.UNLINK_HEAD;
-import static dev.novara.book.BookMemory.UNLINK_RING;
-import static dev.novara.book.BookMemory.UNLINK_TAIL;
-import static org.agrona.UnsafeApi.getInt;
-import static org.agrona.UnsafeApi.putInt;
+import static dev.novara.book.BookMemory.UNLINK_END;
+import static dev.novara.book.BookMemory.UNLINK_QUEUE;
+import static dev.novara.book.BookMemory.getReference;
+import static dev.novara.book.BookMemory.putReference;
 
 /**
- * The canceled orders that are still linked into their level's queue and their firm's list, as
- * tombstones. An old order's four neighbors are rarely cached, so its unlinking waits for the
- * commit of the next round. There it follows the response, and the stores' cache misses overlap.
- *
- * <p>The ring holds the last committed round's orders, then the current round's.
+ * The orders that the current round canceled. They stay linked into their level's queue and their
+ * firm's list, as tombstones. An old order's four neighbors are rarely cached, so its unlinking
+ * waits for the commit. There it follows the response, and the stores' cache misses overlap.
  */
 final class UnlinkQueue {
   /** Further cancels of a round unlink at once. It bounds the tombstones that a scan can meet. */
-  static final int MAX_ORDERS_PER_ROUND = 64;
+  static final int MAX_ORDERS_PER_ROUND = 256;
 
-  private static final int RING_LENGTH = 2 * MAX_ORDERS_PER_ROUND;
-
-  static final int RING_BYTES = RING_LENGTH * Integer.BYTES;
+  static final int REGION_BYTES = MAX_ORDERS_PER_ROUND * Integer.BYTES;
 
   private UnlinkQueue() {}
 
-  static boolean hasRoom(long base) {
-    return getInt(base + UNLINK_TAIL) - getInt(base + UNLINK_COMMITTED) < MAX_ORDERS_PER_ROUND;
+  static void clear(long base) {
+    putReference(base, UNLINK_END, UNLINK_QUEUE);
+  }
+
+  static int getFreeCount(long base) {
+    return (UNLINK_QUEUE + REGION_BYTES - (int) getReference(base, UNLINK_END)) >> 2;
   }
 
   static void add(long base, long order) {
-    int tail = getInt(base + UNLINK_TAIL);
-    putInt(base + UNLINK_TAIL, tail + 1);
-    BookMemory.putReference(base, getSlot(tail), order);
+    long end = getReference(base, UNLINK_END);
+    putReference(base, UNLINK_END, end + Integer.BYTES);
+    putReference(base, end, order);
   }
 
-  /** Frees the previous round's orders. The current round's take their position. */
   static void commit(long base) {
-    int end = getInt(base + UNLINK_COMMITTED);
-    for (int position = getInt(base + UNLINK_HEAD); position != end; position++) {
-      OrderStore.freeTombstone(base, BookMemory.getReference(base, getSlot(position)));
+    long end = getReference(base, UNLINK_END);
+    for (long entry = UNLINK_QUEUE; entry != end; entry += Integer.BYTES) {
+      OrderStore.freeTombstone(base, getReference(base, entry));
     }
-    putInt(base + UNLINK_HEAD, end);
-    putInt(base + UNLINK_COMMITTED, getInt(base + UNLINK_TAIL));
+    clear(base);
   }
 
+  /** Precedes the undo log's changes: a tombstone was the last change to its order. */
   static void rollback(long base) {
-    putInt(base + UNLINK_TAIL, getInt(base + UNLINK_COMMITTED));
-  }
-
-  private static long getSlot(int position) {
-    return UNLINK_RING + (long) (position & (RING_LENGTH - 1)) * Integer.BYTES;
+    long end = getReference(base, UNLINK_END);
+    for (long entry = UNLINK_QUEUE; entry != end; entry += Integer.BYTES) {
+      OrderStore.undoTombstone(base, getReference(base, entry));
+    }
+    clear(base);
   }
 }

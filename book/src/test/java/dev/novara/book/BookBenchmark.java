@@ -2,14 +2,13 @@ package dev.novara.book;
 
 import static dev.novara.book.FlowGenerator.ROUND_STEPS;
 
-import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import java.util.Arrays;
 import java.util.Locale;
 
 /**
- * Times the book as the sequencer calls it: prefetch, 40 steps with undo, commit. Each argument is
- * a {@link FlowShape}. A book's cost depends on its history, so each run replays one long flow that
+ * Times the book as the sequencer calls it: stage, 40 steps with undo, commit. Each argument is a
+ * {@link FlowShape}. A book's cost depends on its history, so each run replays one long flow that
  * was generated beforehand, and must end in the generator's state. The first run is a warm-up.
  */
 public final class BookBenchmark {
@@ -63,23 +62,24 @@ public final class BookBenchmark {
 
   /** Applies the steps from {@code startIndex} to {@code endIndex - 1} as one round. */
   static void applyRound(OrderBook book, long[] words, int startIndex, int endIndex) {
-    book.prefetch(words, startIndex, endIndex);
     long sum = 0;
-    for (int index = startIndex; index < endIndex; index++) {
-      int offset = index * StepBatch.WORDS_PER_STEP;
-      int code = book.apply(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
-      sum += code + book.getResultDetail();
-      if (code == ResultCode.PENDING) {
+    while (startIndex < endIndex) {
+      book.stage(words, startIndex, endIndex);
+      int count = book.applyStaged(endIndex - startIndex);
+      for (int index = 0; index < count; index++) {
+        sum += book.getResultCode(index) + book.getResultDetail(index);
+      }
+      startIndex += count;
+      book.commit();
+      if (book.isPending()) {
         completeLongOrder(book);
       }
+      book.getEvents().setCount(0);
     }
-    book.commit();
-    book.getEvents().setCount(0);
     checksum += sum;
   }
 
   private static void completeLongOrder(OrderBook book) {
-    book.commit();
     do {
       book.getEvents().setCount(0);
     } while (!book.resume());

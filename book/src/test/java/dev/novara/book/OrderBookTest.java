@@ -145,14 +145,17 @@ class OrderBookTest {
   }
 
   @Test
-  void prefetchAcceptsAnyWordsAndChangesNothing() {
+  void stageAcceptsAnyWordsOfAKnownFirmAndChangesNothing() {
     try (var generator = new FlowGenerator(FlowShape.parse("resting=1e4,mid=1e9,spread=1e7"))) {
       generator.generatePreload();
       OrderBook wideBook = generator.getBook();
       long hash = wideBook.computeStateHash();
       long[] words = new SplittableRandom(1).longs(400_000).toArray();
+      for (int offset = 0; offset < words.length; offset += StepBatch.WORDS_PER_STEP) {
+        words[offset] &= ~0xFF00L;
+      }
       for (int step = 0; step < 90_000; step += 1000) {
-        wideBook.prefetch(words, step, step + 2000);
+        wideBook.stage(words, step, step + 1000);
       }
       assertThat(wideBook.computeStateHash()).isEqualTo(hash);
     }

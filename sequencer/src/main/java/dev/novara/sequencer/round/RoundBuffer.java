@@ -26,9 +26,6 @@ final class RoundBuffer {
   private final long[] timestamps;
   private final long[] keys;
 
-  /** For each applied request, its result code and its detail word. */
-  private final long[] results;
-
   private final StepBatch warmUpSteps = new StepBatch(2);
 
   private final byte[] firmLanes;
@@ -49,7 +46,6 @@ final class RoundBuffer {
     slotAddresses = new long[capacity];
     timestamps = new long[capacity];
     keys = new long[capacity];
-    results = new long[2 * capacity];
     VenueSettings venue = book.getSettings();
     firmLanes = new byte[venue.firmCount()];
     for (int firm = 0; firm < firmLanes.length; firm++) {
@@ -66,7 +62,7 @@ final class RoundBuffer {
     int selectedCount = sweeper.selectRequests(limit, slotAddresses);
     prefetchSlots(selectedCount);
     copyRequests(sweeper.getKeys(), selectedCount, cutoffNanos, commitNanos);
-    book.prefetch(words, 0, requestCount);
+    book.stage(words, 0, requestCount);
     return selectedCount - requestCount;
   }
 
@@ -74,24 +70,8 @@ final class RoundBuffer {
    * Applies requests up to index {@code endIndex}. Returns false if a long order ended the round.
    */
   boolean applyRequests(int endIndex) {
-    for (int index = appliedCount; index < endIndex; index++) {
-      long[] stepWords = words;
-      long offset = (long) index * WORDS_PER_STEP;
-      int code =
-          book.apply(
-              getLong(stepWords, offset),
-              getLong(stepWords, offset + 1),
-              getLong(stepWords, offset + 2),
-              getLong(stepWords, offset + 3));
-      putLong(results, 2L * index, code);
-      putLong(results, 2L * index + 1, book.getResultDetail());
-      if (code == ResultCode.PENDING) {
-        appliedCount = index + 1;
-        return false;
-      }
-    }
-    appliedCount = endIndex;
-    return true;
+    appliedCount = book.applyStaged(endIndex);
+    return !book.isPending();
   }
 
   /**
@@ -104,9 +84,9 @@ final class RoundBuffer {
     for (int index = 0; index < count; index++) {
       long slot = getLong(slotAddresses, index);
       long key = getLong(keys, index);
-      int code = (int) getLong(results, 2L * index);
+      int code = book.getResultCode(index);
       memory.putLong(slot + LaneLayout.STEP_OFFSET, ++step);
-      memory.putLong(slot + LaneLayout.DETAIL_OFFSET, getLong(results, 2L * index + 1));
+      memory.putLong(slot + LaneLayout.DETAIL_OFFSET, book.getResultDetail(index));
       memory.putLongRelease(
           slot + LaneLayout.RESPONSE_OFFSET,
           LaneLayout.packResponse(epoch, LaneLayout.getTag(key), code));
@@ -122,7 +102,7 @@ final class RoundBuffer {
     warmUpSteps.add(firm, OrderType.CANCEL, 0, orderId + 1, 0, 0, orderId);
     System.arraycopy(warmUpSteps.getWords(), 0, words, 0, warmUpSteps.getWords().length);
     appliedCount = 0;
-    book.prefetch(words, 0, warmUpSteps.getCount());
+    book.stage(words, 0, warmUpSteps.getCount());
     applyRequests(warmUpSteps.getCount());
     book.rollback();
   }

@@ -1,0 +1,87 @@
+package dev.novara.book;
+
+import static dev.novara.book.BookMemory.NULL;
+import static dev.novara.protocol.OrderFlags.SELF_TRADE_PREVENTION;
+
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
+
+/** Checks and applies a step of any type, by the rules of {@code docs/matching.md}. */
+final class StepRules {
+  private final long base;
+  private final Matcher matcher;
+
+  StepRules(long base, Matcher matcher) {
+    this.base = base;
+    this.matcher = matcher;
+  }
+
+  /** Applies {@code record} as step number {@code step}, and returns its result code. */
+  int applyStep(long record, long step) {
+    long header = StepRecords.getHeader(record);
+    int firm = StepBatch.unpackFirm(header);
+    long lastId = OrderStore.getLastId(base, firm);
+    long orderId = StepRecords.getOrderId(record);
+    int type = StepBatch.unpackType(header);
+    StepRecords.setEarlierId(record, lastId);
+    StepRecords.setDetail(record, 0);
+    int resultCode;
+    if (type == OrderType.DISCONNECT_CANCEL) {
+      resultCode = matcher.startMassCancel(step, firm, 0);
+    } else if (type == OrderType.MALFORMED) {
+      resultCode = StepRecords.getQuantity(record);
+    } else if (type > OrderType.MASS_CANCEL) {
+      resultCode = ResultCode.INVALID_TYPE;
+    } else if (orderId <= lastId) {
+      StepRecords.setDetail(record, lastId);
+      resultCode = ResultCode.DUPLICATE_ID;
+    } else {
+      OrderStore.setLastId(base, firm, orderId);
+      resultCode = applyRequest(record, step, firm, type, StepBatch.unpackFlags(header));
+    }
+    StepRecords.setResultCode(record, resultCode);
+    return resultCode;
+  }
+
+  private int applyRequest(long record, long step, int firm, int type, int flags) {
+    long orderId = StepRecords.getOrderId(record);
+    int price = StepRecords.getPrice(record);
+    int quantity = StepRecords.getQuantity(record);
+    if (type == OrderType.MASS_CANCEL) {
+      return matcher.startMassCancel(step, firm, orderId);
+    }
+    if (type == OrderType.CANCEL) {
+      return reduceTarget(record, firm, Integer.MAX_VALUE);
+    }
+    if (price <= 0 && type != OrderType.MARKET && type != OrderType.REDUCE) {
+      return ResultCode.INVALID_PRICE;
+    }
+    if (quantity <= 0) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    if (type == OrderType.REDUCE) {
+      return reduceTarget(record, firm, quantity);
+    }
+    if (type == OrderType.REPLACE) {
+      if (reduceTarget(record, firm, Integer.MAX_VALUE) == ResultCode.UNKNOWN_ORDER) {
+        return ResultCode.UNKNOWN_ORDER;
+      }
+      type = OrderType.LIMIT;
+      flags =
+          (flags & SELF_TRADE_PREVENTION) | OrderStore.getSide(base, StepRecords.getTarget(record));
+    }
+    int resultCode = matcher.startOrder(step, firm, orderId, type, flags, price, quantity);
+    StepRecords.setDetail(record, StepRecords.getDetail(record) | matcher.getTradedQuantity());
+    return resultCode;
+  }
+
+  private int reduceTarget(long record, int firm, int quantity) {
+    long target = OrderStore.findOrder(base, firm, StepRecords.getTargetId(record));
+    if (target == NULL) {
+      return ResultCode.UNKNOWN_ORDER;
+    }
+    StepRecords.setRemoved(record, target, BookState.takeQuantity(base, target, quantity));
+    return ResultCode.ACCEPTED;
+  }
+}
