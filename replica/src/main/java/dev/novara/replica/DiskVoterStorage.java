@@ -6,6 +6,7 @@ import dev.novara.consensus.VoterStorage;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.ReplicaDirectory;

@@ -7,6 +7,7 @@ import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.feed.VoterView;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.List;

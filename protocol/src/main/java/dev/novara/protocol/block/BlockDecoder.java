@@ -6,6 +6,7 @@ import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockDecoder {
   private @Nullable StepDecoder stepDecoder;
+  private StepBatch ownSteps = new StepBatch(0);
+
+  /** As the other form, into a batch that grows as needed and is valid until the next call. */
+  public StepBatch decodeSteps(BlockHeader block) {
+    if (block.getStepCount() > ownSteps.getCapacity()) {
+      ownSteps = new StepBatch(BitUtil.findNextPositivePowerOfTwo(block.getStepCount()));
+    }
+    decodeSteps(block, ownSteps);
+    return ownSteps;
+  }
 
   /**
    * Replaces the content of {@code steps} with the block's steps, of which there may be none.

@@ -4,7 +4,6 @@ import dev.novara.book.OrderBook;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.runtime.Counters;
-import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.lang.System.Logger.Level;
@@ -14,8 +13,8 @@ import org.agrona.concurrent.status.AtomicCounter;
 
 /**
  * Applies the final blocks to the replica's book, one per duty cycle, and publishes their records.
- * It starts from the newest intact snapshot. Voting never waits for it, nor does it wait for a
- * subscriber.
+ * Without a subscriber it defers the records. It starts from the newest intact snapshot. Voting
+ * never waits for it, nor does it wait for a subscriber.
  */
 public final class Applier implements Agent, AutoCloseable {
   public static final String APPLIED_STEP_COUNTER = "applied_step";
@@ -34,8 +33,8 @@ public final class Applier implements Agent, AutoCloseable {
   private final FeedSettings settings;
   private final NanoClock clock;
   private final ReplicaDirectory directory;
-  private final BlockLog log;
   private final FeedRecordRing ring;
+  private final DeferredBlockQueue deferredBlocks;
   private final BookFollower follower;
   private final SnapshotTaker snapshots;
   private final QueryQueue queries;
@@ -56,8 +55,8 @@ public final class Applier implements Agent, AutoCloseable {
     this.settings = settings;
     this.clock = clock;
     this.directory = directory;
-    log = directory.getLog();
     ring = new FeedRecordRing(settings.liveRingCapacity());
+    deferredBlocks = new DeferredBlockQueue(ring);
     follower = new BookFollower(venue, directory, ring);
     snapshots = new SnapshotTaker(settings, replicaIndex, directory, clock);
     queries = new QueryQueue(clock);
@@ -97,18 +96,19 @@ public final class Applier implements Agent, AutoCloseable {
 
   /** Returns the last applied step. Any thread may call it. */
   public long getAppliedStep() {
-    return ring.getCompleteStep();
+    return appliedStep.get();
   }
 
   /** Frees the book and the ring. The feed server must have stopped. */
   @Override
   public void close() {
     follower.close();
+    deferredBlocks.close();
     ring.close();
     snapshots.close();
   }
 
-  /** Makes the applier record every step, even during a backlog. Any thread may call it. */
+  /** Makes the applier write the deferred records, and defer no more. Any thread may call it. */
   public void setHasSubscribers(boolean hasSubscribers) {
     if (this.hasSubscribers != hasSubscribers) {
       this.hasSubscribers = hasSubscribers;
@@ -132,14 +132,22 @@ public final class Applier implements Agent, AutoCloseable {
   }
 
   private int applyBlock() {
+    boolean isSubscribed = hasSubscribers;
+    if (isSubscribed && !deferredBlocks.isEmpty()) {
+      deferredBlocks.recordOldestBlock();
+      return 1;
+    }
     if (follower.readBlock()) {
-      long backlogSteps = log.getFlushedPosition().lastStep() - follower.getBlockLastStep();
-      if (backlogSteps > ring.getCapacity() && !hasSubscribers) {
-        // The backlog would overwrite these records, and nobody is reading them.
-        follower.skipBlock();
-        ring.restart(follower.getBlockLastStep() + 1);
-      } else {
+      boolean isSmall = follower.getBlock().getStepCount() < settings.minDeferredSteps();
+      if (deferredBlocks.isEmpty() && (isSubscribed || isSmall)) {
         follower.recordBlock();
+      } else {
+        deferredBlocks.applyBlock(follower);
+      }
+      if (isSmall) {
+        // A small block takes more memory than its records, so under light load the queue drains.
+        deferredBlocks.recordOldestBlock();
+        deferredBlocks.recordOldestBlock();
       }
       appliedStep.setRelease(follower.getBlockLastStep());
       hasLoggedFailure = false;
@@ -157,6 +165,7 @@ public final class Applier implements Agent, AutoCloseable {
       state = follower.seekNextBlock() ? State.FOLLOWING : State.RESTORING;
     } else if (follower.restoreBook(Long.MAX_VALUE)) {
       snapshots.onRestore(follower.getPosition());
+      deferredBlocks.clear();
       ring.restart(follower.getBlockLastStep() + 1);
       appliedStep.setRelease(follower.getBlockLastStep());
       state = State.FOLLOWING;

@@ -10,12 +10,10 @@ import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.ChainCursor;
 import dev.novara.protocol.block.LogPosition;
-import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
-import org.agrona.BitUtil;
 
 /** A book that follows the final blocks of the log and writes their records to a ring. */
 final class BookFollower implements AutoCloseable {
@@ -25,14 +23,17 @@ final class BookFollower implements AutoCloseable {
   private final LogReader reader;
   private final BlockDecoder decoder = new BlockDecoder();
   private final ChainCursor cursor = new ChainCursor();
-  private final StepListener recorder = new Recorder();
+  private final RecordWriter writer;
+  private final StepListener recorder;
+  private BlockHeader block = new BlockHeader();
   private StepBatch steps = new StepBatch(0);
   private int nextStepIndex;
-  private long recordIndex;
 
   BookFollower(VenueSettings venue, ReplicaDirectory directory, FeedRecordRing ring) {
     this.directory = directory;
     this.ring = ring;
+    writer = new RecordWriter(ring);
+    recorder = new Recorder(writer);
     book = new OrderBook(venue);
     reader = directory.getLog().newReader();
   }
@@ -78,21 +79,25 @@ final class BookFollower implements AutoCloseable {
    * @throws LogDamageException if it cannot be read
    */
   boolean readBlock() {
-    BlockHeader block = reader.readFinalBlock();
-    if (block == null) {
+    BlockHeader nextBlock = reader.readFinalBlock();
+    if (nextBlock == null) {
       return false;
     }
+    block = nextBlock;
     if (!cursor.isFollowedBy(block)) {
       throw new IllegalStateException(
           "final block " + block.getBlockIndex() + " does not follow " + cursor.getPosition());
     }
-    if (block.getStepCount() > steps.getCapacity()) {
-      steps = new StepBatch(BitUtil.findNextPositivePowerOfTwo(block.getStepCount()));
-    }
-    decoder.decodeSteps(block, steps);
+    steps = decoder.decodeSteps(block);
+    writer.beginBlock(block, steps);
     cursor.advanceTo(block);
     nextStepIndex = 0;
     return true;
+  }
+
+  /** Returns the block that {@link #readBlock} has just read. */
+  BlockHeader getBlock() {
+    return block;
   }
 
   long getBlockLastStep() {
@@ -111,9 +116,14 @@ final class BookFollower implements AutoCloseable {
 
   /** Applies and records the whole block, which may hold more records than the ring. */
   void recordBlock() {
-    book.applyAll(steps, recorder);
-    nextStepIndex = steps.getCount();
+    applyBlock(writer);
     publishRecords();
+  }
+
+  /** Applies the whole block, and passes its results to {@code sink}. */
+  void applyBlock(ResultSink sink) {
+    book.applyAll(steps, new Recorder(sink));
+    nextStepIndex = steps.getCount();
   }
 
   /** Applies one step, or one part of a long order, which adds at most 18 records. */
@@ -142,21 +152,16 @@ final class BookFollower implements AutoCloseable {
   }
 
   private final class Recorder implements StepListener {
+    private final ResultSink sink;
+
+    Recorder(ResultSink sink) {
+      this.sink = sink;
+    }
+
     @Override
     public void onStep(int index, int resultCode, long resultDetail) {
-      long[] words = steps.getWords();
-      int offset = index * StepBatch.WORDS_PER_STEP;
       boolean hasRemoved = resultDetail >>> 32 != 0 && !ResultCode.isRejection(resultCode);
-      long removedPrice = hasRemoved ? book.getRemovedPrice() : 0;
-      ring.append(
-          book.getLastStep(),
-          FeedRecord.packStepHeader(words[offset], resultCode),
-          words[offset + 1],
-          words[offset + 2],
-          words[offset + 3],
-          resultDetail,
-          removedPrice << 32 | cursor.getEpoch());
-      recordIndex = 0;
+      sink.addStep(index, resultCode, resultDetail, hasRemoved ? book.getRemovedPrice() : 0);
       onResume(index);
     }
 
@@ -165,14 +170,7 @@ final class BookFollower implements AutoCloseable {
       long[] words = book.getEvents().getWords();
       int endOffset = book.getEvents().getCount() * EventBatch.WORDS_PER_EVENT;
       for (int offset = 0; offset < endOffset; offset += EventBatch.WORDS_PER_EVENT) {
-        ring.append(
-            words[offset],
-            words[offset + 1],
-            words[offset + 2],
-            words[offset + 3],
-            words[offset + 4],
-            ++recordIndex,
-            cursor.getEpoch());
+        sink.addEvent(words[offset + 1], words[offset + 2], words[offset + 3], words[offset + 4]);
       }
     }
   }

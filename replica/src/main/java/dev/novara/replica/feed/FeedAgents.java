@@ -27,7 +27,6 @@ public final class FeedAgents implements AutoCloseable {
   public static final String REPLAYS_COUNTER = "feed_replays_total";
 
   private static final long APPLIER_SLEEP_NANOS = 500_000;
-  private static final long WORKER_SLEEP_NANOS = 2_000_000;
 
   private final Network network;
   private final Applier applier;
@@ -111,9 +110,9 @@ public final class FeedAgents implements AutoCloseable {
   public void startThreads(AgentThreads threads) {
     threads.start(applier, new SleepingIdleStrategy(APPLIER_SLEEP_NANOS), CpuAffinity.UNPINNED);
     threads.start(server, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
-    threads.start(queries, new SleepingIdleStrategy(WORKER_SLEEP_NANOS), CpuAffinity.UNPINNED);
+    threads.start(queries, queries.getSignal(), CpuAffinity.UNPINNED);
     for (Replayer replayer : replayers) {
-      threads.start(replayer, new SleepingIdleStrategy(WORKER_SLEEP_NANOS), CpuAffinity.UNPINNED);
+      threads.start(replayer, replayer.getSignal(), CpuAffinity.UNPINNED);
     }
   }
 

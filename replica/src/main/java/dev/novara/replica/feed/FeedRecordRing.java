@@ -40,6 +40,11 @@ final class FeedRecordRing implements AutoCloseable {
     return capacity;
   }
 
+  /** Returns the count of newest records that the writer cannot be overwriting. */
+  int getRetainedCount() {
+    return capacity - capacity / 8;
+  }
+
   /**
    * Starts a run at {@code firstStep} and invalidates every earlier position. The run begins with a
    * marker record of the step before it, which no reader is given.
@@ -65,7 +70,7 @@ final class FeedRecordRing implements AutoCloseable {
       long detail,
       long epochWord) {
     if (writePosition == writeLimit) {
-      writeLimit += capacity / 8;
+      writeLimit += capacity - getRetainedCount();
       oldestPosition = Math.max(oldestPosition, writeLimit - capacity);
       // Readers must see the new oldest position before any store that overwrites a record.
       VarHandle.storeStoreFence();

@@ -87,6 +87,9 @@ final class FeedServer implements Agent, Network.Handler {
       hasQuery |= session.hasQuery();
       collectSubscription(session);
     }
+    if (hasQuery) {
+      queries.getSignal().signal();
+    }
     scheduler.assignRings(subscriptions, nowNanos);
     if (!subscriptions.isEmpty()) {
       workCount += serveSubscriptions(nowNanos);

@@ -6,6 +6,7 @@ package dev.novara.replica.feed;
  * @param snapshotIntervalSteps steps between two snapshots
  * @param snapshotChunkIntervalNanos the pause after each chunk of a snapshot is written
  * @param liveRingCapacity recent records that need no replay; a power of two, 64 or more
+ * @param minDeferredSteps the fewest steps of a block whose records wait for a subscriber
  * @param replayRingCapacity the same for each replay, which its subscribers share
  * @param replaySlotCount replays that run at once, each with a thread and a scratch book
  * @param replaySliceNanos how long a replay may deliver while another one waits for its slot
@@ -15,18 +16,21 @@ public record FeedSettings(
     long snapshotIntervalSteps,
     long snapshotChunkIntervalNanos,
     int liveRingCapacity,
+    int minDeferredSteps,
     int replayRingCapacity,
     int replaySlotCount,
     long replaySliceNanos,
     long heartbeatIntervalNanos) {
+  /** The longest sleep of a worker that the server does not signal. It also delays a stop. */
+  static final long WORKER_IDLE_NANOS = 100_000_000;
 
   public static FeedSettings createDefault(long snapshotIntervalSteps) {
     return new FeedSettings(
-        snapshotIntervalSteps, 5_000_000, 1 << 20, 1 << 18, 2, 2_000_000_000, 100_000_000);
+        snapshotIntervalSteps, 5_000_000, 1 << 20, 64, 1 << 18, 2, 2_000_000_000, 100_000_000);
   }
 
   /** Returns settings that allocate little, for tests and simulation. */
   public static FeedSettings createSmall(long snapshotIntervalSteps) {
-    return new FeedSettings(snapshotIntervalSteps, 100_000, 256, 256, 1, 20_000_000, 2_000_000);
+    return new FeedSettings(snapshotIntervalSteps, 100_000, 256, 3, 256, 1, 20_000_000, 2_000_000);
   }
 }

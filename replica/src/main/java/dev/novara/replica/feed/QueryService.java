@@ -19,6 +19,7 @@ import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
@@ -39,8 +40,8 @@ final class QueryService implements Agent, AutoCloseable {
   private final VoteSigner signer;
   private final QueryQueue diskQueries;
   private final BlockDecoder decoder = new BlockDecoder();
+  private final WakeUpSignal signal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
   private @Nullable LogReader reader;
-  private StepBatch steps = new StepBatch(0);
 
   QueryService(
       VenueSettings venue,
@@ -72,6 +73,11 @@ final class QueryService implements Agent, AutoCloseable {
     if (reader != null) {
       reader.close();
     }
+  }
+
+  /** Returns the idle strategy, which the server signals while a query is open. */
+  WakeUpSignal getSignal() {
+    return signal;
   }
 
   /** Returns whether the replica may expose anything but its status. */
@@ -172,10 +178,7 @@ final class QueryService implements Agent, AutoCloseable {
 
   private byte[] encodeVote(long step, FirmAccess access) {
     BlockHeader block = readFinalBlock(step);
-    if (steps.getCapacity() < block.getStepCount()) {
-      steps = new StepBatch(BlockHeader.MAX_STEPS);
-    }
-    decoder.decodeSteps(block, steps);
+    StepBatch steps = decoder.decodeSteps(block);
     int index = Math.toIntExact(step - block.getFirstStep());
     refuseUnless(
         access.ownsStep(steps.getWords()[index * StepBatch.WORDS_PER_STEP]), FeedError.FORBIDDEN);

@@ -28,16 +28,18 @@ final class ReplayScheduler {
   }
 
   void assignRings(List<Subscription> subscriptions, long nowNanos) {
-    applier.setHasSubscribers(!subscriptions.isEmpty());
+    boolean hasReader = false;
     Subscription longestWaiter = null;
     for (int index = 0; index < subscriptions.size(); index++) {
       Subscription subscription = subscriptions.get(index);
+      hasReader |= !subscription.isFinalityOnly();
       if (!assignRing(subscription, nowNanos)
           && (longestWaiter == null
               || subscription.getDetachedNanos() - longestWaiter.getDetachedNanos() < 0)) {
         longestWaiter = subscription;
       }
     }
+    applier.setHasSubscribers(hasReader);
     Replayer available = stopUnusedReplays(nowNanos);
     if (longestWaiter != null && available != null) {
       startReplay(available, longestWaiter, subscriptions, nowNanos);
@@ -111,6 +113,7 @@ final class ReplayScheduler {
         continue;
       }
       replay.hasSubscriber = false;
+      replayer.getSignal().signal();
       if (replay.isDelivering && !replay.isSliceStarted) {
         // A slice is at least as long as its start-up, so half of a slot's time is useful.
         replay.isSliceStarted = true;

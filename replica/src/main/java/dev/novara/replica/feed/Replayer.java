@@ -2,6 +2,7 @@ package dev.novara.replica.feed;
 
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.FeedError;
+import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.ReplicaDirectory;
 import org.agrona.concurrent.Agent;
@@ -22,6 +23,7 @@ final class Replayer implements Agent, AutoCloseable {
   private final ReplicaDirectory directory;
   private final NanoClock clock;
   private final FeedRecordRing ring;
+  private final WakeUpSignal signal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
   private volatile @Nullable Replay requestedReplay;
   private @Nullable Replay currentReplay;
   private @Nullable BookFollower follower;
@@ -33,6 +35,11 @@ final class Replayer implements Agent, AutoCloseable {
     this.venue = venue;
     this.directory = directory;
     ring = new FeedRecordRing(ringCapacity);
+  }
+
+  /** Returns the idle strategy, which the server signals while a replay has a subscriber. */
+  WakeUpSignal getSignal() {
+    return signal;
   }
 
   /** For the server's thread. */

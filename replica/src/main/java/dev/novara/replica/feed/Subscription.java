@@ -97,9 +97,13 @@ final class Subscription {
     return ring != null;
   }
 
+  boolean isFinalityOnly() {
+    return filter == FeedFilter.FINALITY_ONLY;
+  }
+
   /** A client that is not reading gets no new replay. */
   boolean needsRecords() {
-    return filter != FeedFilter.FINALITY_ONLY
+    return !isFinalityOnly()
         && error == null
         && (ring != null || replay != null || sender.hasRoom());
   }

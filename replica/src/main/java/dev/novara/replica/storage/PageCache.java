@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.novara.protocol.runtime.Libc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -20,15 +21,15 @@ final class PageCache {
   private static final int POSIX_FADV_DONTNEED = 4;
 
   private static final MethodHandle OPEN =
-      linkFunction(
+      Libc.findFunction(
           "open",
           FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
           Linker.Option.firstVariadicArg(2));
   private static final MethodHandle ADVISE =
-      linkFunction(
+      Libc.findFunction(
           "posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle CLOSE =
-      linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
+      Libc.findFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
   private PageCache() {}
 
@@ -43,12 +44,5 @@ final class PageCache {
     } catch (Throwable throwable) {
       throw new IllegalStateException("cannot evict " + path + " from the page cache", throwable);
     }
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(
-      String name, FunctionDescriptor descriptor, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
   }
 }

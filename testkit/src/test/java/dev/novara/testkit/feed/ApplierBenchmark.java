@@ -100,15 +100,23 @@ final class ApplierBenchmark {
         applier.doWork();
       }
       long appliedNanos = THREADS.getCurrentThreadCpuTime();
+      applier.setHasSubscribers(true);
+      int deferredCount = 0;
+      while (applier.doWork() > 0) {
+        deferredCount++;
+      }
+      long recordedNanos = THREADS.getCurrentThreadCpuTime();
       applier.getBook().writeSnapshot(OutputStream.nullOutputStream());
       double nanosPerStep = (double) (appliedNanos - startNanos) / lastStep;
       System.out.printf(
-          "  applier %s subscribers %.1f ns (%.1fM steps/s); copy of %d orders %.1f ms%n",
+          "  applier %s subscribers %.1f ns (%.1fM steps/s); %d deferred blocks %.1f ms; copy of %d orders %.1f ms%n",
           hasSubscribers ? "with" : "without",
           nanosPerStep,
           1000 / nanosPerStep,
+          deferredCount,
+          (recordedNanos - appliedNanos) / 1e6,
           applier.getBook().getRestingOrderCount(),
-          (THREADS.getCurrentThreadCpuTime() - appliedNanos) / 1e6);
+          (THREADS.getCurrentThreadCpuTime() - recordedNanos) / 1e6);
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.feed.Applier;
 import dev.novara.replica.feed.FeedAgents;
+import dev.novara.replica.feed.FeedSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -63,6 +64,41 @@ class FeedSubscriptionTest extends FeedFixture {
     log.addRandomBlocks(30);
     finalizeLog();
     checks.forEach(Runnable::run);
+  }
+
+  @Test
+  void deliversDeferredStepsWithoutReplay() {
+    ScriptedReplica replica = restartWithRingCapacity(4096);
+    // The rounds wrap the queue, and every fourth one overflows it.
+    for (int round = 0; round < 24; round++) {
+      log.addRandomBlocks(round % 4 == 3 ? 200 : 0);
+      int firstRowIndex = log.rows.size();
+      long fromStep = log.getLastStep() + 1;
+      log.addSweep(100);
+      while (log.rows.size() - firstRowIndex < 3000) {
+        log.addRandomBlocks(1);
+      }
+      if (round % 3 == 0) {
+        log.startEpoch();
+        log.addRandomBlocks(1);
+      }
+      applyLog();
+      checkAndEndSubscription(replica, fromStep);
+    }
+    assertThat(replica.getCounter(FeedAgents.REPLAYS_COUNTER)).isZero();
+  }
+
+  @Test
+  void replaysABlockThatOverflowsTheDeferredQueue() {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addSweep(3000);
+    long sweepStep = log.getLastStep();
+    log.addRestingOrders(1, 10);
+    applyLog();
+    checkAndEndSubscription(replica, sweepStep + 1);
+    assertThat(replica.getCounter(FeedAgents.REPLAYS_COUNTER)).isZero();
+    checkAndEndSubscription(replica, sweepStep);
+    assertThat(replica.getCounter(FeedAgents.REPLAYS_COUNTER)).isPositive();
   }
 
   @Test
@@ -191,5 +227,24 @@ class FeedSubscriptionTest extends FeedFixture {
     RecordingSubscriber later = subscribe(OPERATOR, fromStep, ALL);
     runUntilComplete(later);
     assertThat(later.rows).isEqualTo(log.getRows(fromStep));
+  }
+
+  private ScriptedReplica restartWithRingCapacity(int capacity) {
+    ScriptedReplica replica = replicas.getFirst();
+    replica.stop();
+    replica.settings =
+        new FeedSettings(
+            SNAPSHOT_INTERVAL_STEPS, 100_000, capacity, 3, 256, 1, 20_000_000, 2_000_000);
+    replica.start();
+    return replica;
+  }
+
+  private void checkAndEndSubscription(ScriptedReplica replica, long fromStep) {
+    RecordingSubscriber subscriber = subscribe(OPERATOR, fromStep, ALL);
+    runUntilComplete(subscriber);
+    assertThat(subscriber.rows).isEqualTo(log.getRows(fromStep));
+    assertThat(subscriber.client.getLastFailure()).isEmpty();
+    subscriber.client.unsubscribe();
+    runUntil(() -> replica.getCounter(FeedAgents.CONNECTIONS_COUNTER) == 0);
   }
 }

@@ -1,19 +1,19 @@
-package dev.novara.replica;
+package dev.novara.protocol.runtime;
 
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.concurrent.IdleStrategy;
 import org.jspecify.annotations.Nullable;
 
 /** Parks an idle thread until another one signals it, or until a timeout. */
-final class WakeUpSignal implements IdleStrategy {
+public final class WakeUpSignal implements IdleStrategy {
   private final long timeoutNanos;
   private volatile @Nullable Thread idleThread;
 
-  WakeUpSignal(long timeoutNanos) {
+  public WakeUpSignal(long timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
   }
 
-  void signal() {
+  public void signal() {
     LockSupport.unpark(idleThread);
   }
 

@@ -1,0 +1,47 @@
+package dev.novara.replica.feed;
+
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.feed.FeedRecord;
+
+/** Joins a block's steps with their results, and appends the records to a ring. */
+final class RecordWriter implements ResultSink {
+  private final FeedRecordRing ring;
+
+  private long[] stepWords = new long[0];
+  private long firstStep;
+  private long epoch;
+  private long step;
+  private long recordIndex;
+
+  RecordWriter(FeedRecordRing ring) {
+    this.ring = ring;
+  }
+
+  void beginBlock(BlockHeader block, StepBatch steps) {
+    stepWords = steps.getWords();
+    firstStep = block.getFirstStep();
+    epoch = block.getEpoch();
+  }
+
+  @Override
+  public void addStep(int index, int resultCode, long resultDetail, int removedPrice) {
+    long[] words = stepWords;
+    int offset = index * StepBatch.WORDS_PER_STEP;
+    step = firstStep + index;
+    recordIndex = 0;
+    ring.append(
+        step,
+        FeedRecord.packStepHeader(words[offset], resultCode),
+        words[offset + 1],
+        words[offset + 2],
+        words[offset + 3],
+        resultDetail,
+        (long) removedPrice << 32 | epoch);
+  }
+
+  @Override
+  public void addEvent(long header, long takerOrderId, long makerOrderId, long priceQuantity) {
+    ring.append(step, header, takerOrderId, makerOrderId, priceQuantity, ++recordIndex, epoch);
+  }
+}
