@@ -45,7 +45,9 @@ The columns had at most 1,500, 1,000 and 2,000 seeds per bug, so the small rates
 - **The code's second defence hides bugs.** A standby refuses a log that lacks a block which it knows
   to be final. `SWAP_MAJORITY` therefore restarts the standbys.
 - A grant before its promise is flushed was planted too, and no seed of 1,500 exposed it in the first
-  version. It was not pursued: the confirmation round and the rejoin rule already tolerate a lost promise.
+  version. The rejoin rule keeps a replica with a lost promise from voting, so no final block is lost. The
+  harm is that one sequencer can win the same epoch twice, if every granter loses its promise and the winner
+  restarts. A scenario cuts all power at the moment of the win, 30 times, and catches that.
 
 ## Bugs found
 

@@ -22,6 +22,7 @@ import org.agrona.concurrent.CachedNanoClock;
 /** Lanes in private memory, with production clients, sequencers and a guard on a manual clock. */
 final class LaneFixture {
   static final int BOUND_NANOS = 5000;
+  static final long START_NANOS = 1_000_000_000_000L;
 
   final CachedNanoClock clock = new CachedNanoClock();
   final ControlBlock control;
@@ -39,7 +40,7 @@ final class LaneFixture {
 
   LaneFixture(SharedMemory memory, LaneSettings settings) {
     Arena arena = Arena.ofAuto();
-    clock.update(1_000_000_000_000L);
+    clock.update(START_NANOS);
     controlSegment = arena.allocate(ControlBlock.SIZE_BYTES, Long.BYTES);
     control =
         ControlBlock.initialize(memory, controlSegment.address(), settings, 1, 1, clock.nanoTime());

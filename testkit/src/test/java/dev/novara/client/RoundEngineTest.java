@@ -12,6 +12,7 @@ import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.DecisionWord;
+import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import java.lang.foreign.ValueLayout;
@@ -22,6 +23,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundEngineTest {
   private static final int LANE_COUNT = 8;
@@ -137,6 +140,35 @@ class RoundEngineTest {
 
     assertThat(clients.get(1).countApplied()).isEqualTo(4);
     assertThat(client.answers.subList(0, 2)).allMatch(Answer::isBusy);
+  }
+
+  /** The client library refuses most of these timestamps, so the test writes the lane itself. */
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, -1, 0, LaneFixture.START_NANOS + 3000, Long.MAX_VALUE})
+  void floodWithAFalseTimestampGetsAtMostItsFairShare(long timestamp) {
+    long laneAddress = lanes.laneAddresses[0];
+    long ringAddress = laneAddress + LaneLayout.getRingOffset(lanes.control.getSettings(), 0);
+    long tailWord = 0;
+    for (int sequence = 0; sequence < 16; sequence++) {
+      long header = LaneLayout.packHeader(StepBatch.packHeader(0, OrderType.IOC, 0), 0, sequence);
+      long slot = ringAddress + (long) sequence * LaneLayout.SLOT_BYTES;
+      LaneLayout.writeRequest(
+          SharedMemory.DIRECT,
+          slot,
+          header,
+          timestamp,
+          sequence + 1,
+          0,
+          StepBatch.packPriceQuantity(1, 1));
+      // The true time in the tail word keeps the sweep from skipping the lane.
+      tailWord = LaneLayout.advanceTail(tailWord, header, lanes.clock.nanoTime());
+    }
+    SharedMemory.DIRECT.putLongRelease(laneAddress + LaneLayout.getTailOffset(0), tailWord);
+    clients.get(1).sendOrders(4);
+    runRoundWithAllowance(8);
+
+    assertThat(clients.get(1).countApplied()).isEqualTo(4);
+    assertThat(book.getLastStep()).isEqualTo(timestamp > LaneFixture.START_NANOS ? 8 : 4);
   }
 
   @Test

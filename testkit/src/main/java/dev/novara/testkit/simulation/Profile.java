@@ -77,7 +77,8 @@ record Profile(
   }
 
   /** Returns the profile of the scripted scenarios: three lanes and little random delay. */
-  static Profile createSteady(List<Integer> sequencerHosts, int snapshotIntervalSteps) {
+  static Profile createSteady(
+      List<Integer> sequencerHosts, int snapshotIntervalSteps, boolean cancelsOnDisconnect) {
     return new Profile(
         new VenueSettings(3, 6, 128),
         sequencerHosts,
@@ -86,7 +87,7 @@ record Profile(
         256,
         512,
         256,
-        false,
+        cancelsOnDisconnect,
         0.1,
         16,
         16 << 10,

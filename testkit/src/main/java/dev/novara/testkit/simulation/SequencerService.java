@@ -139,6 +139,11 @@ final class SequencerService extends Service {
     return instance != null && getProposer().getRole() == Proposer.Role.ACTIVE;
   }
 
+  /** Returns whether the book is in the middle of a long step. */
+  boolean hasPendingStep() {
+    return instance != null && instance.book.isPending();
+  }
+
   int getEpoch() {
     return getProposer().getEpoch();
   }

@@ -163,10 +163,41 @@ class FailoverScenarioTest {
               .map(ledger::getRequest)
               .max(Comparator.comparingLong(Input::clientOrderId))
               .orElseThrow();
-      assertThat(resendUntilApplied(cluster, client, finalRequest))
-          .isEqualTo(ResultCode.DUPLICATE_ID);
-      assertThat(resendUntilApplied(cluster, client, revokedRequest))
-          .isNotEqualTo(ResultCode.DUPLICATE_ID);
+      assertThat(scenario.applyRequest(finalRequest)).isEqualTo(ResultCode.DUPLICATE_ID);
+      assertThat(scenario.applyRequest(revokedRequest)).isNotEqualTo(ResultCode.DUPLICATE_ID);
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void powerLossRightAfterAnElectionReusesNoEpoch() {
+    try (var scenario = new Scenario(1, List.of(0))) {
+      Cluster cluster = scenario.cluster;
+      SequencerService sequencer = scenario.getActive();
+      List<Host> nonVoters = scenario.getReplicaHosts(3, 4);
+      scenario.setOffering(false);
+      // An unflushed write may survive a power loss. The epoch is forgotten only if none does.
+      for (int count = 0; count < 30; count++) {
+        cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(2 * MILLISECOND));
+        cluster.setPartitioned(nonVoters, true);
+        sequencer.kill();
+        assertThat(
+                cluster
+                    .environment
+                    .scheduler()
+                    .runUntil(sequencer::hasWonEpoch, Cluster.PROGRESS_TIMEOUT_NANOS))
+            .isTrue();
+        int epoch = sequencer.getEpoch();
+        cluster.hosts.forEach(cluster::cutPower);
+        cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(0));
+        scenario.reconnect(nonVoters);
+        cluster.hosts.forEach(cluster::restorePower);
+        cluster.waitUntil("the sequencer serves", sequencer::isServing);
+        scenario.waitUntilAllSynced();
+        assertThat(sequencer.getEpoch()).isGreaterThan(epoch);
+      }
+
+      scenario.setOffering(true);
       scenario.checkPromises();
     }
   }
@@ -247,18 +278,5 @@ class FailoverScenarioTest {
     scenario.cluster.waitUntil("the standby serves", standby::isServing);
     scenario.runMillis(2);
     return minority;
-  }
-
-  /** Returns the result code. */
-  private static int resendUntilApplied(Cluster cluster, ClientService client, Input request) {
-    Ledger ledger = client.getLedger();
-    int code = 0;
-    while (code == 0) {
-      int sequence = ledger.getRequestCount();
-      client.addScriptedRequest(request);
-      cluster.waitUntil("the resend is answered", () -> ledger.getResponseCount() > sequence);
-      code = ledger.getResponse(sequence).code();
-    }
-    return code;
   }
 }

@@ -119,12 +119,6 @@ class LaneScenarioTest {
   }
 
   private static void assertOtherLanesAreOnTime(Scenario scenario) {
-    assertThat(scenario.streamLedgers().skip(1))
-        .allSatisfy(
-            ledger -> {
-              assertThat(ledger.getMaxResponseNanos())
-                  .isLessThanOrEqualTo(Scenario.MAX_OBSERVED_RESPONSE_NANOS);
-              assertThat(ledger.getDelayedCount()).isZero();
-            });
+    scenario.streamLedgers().skip(1).forEach(Scenario::assertIsOnTime);
   }
 }

@@ -27,6 +27,12 @@ enum PlantedBug {
       "consensus.Voter", "getBootState", replaceField("EMPTY", PlantedBug::loadSyncedState)),
   RESTARTED_REPLICA_VOTES(
       "consensus.Voter", "getBootState", replaceField("RESTARTED", PlantedBug::loadSyncedState)),
+  GRANT_BEFORE_PROMISE_FLUSH(
+      "consensus.Voter",
+      "isGrantReady",
+      // The log counts as not durable while any write is pending, that of the promise included.
+      replaceCall("isPromiseDurable", code -> code.pop().iconst_1())
+          .andThen(replaceCall("isLogDurable", code -> code.pop().iconst_1()))),
   IGNORE_PROMISE("consensus.Voter", "isFenced", replaceResult(0)),
   COUNT_EMPTY_GRANTS(
       "consensus.ElectionQuorum",

@@ -47,12 +47,12 @@ class PlantedBugTest {
   @CsvSource({
     "ELECT_BY_LOG_LENGTH, Failover, longTailOfAnOldEpochLosesToAShortLogOfANewOne",
     "REJOIN_WITHOUT_BARRIER, Failover, wipedReplicaGivesADeposedSequencerNoQuorum",
+    "GRANT_BEFORE_PROMISE_FLUSH, Failover, powerLossRightAfterAnElectionReusesNoEpoch",
     "WIPED_REPLICA_VOTES, Replica, wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot",
     "COUNT_EMPTY_GRANTS, Replica, wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot",
     "RESTARTED_REPLICA_VOTES, Replica, rolledBackReplicaFormsNoQuorumWithTwoLaggingOnes"
   })
-  void scenarioLosesAFinalBlockToTheBug(PlantedBug bug, String group, String methodName)
-      throws Exception {
+  void scenarioFindsTheBug(PlantedBug bug, String group, String methodName) throws Exception {
     PlantedBugLoader.enableBug(bug);
     Object test = createInLoader(getClass().getPackageName() + "." + group + "ScenarioTest");
     var method = test.getClass().getDeclaredMethod(methodName);

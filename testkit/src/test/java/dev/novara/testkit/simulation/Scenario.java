@@ -1,6 +1,10 @@
 package dev.novara.testkit.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.testkit.simulation.FinalLog.Input;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,7 +28,10 @@ final class Scenario implements AutoCloseable {
   }
 
   Scenario(long seed, List<Integer> sequencerHosts, int snapshotIntervalSteps) {
-    Profile profile = Profile.createSteady(sequencerHosts, snapshotIntervalSteps);
+    this(seed, Profile.createSteady(sequencerHosts, snapshotIntervalSteps, false));
+  }
+
+  Scenario(long seed, Profile profile) {
     Consumer<String> traceSink = Boolean.getBoolean("novara.trace") ? System.out::println : null;
     cluster =
         new Cluster(
@@ -104,6 +111,27 @@ final class Scenario implements AutoCloseable {
                         replica.hasState(ReplicaState.SYNCED)
                             && replica.getLog().getFlushedBlockIndex()
                                 >= cluster.finalLog.getLastBlockIndex()));
+  }
+
+  /** Sends {@code request} on its firm's lane until it is not BUSY, and returns the result code. */
+  int applyRequest(Input request) {
+    int lane =
+        cluster.environment.profile().venue().getLane(StepBatch.unpackFirm(request.header()));
+    Ledger ledger = getLedger(lane);
+    int code = 0;
+    while (code == 0) {
+      int sequence = ledger.getRequestCount();
+      cluster.clients.get(lane).addScriptedRequest(request);
+      cluster.waitUntil("the request is answered", () -> ledger.getResponseCount() > sequence);
+      code = ledger.getResponse(sequence).code();
+    }
+    return code;
+  }
+
+  /** Asserts that the lane has had no late response and no delay notice. */
+  static void assertIsOnTime(Ledger ledger) {
+    assertThat(ledger.getMaxResponseNanos()).isLessThanOrEqualTo(MAX_OBSERVED_RESPONSE_NANOS);
+    assertThat(ledger.getDelayedCount()).isZero();
   }
 
   /** Demands progress, drains the cluster and checks every promise. */
