@@ -14,6 +14,7 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
   private final FinalityView finality;
   private final long finalityBoundNanos;
   private final Response response = new Response();
+  private final BusyResponses busyResponses;
   private final OrderEvent event = new OrderEvent();
   private final LaneListener listener;
   private long callbackCount;
@@ -24,6 +25,7 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
     this.finality = finality;
     this.finalityBoundNanos = finalityBoundNanos;
     this.listener = listener;
+    busyResponses = new BusyResponses(state);
     results = state.results;
     events = state.events;
   }
@@ -37,37 +39,42 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
    * answer for a result that was revoked, so an interrupted callback is repeated from the state.
    */
   @Override
-  public void onResponse(
-      long laneSequence,
-      long enqueueNanos,
-      long header,
-      long clientOrderId,
-      long targetOrderId,
-      long priceQuantity,
-      int resultCode,
-      int epoch,
-      long step,
-      long detail) {
+  public void onResponse(long laneSequence, int resultCode, int epoch, long step, long detail) {
     receiveResponse(laneSequence + state.sequenceOffset, resultCode, epoch, step, detail);
   }
 
-  /** Stores and delivers the response to request {@code sequence}, unless it was received. */
+  @Override
+  public void onBusyResponses(long firstLaneSequence, long endLaneSequence) {
+    receiveBusyResponses(endLaneSequence + state.sequenceOffset);
+  }
+
+  /** Stores and delivers the result of request {@code sequence}, unless it was received. */
   void receiveResponse(long sequence, int resultCode, int epoch, long step, long detail) {
-    if (sequence < state.getReceivedEnd()) {
-      return;
-    }
-    if (resultCode != RequestChannel.BUSY) {
+    if (sequence >= state.getReceivedEnd()) {
       long entry = results.getEntryAddress(results.deliveredEnd);
       writeEntry(entry, sequence, resultCode, epoch, step, detail);
+      state.storeReceivedEnd(sequence + 1);
+      deliverResult(response.wrap(entry));
     }
-    state.storeReceivedEnd(sequence + 1);
-    deliverNextResponse();
+  }
+
+  /** Answers BUSY to each request below {@code endSequence} whose response was not received. */
+  void receiveBusyResponses(long endSequence) {
+    if (endSequence > state.getReceivedEnd()) {
+      state.storeReceivedEnd(endSequence);
+      deliverBusyResponses(endSequence);
+    }
   }
 
   /** Repeats the first responses whose poll was interrupted. */
   void repeatResponses() {
     while (state.answeredEnd < state.getReceivedEnd()) {
-      deliverNextResponse();
+      if (response.wrap(results.getEntryAddress(results.deliveredEnd)).getSequence()
+          == state.answeredEnd) {
+        deliverResult(response);
+      } else {
+        deliverBusyResponses(state.answeredEnd + 1);
+      }
     }
   }
 
@@ -127,22 +134,22 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
         || isOlder(events, events.head, nowNanos, ageNanos);
   }
 
-  private void deliverNextResponse() {
-    long sequence = state.answeredEnd;
-    response.wrap(results.getEntryAddress(results.deliveredEnd));
-    if (response.getSequence() == sequence) {
-      listener.onResponse(response);
-      results.deliveredEnd++;
-      if (response.getEpoch() >= state.answeredEpoch) {
-        state.answeredEpoch = response.getEpoch();
-        state.answeredStep = response.getStep();
-      }
-    } else {
-      writeEntry(state.getBusyEntryAddress(), sequence, RequestChannel.BUSY, 0, 0, 0);
-      listener.onResponse(response.wrap(state.getBusyEntryAddress()));
+  private void deliverResult(Response result) {
+    listener.onResponse(result);
+    results.deliveredEnd++;
+    if (result.getEpoch() >= state.answeredEpoch) {
+      state.answeredEpoch = result.getEpoch();
+      state.answeredStep = result.getStep();
     }
     callbackCount++;
-    state.answeredEnd = sequence + 1;
+    state.answeredEnd++;
+  }
+
+  private void deliverBusyResponses(long endSequence) {
+    long firstSequence = state.answeredEnd;
+    listener.onBusyResponses(busyResponses.wrap(firstSequence, endSequence));
+    callbackCount += endSequence - firstSequence;
+    state.answeredEnd = endSequence;
   }
 
   /** Stores the sequence number last, so that an entry that has it is complete. */

@@ -15,7 +15,7 @@ import org.agrona.UnsafeApi;
  * offset 64   commit count; end of the published requests; end of the received responses;
  *             ends of the reported outcomes of results and of events
  * offset 128  two blocks of cursors; the commit count's lowest bit selects the valid one
- * offset 384  the entry of the current BUSY callback
+ * offset 384  unused
  * offset 448  open results, open events, then unanswered requests
  * </pre>
  */
@@ -37,8 +37,7 @@ final class ClientState {
   private static final int EVENT_OUTCOME_END_OFFSET = 96;
   private static final int CURSORS_OFFSET = 128;
   private static final int CURSOR_BLOCK_BYTES = 128;
-  private static final int BUSY_ENTRY_OFFSET = CURSORS_OFFSET + 2 * CURSOR_BLOCK_BYTES;
-  private static final int QUEUES_OFFSET = BUSY_ENTRY_OFFSET + Response.ENTRY_BYTES;
+  private static final int QUEUES_OFFSET = 448;
 
   /** A saved request is its {@link StepBatch} words, then its enqueue time. */
   static final int REQUEST_TIME_WORD = StepBatch.WORDS_PER_STEP;
@@ -157,18 +156,29 @@ final class ClientState {
     VarHandle.storeStoreFence();
   }
 
-  long getBusyEntryAddress() {
-    return address + BUSY_ENTRY_OFFSET;
-  }
-
   void saveRequest(
       long sequence, long nowNanos, long header, long orderId, long targetId, long priceQuantity) {
-    long entry = getRequestAddress(sequence);
-    UnsafeApi.putLong(entry, header);
-    UnsafeApi.putLong(entry + 8, orderId);
-    UnsafeApi.putLong(entry + 16, targetId);
-    UnsafeApi.putLong(entry + 24, priceQuantity);
-    UnsafeApi.putLong(entry + 32, nowNanos);
+    writeRequest(getRequestAddress(sequence), nowNanos, header, orderId, targetId, priceQuantity);
+  }
+
+  /** Saves the first {@code count} requests of the {@link StepBatch} {@code words}. */
+  void saveRequests(long firstSequence, long nowNanos, long[] words, int count) {
+    long baseAddress = requestsAddress;
+    long indexMask = requestCapacity - 1L;
+    for (int index = 0; index < count; index++) {
+      int offset = index * StepBatch.WORDS_PER_STEP;
+      writeRequest(
+          baseAddress + ((firstSequence + index) & indexMask) * REQUEST_BYTES,
+          nowNanos,
+          words[offset],
+          words[offset + 1],
+          words[offset + 2],
+          words[offset + 3]);
+    }
+  }
+
+  long getRequestAddress(long sequence) {
+    return requestsAddress + (sequence & (requestCapacity - 1)) * REQUEST_BYTES;
   }
 
   long getRequestWord(long sequence, int wordIndex) {
@@ -206,6 +216,15 @@ final class ClientState {
     committedEventHead = events.head;
     // Later stores reuse what the previous commit referred to.
     VarHandle.storeStoreFence();
+  }
+
+  private static void writeRequest(
+      long entry, long nowNanos, long header, long orderId, long targetId, long priceQuantity) {
+    UnsafeApi.putLong(entry, header);
+    UnsafeApi.putLong(entry + 8, orderId);
+    UnsafeApi.putLong(entry + 16, targetId);
+    UnsafeApi.putLong(entry + 24, priceQuantity);
+    UnsafeApi.putLong(entry + 32, nowNanos);
   }
 
   private void loadCursors() {
@@ -253,10 +272,6 @@ final class ClientState {
 
   private static int getCursorBlockOffset(long commitCount) {
     return CURSORS_OFFSET + (int) (commitCount & 1) * CURSOR_BLOCK_BYTES;
-  }
-
-  private long getRequestAddress(long sequence) {
-    return requestsAddress + (sequence & (requestCapacity - 1)) * REQUEST_BYTES;
   }
 
   private long getWord(int offset) {

@@ -4,7 +4,6 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
-import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedRecord;
@@ -54,32 +53,12 @@ final class FeedClientAdapter implements ReplicaFeed, FeedListener {
 
   @Override
   public void onStep(FeedStep step) {
-    getHandler()
-        .onStep(
-            step.getEpoch(),
-            step.getStep(),
-            StepBatch.packHeader(step.getFirm(), step.getType(), step.getFlags()),
-            step.getClientOrderId(),
-            step.getTargetOrderId(),
-            StepBatch.packPriceQuantity(step.getPrice(), step.getQuantity()),
-            step.getResultCode(),
-            step.getResultDetail());
+    getHandler().onStep(step);
   }
 
   @Override
   public void onEvent(FeedEvent event) {
-    singleEvent.setCount(0);
-    singleEvent.add(
-        event.getKind(),
-        event.getStep(),
-        event.getTakerFirm(),
-        event.getTakerOrderId(),
-        event.getMakerFirm(),
-        event.getMakerOrderId(),
-        event.getMakerSide(),
-        event.getPrice(),
-        event.getQuantity());
-    EventWords.split(event.getEpoch(), singleEvent, 0, ownEventFilter);
+    EventWords.split(event.getEpoch(), event.copyTo(singleEvent), 0, ownEventFilter);
   }
 
   @Override

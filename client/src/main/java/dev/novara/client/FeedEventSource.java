@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.EventWords;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -117,18 +118,9 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
   }
 
   @Override
-  public void onStep(
-      int epoch,
-      long step,
-      long header,
-      long clientOrderId,
-      long targetOrderId,
-      long priceQuantity,
-      int resultCode,
-      long detail) {
+  public void onStep(FeedStep step) {
     if (recovery != null) {
-      recovery.matchStep(
-          epoch, step, header, clientOrderId, targetOrderId, priceQuantity, resultCode, detail);
+      recovery.matchStep(step);
     }
   }
 

@@ -1,10 +1,8 @@
 package dev.novara.client;
 
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.lane.DecisionWord;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneDirectory;
-import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import java.nio.file.Path;
 import org.agrona.CloseHelper;
@@ -37,24 +35,19 @@ public final class LaneClient implements AutoCloseable {
 
   private final NanoClock clock;
   private final LaneSettings settings;
-  private final long generation;
   private final LaneListener listener;
   private final ClientState state;
   private final FinalityView finality;
+  private final LaneAttachment attachment;
   private final RequestChannel channel;
+  private final RequestSender sender;
   private final EventReceiver receiver;
   private final CallbackDispatcher dispatcher;
   private final LaneSession session;
   private final @Nullable LaneFiles files;
   private final @Nullable ReplicaFeed feed;
   private @Nullable RequestRecovery recovery;
-  private long nextSequence;
   private long lastOfferNanos;
-
-  /** Offers are refused from this sequence number on, with {@link #refusal}. */
-  private long sequenceLimit;
-
-  private OfferResult refusal = OfferResult.DISCONNECTED;
   private long committedCallbackCount;
 
   /** Whether only new input, or the time {@link #idleEndNanos}, can cause another callback. */
@@ -81,7 +74,6 @@ public final class LaneClient implements AutoCloseable {
     this.files = files;
     feed = options.feed;
     settings = memory.control().getSettings();
-    generation = memory.control().getGeneration();
     int lane = memory.lane();
     long nowNanos = clock.nanoTime();
     state =
@@ -102,19 +94,12 @@ public final class LaneClient implements AutoCloseable {
             files == null ? () -> false : files::isDirectoryReplaced,
             nowNanos);
     state.bindCluster(finality.readClusterId());
-    RequestChannel newChannel = createChannel(memory, -1, nowNanos);
-    // If another client has sent requests since, this state's slots may be overwritten.
-    boolean isResuming =
-        state.getCommitCount() > 0
-            && state.generation == generation
-            && ((state.getPublishedEnd() - state.sequenceOffset - newChannel.getNextSequence())
-                    & LaneLayout.TAG_MASK)
-                <= state.getPublishedEnd() - state.getReceivedEnd();
-    channel =
-        isResuming
-            ? createChannel(memory, state.getReceivedEnd() - state.sequenceOffset, nowNanos)
-            : newChannel;
-    restoreSequences(isResuming, memory, nowNanos);
+    attachment = new LaneAttachment(state, memory, nowNanos);
+    channel = attachment.getChannel();
+    sender = new RequestSender(state, channel, settings.ringCapacity());
+    if (attachment.needsRecovery()) {
+      startRecovery(lane, nowNanos);
+    }
     session.registerFirms(settings.venue(), lane, options, nowNanos);
     receiver.initializePosition();
     exchangeHeartbeats(nowNanos);
@@ -153,7 +138,7 @@ public final class LaneClient implements AutoCloseable {
   /** Enqueues {@code request}, and any staged requests before it. */
   public OfferResult offer(OrderRequest request) {
     OfferResult result;
-    boolean isWarmUp = nextSequence == state.getPublishedEnd();
+    boolean isWarmUp = !sender.hasStagedRequests();
     int passCount = 0;
     do {
       long nowNanos = clock.nanoTime();
@@ -173,24 +158,15 @@ public final class LaneClient implements AutoCloseable {
    * {@link System#nanoTime}, so call {@link #publish} within a fraction of a microsecond.
    */
   public OfferResult stage(OrderRequest request, long nowNanos) {
-    long sequence = nextSequence;
-    if (sequence >= sequenceLimit) {
-      return refusal;
-    }
-    long header = request.header;
-    long orderId = request.clientOrderId;
-    long targetId = request.targetOrderId;
-    long priceQuantity = request.priceQuantity;
-    long laneSequence =
-        channel.stage(nowNanos, header, orderId, targetId, priceQuantity, request.slackNanos);
-    if (laneSequence < 0) {
-      return laneSequence == RequestChannel.CLOSED_INTERVAL
-          ? OfferResult.CLOSED_INTERVAL
-          : OfferResult.RING_FULL;
-    }
-    state.saveRequest(sequence, nowNanos, header, orderId, targetId, priceQuantity);
-    nextSequence = sequence + 1;
-    return OfferResult.ENQUEUED;
+    return sender.stage(request, nowNanos);
+  }
+
+  /**
+   * Stages the requests of {@code batch} as {@link #stage} does, but checks for a refusal once.
+   * Returns how many were staged. If that is not all, {@code stage} tells why the next is refused.
+   */
+  public int stageBatch(StepBatch batch, long nowNanos) {
+    return sender.stageBatch(batch, nowNanos);
   }
 
   /**
@@ -199,15 +175,13 @@ public final class LaneClient implements AutoCloseable {
    * first pass takes the cache misses, which can last long enough to get the batch answered BUSY.
    */
   public void discardStaged() {
-    nextSequence = state.getPublishedEnd();
-    channel.discardStaged();
+    sender.discardStaged();
   }
 
   /** Enqueues the staged requests with one store. */
   public void publish() {
-    if (nextSequence != state.getPublishedEnd() && !isClosed) {
-      state.storePublishedEnd(nextSequence);
-      channel.publish();
+    if (!isClosed) {
+      sender.publish();
     }
   }
 
@@ -261,22 +235,22 @@ public final class LaneClient implements AutoCloseable {
 
   /** Returns the {@link Response#getSequence} of the next request that is enqueued. */
   public long getNextSequence() {
-    return nextSequence;
+    return sender.getNextSequence();
   }
 
   /** Returns how many requests can be staged before the next poll, closed intervals aside. */
   public int getFreeSlotCount() {
-    return (int) Math.max(0, sequenceLimit - nextSequence);
+    return sender.getFreeSlotCount();
   }
 
   /** Returns the count of requests that have had no first response. */
   public int getUnansweredCount() {
-    return (int) (nextSequence - state.answeredEnd);
+    return (int) (getNextSequence() - state.answeredEnd);
   }
 
   /** Returns true if a request is unanswered, or a result or event is neither final nor revoked. */
   public boolean hasOpenResults() {
-    return nextSequence != state.answeredEnd
+    return getUnansweredCount() != 0
         || state.results.head != state.results.deliveredEnd
         || state.events.head != state.receivedEventEnd;
   }
@@ -304,53 +278,17 @@ public final class LaneClient implements AutoCloseable {
     }
   }
 
-  private static RequestChannel createChannel(
-      LaneMemory memory, long firstUndelivered, long nowNanos) {
-    return new RequestChannel(
-        memory.control(), memory.lane(), memory.laneAddress(), firstUndelivered, nowNanos);
-  }
-
-  private void restoreSequences(boolean isResuming, LaneMemory memory, long nowNanos) {
-    if (isResuming) {
-      completeInterruptedPublish(memory.control(), nowNanos);
-    } else if (state.getCommitCount() == 0) {
-      state.generation = generation;
-      state.answeredEnd = channel.getNextSequence();
-      state.storePublishedEnd(state.answeredEnd);
-      state.storeReceivedEnd(state.answeredEnd);
-    } else if (state.getReceivedEnd() == state.getPublishedEnd()) {
-      bindStateToLane();
-    } else if (feed == null) {
+  private void startRecovery(int lane, long nowNanos) {
+    if (feed == null) {
       throw new NovaraException(
           "the state file has %d unanswered requests that this lane cannot answer: configure a feed"
               .formatted(state.getPublishedEnd() - state.getReceivedEnd()));
-    } else {
-      long retryIntervalNanos = session.getHeartbeatIntervalNanos();
-      recovery =
-          new RequestRecovery(
-              state, finality, channel, dispatcher, memory.lane(), retryIntervalNanos, nowNanos);
-      receiver.setRecovery(recovery);
     }
-    nextSequence = state.getPublishedEnd();
-  }
-
-  /**
-   * Fills the slots of requests that the state records, but a crash kept from the lane. Their
-   * timestamps precede the cutoff, so they are answered BUSY.
-   */
-  private void completeInterruptedPublish(ControlBlock control, long nowNanos) {
-    long timestampNanos = DecisionWord.getCutoffNanos(control.readDecision(), nowNanos);
-    while (channel.getNextSequence() + state.sequenceOffset < state.getPublishedEnd()) {
-      if (channel.stage(timestampNanos, 0, 0, 0, 0, 0) == RequestChannel.CLOSED_INTERVAL) {
-        timestampNanos -= settings.boundNanos();
-      }
-    }
-    channel.publish();
-  }
-
-  private void bindStateToLane() {
-    state.generation = generation;
-    state.sequenceOffset = state.getPublishedEnd() - channel.getNextSequence();
+    long retryIntervalNanos = session.getHeartbeatIntervalNanos();
+    recovery =
+        new RequestRecovery(
+            state, finality, channel, dispatcher, lane, retryIntervalNanos, nowNanos);
+    receiver.setRecovery(recovery);
   }
 
   /** Does all of a poll but the lane's first responses, and returns the count of callbacks. */
@@ -363,7 +301,7 @@ public final class LaneClient implements AutoCloseable {
     if (recovery != null && recovery.poll(nowNanos)) {
       recovery = null;
       receiver.setRecovery(null);
-      bindStateToLane();
+      attachment.bindStateToLane();
       commitState();
     }
     dispatcher.deliverEvents();
@@ -398,21 +336,6 @@ public final class LaneClient implements AutoCloseable {
   private void commitState() {
     state.commit();
     committedCallbackCount = dispatcher.getCallbackCount();
-    updateSequenceLimit();
-  }
-
-  /** Runs only on committed cursors, so an offer never overwrites what a restart would read. */
-  private void updateSequenceLimit() {
-    if (getConnectionState() != ConnectionState.CONNECTED) {
-      sequenceLimit = Long.MIN_VALUE / 2;
-      refusal = OfferResult.DISCONNECTED;
-      return;
-    }
-    OpenQueue results = state.results;
-    long freeResultCount = results.getCapacity() - (results.deliveredEnd - results.head);
-    int ringCapacity = Math.min(settings.ringCapacity(), state.requestCapacity);
-    sequenceLimit = state.answeredEnd + Math.min(freeResultCount, ringCapacity);
-    refusal =
-        freeResultCount < ringCapacity ? OfferResult.OPEN_RESULTS_FULL : OfferResult.RING_FULL;
+    sender.updateSequenceLimit(getConnectionState() == ConnectionState.CONNECTED);
   }
 }

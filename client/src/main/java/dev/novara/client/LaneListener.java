@@ -11,6 +11,14 @@ public interface LaneListener {
   /** The first response to a request, in the order of the offers. */
   void onResponse(Response response);
 
+  /**
+   * Consecutive first responses that are all BUSY. Override it if their sequence numbers suffice,
+   * which saves a call of {@link #onResponse} for each.
+   */
+  default void onBusyResponses(BusyResponses responses) {
+    responses.deliverEach(this);
+  }
+
   /** The result is durable, and all events of its step and of earlier steps were delivered. */
   default void onFinal(Response response) {}
 

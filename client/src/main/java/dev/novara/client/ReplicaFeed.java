@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.EventWords;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
@@ -52,15 +53,7 @@ public interface ReplicaFeed extends AutoCloseable {
     void onFinality(long finalStep, EpochHistory finalHistory);
 
     /** A step that one of the lane's firms requested, with its first response. */
-    void onStep(
-        int epoch,
-        long step,
-        long header,
-        long clientOrderId,
-        long targetOrderId,
-        long priceQuantity,
-        int resultCode,
-        long detail);
+    void onStep(FeedStep step);
 
     /** Every record up to and including those of {@code step} was delivered. */
     void onProgress(long step);

@@ -1,16 +1,14 @@
 package dev.novara.client;
 
-import static dev.novara.protocol.lane.LaneLayout.CLIENT_ORDER_ID_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.DETAIL_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.HEADER_OFFSET;
-import static dev.novara.protocol.lane.LaneLayout.PRICE_QUANTITY_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.RESPONSE_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.SLOT_BYTES;
 import static dev.novara.protocol.lane.LaneLayout.STEP_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
-import static dev.novara.protocol.lane.LaneLayout.TARGET_ORDER_ID_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.DecisionWord;
@@ -31,17 +29,14 @@ final class RequestChannel {
 
   /** Receives first responses. It may call {@link #stage} and {@link #publish}. */
   interface ResponseHandler {
-    void onResponse(
-        long sequence,
-        long enqueueNanos,
-        long header,
-        long clientOrderId,
-        long targetOrderId,
-        long priceQuantity,
-        int resultCode,
-        int epoch,
-        long step,
-        long detail);
+    void onResponse(long sequence, int resultCode, int epoch, long step, long detail);
+
+    /** Receives the BUSY responses from {@code firstSequence} to below {@code endSequence}. */
+    default void onBusyResponses(long firstSequence, long endSequence) {
+      for (long sequence = firstSequence; sequence < endSequence; sequence++) {
+        onResponse(sequence, BUSY, 0, 0, 0);
+      }
+    }
   }
 
   private final SharedMemory memory;
@@ -120,18 +115,16 @@ final class RequestChannel {
       long priceQuantity,
       int slackNanos) {
     long sequence = stagedEnd;
-    if (sequence - deliveredEnd > indexMask) {
-      return RING_FULL;
-    }
-    if (control.isClosed(nowNanos) || !hasResponder(nowNanos)) {
-      return CLOSED_INTERVAL;
+    long freeCount = countFreeSlots(nowNanos);
+    if (freeCount < 0) {
+      return freeCount;
     }
     int index = (int) sequence & indexMask;
     timestamps[index] = nowNanos;
     seats[index] = (byte) decision.getSeat();
     LaneLayout.writeRequest(
         memory,
-        getSlotAddress(index),
+        getSlotAddress(sequence),
         LaneLayout.packHeader(header, slackNanos, sequence),
         nowNanos,
         clientOrderId,
@@ -140,6 +133,22 @@ final class RequestChannel {
     tailWord = LaneLayout.advanceTail(tailWord, header, nowNanos);
     stagedEnd = sequence + 1;
     return sequence;
+  }
+
+  /**
+   * Writes the first {@code maxCount} requests of the {@link StepBatch} {@code words}, or as many
+   * as have a free slot. Returns their count or a negative refusal.
+   */
+  long stageBatch(long nowNanos, long[] words, int maxCount) {
+    int count = (int) Math.min(maxCount, countFreeSlots(nowNanos));
+    if (count > 0) {
+      // Separate loops, because the variables of a single one exceed the registers.
+      writeSlots(nowNanos, words, count);
+      saveTimestamps(nowNanos, count);
+      advanceTail(nowNanos, words, count);
+      stagedEnd += count;
+    }
+    return count;
   }
 
   /** Forgets the staged requests. The next ones get their sequence numbers. */
@@ -174,12 +183,12 @@ final class RequestChannel {
       hintedEnd = publishedEnd - ((publishedEnd - control.readCursorHint(laneIndex)) & 0xFF);
       prefetchSlots();
     }
-    int count = 0;
-    while (count < limit && deliveredEnd < publishedEnd && isDecided(deliveredEnd)) {
-      deliverResponse(handler);
-      count++;
+    long firstSequence = deliveredEnd;
+    long limitEnd = firstSequence + limit;
+    while (deliveredEnd < Math.min(publishedEnd, limitEnd) && isDecided(deliveredEnd)) {
+      deliverResponses(handler, Math.min(publishedEnd, limitEnd));
     }
-    return count;
+    return (int) (deliveredEnd - firstSequence);
   }
 
   /** Returns the sequence number of the oldest request whose response is undelivered. */
@@ -192,9 +201,59 @@ final class RequestChannel {
     return stagedEnd;
   }
 
-  /** Returns the decision that the last poll saw. */
-  DecisionReader getDecision() {
-    return decision;
+  /** Returns the slot of a staged or undelivered request. */
+  long getSlotAddress(long sequence) {
+    int index = (int) sequence & indexMask;
+    return ringAddresses[seats[index]] + (long) index * SLOT_BYTES;
+  }
+
+  /** Returns how many requests can be staged at {@code nowNanos}, or a negative refusal. */
+  private long countFreeSlots(long nowNanos) {
+    long freeCount = deliveredEnd + indexMask + 1 - stagedEnd;
+    if (freeCount <= 0) {
+      return RING_FULL;
+    }
+    return control.isClosed(nowNanos) || !hasResponder(nowNanos) ? CLOSED_INTERVAL : freeCount;
+  }
+
+  private void writeSlots(long nowNanos, long[] words, int count) {
+    // Locals, because each release store would make the compiler load the fields again.
+    SharedMemory slots = memory;
+    long ringAddress = ringAddresses[decision.getSeat()];
+    long mask = indexMask;
+    long sequence = stagedEnd;
+    for (int offset = 0, end = count * StepBatch.WORDS_PER_STEP;
+        offset < end;
+        offset += StepBatch.WORDS_PER_STEP, sequence++) {
+      LaneLayout.writeRequest(
+          slots,
+          ringAddress + (sequence & mask) * SLOT_BYTES,
+          LaneLayout.packHeader(words[offset], 0, sequence),
+          nowNanos,
+          words[offset + 1],
+          words[offset + 2],
+          words[offset + 3]);
+    }
+  }
+
+  private void saveTimestamps(long nowNanos, int count) {
+    long[] slotTimestamps = timestamps;
+    byte[] slotSeats = seats;
+    byte seat = (byte) decision.getSeat();
+    for (int position = (int) stagedEnd, end = position + count; position != end; position++) {
+      slotTimestamps[position & (slotTimestamps.length - 1)] = nowNanos;
+      slotSeats[position & (slotSeats.length - 1)] = seat;
+    }
+  }
+
+  /** The tail word describes only the newest requests, so the others are just counted. */
+  private void advanceTail(long nowNanos, long[] words, int count) {
+    int index = Math.max(0, count - LaneLayout.CANCEL_MASK_BITS);
+    long tail = (tailWord & ~(long) TAG_MASK) | ((tailWord + index) & TAG_MASK);
+    for (; index < count; index++) {
+      tail = LaneLayout.advanceTail(tail, words[index * StepBatch.WORDS_PER_STEP], nowNanos);
+    }
+    tailWord = tail;
   }
 
   /** A request that is enqueued while the sequencer and all guards are stopped would be late. */
@@ -209,7 +268,7 @@ final class RequestChannel {
   private void prefetchSlots() {
     long sum = 0;
     for (long sequence = deliveredEnd; sequence < hintedEnd; sequence++) {
-      sum += memory.getLong(getSlotAddress((int) sequence & indexMask) + RESPONSE_OFFSET);
+      sum += memory.getLong(getSlotAddress(sequence) + RESPONSE_OFFSET);
     }
     prefetchSink = sum;
   }
@@ -221,7 +280,7 @@ final class RequestChannel {
     }
     // A lane's applied requests keep their order, so a committed response decides all before it.
     for (long later = sequence; later < hintedEnd; later++) {
-      long response = readResponse(later, getSlotAddress((int) later & indexMask));
+      long response = readResponse(later, getSlotAddress(later));
       if (response != 0 && LaneLayout.getResponseEpoch(response) == decision.getEpoch()) {
         decidedEnd = later + 1;
         return true;
@@ -248,24 +307,46 @@ final class RequestChannel {
     return isCommitted ? response : 0;
   }
 
-  private void deliverResponse(ResponseHandler handler) {
+  /**
+   * Delivers the next response, or the run of BUSY responses below {@code maxEnd} that it starts.
+   */
+  private void deliverResponses(ResponseHandler handler, long maxEnd) {
     long sequence = deliveredEnd;
-    int index = (int) sequence & indexMask;
-    long slot = getSlotAddress(index);
+    long end = sequence + 1;
+    long slot = getSlotAddress(sequence);
     long response = readResponse(sequence, slot);
-    long appliedMask = response == 0 ? 0 : -1;
-    handler.onResponse(
-        sequence,
-        timestamps[index],
-        memory.getLong(slot + HEADER_OFFSET) & LaneLayout.STEP_HEADER_MASK,
-        memory.getLong(slot + CLIENT_ORDER_ID_OFFSET),
-        memory.getLong(slot + TARGET_ORDER_ID_OFFSET),
-        memory.getLong(slot + PRICE_QUANTITY_OFFSET),
-        LaneLayout.getResponseCode(response),
-        LaneLayout.getResponseEpoch(response),
-        memory.getLong(slot + STEP_OFFSET) & appliedMask,
-        memory.getLong(slot + DETAIL_OFFSET) & appliedMask);
-    deliveredEnd = sequence + 1;
+    if (response == 0) {
+      end = skipBusyRequests(end, maxEnd);
+      handler.onBusyResponses(sequence, end);
+    } else {
+      handler.onResponse(
+          sequence,
+          LaneLayout.getResponseCode(response),
+          LaneLayout.getResponseEpoch(response),
+          memory.getLong(slot + STEP_OFFSET),
+          memory.getLong(slot + DETAIL_OFFSET));
+    }
+    deliveredEnd = end;
+  }
+
+  /** Returns the first sequence from {@code sequence} on that may be undecided or have a result. */
+  private long skipBusyRequests(long sequence, long maxEnd) {
+    SharedMemory slots = memory;
+    long[] slotTimestamps = timestamps;
+    byte[] slotSeats = seats;
+    byte seat = slotSeats[(int) sequence & indexMask];
+    long responsesAddress = ringAddresses[seat] + RESPONSE_OFFSET;
+    long cutoffNanos = decision.getCutoffNanos();
+    long knownEnd = decidedEnd;
+    for (; sequence < maxEnd; sequence++) {
+      int index = (int) sequence & (slotTimestamps.length - 1);
+      if ((slotTimestamps[index] > cutoffNanos && sequence >= knownEnd)
+          || slotSeats[index] != seat
+          || slots.getLong(responsesAddress + (long) index * SLOT_BYTES) != 0) {
+        break;
+      }
+    }
+    return sequence;
   }
 
   /** Finds the ring of a request that an earlier process published: the newest with its tag. */
@@ -281,9 +362,5 @@ final class RequestChannel {
         seats[index] = (byte) seat;
       }
     }
-  }
-
-  private long getSlotAddress(int index) {
-    return ringAddresses[seats[index]] + (long) index * SLOT_BYTES;
   }
 }

@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.client.FinalityView.Outcome;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.feed.FeedStep;
 
 /**
  * Answers, from the final log, the requests that were left unanswered on another lane directory.
@@ -39,7 +40,7 @@ final class RequestRecovery {
     lastProbeNanos = nowNanos - retryIntervalNanos;
     probeHeader = StepBatch.packHeader(lane, OrderType.CANCEL, 0);
     probeHandler =
-        (_, _, _, _, _, _, _, epoch, step, _) -> {
+        (_, _, epoch, step, _) -> {
           probeEpoch = epoch;
           probeStep = step;
         };
@@ -54,7 +55,7 @@ final class RequestRecovery {
     Outcome outcome =
         probeEpoch == 0 ? Outcome.REVOKED : finality.getOutcome(probeEpoch, probeStep);
     if (outcome == Outcome.FINAL && state.hasReceivedEvents(probeEpoch, probeStep)) {
-      answerBusyUntil(state.getPublishedEnd());
+      dispatcher.receiveBusyResponses(state.getPublishedEnd());
     }
     if (state.answeredEnd == state.getPublishedEnd()) {
       return true;
@@ -68,43 +69,38 @@ final class RequestRecovery {
   }
 
   /** Answers the oldest open request that equals this final step, and all before it with BUSY. */
-  void matchStep(
-      int epoch,
-      long step,
-      long header,
-      long clientOrderId,
-      long targetOrderId,
-      long priceQuantity,
-      int resultCode,
-      long detail) {
-    if (state.isAnswered(epoch, step)) {
+  void matchStep(FeedStep step) {
+    if (state.isAnswered(step.getEpoch(), step.getStep())) {
       return;
     }
     for (long sequence = state.answeredEnd; sequence < state.getPublishedEnd(); sequence++) {
-      long savedHeader = state.getRequestWord(sequence, 0);
-      long savedPriceQuantity = state.getRequestWord(sequence, 3);
-      if (StepBatch.unpackFirm(savedHeader) == StepBatch.unpackFirm(header)
-          && StepBatch.unpackType(savedHeader) == StepBatch.unpackType(header)
-          && state.getRequestWord(sequence, 1) == clientOrderId
-          && isLoggedAs(StepBatch.unpackFlags(savedHeader), StepBatch.unpackFlags(header))
-          && isLoggedAs(state.getRequestWord(sequence, 2), targetOrderId)
-          && isLoggedAs(savedPriceQuantity << 32, priceQuantity << 32)
-          && isLoggedAs(savedPriceQuantity >>> 32, priceQuantity >>> 32)) {
-        answerBusyUntil(sequence);
-        dispatcher.receiveResponse(sequence, resultCode, epoch, step, detail);
+      if (isRequestOf(step, sequence)) {
+        dispatcher.receiveBusyResponses(sequence);
+        dispatcher.receiveResponse(
+            sequence,
+            step.getResultCode(),
+            step.getEpoch(),
+            step.getStep(),
+            step.getResultDetail());
         return;
       }
     }
   }
 
+  private boolean isRequestOf(FeedStep step, long sequence) {
+    long header = state.getRequestWord(sequence, 0);
+    long priceQuantity = state.getRequestWord(sequence, 3);
+    return StepBatch.unpackFirm(header) == step.getFirm()
+        && StepBatch.unpackType(header) == step.getType()
+        && state.getRequestWord(sequence, 1) == step.getClientOrderId()
+        && isLoggedAs(StepBatch.unpackFlags(header), step.getFlags())
+        && isLoggedAs(state.getRequestWord(sequence, 2), step.getTargetOrderId())
+        && isLoggedAs(priceQuantity << 32, (long) step.getPrice() << 32)
+        && isLoggedAs(priceQuantity >> 32, step.getQuantity());
+  }
+
   /** The log holds 0 for a field that the request's type does not use. */
   private static boolean isLoggedAs(long sentValue, long loggedValue) {
     return loggedValue == 0 || loggedValue == sentValue;
-  }
-
-  private void answerBusyUntil(long endSequence) {
-    while (state.answeredEnd < endSequence) {
-      dispatcher.receiveResponse(state.answeredEnd, RequestChannel.BUSY, 0, 0, 0);
-    }
   }
 }

@@ -24,23 +24,36 @@ public final class Response {
   static final int REQUEST_HEADER_MASK = 0xFF_FFFF;
   static final int CODE_SHIFT = 24;
 
+  /** The entry of a result, or for BUSY the saved request of {@link ClientState}. */
   private long address;
+
+  private boolean isBusy;
+  private long busySequence;
 
   Response() {}
 
-  Response wrap(long address) {
-    this.address = address;
+  Response wrap(long entryAddress) {
+    address = entryAddress;
+    isBusy = false;
+    return this;
+  }
+
+  /** A BUSY response has no entry, so that shedding a request costs no copy of it. */
+  Response wrapBusy(long sequence, long requestAddress) {
+    address = requestAddress;
+    isBusy = true;
+    busySequence = sequence;
     return this;
   }
 
   /** Returns the value that {@link LaneClient#getNextSequence} had when the request was offered. */
   public long getSequence() {
-    return UnsafeApi.getLong(address + SEQUENCE_OFFSET);
+    return isBusy ? busySequence : UnsafeApi.getLong(address + SEQUENCE_OFFSET);
   }
 
   /** Returns the clock reading that the request was offered with. */
   public long getEnqueueNanos() {
-    return UnsafeApi.getLong(address + OpenQueue.TIME_OFFSET);
+    return getRequestWord(OpenQueue.TIME_OFFSET, ClientState.REQUEST_TIME_WORD);
   }
 
   public ResponseStatus getStatus() {
@@ -55,7 +68,7 @@ public final class Response {
   }
 
   public boolean isBusy() {
-    return getResultCode() == BUSY_CODE;
+    return isBusy;
   }
 
   public RejectReason getRejectReason() {
@@ -72,12 +85,12 @@ public final class Response {
 
   /** Returns the epoch of the result, or 0 for BUSY. */
   public int getEpoch() {
-    return (int) (UnsafeApi.getLong(address + OpenQueue.HEADER_OFFSET) >>> 32);
+    return (int) (getResultWord(OpenQueue.HEADER_OFFSET) >>> 32);
   }
 
   /** Returns the step of the result, or 0 for BUSY. */
   public long getStep() {
-    return UnsafeApi.getLong(address + OpenQueue.STEP_OFFSET);
+    return getResultWord(OpenQueue.STEP_OFFSET);
   }
 
   public int getTradedQuantity() {
@@ -113,11 +126,11 @@ public final class Response {
   }
 
   public long getClientOrderId() {
-    return UnsafeApi.getLong(address + CLIENT_ORDER_ID_OFFSET);
+    return getRequestWord(CLIENT_ORDER_ID_OFFSET, 1);
   }
 
   public long getTargetOrderId() {
-    return UnsafeApi.getLong(address + TARGET_ORDER_ID_OFFSET);
+    return getRequestWord(TARGET_ORDER_ID_OFFSET, 2);
   }
 
   public int getPrice() {
@@ -130,27 +143,35 @@ public final class Response {
 
   /** Returns the request's {@link StepBatch} header word: firm, {@link OrderType} and flags. */
   public long getHeader() {
-    return UnsafeApi.getLong(address + OpenQueue.HEADER_OFFSET) & REQUEST_HEADER_MASK;
+    return getRequestWord(OpenQueue.HEADER_OFFSET, 0) & REQUEST_HEADER_MASK;
   }
 
   /** Returns the request's {@link StepBatch} price and quantity word. */
   public long getPriceQuantity() {
-    return UnsafeApi.getLong(address + PRICE_QUANTITY_OFFSET);
+    return getRequestWord(PRICE_QUANTITY_OFFSET, 3);
   }
 
   /** Returns a {@link ResultCode}, or {@link #BUSY_CODE}. */
   public int getResultCode() {
-    return (int) UnsafeApi.getLong(address + OpenQueue.HEADER_OFFSET) >>> CODE_SHIFT;
+    return (int) getResultWord(OpenQueue.HEADER_OFFSET) >>> CODE_SHIFT;
   }
 
   /** Returns the word that holds the traded and removed quantities, or the last applied id. */
   public long getDetail() {
-    return UnsafeApi.getLong(address + DETAIL_OFFSET);
+    return getResultWord(DETAIL_OFFSET);
   }
 
   @Override
   public String toString() {
     return "%s of %s %d of firm %d at epoch %d, step %d"
         .formatted(getStatus(), getType(), getClientOrderId(), getFirm(), getEpoch(), getStep());
+  }
+
+  private long getRequestWord(int entryOffset, int savedWordIndex) {
+    return UnsafeApi.getLong(address + (isBusy ? savedWordIndex * Long.BYTES : entryOffset));
+  }
+
+  private long getResultWord(int entryOffset) {
+    return isBusy ? 0 : UnsafeApi.getLong(address + entryOffset);
   }
 }

@@ -97,10 +97,12 @@ final class LaneFixture {
     List<Answer> poll() {
       channel.poll(
           clock.nanoTime(),
-          (_, _, header, clientOrderId, _, _, code, epoch, step, detail) ->
-              answers.add(
-                  new Answer(
-                      clientOrderId, StepBatch.unpackType(header), code, epoch, step, detail)),
+          (sequence, code, epoch, step, detail) -> {
+            long slot = channel.getSlotAddress(sequence);
+            long header = SharedMemory.DIRECT.getLong(slot + LaneLayout.HEADER_OFFSET);
+            long id = SharedMemory.DIRECT.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET);
+            answers.add(new Answer(id, StepBatch.unpackType(header), code, epoch, step, detail));
+          },
           Integer.MAX_VALUE);
       return answers;
     }

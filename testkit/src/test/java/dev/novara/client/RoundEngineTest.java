@@ -11,6 +11,7 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
@@ -268,6 +269,7 @@ class RoundEngineTest {
   @Test
   void pausedClientExtendsAStepFieldThatWrapped() {
     long staleWord = lanes.control.readDecision();
+    var pausedReader = new DecisionReader(lanes.control, lanes.clock.nanoTime());
     clients.get(1).sendOrders(1);
     while (book.getLastStep() < 2L * DecisionWord.STEP_RANGE + 5) {
       client.sendOrders(20);
@@ -279,8 +281,8 @@ class RoundEngineTest {
     lanes.control.writeNotification(staleWord);
 
     assertThat(clients.get(1).countApplied()).isEqualTo(1);
-    assertThat(clients.get(1).channel.getDecision().getCommittedStep())
-        .isEqualTo(book.getLastStep());
+    pausedReader.readDecision(lanes.clock.nanoTime());
+    assertThat(pausedReader.getCommittedStep()).isEqualTo(book.getLastStep());
   }
 
   @Test
@@ -333,7 +335,7 @@ class RoundEngineTest {
   void steadyStateAllocatesNothing() {
     var steps = new StepBatch(64);
     var events = new EventBatch(64);
-    RequestChannel.ResponseHandler handler = (_, _, _, _, _, _, _, _, _, _) -> {};
+    RequestChannel.ResponseHandler handler = (_, _, _, _, _) -> {};
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long minAllocatedBytes = Long.MAX_VALUE;
     // Class loading and linking allocate in the first passes.

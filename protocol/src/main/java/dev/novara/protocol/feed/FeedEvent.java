@@ -27,4 +27,20 @@ public final class FeedEvent extends FeedRecord {
   public int getMakerSide() {
     return unpackCode(getWord(HEADER_WORD));
   }
+
+  /** Makes this event the only one of {@code batch}, and returns {@code batch}. */
+  public EventBatch copyTo(EventBatch batch) {
+    batch.setCount(0);
+    batch.add(
+        getKind(),
+        getStep(),
+        getTakerFirm(),
+        getTakerOrderId(),
+        getMakerFirm(),
+        getMakerOrderId(),
+        getMakerSide(),
+        getPrice(),
+        getQuantity());
+    return batch;
+  }
 }

@@ -119,18 +119,7 @@ public final class FeedAudit implements LogAudit, FeedListener {
   @Override
   public void onEvent(FeedEvent event) {
     if (event.getStep() <= endStep) {
-      eventBatch.setCount(0);
-      eventBatch.add(
-          event.getKind(),
-          event.getStep(),
-          event.getTakerFirm(),
-          event.getTakerOrderId(),
-          event.getMakerFirm(),
-          event.getMakerOrderId(),
-          event.getMakerSide(),
-          event.getPrice(),
-          event.getQuantity());
-      digests.addEvents(event.getEpoch(), eventBatch);
+      digests.addEvents(event.getEpoch(), event.copyTo(eventBatch));
     }
   }
 

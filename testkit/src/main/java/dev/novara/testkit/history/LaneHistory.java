@@ -65,7 +65,7 @@ public final class LaneHistory {
         case Records.SKEW -> skewNanos = value;
         case Records.BATCH -> readBatch(value, ring.takeWord());
         case Records.PUBLISHED -> readPublished(value);
-        case Records.BUSY -> readBusy(value);
+        case Records.BUSY -> readBusyRun(value);
         case Records.EPOCH -> epoch = (int) value;
         case Records.RESULT -> readResult(value, ring.takeWord());
         case Records.FINAL -> readOutcome(value, true);
@@ -126,6 +126,12 @@ public final class LaneHistory {
       lastBatch.get(index).publishedNanos = publishedNanos;
     }
     lastBatch.clear();
+  }
+
+  private void readBusyRun(long busyRun) {
+    for (int index = 0; index < Records.getBusyCount(busyRun); index++) {
+      readBusy(Records.getFirstBusySequence(busyRun) + index);
+    }
   }
 
   private void readBusy(long sequence) {

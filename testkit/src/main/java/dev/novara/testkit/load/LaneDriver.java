@@ -3,8 +3,6 @@ package dev.novara.testkit.load;
 import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneListener;
-import dev.novara.client.OfferResult;
-import dev.novara.client.OrderRequest;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -28,7 +26,6 @@ public final class LaneDriver {
   private final LaneRecorder recorder;
   private final LaneClient client;
   private final StepBatch batch = new StepBatch(Records.MAX_BATCH_SIZE);
-  private final OrderRequest request = new OrderRequest();
   private final boolean isNeverReading;
   private final long timedSkewNanos;
   private boolean isReading = true;
@@ -157,11 +154,11 @@ public final class LaneDriver {
   }
 
   private long publishBatch() {
-    long[] words = batch.getWords();
     int offeredCount = batch.getCount();
     long cancelMask = 0;
     for (int index = 0; index < offeredCount; index++) {
-      cancelMask |= (batch.getType(index) == OrderType.CANCEL ? 1L : 0L) << index;
+      // A comparison would compile to a branch that is mispredicted for every second request.
+      cancelMask |= (long) ((1 << OrderType.CANCEL) >>> batch.getType(index) & 1) << index;
     }
     skewNanos = -skewNanos;
 
@@ -169,14 +166,7 @@ public final class LaneDriver {
     int enqueuedCount;
     boolean isWarmUp = sendNanos - lastSendNanos > LaneClient.COLD_NANOS;
     while (true) {
-      for (enqueuedCount = 0; enqueuedCount < offeredCount; enqueuedCount++) {
-        int offset = enqueuedCount * StepBatch.WORDS_PER_STEP;
-        request.setWords(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
-        // The requests of a batch share a timestamp, so what refuses one refuses the rest.
-        if (client.stage(request, sendNanos + skewNanos) != OfferResult.ENQUEUED) {
-          break;
-        }
-      }
+      enqueuedCount = client.stageBatch(batch, sendNanos + skewNanos);
       if (!isWarmUp) {
         break;
       }

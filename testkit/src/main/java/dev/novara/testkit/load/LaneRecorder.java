@@ -50,8 +50,8 @@ public final class LaneRecorder {
     appendRecord(Records.PUBLISHED, nowNanos);
   }
 
-  public void recordBusy(long sequence) {
-    appendRecord(Records.BUSY, sequence);
+  public void recordBusy(long firstSequence, int count) {
+    appendRecord(Records.BUSY, Records.packBusyRun(firstSequence, count));
     hasUnobservedCallbacks = true;
   }
 

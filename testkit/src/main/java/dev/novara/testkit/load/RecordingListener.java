@@ -1,5 +1,6 @@
 package dev.novara.testkit.load;
 
+import dev.novara.client.BusyResponses;
 import dev.novara.client.EventKind;
 import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
@@ -18,13 +19,14 @@ final class RecordingListener implements LaneListener {
   }
 
   @Override
+  public void onBusyResponses(BusyResponses responses) {
+    recorder.recordBusy(responses.getFirstSequence(), responses.getCount());
+  }
+
+  @Override
   public void onResponse(Response response) {
     long sequence = response.getSequence();
     int resultCode = response.getResultCode();
-    if (resultCode == Response.BUSY_CODE) {
-      recorder.recordBusy(sequence);
-      return;
-    }
     long header = response.getHeader();
     long id = response.getClientOrderId();
     long targetId = response.getTargetOrderId();

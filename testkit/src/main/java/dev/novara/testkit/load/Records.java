@@ -29,7 +29,7 @@ public final class Records {
   /** A clock read after the last batch was published. */
   public static final int PUBLISHED = 5;
 
-  /** The request with this sequence was answered BUSY. */
+  /** Consecutive requests were answered BUSY. The value is from {@link #packBusyRun}. */
   public static final int BUSY = 6;
 
   /** The later results and events have this epoch. */
@@ -85,6 +85,19 @@ public final class Records {
 
   public static long getCancelMask(long batch) {
     return batch >>> 16;
+  }
+
+  /** {@code count} is below 2^16, because a lane's ring holds fewer requests. */
+  static long packBusyRun(long firstSequence, int count) {
+    return firstSequence << Short.SIZE | count;
+  }
+
+  public static long getFirstBusySequence(long busyRun) {
+    return busyRun >>> Short.SIZE;
+  }
+
+  public static int getBusyCount(long busyRun) {
+    return (int) busyRun & 0xFFFF;
   }
 
   static long packResult(long sequence, long step, boolean isRejected) {

@@ -146,11 +146,11 @@ public final class CommitTimeline implements AutoCloseable {
       nextIndex = Math.max(0, trace.readCount() - trace.getCapacity() / 2);
     }
 
-    long getNextCommitNanos() {
+    private long getNextCommitNanos() {
       return offset < endOffset ? words[offset + CommitTrace.COMMIT_TIME_INDEX] : Long.MAX_VALUE;
     }
 
-    void copyNextDecision() {
+    private void copyNextDecision() {
       if (getNextCommitNanos() >= baseNanos) {
         long decision = (getNextCommitNanos() - baseNanos) << RESPONDER_BITS | responderIndex;
         commitsByCutoff.appendIfGreater(words[offset + CommitTrace.CUTOFF_INDEX], decision);
@@ -165,7 +165,7 @@ public final class CommitTimeline implements AutoCloseable {
       refillBuffer();
     }
 
-    void refillBuffer() {
+    private void refillBuffer() {
       while (offset == endOffset && nextIndex < trace.readCount()) {
         int entryCount = (int) Math.min(COPY_COUNT, trace.readCount() - nextIndex);
         boolean isIntact = trace.copyEntries(nextIndex, entryCount, words);

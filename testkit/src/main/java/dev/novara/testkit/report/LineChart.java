@@ -56,7 +56,7 @@ final class LineChart {
           labeler);
     }
 
-    double computeFraction(double value) {
+    private double computeFraction(double value) {
       double fraction =
           isLogarithmic
               ? Math.log(value / minimum) / Math.log(maximum / minimum)

@@ -18,7 +18,7 @@ final class PhaseStatistics {
       return Math.min(histogram.getValueAtPercentile(percentile), maxNanos);
     }
 
-    void addDistribution(Distribution other) {
+    private void addDistribution(Distribution other) {
       histogram.add(other.histogram);
       maxNanos = Math.max(maxNanos, other.maxNanos);
     }

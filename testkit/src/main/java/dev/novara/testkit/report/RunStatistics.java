@@ -40,7 +40,7 @@ public final class RunStatistics {
     long maxResponseNanos;
     long maxFinalityNanos;
 
-    void addInterval(Interval other) {
+    private void addInterval(Interval other) {
       offeredCount += other.offeredCount;
       shedCount += other.shedCount;
       goodputCount += other.goodputCount;

@@ -9,10 +9,14 @@ import java.util.SplittableRandom;
 /** The times at which one lane's requests are due. They do not depend on any response. */
 public final class ArrivalSchedule {
   private static final double NEVER = Double.POSITIVE_INFINITY;
+  private static final long GAP_MULTIPLIER = 0xD134_2543_DE82_EF95L;
 
   private final int lane;
   private final double laneShare;
   private final SplittableRandom random;
+
+  /** A linear congruential generator, whose high half is random enough for the gaps. */
+  private long gapState;
 
   // The times below are nanoseconds after startNanos, so that a double resolves picoseconds.
   private long startNanos;
@@ -32,6 +36,7 @@ public final class ArrivalSchedule {
     this.lane = lane;
     laneShare = workload.computeLaneShares()[lane];
     random = new SplittableRandom(workload.seed() * 131 + Limits.MAX_LANES + lane).split();
+    gapState = random.nextLong();
   }
 
   /** Starts {@code phase} and discards the arrivals of the previous phase that were not taken. */
@@ -40,7 +45,7 @@ public final class ArrivalSchedule {
     isPoisson = phase.arrivals() == Arrivals.POISSON;
     meanGapNanos = 1e9 / (phase.rate() * laneShare);
     // A random offset keeps uniform lanes from sending in step with each other.
-    double firstGap = isPoisson ? drawGap() : meanGapNanos * random.nextDouble();
+    double firstGap = meanGapNanos * (isPoisson ? random.nextExponential() : random.nextDouble());
     nextArrival = phase.rate() == 0 ? NEVER : firstGap;
 
     Burst burst = phase.burst();
@@ -65,9 +70,9 @@ public final class ArrivalSchedule {
   /** Removes up to {@code maxCount} arrivals that are due, and returns their count. */
   public int takeArrivals(long nowNanos, int maxCount) {
     double now = (double) (nowNanos - startNanos);
-    int count = 0;
+    int count = isPoisson ? takePoissonArrivals(now, maxCount) : 0;
     for (; count < maxCount && nextArrival <= now; count++) {
-      nextArrival += isPoisson ? drawGap() : meanGapNanos;
+      nextArrival += meanGapNanos;
     }
     for (; count < maxCount && nextBurstArrival <= now; count++) {
       nextBurstArrival += burstGapNanos;
@@ -89,7 +94,17 @@ public final class ArrivalSchedule {
     return true;
   }
 
-  private double drawGap() {
-    return meanGapNanos * ExponentialTable.drawSample(random.nextInt());
+  private int takePoissonArrivals(double now, int maxCount) {
+    double arrival = nextArrival;
+    double meanGap = meanGapNanos;
+    long state = gapState;
+    int count = 0;
+    for (; count < maxCount && arrival <= now; count++) {
+      state = state * GAP_MULTIPLIER + 1;
+      arrival += meanGap * ExponentialTable.drawSample((int) (state >>> 32));
+    }
+    gapState = state;
+    nextArrival = arrival;
+    return count;
   }
 }

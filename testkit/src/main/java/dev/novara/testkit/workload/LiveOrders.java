@@ -17,6 +17,7 @@ final class LiveOrders {
 
   private static final int NO_COMPACTION = Integer.MAX_VALUE;
   private static final int MAX_SCAN_COUNT = 128;
+  private static final int DRAW_COUNT = 16;
   private static final long QUANTITY_MASK = 0xFFFF_FFFEL;
 
   private long[] entries;
@@ -28,6 +29,16 @@ final class LiveOrders {
 
   private long compactedSequence;
   private int scanIndex;
+
+  /** Indexes below {@link #drawRange} for the next uniform claims, which take them from the end. */
+  private final int[] uniformDraws = new int[DRAW_COUNT];
+
+  private int uniformDrawCount;
+  private int drawRange;
+
+  /** Keeps the loads of {@link #refillDraws} from being optimized away. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
 
   LiveOrders(int expectedCount) {
     entries = new long[2 * (expectedCount * 2 + 1024)];
@@ -122,9 +133,10 @@ final class LiveOrders {
       // return to the newest when the claims on those have been answered.
       boolean isContinuing = scanIndex < entryCount && entryCount - scanIndex <= unansweredCount;
       index = isContinuing ? scanIndex : entryCount - 1;
+    } else if (isRecent) {
+      index = entryCount - 1 - drawBelow(random, Math.min(RECENT_COUNT, entryCount));
     } else {
-      int range = isRecent ? Math.min(RECENT_COUNT, entryCount) : entryCount;
-      index = entryCount - 1 - (int) (((random.nextLong() >>> 32) * range) >>> 32);
+      index = drawUniformIndex(random);
     }
     for (int end = Math.max(0, index - MAX_SCAN_COUNT); index >= end; index--) {
       if (isFree(index, answeredSequence, sequence)) {
@@ -138,6 +150,38 @@ final class LiveOrders {
     }
     scanIndex = isRecent ? index : scanIndex;
     return NOT_FOUND;
+  }
+
+  /** Rejects the draws beyond the present entries, which keeps the others uniform. */
+  private int drawUniformIndex(SplittableRandom random) {
+    while (entryCount > 0) {
+      if (uniformDrawCount == 0 || entryCount > drawRange) {
+        refillDraws(random);
+      }
+      int index = uniformDraws[--uniformDrawCount];
+      if (index < entryCount) {
+        return index;
+      }
+    }
+    return NOT_FOUND;
+  }
+
+  /** An old entry is rarely cached, so those of the next claims are loaded together. */
+  private void refillDraws(SplittableRandom random) {
+    drawRange = Math.min(entryCount + entryCount / 32 + 8, entries.length / 2);
+    uniformDrawCount = DRAW_COUNT;
+    for (int index = 0; index < DRAW_COUNT; index++) {
+      uniformDraws[index] = drawBelow(random, drawRange);
+    }
+    long sum = 0;
+    for (int draw : uniformDraws) {
+      sum += entries[2 * draw];
+    }
+    prefetchSink = sum;
+  }
+
+  private static int drawBelow(SplittableRandom random, int range) {
+    return (int) (((random.nextLong() >>> 32) * range) >>> 32);
   }
 
   private boolean isFree(int index, long answeredSequence, long sequence) {

@@ -31,13 +31,6 @@ public final class OrderFlow {
   /** A drift of this many mean passive distances in a second is fast. */
   private static final int FAST_DRIFT = 10;
 
-  // Sets of drawn types, as bit masks.
-  private static final int TARGETING_TYPES = 1 << OrderType.CANCEL | 1 << OrderType.REPLACE;
-  private static final int AGGRESSIVE_TYPES =
-      1 << OrderType.IOC | 1 << OrderType.MARKET | 1 << OrderType.FOK;
-  private static final int REMOVING_TYPES =
-      1 << OrderType.CANCEL | 1 << OrderType.IOC | 1 << OrderType.MARKET;
-
   private final Workload.Book book;
   private final SplittableRandom random;
   private final int lane;
@@ -126,40 +119,21 @@ public final class OrderFlow {
     int firstOffset = generatePassiveOrders(batch, count);
     int deviation = depth - targetDepth;
     int conversionThreshold = (int) ((Math.abs(deviation) - depthTolerance) * conversionScale);
-    int convertibleTypes = deviation > 0 ? 1 << OrderType.LIMIT : REMOVING_TYPES;
-    int convertedType = deviation > 0 ? OrderType.CANCEL : OrderType.LIMIT;
-    // The types go into masks, because a branch on one is mispredicted for every second request.
-    long targetingMask = 0;
-    long replaceMask = 0;
-    long aggressiveMask = 0;
-    for (int index = 0; index < count; index++) {
-      long template = templates[firstOffset + 2 * index];
-      int type = RequestTemplates.getType(template);
-      int isConverted =
-          ((RequestTemplates.getConversionDraw(template) - conversionThreshold) >> 31)
-              & -(convertibleTypes >>> type & 1);
-      type ^= (type ^ convertedType) & isConverted;
-      targetingMask |= (long) (TARGETING_TYPES >>> type & 1) << index;
-      replaceMask |= (long) ((1 << OrderType.REPLACE) >>> type & 1) << index;
-      aggressiveMask |= (long) (AGGRESSIVE_TYPES >>> type & 1) << index;
-    }
     if (isDriftFast && deviation < 0 && conversionThreshold > RequestTemplates.CONVERSION_RANGE) {
       moveToTrailingSide(
           batch, firstOffset, conversionThreshold - RequestTemplates.CONVERSION_RANGE);
     }
-    for (; aggressiveMask != 0; aggressiveMask &= aggressiveMask - 1) {
-      int index = Long.numberOfTrailingZeros(aggressiveMask);
-      makeAggressive(batch, index, RequestTemplates.getType(templates[firstOffset + 2 * index]));
-    }
-    for (; targetingMask != 0; targetingMask &= targetingMask - 1) {
-      int index = Long.numberOfTrailingZeros(targetingMask);
-      assignTarget(
-          batch,
-          index,
-          firstOffset + 2 * index,
-          -(replaceMask >>> index & 1),
-          answeredSequence,
-          batchSequence + index);
+    for (long mask = findRewrites(firstOffset, count, deviation, conversionThreshold);
+        mask != 0;
+        mask &= mask - 1) {
+      int index = Long.numberOfTrailingZeros(mask);
+      int offset = firstOffset + 2 * index;
+      int type = RequestTemplates.getType(templates[offset]);
+      if (type < OrderType.CANCEL) {
+        makeAggressive(batch, index, type);
+      } else {
+        assignTarget(batch, index, offset, answeredSequence, batchSequence + index);
+      }
     }
   }
 
@@ -209,26 +183,66 @@ public final class OrderFlow {
     }
   }
 
+  /**
+   * Returns a bit for each request that is not a limit order. A branch on the type would be
+   * mispredicted for every second request.
+   */
+  private long findRewrites(int firstOffset, int count, int deviation, int conversionThreshold) {
+    int drawShift =
+        deviation > 0 ? RequestTemplates.SURPLUS_DRAW_SHIFT : RequestTemplates.DEFICIT_DRAW_SHIFT;
+    long threshold = Math.min(conversionThreshold, RequestTemplates.CONVERSION_RANGE);
+    long mask = 0;
+    for (int offset = firstOffset + 2 * count - 2; offset >= firstOffset; offset -= 2) {
+      mask = 2 * mask + RequestTemplates.getRewriteBit(templates[offset], drawShift, threshold);
+    }
+    return mask;
+  }
+
   /** Returns the offset of the first of the consecutive templates that it used. */
   private int generatePassiveOrders(StepBatch batch, int count) {
     if (templateOffset + 2 * MAX_COUNT > templates.length) {
       templateOffset = 2 * random.nextInt(MAX_COUNT);
     }
     int firstOffset = templateOffset;
-    long[] words = batch.getWords();
-    for (int index = 0; index < count; index++) {
-      long template = templates[firstOffset + 2 * index];
-      int offset = index * StepBatch.WORDS_PER_STEP;
-      words[offset] = RequestTemplates.getLimitHeader(template);
-      words[offset + 1] = drawId(RequestTemplates.getFirmIndex(template));
-      words[offset + 2] = 0;
-      words[offset + 3] =
-          computePriceQuantity(
-              StepBatch.unpackFlags(template), templates[firstOffset + 2 * index + 1]);
+    writeLimitOrders(batch.getWords(), firstOffset, count);
+    if (idRange > 1) {
+      assignSparseIds(batch.getWords(), firstOffset, count);
+    } else {
+      assignNextIds(batch.getWords(), firstOffset, count);
     }
     batch.setCount(count);
     templateOffset += 2 * count;
     return firstOffset;
+  }
+
+  private void writeLimitOrders(long[] words, int firstOffset, int count) {
+    // Without deoptimization the compiler moves no load out of a loop, so these are locals.
+    long[] source = templates;
+    long mid = midPrice;
+    for (int index = 0; index < count; index++) {
+      long distanceQuantity = source[firstOffset + 2 * index + 1];
+      int offset = index * StepBatch.WORDS_PER_STEP;
+      words[offset] = RequestTemplates.getLimitHeader(source[firstOffset + 2 * index]);
+      words[offset + 2] = 0;
+      words[offset + 3] =
+          (distanceQuantity & -1L << 32) | clampPositive(mid + (int) distanceQuantity);
+    }
+  }
+
+  private void assignNextIds(long[] words, int firstOffset, int count) {
+    long[] source = templates;
+    long[] ids = lastIds;
+    for (int index = 0; index < count; index++) {
+      int firmIndex = RequestTemplates.getFirmIndex(source[firstOffset + 2 * index]);
+      words[index * StepBatch.WORDS_PER_STEP + 1] = ++ids[firmIndex];
+    }
+  }
+
+  private void assignSparseIds(long[] words, int firstOffset, int count) {
+    for (int index = 0; index < count; index++) {
+      int firmIndex = RequestTemplates.getFirmIndex(templates[firstOffset + 2 * index]);
+      words[index * StepBatch.WORDS_PER_STEP + 1] = drawId(firmIndex);
+    }
   }
 
   /**
@@ -241,13 +255,7 @@ public final class OrderFlow {
     for (int index = 0; index < batch.getCount(); index++) {
       int offset = firstOffset + 2 * index;
       if (RequestTemplates.getConversionDraw(templates[offset]) < threshold) {
-        rewriteRequest(
-            batch,
-            index,
-            OrderType.LIMIT,
-            side,
-            0,
-            computePriceQuantity(side, templates[offset + 1]));
+        rewriteRequest(batch, index, OrderType.LIMIT, side, 0, computePriceQuantity(side, offset));
       }
     }
   }
@@ -266,18 +274,9 @@ public final class OrderFlow {
     rewriteRequest(batch, index, type, side, 0, StepBatch.packPriceQuantity(price, quantity));
   }
 
-  /**
-   * Turns a limit order into a cancel or a replace, unless its firm has no order to target.
-   *
-   * @param isReplace all ones for a replace, and 0 for a cancel
-   */
+  /** Turns a limit order into a cancel or a replace, unless its firm has no order to target. */
   private void assignTarget(
-      StepBatch batch,
-      int index,
-      int offset,
-      long isReplace,
-      long answeredSequence,
-      long sequence) {
+      StepBatch batch, int index, int offset, long answeredSequence, long sequence) {
     long template = templates[offset];
     LiveOrders orders = liveOrders[RequestTemplates.getFirmIndex(template)];
     int target =
@@ -285,14 +284,15 @@ public final class OrderFlow {
     if (target != LiveOrders.NOT_FOUND) {
       targetHints[(int) sequence & HINT_MASK] = target;
       int side = orders.getSide(target);
-      int type = OrderType.CANCEL + ((OrderType.REPLACE - OrderType.CANCEL) & (int) isReplace);
+      int type = RequestTemplates.getType(template);
+      boolean isReplace = type == OrderType.REPLACE;
       rewriteRequest(
           batch,
           index,
           type,
           side,
           orders.getId(target),
-          computePriceQuantity(side, templates[offset + 1]) & isReplace);
+          isReplace ? computePriceQuantity(side, offset) : 0);
     }
   }
 
@@ -305,9 +305,11 @@ public final class OrderFlow {
     words[offset + 3] = priceQuantity;
   }
 
-  private long computePriceQuantity(int side, long distanceQuantity) {
+  /** Returns the price and quantity of the template at {@code offset}, moved to {@code side}. */
+  private long computePriceQuantity(int side, int offset) {
+    long distanceQuantity = templates[offset + 1];
     return StepBatch.packPriceQuantity(
-        computePrice(side, distanceQuantity & Integer.MAX_VALUE), (int) (distanceQuantity >>> 32));
+        computePrice(side, Math.abs((int) distanceQuantity)), (int) (distanceQuantity >>> 32));
   }
 
   /** A positive {@code distance} from the mid leads away from the opposite side. */
@@ -316,9 +318,8 @@ public final class OrderFlow {
   }
 
   private long drawId(int firmIndex) {
-    long id = lastIds[firmIndex] + (idRange == 1 ? 1 : drawUniform(idRange));
-    lastIds[firmIndex] = id;
-    return id;
+    lastIds[firmIndex] += drawUniform(idRange);
+    return lastIds[firmIndex];
   }
 
   /** Returns a number from 1 to {@code maximum}, which is below 2^32. */

@@ -10,14 +10,22 @@ import org.agrona.BitUtil;
  * The random choices of one lane's requests, drawn before the run. A template has two words:
  *
  * <pre>
- * word 0  bits 0-23 the StepBatch header of a limit order, 24-27 the drawn type, 28-39 the firm's
- *         index in the lane, 40-49 the conversion draw, 50 whether a target is a recent order
- * word 1  bits 0-31 the distance from the mid, 32-63 the quantity
+ * word 0  bits 0-23 the StepBatch header of a limit order, 24-27 the type that replaces the limit
+ *         order, 28-39 the firm's index in the lane, 40-50 the deficit draw, 51-61 the surplus draw,
+ *         62 whether a target is a recent order, 63 whether the drawn type is not a limit order
+ * word 1  bits 0-31 the signed distance from the mid, 32-63 the quantity
  * </pre>
+ *
+ * <p>Both draws are one random number. A type that cannot be converted at a deficit, or at a
+ * surplus, has {@link #CONVERSION_RANGE} added to that draw, so one comparison decides a
+ * conversion.
  */
 final class RequestTemplates {
   /** The conversion draw is uniform from 0 to below this. */
   static final int CONVERSION_RANGE = 1 << 10;
+
+  static final int DEFICIT_DRAW_SHIFT = 40;
+  static final int SURPLUS_DRAW_SHIFT = 51;
 
   private static final int MIN_COUNT = 1 << 13;
   private static final int MAX_COUNT = 1 << 17;
@@ -54,16 +62,16 @@ final class RequestTemplates {
 
     long[] templates = new long[2 * count];
     for (int index = 0; index < count; index++) {
+      int firm = lane + firmIndexes[index] * workload.laneCount();
       templates[2 * index] =
-          StepBatch.packHeader(
-                  lane + firmIndexes[index] * workload.laneCount(), OrderType.LIMIT, sides[index])
-              | (long) types[typeIndexes[index]] << 24
+          StepBatch.packHeader(firm, OrderType.LIMIT, sides[index])
               | (long) firmIndexes[index] << 28
-              | (long) random.nextInt(CONVERSION_RANGE) << 40
-              | (random.nextDouble() < mix.cancelRecent() ? 1L << 50 : 0);
+              | packType(types[typeIndexes[index]], random.nextInt(CONVERSION_RANGE))
+              | (random.nextDouble() < mix.cancelRecent() ? 1L << 62 : 0);
       int distance = (int) (1 + random.nextExponential() * distanceScale);
       templates[2 * index + 1] =
-          StepBatch.packPriceQuantity(distance, 1 + random.nextInt(workload.book().maxQuantity()));
+          StepBatch.packPriceQuantity(
+              (2 * sides[index] - 1) * distance, 1 + random.nextInt(workload.book().maxQuantity()));
     }
     return templates;
   }
@@ -72,6 +80,7 @@ final class RequestTemplates {
     return template & 0xFF_FFFF;
   }
 
+  /** Returns the type of a request that does not stay a limit order. */
   static int getType(long template) {
     return (int) (template >>> 24) & 0xF;
   }
@@ -81,11 +90,32 @@ final class RequestTemplates {
   }
 
   static int getConversionDraw(long template) {
-    return (int) (template >>> 40) & (CONVERSION_RANGE - 1);
+    return (int) (template >>> DEFICIT_DRAW_SHIFT) & (CONVERSION_RANGE - 1);
+  }
+
+  /**
+   * Returns 0 if the request is a limit order, and otherwise 1. It is converted if its draw at
+   * {@code drawShift} is below {@code threshold}, which is at most {@link #CONVERSION_RANGE}.
+   */
+  static long getRewriteBit(long template, int drawShift, long threshold) {
+    return (template ^ ((template >>> drawShift & (2 * CONVERSION_RANGE - 1)) - threshold)) >>> 63;
   }
 
   static boolean isRecent(long template) {
-    return (template >>> 50 & 1) != 0;
+    return (template >>> 62 & 1) != 0;
+  }
+
+  /**
+   * A deficit turns removing requests into limit orders, and a surplus limit orders into cancels.
+   */
+  private static long packType(int type, long draw) {
+    boolean isLimit = type == OrderType.LIMIT;
+    boolean isRemoving =
+        type == OrderType.CANCEL || type == OrderType.IOC || type == OrderType.MARKET;
+    return (long) (isLimit ? OrderType.CANCEL : type) << 24
+        | (isRemoving ? draw : draw + CONVERSION_RANGE) << DEFICIT_DRAW_SHIFT
+        | (isLimit ? draw : draw + CONVERSION_RANGE) << SURPLUS_DRAW_SHIFT
+        | (isLimit ? 0 : 1L << 63);
   }
 
   /** Returns {@code count} indexes of {@code weights} in random order and in their proportions. */

@@ -169,7 +169,7 @@ public record Workload(
     return replacePhases(phases.stream().map(phase -> scaleRates(phase, factor)).toList());
   }
 
-  public Workload replacePhases(List<Phase> newPhases) {
+  private Workload replacePhases(List<Phase> newPhases) {
     return new Workload(
         name, seed, laneCount, firmCount, firmZipf, idGap, book, mix, faultyLanes, newPhases);
   }

@@ -10,6 +10,7 @@ import static dev.novara.testkit.client.ScriptedVenue.TICK_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.client.BusyResponses;
 import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
@@ -17,7 +18,10 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
+import dev.novara.client.Response;
 import dev.novara.client.Side;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -324,6 +328,77 @@ final class LaneClientTest {
   }
 
   @Test
+  void stagesABatchUpToTheFreeSlotsAndReportsEachRequestOfABusyRun() {
+    List<String> lines = new ArrayList<>();
+    LaneListener listener =
+        response -> {
+          lines.add(describeRequest(response));
+          if (lines.size() == 3) {
+            throw new IllegalStateException("the third callback fails once");
+          }
+        };
+    LaneClientOptions options = createOptions();
+    LaneClient client = venue.openClient(0, 0, venue.allocateState(options), listener, options);
+    var batch = new StepBatch(REQUEST_CAPACITY + 1);
+    long staleNanos = venue.clock.nanoTime() - ScriptedVenue.SETTINGS.boundNanos();
+    List<String> expectedLines = new ArrayList<>();
+    for (int id = 1; id <= REQUEST_CAPACITY + 1; id++) {
+      batch.add(2, OrderType.REPLACE, 0, id, 200 + id, 300 + id, 100 + id);
+      expectedLines.add(
+          "#%d at %d: BUSY of REPLACE %d of firm 2 at epoch 0, step 0, target %d, %d@%d, detail 0"
+              .formatted(id - 1, staleNanos, id, 100 + id, 300 + id, 200 + id));
+    }
+    expectedLines.removeLast();
+    expectedLines.add(2, expectedLines.get(2));
+
+    assertThat(client.stageBatch(batch, staleNanos)).isEqualTo(REQUEST_CAPACITY);
+    assertThat(client.stageBatch(batch, staleNanos)).isZero();
+    client.publish();
+    runTicks(2);
+    assertThatThrownBy(client::poll).hasMessageContaining("third callback");
+    client.poll();
+
+    assertThat(lines).isEqualTo(expectedLines);
+    assertThat(client.hasOpenResults()).isFalse();
+  }
+
+  @Test
+  void passesConsecutiveBusyResponsesToOneCallbackBetweenResults() {
+    List<String> lines = new ArrayList<>();
+    var listener =
+        new LaneListener() {
+          @Override
+          public void onResponse(Response response) {
+            lines.add(describeRequest(response));
+          }
+
+          @Override
+          public void onBusyResponses(BusyResponses responses) {
+            lines.add(responses.getCount() + " BUSY from #" + responses.getFirstSequence());
+          }
+        };
+    LaneClientOptions options = createOptions();
+    LaneClient client = venue.openClient(0, 0, venue.allocateState(options), listener, options);
+    var batch = new StepBatch(3);
+    for (int id = 1; id <= 3; id++) {
+      batch.add(0, OrderType.LIMIT, 0, id, 100, 5, 0);
+    }
+    long nowNanos = venue.clock.nanoTime();
+    client.stageBatch(batch, nowNanos - ScriptedVenue.SETTINGS.boundNanos());
+    batch.setCount(1);
+    client.stageBatch(batch, nowNanos);
+    client.publish();
+    runTicks(2);
+
+    assertThat(client.poll()).isEqualTo(4);
+    assertThat(lines)
+        .containsExactly(
+            "3 BUSY from #0",
+            "#3 at %d: ACCEPTED of LIMIT 1 of firm 0 at epoch 1, step 1, target 0, 5@100, detail 0"
+                .formatted(nowNanos));
+  }
+
+  @Test
   void continuesAfterACallbackThatThrows() {
     maker.ledger.scheduleCrash(1);
     maker.offer(createOrder(1, SELL));
@@ -387,6 +462,18 @@ final class LaneClientTest {
 
   private OrderRequest createOrder(long id, Side side) {
     return request.setOrder(0, id, LIMIT, side, 100, 1);
+  }
+
+  private static String describeRequest(Response response) {
+    return "#%d at %d: %s, target %d, %d@%d, detail %d"
+        .formatted(
+            response.getSequence(),
+            response.getEnqueueNanos(),
+            response,
+            response.getTargetOrderId(),
+            response.getQuantity(),
+            response.getPrice(),
+            response.getDetail());
   }
 
   private void tradeOnce() {

@@ -1,9 +1,14 @@
 package dev.novara.testkit.client;
 
 import dev.novara.client.ReplicaFeed;
+import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.feed.FeedStep;
 import dev.novara.testkit.client.ReferenceLog.Event;
 import dev.novara.testkit.client.ReferenceLog.Result;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.function.IntSupplier;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Serves a {@link ScriptedVenue}'s final steps. A poll may end in the middle of a step. */
 final class ScriptedFeed implements ReplicaFeed {
@@ -66,20 +71,28 @@ final class ScriptedFeed implements ReplicaFeed {
     unsubscribe();
   }
 
+  private static FeedStep encodeStep(Result result) {
+    var words = new long[FeedRecord.WORD_COUNT];
+    words[FeedRecord.STEP_WORD] = result.step();
+    words[FeedRecord.HEADER_WORD] = FeedRecord.packStepHeader(result.header(), result.code());
+    words[FeedRecord.ORDER_ID_WORD] = result.orderId();
+    words[FeedRecord.OTHER_ORDER_ID_WORD] = result.targetId();
+    words[FeedRecord.PRICE_QUANTITY_WORD] = result.priceQuantity();
+    words[FeedRecord.DETAIL_WORD] = result.detail();
+    words[FeedRecord.EPOCH_WORD] = result.epoch();
+    ByteBuffer bytes = ByteBuffer.allocate(FeedRecord.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.asLongBuffer().put(words);
+    var step = new FeedStep();
+    step.wrap(new UnsafeBuffer(bytes), 0);
+    return step;
+  }
+
   private void deliverRecord() {
     int index = nextRecordIndex++;
     if (index == 0) {
       Result result = venue.log.getResult(nextStep);
       if (ScriptedVenue.VENUE.getLane(result.getFirm()) == lane) {
-        handler.onStep(
-            result.epoch(),
-            result.step(),
-            result.header(),
-            result.orderId(),
-            result.targetId(),
-            result.priceQuantity(),
-            result.code(),
-            result.detail());
+        handler.onStep(encodeStep(result));
       }
     } else if (index <= venue.log.getEvents(nextStep).size()) {
       Event event = venue.log.getEvents(nextStep).get(index - 1);

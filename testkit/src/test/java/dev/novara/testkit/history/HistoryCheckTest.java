@@ -176,7 +176,7 @@ class HistoryCheckTest {
   @Test
   void detectsASecondFirstResponse() {
     recordCorrectHistory();
-    recorder.recordBusy(2);
+    recorder.recordBusy(2, 1);
 
     assertThat(findViolations())
         .containsExactly(
@@ -184,10 +184,33 @@ class HistoryCheckTest {
   }
 
   @Test
+  void acceptsARunOfBusyResponsesThatOverlapsTheLastBeforeARestart() {
+    recordCorrectHistory();
+    recordBatch(5);
+    recorder.recordBusy(4, 3);
+    recorder.recordAttach(9);
+    recorder.recordBusy(5, 4);
+
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsRunsOfBusyResponsesThatOverlapWithoutARestart() {
+    recordCorrectHistory();
+    recordBatch(5);
+    recorder.recordBusy(4, 3);
+    recorder.recordBusy(6, 3);
+
+    assertThat(findViolations())
+        .containsExactly(
+            "lane 0: a BUSY response arrived for sequence 6, which was not awaiting one");
+  }
+
+  @Test
   void detectsAResponseThatChangesAcrossARestart() {
     recordCorrectHistory();
     recorder.recordAttach(4);
-    recorder.recordBusy(3);
+    recorder.recordBusy(3, 1);
 
     assertThat(findViolations())
         .containsExactly(
@@ -199,7 +222,7 @@ class HistoryCheckTest {
     recordCorrectHistory();
     recordBatch(3);
     recorder.recordPublished(3);
-    recorder.recordBusy(5);
+    recorder.recordBusy(5, 1);
 
     assertThat(findViolations())
         .containsExactly(
@@ -293,7 +316,7 @@ class HistoryCheckTest {
   private void recordResponses(int tradedQuantity) {
     recordResult(0, 1, SELL, ResultCode.RESTING, 0);
     recordResult(1, 2, BUY, ResultCode.FILLED, tradedQuantity);
-    recorder.recordBusy(2);
+    recorder.recordBusy(2, 1);
     recordResult(3, 3, LAST, ResultCode.RESTING, 0);
   }
 

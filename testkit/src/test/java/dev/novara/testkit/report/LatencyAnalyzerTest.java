@@ -97,7 +97,7 @@ class LatencyAnalyzerTest {
     sendRequests(1_000, 1_100, 2);
     sequencer.append(900, 2_000, 1, 1);
     guard.append(5_000, 9_000, 0, 0);
-    recorder.recordBusy(0);
+    recorder.recordBusy(0, 1);
     recorder.recordResult(1, 1, 1, false, 0);
     recorder.recordObserved(90_000);
 
@@ -186,7 +186,7 @@ class LatencyAnalyzerTest {
     recorder.recordBatch(1_000, 0, 3, 3, 0b011);
     recorder.recordPublished(1_100);
     sendRequests(8_000, 8_100, 2);
-    IntStream.range(0, 5).forEach(recorder::recordBusy);
+    recorder.recordBusy(0, 5);
     recorder.recordObserved(10_000);
 
     Metrics metrics = computeMetrics();
@@ -318,7 +318,7 @@ class LatencyAnalyzerTest {
   }
 
   private void answerBusy(long sequence, long observedNanos) {
-    recorder.recordBusy(sequence);
+    recorder.recordBusy(sequence, 1);
     recorder.recordObserved(observedNanos);
   }
 

@@ -1,0 +1,45 @@
+package dev.novara.client;
+
+/**
+ * The BUSY responses to requests with consecutive sequence numbers. The object is reused, and valid
+ * only during a callback.
+ */
+public final class BusyResponses {
+  private final ClientState state;
+  private final Response response = new Response();
+  private long firstSequence;
+  private long nextSequence;
+  private long endSequence;
+
+  BusyResponses(ClientState state) {
+    this.state = state;
+  }
+
+  BusyResponses wrap(long firstSequence, long endSequence) {
+    this.firstSequence = firstSequence;
+    this.endSequence = endSequence;
+    nextSequence = firstSequence;
+    return this;
+  }
+
+  /** Returns the {@link Response#getSequence} of the first response. */
+  public long getFirstSequence() {
+    return firstSequence;
+  }
+
+  /** Returns the count of responses, which is at least 1. */
+  public int getCount() {
+    return (int) (endSequence - firstSequence);
+  }
+
+  /**
+   * Passes each response to {@link LaneListener#onResponse}. If that throws, the next poll starts
+   * at the same response.
+   */
+  public void deliverEach(LaneListener listener) {
+    while (nextSequence < endSequence) {
+      listener.onResponse(response.wrapBusy(nextSequence, state.getRequestAddress(nextSequence)));
+      state.answeredEnd = ++nextSequence;
+    }
+  }
+}

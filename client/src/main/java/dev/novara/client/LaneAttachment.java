@@ -1,0 +1,77 @@
+package dev.novara.client;
+
+import dev.novara.protocol.lane.ControlBlock;
+import dev.novara.protocol.lane.DecisionWord;
+import dev.novara.protocol.lane.LaneLayout;
+
+/** Relates the sequence numbers of a state file, new or used, to those of the lane it opens. */
+final class LaneAttachment {
+  private final ClientState state;
+  private final long generation;
+  private final RequestChannel channel;
+  private final boolean needsRecovery;
+
+  LaneAttachment(ClientState state, LaneMemory memory, long nowNanos) {
+    this.state = state;
+    generation = memory.control().getGeneration();
+    RequestChannel newChannel = createChannel(memory, -1, nowNanos);
+    long unreceivedCount = state.getPublishedEnd() - state.getReceivedEnd();
+    // If another client has sent requests since, this state's slots may be overwritten.
+    boolean isResuming =
+        state.getCommitCount() > 0
+            && state.generation == generation
+            && ((state.getPublishedEnd() - state.sequenceOffset - newChannel.getNextSequence())
+                    & LaneLayout.TAG_MASK)
+                <= unreceivedCount;
+    channel =
+        isResuming
+            ? createChannel(memory, state.getReceivedEnd() - state.sequenceOffset, nowNanos)
+            : newChannel;
+    needsRecovery = !isResuming && state.getCommitCount() > 0 && unreceivedCount != 0;
+    if (isResuming) {
+      completeInterruptedPublish(memory.control(), nowNanos);
+    } else if (state.getCommitCount() == 0) {
+      state.generation = generation;
+      state.answeredEnd = channel.getNextSequence();
+      state.storePublishedEnd(state.answeredEnd);
+      state.storeReceivedEnd(state.answeredEnd);
+    } else if (!needsRecovery) {
+      bindStateToLane();
+    }
+  }
+
+  RequestChannel getChannel() {
+    return channel;
+  }
+
+  /** Returns true if the state file was opened with requests that this lane cannot answer. */
+  boolean needsRecovery() {
+    return needsRecovery;
+  }
+
+  /** Makes the state's next request the lane's next. All earlier ones must have a response. */
+  void bindStateToLane() {
+    state.generation = generation;
+    state.sequenceOffset = state.getPublishedEnd() - channel.getNextSequence();
+  }
+
+  private static RequestChannel createChannel(
+      LaneMemory memory, long firstUndelivered, long nowNanos) {
+    return new RequestChannel(
+        memory.control(), memory.lane(), memory.laneAddress(), firstUndelivered, nowNanos);
+  }
+
+  /**
+   * Fills the slots of requests that the state records, but a crash kept from the lane. Their
+   * timestamps precede the cutoff, so they are answered BUSY.
+   */
+  private void completeInterruptedPublish(ControlBlock control, long nowNanos) {
+    long timestampNanos = DecisionWord.getCutoffNanos(control.readDecision(), nowNanos);
+    while (channel.getNextSequence() + state.sequenceOffset < state.getPublishedEnd()) {
+      if (channel.stage(timestampNanos, 0, 0, 0, 0, 0) == RequestChannel.CLOSED_INTERVAL) {
+        timestampNanos -= control.getSettings().boundNanos();
+      }
+    }
+    channel.publish();
+  }
+}

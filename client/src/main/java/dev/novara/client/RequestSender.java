@@ -1,0 +1,92 @@
+package dev.novara.client;
+
+import dev.novara.protocol.StepBatch;
+
+/** Stages each request in the lane and in the state file, while both have space for its answer. */
+final class RequestSender {
+  private final ClientState state;
+  private final RequestChannel channel;
+  private final int ringCapacity;
+  private long nextSequence;
+
+  /** Requests are refused from this sequence number on, with {@link #refusal}. */
+  private long sequenceLimit;
+
+  private OfferResult refusal = OfferResult.DISCONNECTED;
+
+  RequestSender(ClientState state, RequestChannel channel, int laneRingCapacity) {
+    this.state = state;
+    this.channel = channel;
+    ringCapacity = Math.min(laneRingCapacity, state.requestCapacity);
+    nextSequence = state.getPublishedEnd();
+  }
+
+  OfferResult stage(OrderRequest request, long nowNanos) {
+    long sequence = nextSequence;
+    if (sequence >= sequenceLimit) {
+      return refusal;
+    }
+    long header = request.header;
+    long orderId = request.clientOrderId;
+    long targetId = request.targetOrderId;
+    long priceQuantity = request.priceQuantity;
+    long laneSequence =
+        channel.stage(nowNanos, header, orderId, targetId, priceQuantity, request.slackNanos);
+    if (laneSequence < 0) {
+      return laneSequence == RequestChannel.CLOSED_INTERVAL
+          ? OfferResult.CLOSED_INTERVAL
+          : OfferResult.RING_FULL;
+    }
+    state.saveRequest(sequence, nowNanos, header, orderId, targetId, priceQuantity);
+    nextSequence = sequence + 1;
+    return OfferResult.ENQUEUED;
+  }
+
+  /** Stages the first requests of {@code batch} that are not refused, and returns their count. */
+  int stageBatch(StepBatch batch, long nowNanos) {
+    long[] words = batch.getWords();
+    int maxCount = Math.min(batch.getCount(), getFreeSlotCount());
+    int count = (int) Math.max(0, channel.stageBatch(nowNanos, words, maxCount));
+    state.saveRequests(nextSequence, nowNanos, words, count);
+    nextSequence += count;
+    return count;
+  }
+
+  void discardStaged() {
+    nextSequence = state.getPublishedEnd();
+    channel.discardStaged();
+  }
+
+  void publish() {
+    if (hasStagedRequests()) {
+      state.storePublishedEnd(nextSequence);
+      channel.publish();
+    }
+  }
+
+  boolean hasStagedRequests() {
+    return nextSequence != state.getPublishedEnd();
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  int getFreeSlotCount() {
+    return (int) Math.max(0, sequenceLimit - nextSequence);
+  }
+
+  /** Call it only on committed cursors, so an offer never overwrites what a restart would read. */
+  void updateSequenceLimit(boolean isConnected) {
+    if (!isConnected) {
+      sequenceLimit = Long.MIN_VALUE / 2;
+      refusal = OfferResult.DISCONNECTED;
+      return;
+    }
+    OpenQueue results = state.results;
+    long freeResultCount = results.getCapacity() - (results.deliveredEnd - results.head);
+    sequenceLimit = state.answeredEnd + Math.min(freeResultCount, ringCapacity);
+    refusal =
+        freeResultCount < ringCapacity ? OfferResult.OPEN_RESULTS_FULL : OfferResult.RING_FULL;
+  }
+}
