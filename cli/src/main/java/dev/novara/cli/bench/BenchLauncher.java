@@ -104,22 +104,15 @@ final class BenchLauncher {
       Path laneDirectory = config.sequencers().getFirst().laneDirectory();
       long finalityBoundNanos =
           isBoundKept ? config.finalityBoundNanos() : ClusterConfig.DEFAULT_FINALITY_BOUND_NANOS;
-      return executeRun(
-          new RunSetup(
-              plan,
-              options,
-              resources,
-              cpus,
-              faults,
-              files.waitForFiles(),
+      var target =
+          new TargetCluster(
               cluster.getConfigFile(),
               config,
               laneDirectory,
               cluster,
               boundNanos,
-              finalityBoundNanos,
-              progress),
-          files);
+              finalityBoundNanos);
+      return executeRun(plan, cpus, files, target);
     }
   }
 
@@ -152,27 +145,23 @@ final class BenchLauncher {
     sharedCpus.removeAll(spareCpus);
     CpuPlan cpus = chooseCpus(spareCpus, sharedCpus);
     RunPlan plan = createPlan(cpus, 0);
+    var target =
+        new TargetCluster(
+            configFile.toAbsolutePath(),
+            config,
+            laneDirectory,
+            null,
+            getBoundNanos(config.boundNanos()),
+            config.finalityBoundNanos());
     try (var files = new RunFiles(plan, cpus, resources)) {
-      return executeRun(
-          new RunSetup(
-              plan,
-              options,
-              resources,
-              cpus,
-              faults,
-              files.waitForFiles(),
-              configFile.toAbsolutePath(),
-              config,
-              laneDirectory,
-              null,
-              getBoundNanos(config.boundNanos()),
-              config.finalityBoundNanos(),
-              progress),
-          files);
+      return executeRun(plan, cpus, files, target);
     }
   }
 
-  private static Report executeRun(RunSetup setup, RunFiles files) {
+  private Report executeRun(RunPlan plan, CpuPlan cpus, RunFiles files, TargetCluster target) {
+    var setup =
+        new RunSetup(
+            plan, options, resources, cpus, faults, files.waitForFiles(), target, progress);
     try (var run = new BenchRun(setup, files.getSupervisor())) {
       return run.executeRun();
     }

@@ -70,8 +70,8 @@ final class BenchRun implements AutoCloseable {
             .toList();
     monitor =
         new RunMonitor(
-            setup.laneDirectory(),
-            setup.config().commitTraceDirectory(),
+            setup.cluster().laneDirectory(),
+            setup.cluster().config().commitTraceDirectory(),
             witnessRings,
             workload.phases());
     historyCheck = new HistoryCheck(setup, monitor.readFinalStep());
@@ -89,7 +89,8 @@ final class BenchRun implements AutoCloseable {
     startProcesses();
     preloadBook();
     var injector =
-        new FaultInjector(setup.faults(), setup.cluster(), generators::get, setup.progress());
+        new FaultInjector(
+            setup.faults(), setup.cluster().processes(), generators::get, setup.progress());
     injector.saveEarlierStates();
     // Collects now, so that no pause of this process delays a fault.
     System.gc();
@@ -136,7 +137,7 @@ final class BenchRun implements AutoCloseable {
     monitor.startMonitor();
     if (!waitForStage(Stage.ATTACHED, STAGE_TIMEOUT_NANOS)) {
       throw new NovaraException(
-          "the clients cannot connect: no sequencer serves " + setup.laneDirectory());
+          "the clients cannot connect: no sequencer serves " + setup.cluster().laneDirectory());
     }
   }
 
@@ -204,10 +205,10 @@ final class BenchRun implements AutoCloseable {
     monitor.stopMonitor();
     historyCheck.waitForReplicas(lastStep);
     observer.observeDrain();
-    LocalCluster cluster = setup.cluster();
+    LocalCluster cluster = setup.cluster().processes();
     if (cluster != null) {
       // The analysis needs the CPUs on which the cluster spins.
-      Members.listAll(setup.config()).reversed().forEach(cluster::kill);
+      Members.listAll(setup.cluster().config()).reversed().forEach(cluster::kill);
     }
   }
 
@@ -218,7 +219,8 @@ final class BenchRun implements AutoCloseable {
       notes.add(
           "the recording was analyzed during the run, which cost CPU time; nothing was sampled or dropped");
     }
-    List<Integer> cpus = setup.cluster() == null ? setup.cpus().listUsedCpus() : allowedCpus;
+    List<Integer> cpus =
+        setup.cluster().processes() == null ? setup.cpus().listUsedCpus() : allowedCpus;
     CpuAffinity.restrictProcess(cpus);
     analysis.startAnalysis(Math.max(1, cpus.size() / 2), cpus);
     var audit =
@@ -272,8 +274,8 @@ final class BenchRun implements AutoCloseable {
         monitor::getStartNanos,
         workload.getDurationNanos(),
         intervalNanos,
-        setup.boundNanos(),
-        setup.finalityBoundNanos());
+        setup.cluster().boundNanos(),
+        setup.cluster().finalityBoundNanos());
   }
 
   private boolean waitForStage(Stage stage, long timeoutNanos) {

@@ -70,8 +70,8 @@ public final class GeneratorCommand implements Callable<Integer> {
     System.gc();
     var agentThreads = new AgentThreads();
     for (int index = 0; index < threads.size(); index++) {
-      agentThreads.start(
-          agents.get(index), plan.idleMode().createIdleStrategy(), threads.get(index).cpu());
+      ThreadPlan thread = threads.get(index);
+      agentThreads.start(agents.get(index), plan.createIdleStrategy(thread), thread.cpu());
     }
     Thread.currentThread().join();
     return 0;

@@ -4,7 +4,6 @@ import dev.novara.cli.launch.ChildProcess;
 import dev.novara.cli.launch.JvmRole;
 import dev.novara.cli.launch.ProcessSupervisor;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.testkit.fault.ProcessControl;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,7 +26,9 @@ final class GeneratorProcess implements ProcessControl {
 
   /** Returns where the child process {@code name} of a benchmark logs. */
   static Path getLogFile(RunSetup setup, String name) {
-    return (setup.cluster() == null ? setup.directory().path() : setup.cluster().getDirectory())
+    return (setup.cluster().processes() == null
+            ? setup.directory().path()
+            : setup.cluster().processes().getDirectory())
         .resolve(name + ".log");
   }
 
@@ -77,19 +78,18 @@ final class GeneratorProcess implements ProcessControl {
         new ArrayList<>(
             List.of(
                 "bench-client",
-                "--config=" + setup.configFile(),
-                "--lane-directory=" + setup.laneDirectory(),
+                "--config=" + setup.cluster().configFile(),
+                "--lane-directory=" + setup.cluster().laneDirectory(),
                 "--run-directory=" + setup.directory().path(),
                 "--index=" + index));
     if (hasHistory) {
       arguments.add("--adopt-orders");
     }
-    // Sleeping threads share the generator's CPUs; spinning ones pin themselves to them later.
-    boolean isSharing =
-        setup.plan().idleMode() == IdleMode.SLEEP && setup.cpus().idleMode() == IdleMode.SPIN;
-    List<Integer> cpus = isSharing ? setup.cpus().generatorCpus() : setup.cpus().backgroundCpus();
     String name = "client" + index;
     return supervisor.start(
-        name, JvmRole.GENERATOR.createCommand(List.of(), arguments), cpus, getLogFile(setup, name));
+        name,
+        JvmRole.GENERATOR.createCommand(List.of(), arguments),
+        setup.cpus().backgroundCpus(),
+        getLogFile(setup, name));
   }
 }

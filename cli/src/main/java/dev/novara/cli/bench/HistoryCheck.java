@@ -44,13 +44,13 @@ final class HistoryCheck implements AutoCloseable {
   /** Checks the steps after {@code baseStep}. */
   HistoryCheck(RunSetup setup, long baseStep) {
     this.setup = setup;
-    ClusterConfig config = setup.config();
+    ClusterConfig config = setup.cluster().config();
     queries = ReplicaProbe.createQueries(config);
     clientDigests =
         new HistoryDigests(config.venue(), baseStep, setup.resources().expectedStepCount());
     replayDigests =
         new HistoryDigests(config.venue(), baseStep, setup.resources().expectedStepCount());
-    if (setup.cluster() != null || areLogsReadable()) {
+    if (setup.cluster().processes() != null || areLogsReadable()) {
       List<Disk> disks =
           config.replicas().stream()
               .<Disk>map(replica -> new FileSystemDisk(replica.directory()))
@@ -141,13 +141,13 @@ final class HistoryCheck implements AutoCloseable {
 
   /** Returns whether a replica that does not answer is one that a fault has just restarted. */
   private boolean isStarting(int replicaIndex) {
-    LocalCluster cluster = setup.cluster();
+    LocalCluster cluster = setup.cluster().processes();
     return cluster != null
         && cluster.findProcessId(new Member(Role.REPLICA, replicaIndex)).isPresent();
   }
 
   private boolean areLogsReadable() {
-    Set<String> localNames = ProcessProbe.readCounters(setup.config()).keySet();
+    Set<String> localNames = ProcessProbe.readCounters(setup.cluster().config()).keySet();
     return IntStream.range(0, Limits.REPLICA_COUNT)
             .allMatch(index -> localNames.contains("replica" + index))
         && queries.getStatuses().stream()
@@ -184,6 +184,7 @@ final class HistoryCheck implements AutoCloseable {
       if (blockIndex > 0 && queries.pruneSegments(replicaIndex, blockIndex) > 0) {
         IoUtil.delete(
             setup
+                .cluster()
                 .config()
                 .replicas()
                 .get(replicaIndex)

@@ -28,6 +28,10 @@ record ResourcePlan(
 
   private static final long MAX_RECORDING_BYTES = 12_000_000_000L;
   private static final long FOLLOWED_RECORDING_BYTES = 2_000_000_000L;
+
+  /** Keeps a lane that records a little over its estimate from starting the analysis early. */
+  private static final double RECORDING_HEADROOM = 1.4;
+
   private static final long MIN_LANE_WORDS = 1 << 13;
   private static final long MAX_LOG_BYTES = 30_000_000_000L;
   private static final double MAX_STEPS_PER_SECOND = 40e6;
@@ -93,7 +97,7 @@ record ResourcePlan(
     long[] estimates = plan.estimateRecordingWords();
     double scale =
         Math.min(
-            1.25,
+            RECORDING_HEADROOM,
             (double) recordingBytes
                 / Long.BYTES
                 / (double) Math.max(1, Arrays.stream(estimates).sum()));

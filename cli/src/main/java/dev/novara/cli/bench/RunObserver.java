@@ -53,11 +53,11 @@ final class RunObserver {
   /** Call it while the cluster still runs. */
   void observeDrain() {
     electionCount = monitor.readEpochCount() - startEpochCount;
-    ProcessProbe.readCounters(setup.config())
+    ProcessProbe.readCounters(setup.cluster().config())
         .forEach((name, snapshot) -> counters.put(name, snapshot.values()));
-    LocalCluster cluster = setup.cluster();
+    LocalCluster cluster = setup.cluster().processes();
     if (cluster != null) {
-      Members.listAll(setup.config()).stream()
+      Members.listAll(setup.cluster().config()).stream()
           .map(cluster::getProcess)
           .filter(process -> !process.isAlive())
           .forEach(
@@ -93,14 +93,21 @@ final class RunObserver {
 
   List<String> listNotes() {
     List<String> notes = new ArrayList<>(exitDescriptions);
-    if (setup.config().boundNanos() != setup.boundNanos()) {
+    if (setup.cluster().config().boundNanos() != setup.cluster().boundNanos()) {
       notes.add(
           "the venue admitted requests under a bound of %d us, and responses are measured against %d us"
-              .formatted(setup.config().boundNanos() / 1_000, setup.boundNanos() / 1_000));
+              .formatted(
+                  setup.cluster().config().boundNanos() / 1_000,
+                  setup.cluster().boundNanos() / 1_000));
     }
     if (setup.plan().idleMode() == IdleMode.SLEEP) {
       notes.add(
           "there are too few CPUs for the generator to spin, so its threads slept between polls");
+    }
+    if (setup.plan().threads().stream().anyMatch(setup.plan()::isSharingCpu)) {
+      notes.add(
+          "%d generator threads took turns on %d CPUs, so their requests came in larger batches"
+              .formatted(setup.plan().threads().size(), setup.cpus().generatorCpus().size()));
     }
     if (setup.cpus().witnessCpus().isEmpty()) {
       notes.add(
@@ -130,7 +137,7 @@ final class RunObserver {
   private Map<String, Long> readResidentBytes() {
     Map<String, Long> bytes = new LinkedHashMap<>();
     for (Map.Entry<String, Counters.Snapshot> entry :
-        ProcessProbe.readCounters(setup.config()).entrySet()) {
+        ProcessProbe.readCounters(setup.cluster().config()).entrySet()) {
       bytes.put(entry.getKey(), ProcessProbe.readResidentBytes(entry.getValue().processId()));
     }
     generators.forEach(

@@ -45,7 +45,7 @@ record WorkloadFile(
 
   record FaultyLanesTable(
       @Nullable List<Integer> neverRead, @Nullable List<Integer> skewed, @Nullable Long skewUs) {
-    FaultyLanes toFaultyLanes() {
+    private FaultyLanes toFaultyLanes() {
       return new FaultyLanes(
           requireNonNullElse(neverRead, List.of()),
           requireNonNullElse(skewed, List.of()),

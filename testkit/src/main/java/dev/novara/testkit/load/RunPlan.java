@@ -8,11 +8,13 @@ import dev.novara.testkit.workload.Workload.Burst;
 import dev.novara.testkit.workload.Workload.Phase;
 import dev.novara.testkit.workload.Workload.Sweep;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.BitUtil;
+import org.agrona.concurrent.IdleStrategy;
 
 /**
  * What each generator thread does in a run. The run has a warm-up, a pause in which the warm-up's
@@ -41,15 +43,18 @@ public record RunPlan(
   /** A result and its outcome take 3 words, and its share of the events about 1. */
   private static final int WORDS_PER_REQUEST = 4;
 
-  /** A batch takes 3 words, and the clock read after its responses 1. */
-  private static final int WORDS_PER_BATCH = 4;
+  /** A batch takes 3 words, and the clock reads after its responses and its outcomes 2. */
+  private static final int WORDS_PER_BATCH = 5;
+
+  /** The preload resends at once, so a lane records this much in about 150 ms of BUSY. */
+  private static final int PRELOAD_RETRY_WORDS = 1 << 18;
 
   /** One generator thread. Its {@code cpu} may be {@link CpuAffinity#UNPINNED}. */
   public record ThreadPlan(int processIndex, int cpu, List<Integer> lanes) {}
 
   /**
    * Balances the lanes over one thread for each of {@code cpus}, or for each process if there are
-   * more processes. Lane 0 is in process 0.
+   * more processes. Those threads are then balanced over {@code cpus}. Lane 0 is in process 0.
    */
   public static RunPlan create(
       Workload workload,
@@ -62,30 +67,29 @@ public record RunPlan(
       weights[lane] += LANE_WEIGHT + (isBursting(workload, lane) ? BURST_WEIGHT : 0);
     }
     int threadCount = Math.min(Math.max(cpus.size(), processCount), weights.length);
-    List<List<Integer>> lanesByThread = new ArrayList<>();
-    IntStream.range(0, threadCount).forEach(_ -> lanesByThread.add(new ArrayList<>()));
-    Comparator<List<Integer>> byLoad =
-        Comparator.comparingDouble(
-            lanes -> lanes.stream().mapToDouble(lane -> weights[lane]).sum());
-    IntStream.range(0, weights.length)
-        .boxed()
-        .sorted(Comparator.comparingDouble(lane -> -weights[lane]))
-        .forEach(lane -> lanesByThread.stream().min(byLoad).orElseThrow().add(lane));
-    lanesByThread.sort(
-        Comparator.comparing(lanes -> lanes.stream().min(Integer::compare).orElseThrow()));
+    List<List<Integer>> lanesByThread = balanceIndexes(weights, threadCount);
+    double[] threadWeights =
+        lanesByThread.stream().mapToDouble(lanes -> sumWeights(weights, lanes)).toArray();
+    List<List<Integer>> threadsByCpu =
+        balanceIndexes(threadWeights, Math.min(cpus.size(), threadCount));
+    var threads = new ThreadPlan[threadCount];
+    for (int cpuIndex = 0; cpuIndex < threadsByCpu.size(); cpuIndex++) {
+      for (int index : threadsByCpu.get(cpuIndex)) {
+        threads[index] =
+            new ThreadPlan(index % processCount, cpus.get(cpuIndex), lanesByThread.get(index));
+      }
+    }
+    return new RunPlan(workload, idleMode, warmUpMillis, List.of(threads));
+  }
 
-    // Threads that share a CPU have to sleep, or each would hold it for a whole time slice.
-    boolean isPinned = threadCount <= cpus.size();
-    List<ThreadPlan> threads =
-        IntStream.range(0, threadCount)
-            .mapToObj(
-                index ->
-                    new ThreadPlan(
-                        index % processCount,
-                        isPinned ? cpus.get(index) : CpuAffinity.UNPINNED,
-                        lanesByThread.get(index)))
-            .toList();
-    return new RunPlan(workload, isPinned ? idleMode : IdleMode.SLEEP, warmUpMillis, threads);
+  /** Returns whether {@code thread} is pinned to the same CPU as another. */
+  public boolean isSharingCpu(ThreadPlan thread) {
+    return thread.cpu() != CpuAffinity.UNPINNED
+        && threads.stream().filter(other -> other.cpu() == thread.cpu()).count() > 1;
+  }
+
+  public IdleStrategy createIdleStrategy(ThreadPlan thread) {
+    return isSharingCpu(thread) ? new RoundRobinIdleStrategy() : idleMode.createIdleStrategy();
   }
 
   public int countProcesses() {
@@ -133,9 +137,10 @@ public record RunPlan(
     long[] wordCounts = new long[shares.length];
     for (ThreadPlan thread : threads) {
       for (int lane : thread.lanes()) {
-        double wordCount = shares[lane] * workload.book().restingOrders() * 2 * WORDS_PER_REQUEST;
+        double wordCount =
+            PRELOAD_RETRY_WORDS
+                + shares[lane] * workload.book().restingOrders() * 2 * WORDS_PER_REQUEST;
         for (Phase phase : phases) {
-
           double requestCount =
               computeLaneRate(phase, lane, shares[lane]) * (double) phase.durationMillis() / 1e3;
           double maxBatchCount =
@@ -148,6 +153,24 @@ public record RunPlan(
       }
     }
     return wordCounts;
+  }
+
+  /** Divides the indexes of {@code weights} into groups, ordered by their lowest index. */
+  private static List<List<Integer>> balanceIndexes(double[] weights, int groupCount) {
+    List<List<Integer>> groups = new ArrayList<>();
+    IntStream.range(0, groupCount).forEach(_ -> groups.add(new ArrayList<>()));
+    Comparator<List<Integer>> byLoad =
+        Comparator.comparingDouble(group -> sumWeights(weights, group));
+    IntStream.range(0, weights.length)
+        .boxed()
+        .sorted(Comparator.comparingDouble(index -> -weights[index]))
+        .forEach(index -> groups.stream().min(byLoad).orElseThrow().add(index));
+    groups.sort(Comparator.comparing(Collections::min));
+    return groups;
+  }
+
+  private static double sumWeights(double[] weights, List<Integer> indexes) {
+    return indexes.stream().mapToDouble(index -> weights[index]).sum();
   }
 
   private static double computeLaneRate(Phase phase, int lane, double laneShare) {

@@ -9,6 +9,8 @@ import dev.novara.testkit.workload.Workload;
 import dev.novara.testkit.workload.Workloads;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.BusySpinIdleStrategy;
+import org.agrona.concurrent.SleepingIdleStrategy;
 import org.junit.jupiter.api.Test;
 
 class RunPlanTest {
@@ -30,11 +32,34 @@ class RunPlanTest {
   }
 
   @Test
-  void processesBeyondTheCpusSleepUnpinned() {
+  void processesBeyondTheCpusShareThemButNotThatOfTheBusiestLane() {
     RunPlan plan = RunPlan.create(workload, IdleMode.SPIN, 0, CPUS, 64);
 
     assertThat(plan.countProcesses()).isEqualTo(49);
-    assertThat(plan.idleMode()).isEqualTo(IdleMode.SLEEP);
-    assertThat(plan.threads()).extracting(ThreadPlan::cpu).containsOnly(CpuAffinity.UNPINNED);
+    assertThat(plan.threads()).extracting(ThreadPlan::cpu).hasSameElementsAs(CPUS);
+    assertThat(plan.createIdleStrategy(plan.threads().getFirst()))
+        .isInstanceOf(BusySpinIdleStrategy.class);
+    assertThat(plan.createIdleStrategy(plan.threads().getLast()))
+        .isInstanceOf(RoundRobinIdleStrategy.class);
+  }
+
+  @Test
+  void eachProcessSpinsOnItsOwnCpuIfThereAreEnough() {
+    List<Integer> cpus = IntStream.range(28, 77).boxed().toList();
+    RunPlan plan = RunPlan.create(workload, IdleMode.SPIN, 0, cpus, 49);
+
+    assertThat(plan.countProcesses()).isEqualTo(49);
+    assertThat(plan.threads()).extracting(ThreadPlan::cpu).isEqualTo(cpus);
+    assertThat(plan.threads()).noneMatch(plan::isSharingCpu);
+  }
+
+  @Test
+  void unpinnedProcessesSleep() {
+    RunPlan plan = RunPlan.create(workload, IdleMode.SLEEP, 0, List.of(CpuAffinity.UNPINNED), 3);
+
+    assertThat(plan.threads())
+        .hasSize(3)
+        .extracting(plan::createIdleStrategy)
+        .hasOnlyElementsOfType(SleepingIdleStrategy.class);
   }
 }
