@@ -324,10 +324,11 @@ public final class OrderBook implements AutoCloseable {
   }
 
   private void hashSteps(long first, int count) {
-    int maxFirm =
-        Prefetcher.hashIds(base, first, StepRecords.getRecord(base, appliedCount + count));
-    if (maxFirm >= firmCount) {
-      throw new IllegalStateException("firm " + maxFirm + " is not below firmCount " + firmCount);
+    long end = StepRecords.getRecord(base, appliedCount + count);
+    long record = Prefetcher.hashIds(base, first, end, firmCount);
+    if (record != end) {
+      int firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
+      throw new IllegalStateException("firm " + firm + " is not below firmCount " + firmCount);
     }
     stagedCount += count;
   }

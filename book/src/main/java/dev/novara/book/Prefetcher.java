@@ -13,10 +13,11 @@ import dev.novara.protocol.StepBatch;
  * buffer and overlap. A pass follows one more reference than the pass before it.
  */
 final class Prefetcher {
+  // Sets of types. Type 0 is the highest bit.
   private static final int TARGETING_TYPES =
-      1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.REPLACE;
+      Integer.reverse(1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.REPLACE);
   private static final int RESTING_TYPES =
-      1 << OrderType.LIMIT | 1 << OrderType.POST_ONLY | 1 << OrderType.REPLACE;
+      Integer.reverse(1 << OrderType.LIMIT | 1 << OrderType.POST_ONLY | 1 << OrderType.REPLACE);
 
   /** Above this many nodes, the price levels no longer stay in the cache. */
   private static final int WIDE_NODE_COUNT = 6000;
@@ -35,23 +36,24 @@ final class Prefetcher {
   }
 
   /**
-   * Stores the buckets of the records before {@code end}, and returns their highest firm. A step
-   * without a target gets the null record as its target's bucket.
+   * Stores the buckets of the records before {@code end}. A step that adds no order, or has no
+   * target, gets the null record for that bucket. Returns the first record whose firm is not below
+   * {@code firmCount}, or else {@code end}.
    */
-  static int hashIds(long base, long first, long end) {
-    long maxFirm = 0;
-    for (long record = first; record != end; record += RECORD_BYTES) {
+  static long hashIds(long base, long first, long end, long firmCount) {
+    long record = first;
+    for (; record != end; record += RECORD_BYTES) {
       long header = StepRecords.getHeader(record);
       long firm = header & OrderStore.FIRM_MASK;
-      long hasTarget = getTypeBit(TARGETING_TYPES, header);
-      long isResting = getTypeBit(RESTING_TYPES, header);
-      long bucket = OrderStore.getBucket(base, firm, StepRecords.getOrderId(record));
-      long targetBucket = OrderStore.getBucket(base, firm, StepRecords.getTargetId(record));
-      StepRecords.setBucket(record, bucket & -isResting);
-      StepRecords.setTargetBucket(record, targetBucket & -hasTarget);
-      maxFirm = Math.max(maxFirm, firm);
+      if (firm >= firmCount) {
+        break;
+      }
+      int bucket = (int) OrderStore.getBucket(base, firm, StepRecords.getOrderId(record));
+      int targetBucket = (int) OrderStore.getBucket(base, firm, StepRecords.getTargetId(record));
+      StepRecords.setBucket(record, bucket & getTypeMask(RESTING_TYPES, header));
+      StepRecords.setTargetBucket(record, targetBucket & getTypeMask(TARGETING_TYPES, header));
     }
-    return (int) maxFirm;
+    return record;
   }
 
   void prefetch(long first, long end) {
@@ -86,7 +88,7 @@ final class Prefetcher {
       int key = PriceTrie.getLevelKey(StepRecords.getPrice(record));
       offsets[count] = (int) PriceTrie.getBucket(base, key);
       offsets[count + 1] = (int) PriceTrie.getBucket(base, key >>> PriceTrie.DIGIT_BITS);
-      count += 2 * (int) getTypeBit(RESTING_TYPES, StepRecords.getHeader(record));
+      count += 2 & getTypeMask(RESTING_TYPES, StepRecords.getHeader(record));
     }
     for (int index = 0; index < count; index++) {
       offsets[index] = (int) getReference(base, offsets[index]);
@@ -105,8 +107,8 @@ final class Prefetcher {
     return sum;
   }
 
-  /** Returns 1 if the step's type is in the set {@code types}, or else 0. */
-  private static long getTypeBit(long types, long header) {
-    return (types >>> StepBatch.unpackType(header)) & 1;
+  /** Returns all ones if the step's type is in the set {@code types}, or else 0. */
+  private static int getTypeMask(int types, long header) {
+    return types << StepBatch.unpackType(header) >> (Integer.SIZE - 1);
   }
 }

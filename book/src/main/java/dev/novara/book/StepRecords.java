@@ -129,15 +129,15 @@ final class StepRecords {
     return getInt(record + BUCKET);
   }
 
-  static void setBucket(long record, long bucket) {
-    putInt(record + BUCKET, (int) bucket);
+  static void setBucket(long record, int bucket) {
+    putInt(record + BUCKET, bucket);
   }
 
   static long getTargetBucket(long record) {
     return getInt(record + TARGET_BUCKET);
   }
 
-  static void setTargetBucket(long record, long bucket) {
-    putInt(record + TARGET_BUCKET, (int) bucket);
+  static void setTargetBucket(long record, int bucket) {
+    putInt(record + TARGET_BUCKET, bucket);
   }
 }

@@ -4,8 +4,8 @@ import static dev.novara.protocol.lane.LaneLayout.CANCEL_MASK_BITS;
 import static dev.novara.protocol.lane.LaneLayout.SLOT_BYTES;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TAG_SHIFT;
-import static dev.novara.sequencer.round.UncheckedArrays.getLong;
-import static dev.novara.sequencer.round.UncheckedArrays.putLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.ControlBlock;

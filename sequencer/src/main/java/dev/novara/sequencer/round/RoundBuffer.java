@@ -1,8 +1,8 @@
 package dev.novara.sequencer.round;
 
 import static dev.novara.protocol.StepBatch.WORDS_PER_STEP;
-import static dev.novara.sequencer.round.UncheckedArrays.getLong;
-import static dev.novara.sequencer.round.UncheckedArrays.putLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.Limits;

@@ -131,11 +131,6 @@ public final class RoundEngine implements Agent {
     return disconnectedFirm.compareAndSet(NO_FIRM, firm);
   }
 
-  /** Returns whether a request of {@link #requestDisconnectCancel} is not committed yet. */
-  public boolean hasDisconnectCancel() {
-    return disconnectedFirm.get() != NO_FIRM;
-  }
-
   /** Sets what the idle engine runs to keep its code cached. Call it before the thread starts. */
   public void setCodeWarmUp(Runnable warmUp) {
     codeWarmUp = warmUp;
@@ -151,7 +146,7 @@ public final class RoundEngine implements Agent {
     }
     long startNanos = clock.nanoTime();
     long ageNanos = startNanos - decision.getCutoffNanos();
-    if (ageNanos > timing.commitAgeNanos() - timing.getRoundNanos() / 2) {
+    if (ageNanos > timing.getStallAgeNanos()) {
       recoverFromStall(startNanos);
       return 1;
     }
@@ -159,7 +154,7 @@ public final class RoundEngine implements Agent {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       counters.publishNext(sweeper, buffer);
     }
-    if (hasDisconnectCancel() && getStepAllowance() > 0) {
+    if (disconnectedFirm.get() != NO_FIRM && getStepAllowance() > 0) {
       cancelDisconnectedFirm();
       return 1;
     }
@@ -310,8 +305,7 @@ public final class RoundEngine implements Agent {
   private int continueLongOrder() {
     if (isOwner) {
       long nowNanos = clock.nanoTime();
-      if (nowNanos - decision.getCutoffNanos()
-          > timing.commitAgeNanos() - timing.getRoundNanos() / 2) {
+      if (nowNanos - decision.getCutoffNanos() > timing.getStallAgeNanos()) {
         recoverFromStall(nowNanos);
       }
     }

@@ -39,6 +39,11 @@ record RoundTiming(
     return (commitAgeNanos - visibilityNanos) / 2;
   }
 
+  /** Returns the age beyond which less than half a round fits. */
+  int getStallAgeNanos() {
+    return commitAgeNanos - getRoundNanos() / 2;
+  }
+
   /** Returns the greatest age at which a round of full length can still start. */
   int getRefreshAgeNanos() {
     return commitAgeNanos - getRoundNanos();
