@@ -143,9 +143,12 @@ public final class OrderBook implements AutoCloseable {
     return (int) (getResultDetail() >>> 32);
   }
 
-  /** Returns the target's price, directly after an {@link #apply} that removed quantity from it. */
+  /** Returns the target's price, directly after an {@link #apply} that removed from it, or 0. */
   public int getRemovedPrice() {
-    return OrderStore.getPrice(base, StepRecords.getTarget(resultRecord));
+    // A branch would be mispredicted for every other step. The null record has the price 0.
+    int acceptedSign = StepRecords.getResultCode(resultRecord) - ResultCode.DUPLICATE_ID;
+    int removalMask = (acceptedSign & -getRemovedQuantity()) >> 31;
+    return OrderStore.getPrice(base, StepRecords.getTarget(resultRecord) & removalMask);
   }
 
   /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */

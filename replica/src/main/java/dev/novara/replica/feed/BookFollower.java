@@ -3,7 +3,6 @@ package dev.novara.replica.feed;
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepListener;
 import dev.novara.protocol.EventBatch;
-import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
@@ -160,8 +159,7 @@ final class BookFollower implements AutoCloseable {
 
     @Override
     public void onStep(int index, int resultCode, long resultDetail) {
-      boolean hasRemoved = resultDetail >>> 32 != 0 && !ResultCode.isRejection(resultCode);
-      sink.addStep(index, resultCode, resultDetail, hasRemoved ? book.getRemovedPrice() : 0);
+      sink.addStep(index, resultCode, resultDetail, book.getRemovedPrice());
       onResume(index);
     }
 

@@ -105,12 +105,13 @@ final class DeferredBlockQueue implements ResultSink, AutoCloseable {
     int high = (int) (resultDetail >>> 32);
     int lowMask = (low | -low) >> 31;
     int highMask = (high | -high) >> 31;
-    int offset = getOffset(writePosition);
+    int tag = (resultCode & CODE_MASK) | (HAS_LOW & lowMask) | (HAS_HIGH & highMask);
     int highOffset = TAG_BYTES + (Integer.BYTES & lowMask);
-    buffer.putShort(
-        offset, (short) ((resultCode & CODE_MASK) | (HAS_LOW & lowMask) | (HAS_HIGH & highMask)));
-    buffer.putInt(offset + TAG_BYTES, low);
-    buffer.putLong(offset + highOffset, (long) removedPrice << 32 | resultDetail >>> 32);
+    // The spare region keeps these unchecked stores in range.
+    long address = buffer.addressOffset() + getOffset(writePosition);
+    UnsafeApi.putShort(address, (short) tag);
+    UnsafeApi.putInt(address + TAG_BYTES, low);
+    UnsafeApi.putLong(address + highOffset, (long) removedPrice << 32 | resultDetail >>> 32);
     writePosition += highOffset + (Long.BYTES & highMask);
   }
 

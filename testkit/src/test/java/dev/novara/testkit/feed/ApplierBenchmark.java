@@ -20,6 +20,7 @@ import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
+import java.util.List;
 import org.agrona.concurrent.SystemNanoClock;
 
 /**
@@ -29,7 +30,8 @@ import org.agrona.concurrent.SystemNanoClock;
 final class ApplierBenchmark {
   private static final long MAX_STEP_COUNT = 50_000_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final int PASS_COUNT = 4;
+  private static final int PASS_COUNT = 3;
+  private static final int BLOCKS_PER_TURN = 300;
 
   private ApplierBenchmark() {}
 
@@ -54,69 +56,86 @@ final class ApplierBenchmark {
         log.flush();
         log.advanceFinalBlockIndex(log.getFlushedBlockIndex());
         for (int pass = 0; pass < PASS_COUNT; pass++) {
-          measureStages(log, venue);
-          measureApplier(directory, venue, true);
-          measureApplier(directory, venue, false);
+          measurePass(directory, venue);
         }
       }
     }
   }
 
-  private static void measureStages(BlockLog log, VenueSettings venue) {
+  /** The variants take turns, so that a change of the host's speed affects all alike. */
+  private static void measurePass(ReplicaDirectory directory, VenueSettings venue)
+      throws IOException {
     var decoder = new BlockDecoder();
-    var steps = new StepBatch(BlockHeader.MAX_STEPS);
-    try (LogReader reader = log.newReader();
-        var book = new OrderBook(venue)) {
-      long bookNanos = 0;
-      long startNanos = THREADS.getCurrentThreadCpuTime();
-      for (BlockHeader block = reader.readFinalBlock();
-          block != null;
-          block = reader.readFinalBlock()) {
-        decoder.decodeSteps(block, steps);
-        long decodedNanos = THREADS.getCurrentThreadCpuTime();
-        book.applyAll(steps);
-        bookNanos += THREADS.getCurrentThreadCpuTime() - decodedNanos;
+    var bookDecoder = new BlockDecoder();
+    long lastStep = directory.getLog().getFlushedPosition().lastStep();
+    try (LogReader reader = directory.getLog().newReader();
+        LogReader bookReader = directory.getLog().newReader();
+        var book = new OrderBook(venue);
+        Applier recording = createApplier(directory, venue, true);
+        Applier deferring = createApplier(directory, venue, false)) {
+      List<Runnable> variants =
+          List.of(
+              () -> decodeBlock(reader, decoder),
+              () -> book.applyAll(decodeBlock(bookReader, bookDecoder)),
+              recording::doWork,
+              deferring::doWork);
+      double[] nanosPerStep = new double[variants.size()];
+      while (book.getLastStep() < lastStep) {
+        for (int index = 0; index < variants.size(); index++) {
+          nanosPerStep[index] += measureNanos(variants.get(index), BLOCKS_PER_TURN) / lastStep;
+        }
       }
-      double stepCount = (double) book.getLastStep();
       System.out.printf(
-          "%d steps in %d blocks: read and decode %.1f ns, book %.1f ns%n",
-          book.getLastStep(),
-          log.getFlushedBlockIndex(),
-          (THREADS.getCurrentThreadCpuTime() - startNanos - bookNanos) / stepCount,
-          bookNanos / stepCount);
+          "%d steps in %d blocks, ns per step: read and decode %.1f, with the book %.1f, applier with subscribers %.1f, without %.1f%n",
+          lastStep,
+          directory.getLog().getFlushedBlockIndex(),
+          nanosPerStep[0],
+          nanosPerStep[1],
+          nanosPerStep[2],
+          nanosPerStep[3]);
+      measurePauses(deferring);
     }
   }
 
-  private static void measureApplier(
-      ReplicaDirectory directory, VenueSettings venue, boolean hasSubscribers) throws IOException {
-    long lastStep = directory.getLog().getFlushedPosition().lastStep();
-    var settings = FeedSettings.createDefault(Long.MAX_VALUE / 2);
-    try (var applier =
-        new Applier(
-            settings, venue, 0, directory, SystemNanoClock.INSTANCE, Counters.createInMemory())) {
-      applier.setHasSubscribers(hasSubscribers);
-      long startNanos = THREADS.getCurrentThreadCpuTime();
-      while (applier.getAppliedStep() < lastStep) {
-        applier.doWork();
-      }
-      long appliedNanos = THREADS.getCurrentThreadCpuTime();
-      applier.setHasSubscribers(true);
-      int deferredCount = 0;
-      while (applier.doWork() > 0) {
-        deferredCount++;
-      }
-      long recordedNanos = THREADS.getCurrentThreadCpuTime();
-      applier.getBook().writeSnapshot(OutputStream.nullOutputStream());
-      double nanosPerStep = (double) (appliedNanos - startNanos) / lastStep;
-      System.out.printf(
-          "  applier %s subscribers %.1f ns (%.1fM steps/s); %d deferred blocks %.1f ms; copy of %d orders %.1f ms%n",
-          hasSubscribers ? "with" : "without",
-          nanosPerStep,
-          1000 / nanosPerStep,
-          deferredCount,
-          (recordedNanos - appliedNanos) / 1e6,
-          applier.getBook().getRestingOrderCount(),
-          (THREADS.getCurrentThreadCpuTime() - recordedNanos) / 1e6);
+  private static void measurePauses(Applier applier) throws IOException {
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    applier.setHasSubscribers(true);
+    int deferredCount = 0;
+    while (applier.doWork() > 0) {
+      deferredCount++;
     }
+    long recordedNanos = THREADS.getCurrentThreadCpuTime();
+    applier.getBook().writeSnapshot(OutputStream.nullOutputStream());
+    System.out.printf(
+        "  records of %d deferred blocks %.1f ms; copy of %d orders %.1f ms%n",
+        deferredCount,
+        (recordedNanos - startNanos) / 1e6,
+        applier.getBook().getRestingOrderCount(),
+        (THREADS.getCurrentThreadCpuTime() - recordedNanos) / 1e6);
+  }
+
+  private static Applier createApplier(
+      ReplicaDirectory directory, VenueSettings venue, boolean hasSubscribers) {
+    var settings = FeedSettings.createDefault(Long.MAX_VALUE / 2);
+    var applier =
+        new Applier(
+            settings, venue, 0, directory, SystemNanoClock.INSTANCE, Counters.createInMemory());
+    applier.setHasSubscribers(hasSubscribers);
+    // The first duty cycle clears the book.
+    applier.doWork();
+    return applier;
+  }
+
+  private static StepBatch decodeBlock(LogReader reader, BlockDecoder decoder) {
+    BlockHeader block = reader.readFinalBlock();
+    return block == null ? new StepBatch(0) : decoder.decodeSteps(block);
+  }
+
+  private static double measureNanos(Runnable action, int runCount) {
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    for (int run = 0; run < runCount; run++) {
+      action.run();
+    }
+    return (double) (THREADS.getCurrentThreadCpuTime() - startNanos);
   }
 }
