@@ -177,7 +177,7 @@ final class BenchLauncher {
         RunPlan.create(
             workload,
             cpus.idleMode(),
-            options.warmUpMillis,
+            options.getWarmUpMillis(),
             cpus.generatorCpus(),
             options.clientProcessCount);
     faults.forEach(

@@ -95,7 +95,7 @@ record CpuPlan(
         backgroundCpus.isEmpty() ? allowedCpus : backgroundCpus);
   }
 
-  /** Returns the CPUs that the analysis may use after the run, while the cluster goes on. */
+  /** Returns the CPUs that the benchmark may use before and after the run, beside the cluster. */
   List<Integer> listUsedCpus() {
     return Stream.of(generatorCpus, witnessCpus, backgroundCpus)
         .flatMap(List::stream)

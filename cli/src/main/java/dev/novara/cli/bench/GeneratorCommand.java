@@ -8,6 +8,8 @@ import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.runtime.AgentThreads;
+import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.protocol.runtime.CpuList;
 import dev.novara.testkit.Deadlines;
 import dev.novara.testkit.load.GeneratorAgent;
 import dev.novara.testkit.load.LaneDriver;
@@ -37,6 +39,10 @@ public final class GeneratorCommand implements Callable<Integer> {
 
   @Option(names = "--index", required = true)
   private int processIndex;
+
+  /** Where the compilers and the unpinned threads run once the lanes are open. */
+  @Option(names = "--background-cpus", required = true)
+  private String backgroundCpus = "";
 
   /** Set if the book may already hold orders and ids of this process's firms. */
   @Option(names = "--adopt-orders")
@@ -68,6 +74,7 @@ public final class GeneratorCommand implements Callable<Integer> {
         driversByThread.stream().map(group -> new GeneratorAgent(plan, control, group)).toList();
     // Empties the young generation, so that no collection is due during the run.
     System.gc();
+    CpuAffinity.restrictProcess(CpuList.parse(backgroundCpus));
     var agentThreads = new AgentThreads();
     for (int index = 0; index < threads.size(); index++) {
       ThreadPlan thread = threads.get(index);

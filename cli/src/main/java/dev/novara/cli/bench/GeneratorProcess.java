@@ -4,6 +4,7 @@ import dev.novara.cli.launch.ChildProcess;
 import dev.novara.cli.launch.JvmRole;
 import dev.novara.cli.launch.ProcessSupervisor;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.CpuList;
 import dev.novara.testkit.fault.ProcessControl;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ final class GeneratorProcess implements ProcessControl {
     this.setup = setup;
     this.supervisor = supervisor;
     this.index = index;
-    process = startProcess(setup, supervisor, index, hasHistory);
+    process = startProcess(setup, supervisor, index, hasHistory, false);
   }
 
   /** Returns where the child process {@code name} of a benchmark logs. */
@@ -67,13 +68,17 @@ final class GeneratorProcess implements ProcessControl {
   @Override
   public synchronized void restart() {
     if (!process.isAlive()) {
-      process = startProcess(setup, supervisor, index, true);
+      process = startProcess(setup, supervisor, index, true, true);
       isKilled = false;
     }
   }
 
   private static ChildProcess startProcess(
-      RunSetup setup, ProcessSupervisor supervisor, int index, boolean hasHistory) {
+      RunSetup setup,
+      ProcessSupervisor supervisor,
+      int index,
+      boolean hasHistory,
+      boolean isRestart) {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -81,15 +86,15 @@ final class GeneratorProcess implements ProcessControl {
                 "--config=" + setup.cluster().configFile(),
                 "--lane-directory=" + setup.cluster().laneDirectory(),
                 "--run-directory=" + setup.directory().path(),
-                "--index=" + index));
+                "--index=" + index,
+                "--background-cpus=" + CpuList.format(setup.cpus().backgroundCpus())));
     if (hasHistory) {
       arguments.add("--adopt-orders");
     }
+    // Before the run the generator's CPUs are free, and many processes start faster with them.
+    List<Integer> cpus = isRestart ? setup.cpus().backgroundCpus() : setup.cpus().listUsedCpus();
     String name = "client" + index;
     return supervisor.start(
-        name,
-        JvmRole.GENERATOR.createCommand(List.of(), arguments),
-        setup.cpus().backgroundCpus(),
-        getLogFile(setup, name));
+        name, JvmRole.GENERATOR.createCommand(List.of(), arguments), cpus, getLogFile(setup, name));
   }
 }

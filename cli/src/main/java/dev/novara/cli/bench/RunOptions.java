@@ -14,6 +14,10 @@ import picocli.CommandLine.Option;
 final class RunOptions {
   private static final int MAX_BOUND_MICROS = 1_000_000;
   private static final int MAX_WARM_UP_MILLIS = 10_000;
+  private static final int BASE_WARM_UP_MILLIS = 1300;
+
+  /** Each process compiles the generator for itself, on CPUs that all of them share. */
+  private static final int WARM_UP_MILLIS_PER_PROCESS = 100;
 
   @Option(
       names = {"-c", "--config"},
@@ -56,8 +60,9 @@ final class RunOptions {
   @Option(
       names = "--warm-up-ms",
       paramLabel = "N",
-      description = "Untimed load before the first phase. Default: 1500.")
-  int warmUpMillis = 1500;
+      description =
+          "Untimed load before the first phase. Default: 1300, and 100 for each client process.")
+  private @Nullable Integer warmUpMillis;
 
   @Option(
       names = "--interval-us",
@@ -102,6 +107,12 @@ final class RunOptions {
       names = "--keep-files",
       description = "Keep the fresh cluster's replica directories and process logs.")
   boolean isKeepingFiles;
+
+  int getWarmUpMillis() {
+    return warmUpMillis != null
+        ? warmUpMillis
+        : BASE_WARM_UP_MILLIS + WARM_UP_MILLIS_PER_PROCESS * clientProcessCount;
+  }
 
   void checkOptions() {
     checkRange("--bound-us", boundMicros, LaneSettings.MIN_BOUND_NANOS / 1_000, MAX_BOUND_MICROS);

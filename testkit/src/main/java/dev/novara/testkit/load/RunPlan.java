@@ -30,7 +30,10 @@ public record RunPlan(
 
   private static final double SPINNING_WARM_UP_RATE = 2_000_000;
   private static final double SLEEPING_WARM_UP_RATE = 20_000;
-  private static final Burst WARM_UP_BURST = new Burst(List.of(0), 20, 50_000_000, 2_000);
+  private static final double WARM_UP_BURST_RATE = 50_000_000;
+  private static final double MIN_WARM_UP_LANE_BURST_RATE = 10_000_000;
+  private static final long WARM_UP_BURST_MICROS = 20;
+  private static final long WARM_UP_BURST_PERIOD_MICROS = 2_000;
   private static final long SPINNING_PAUSE_NANOS = 100_000_000;
   private static final long SLEEPING_PAUSE_NANOS = 300_000_000;
 
@@ -96,7 +99,7 @@ public record RunPlan(
     return threads.stream().mapToInt(ThreadPlan::processIndex).max().orElseThrow() + 1;
   }
 
-  /** Returns the untimed phases. Their bursts make the generator compile its BUSY path. */
+  /** Returns the untimed phases. Their bursts make each generator process compile its BUSY path. */
   public List<Phase> createWarmUpPhases() {
     boolean isSpinning = idleMode == IdleMode.SPIN;
     return warmUpMillis == 0
@@ -106,7 +109,7 @@ public record RunPlan(
                 warmUpMillis,
                 isSpinning ? SPINNING_WARM_UP_RATE : SLEEPING_WARM_UP_RATE,
                 Arrivals.POISSON,
-                isSpinning ? WARM_UP_BURST : Burst.NONE,
+                isSpinning ? createWarmUpBurst() : Burst.NONE,
                 Sweep.NONE));
   }
 
@@ -153,6 +156,17 @@ public record RunPlan(
       }
     }
     return wordCounts;
+  }
+
+  /** Returns a burst on the first lane of each process. */
+  private Burst createWarmUpBurst() {
+    List<Integer> lanes =
+        threads.stream().limit(countProcesses()).map(thread -> thread.lanes().getFirst()).toList();
+    return new Burst(
+        lanes,
+        WARM_UP_BURST_MICROS,
+        Math.max(WARM_UP_BURST_RATE / lanes.size(), MIN_WARM_UP_LANE_BURST_RATE),
+        WARM_UP_BURST_PERIOD_MICROS);
   }
 
   /** Divides the indexes of {@code weights} into groups, ordered by their lowest index. */
