@@ -47,7 +47,8 @@ The columns had at most 1,500, 1,000 and 2,000 seeds per bug, so the small rates
 - A grant before its promise is flushed was planted too, and no seed of 1,500 exposed it in the first
   version. The rejoin rule keeps a replica with a lost promise from voting, so no final block is lost. The
   harm is that one sequencer can win the same epoch twice, if every granter loses its promise and the winner
-  restarts. A scenario cuts all power at the moment of the win, 30 times, and catches that.
+  restarts. A scenario cuts all power at the moment of the win, and catches that. It must drop every unflushed
+  write: with random tearing, 30 repetitions caught the bug on one build and missed it on the next.
 
 ## Bugs found
 

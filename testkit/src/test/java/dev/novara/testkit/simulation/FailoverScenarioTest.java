@@ -65,11 +65,11 @@ class FailoverScenarioTest {
   }
 
   @Test
-  void wipedReplicaGivesADeposedSequencerNoQuorum() {
+  void wipedReplicaGivesASupersededSequencerNoQuorum() {
     try (var scenario = new Scenario(1, Scenario.TWO_HOSTS)) {
-      SequencerService deposed = scenario.getActive();
+      SequencerService superseded = scenario.getActive();
       List<Host> minority = createDivergentTails(scenario);
-      long finalStep = deposed.getProposer().getLog().getFinalStep();
+      long finalStep = superseded.getProposer().getLog().getFinalStep();
       ReplicaService wiped = scenario.getReplica(2);
       List<Host> side = Stream.concat(minority.stream(), Stream.of(wiped.getHost())).toList();
 
@@ -80,9 +80,9 @@ class FailoverScenarioTest {
       // Its catch-up first times out on the two peers that it cannot reach.
       scenario.runMillis(100);
 
-      assertThat(wiped.getPromisedEpoch()).isEqualTo(deposed.getEpoch());
+      assertThat(wiped.getPromisedEpoch()).isEqualTo(superseded.getEpoch());
       assertThat(wiped.hasState(ReplicaState.EMPTY)).isTrue();
-      assertThat(deposed.getProposer().getLog().getFinalStep()).isEqualTo(finalStep);
+      assertThat(superseded.getProposer().getLog().getFinalStep()).isEqualTo(finalStep);
       scenario.reconnect(side);
       scenario.checkPromises();
     }
@@ -174,29 +174,30 @@ class FailoverScenarioTest {
     try (var scenario = new Scenario(1, List.of(0))) {
       Cluster cluster = scenario.cluster;
       SequencerService sequencer = scenario.getActive();
-      List<Host> nonVoters = scenario.getReplicaHosts(3, 4);
       scenario.setOffering(false);
-      // An unflushed write may survive a power loss. The epoch is forgotten only if none does.
-      for (int count = 0; count < 30; count++) {
-        cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(2 * MILLISECOND));
-        cluster.setPartitioned(nonVoters, true);
-        sequencer.kill();
-        assertThat(
-                cluster
-                    .environment
-                    .scheduler()
-                    .runUntil(sequencer::hasWonEpoch, Cluster.PROGRESS_TIMEOUT_NANOS))
-            .isTrue();
-        int epoch = sequencer.getEpoch();
-        cluster.hosts.forEach(cluster::cutPower);
-        cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(0));
-        scenario.reconnect(nonVoters);
-        cluster.hosts.forEach(cluster::restorePower);
-        cluster.waitUntil("the sequencer serves", sequencer::isServing);
-        scenario.waitUntilAllSynced();
-        assertThat(sequencer.getEpoch()).isGreaterThan(epoch);
-      }
+      scenario.runMillis(10);
+      cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(2 * MILLISECOND));
+      sequencer.kill();
+      assertThat(
+              cluster
+                  .environment
+                  .scheduler()
+                  .runUntil(sequencer::hasWonEpoch, Cluster.PROGRESS_TIMEOUT_NANOS))
+          .isTrue();
+      int epoch = sequencer.getEpoch();
 
+      sequencer.kill();
+      for (ReplicaService replica : cluster.replicas) {
+        // The worst case of a power loss: no unflushed write survives.
+        var flushedContent = replica.getDisk().copyImage();
+        cluster.cutPower(replica.getHost());
+        replica.getDisk().restoreImage(flushedContent);
+        replica.setExtraFlushNanos(0);
+      }
+      cluster.hosts.forEach(cluster::restorePower);
+      cluster.waitUntil("the sequencer serves", sequencer::isServing);
+
+      assertThat(sequencer.getEpoch()).isGreaterThan(epoch);
       scenario.setOffering(true);
       scenario.checkPromises();
     }
@@ -250,17 +251,17 @@ class FailoverScenarioTest {
   void sequencerThatWakesAfterAFailoverFinalizesNothing(int seed) {
     try (var scenario =
         new Scenario(seed, seed % 2 == 0 ? Scenario.ONE_HOST : Scenario.TWO_HOSTS)) {
-      SequencerService deposed = scenario.getActive();
-      int oldEpoch = deposed.getEpoch();
-      deposed.runUntilSuspended();
-      deposed.setPaused(true);
+      SequencerService superseded = scenario.getActive();
+      int oldEpoch = superseded.getEpoch();
+      superseded.runUntilSuspended();
+      superseded.setPaused(true);
       scenario.waitForFinalResults();
       long lastStep = scenario.cluster.finalLog.getLastStep();
 
-      deposed.setPaused(false);
+      superseded.setPaused(false);
 
       scenario.checkPromises();
-      assertThat(deposed.holdsEpoch()).isFalse();
+      assertThat(superseded.holdsEpoch()).isFalse();
       assertThat(scenario.cluster.finalLog.getStep(lastStep + 1).result().epoch())
           .isGreaterThan(oldEpoch);
     }

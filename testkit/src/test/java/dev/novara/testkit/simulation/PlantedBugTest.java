@@ -46,7 +46,7 @@ class PlantedBugTest {
   @ParameterizedTest
   @CsvSource({
     "ELECT_BY_LOG_LENGTH, Failover, longTailOfAnOldEpochLosesToAShortLogOfANewOne",
-    "REJOIN_WITHOUT_BARRIER, Failover, wipedReplicaGivesADeposedSequencerNoQuorum",
+    "REJOIN_WITHOUT_BARRIER, Failover, wipedReplicaGivesASupersededSequencerNoQuorum",
     "GRANT_BEFORE_PROMISE_FLUSH, Failover, powerLossRightAfterAnElectionReusesNoEpoch",
     "WIPED_REPLICA_VOTES, Replica, wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot",
     "COUNT_EMPTY_GRANTS, Replica, wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot",
