@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.Depth;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -26,6 +27,7 @@ final class BookCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws JsonProcessingException {
+    Ranges.checkRange("--levels", levelCount, 1, Depth.MAX_LEVEL_COUNT);
     Depth depth;
     try (FeedQueries queries = options.loadAccess().openQueries()) {
       depth = queries.getDepth(levelCount, 0);

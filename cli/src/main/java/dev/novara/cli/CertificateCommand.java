@@ -1,7 +1,7 @@
 package dev.novara.cli;
 
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.certificate.Certificate;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,9 +29,7 @@ final class CertificateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (step < 1) {
-      throw new NovaraException("--step must be 1 or more, but is " + step);
-    }
+    Ranges.checkMinimum("--step", step, 1);
     FeedAccess access = options.loadAccess();
     try (FeedQueries queries = access.openQueries()) {
       Certificate certificate = queries.getCertificate(step, access.keys());

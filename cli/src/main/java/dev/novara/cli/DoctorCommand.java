@@ -7,7 +7,7 @@ import dev.novara.cli.doctor.HostSettings;
 import dev.novara.cli.doctor.StallProbe;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.LocalClusterOptions;
-import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.CpuList;
 import java.io.IOException;
@@ -53,14 +53,11 @@ final class DoctorCommand implements Callable<Integer> {
   private @Nullable String cpuList;
 
   @Option(names = "--json", description = "Prints one JSON object.")
-  private boolean isJson;
+  private boolean printsJson;
 
   @Override
   public Integer call() throws IOException {
-    if (durationMillis < 1 || durationMillis > MAX_DURATION_MILLIS) {
-      throw new NovaraException(
-          "--duration-ms must be from 1 to " + MAX_DURATION_MILLIS + ", but is " + durationMillis);
-    }
+    Ranges.checkRange("--duration-ms", durationMillis, 1, MAX_DURATION_MILLIS);
     Duration duration = Duration.ofMillis(durationMillis);
     List<Integer> allowedCpus = cpuList == null ? findUsableCpus() : CpuList.parse(cpuList);
     CpuLayout hostLayout = CpuLayout.chooseForSequencerHost(allowedCpus);
@@ -92,7 +89,7 @@ final class DoctorCommand implements Callable<Integer> {
             CpuLayout.chooseForLocalCluster(allowedCpus),
             hostLayout,
             HOST_SETTINGS.checkAll(pinnedCpus));
-    if (isJson) {
+    if (printsJson) {
       JsonOutput.print(report);
     } else {
       report.print(System.out);

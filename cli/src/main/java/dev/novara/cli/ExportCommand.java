@@ -1,7 +1,7 @@
 package dev.novara.cli;
 
-import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
@@ -45,9 +45,8 @@ final class ExportCommand implements Callable<Integer>, StoredLog.Visitor {
 
   @Override
   public Integer call() {
-    if (fromStep < 1 || toStep < fromStep) {
-      throw new NovaraException("--from must be from 1 to --to, but is " + fromStep);
-    }
+    Ranges.checkMinimum("--from", fromStep, 1);
+    Ranges.checkMinimum("--to", toStep, fromStep);
     var log = new StoredLog(directory.openDisk());
     System.out.println(HEADER);
     log.visitBlocks(fromStep, this);

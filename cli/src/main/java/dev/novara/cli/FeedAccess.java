@@ -4,7 +4,7 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
-import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
@@ -35,14 +35,11 @@ record FeedAccess(
 
     FeedAccess loadAccess() {
       ClusterConfig config = configOption.readConfig();
-      int laneCount = config.venue().laneCount();
-      if (laneIndex != null && (laneIndex < 0 || laneIndex >= laneCount)) {
-        throw new NovaraException(
-            "--lane must be from 0 to " + (laneCount - 1) + ", but is " + laneIndex);
+
+      if (laneIndex != null) {
+        Ranges.checkRange("--lane", laneIndex, 0, config.venue().laneCount() - 1);
       }
-      if (timeoutMillis < 1) {
-        throw new NovaraException("--timeout-ms must be 1 or more, but is " + timeoutMillis);
-      }
+      Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
       Principal self = laneIndex == null ? Principal.OPERATOR : Principal.ofLane(laneIndex);
       return load(config, self, Duration.ofMillis(timeoutMillis));
     }
@@ -51,6 +48,10 @@ record FeedAccess(
   static FeedAccess load(ClusterConfig config, Principal self, Duration timeout) {
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     return new FeedAccess(config, keys, keys.loadCredentials(self), timeout);
+  }
+
+  FeedAccess withTimeout(Duration newTimeout) {
+    return new FeedAccess(config, keys, credentials, newTimeout);
   }
 
   FeedQueries openQueries() {

@@ -6,7 +6,6 @@ import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
-import java.util.Locale;
 
 /** The printed names of the codes in feed records. */
 final class FeedNames {
@@ -15,7 +14,7 @@ final class FeedNames {
   static String getTypeName(int type) {
     return type == OrderType.DISCONNECT_CANCEL
         ? "disconnect_cancel"
-        : RequestType.fromCode(type).name().toLowerCase(Locale.ROOT);
+        : EnumNames.toLowerCase(RequestType.fromCode(type));
   }
 
   static String getSideName(int flags) {
@@ -33,7 +32,7 @@ final class FeedNames {
       case ResultCode.RESTING -> "resting";
       case ResultCode.FILLED -> "filled";
       case ResultCode.PENDING -> "pending";
-      default -> RejectReason.fromCode(resultCode).name().toLowerCase(Locale.ROOT);
+      default -> EnumNames.toLowerCase(RejectReason.fromCode(resultCode));
     };
   }
 

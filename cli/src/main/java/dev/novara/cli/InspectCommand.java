@@ -18,12 +18,12 @@ final class InspectCommand implements Callable<Integer> {
   @Mixin private ReplicaDirectoryParameter directory = new ReplicaDirectoryParameter();
 
   @Option(names = "--json", description = "Prints one JSON object.")
-  private boolean isJson;
+  private boolean printsJson;
 
   @Override
   public Integer call() throws JsonProcessingException {
     DirectoryInspection inspection = DirectoryInspection.inspect(directory.openDisk());
-    if (isJson) {
+    if (printsJson) {
       JsonOutput.print(inspection);
     } else {
       printText(inspection);

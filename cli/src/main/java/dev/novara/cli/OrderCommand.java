@@ -9,12 +9,10 @@ import dev.novara.client.Side;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.lane.LaneDirectory;
-import dev.novara.protocol.net.Credentials;
-import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,18 +84,16 @@ final class OrderCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = configOption.readConfig();
-    if (firm < 0 || firm >= config.venue().firmCount()) {
-      throw new NovaraException(
-          "--firm must be from 0 to " + (config.venue().firmCount() - 1) + ", but is " + firm);
-    }
+    Ranges.checkRange("--firm", firm, 0, config.venue().firmCount() - 1);
+    Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
     // Reports a missing option before anything connects.
     createRequest(1);
     int lane = config.venue().getLane(firm);
     Path laneDirectory = findLaneDirectory(config);
-    List<InetSocketAddress> feedAddresses = config.getFeedAddresses();
+    Duration timeout = Duration.ofMillis(timeoutMillis);
     // A state file of its own leaves that of the lane's usual client untouched.
     Path stateDirectory = Files.createTempDirectory("novara-order-");
-    var watcher = new OrderWatcher(System.out, Duration.ofMillis(timeoutMillis));
+    var watcher = new OrderWatcher(System.out, timeout);
     try (LaneClient client =
         LaneClient.open(
             laneDirectory,
@@ -106,12 +102,13 @@ final class OrderCommand implements Callable<Integer> {
             new LaneClientOptions()
                 .setStateFile(stateDirectory.resolve("state"))
                 .setOpenCapacity(OPEN_CAPACITY)
-                .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, feedAddresses)))) {
+                .setFeed(
+                    ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses())))) {
       watcher.waitUntilConnected(client);
       long id =
           clientOrderId != null
               ? clientOrderId
-              : queryLastOrderId(config, feedAddresses, client.getFinalStep()) + 1;
+              : queryLastOrderId(config, timeout, client.getFinalStep()) + 1;
       return watcher.sendRequest(client, createRequest(id)) ? 0 : 1;
     } finally {
       IoUtil.delete(stateDirectory.toFile(), true);
@@ -151,18 +148,14 @@ final class OrderCommand implements Callable<Integer> {
 
   private <T> T requireOption(@Nullable T value, String name) {
     if (value == null) {
-      throw new NovaraException("--type " + OrderWatcher.formatName(type) + " needs " + name);
+      throw new NovaraException("--type " + EnumNames.toLowerCase(type) + " needs " + name);
     }
     return value;
   }
 
-  private long queryLastOrderId(
-      ClusterConfig config, List<InetSocketAddress> feedAddresses, long minStep) {
-    Credentials credentials =
-        KeyDirectory.open(config.keyDirectory())
-            .loadCredentials(Principal.ofLane(config.venue().getLane(firm)));
-    try (FeedQueries queries =
-        FeedQueries.create(credentials, feedAddresses, Duration.ofMillis(timeoutMillis))) {
+  private long queryLastOrderId(ClusterConfig config, Duration timeout, long minStep) {
+    Principal lane = Principal.ofLane(config.venue().getLane(firm));
+    try (FeedQueries queries = FeedAccess.load(config, lane, timeout).openQueries()) {
       return queries.getOpenOrders(firm, Long.MAX_VALUE, minStep).lastOrderId();
     }
   }

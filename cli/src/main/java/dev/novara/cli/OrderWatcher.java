@@ -11,7 +11,6 @@ import dev.novara.client.Response;
 import dev.novara.protocol.NovaraException;
 import java.io.PrintStream;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.function.BooleanSupplier;
 
 /** Sends one request, again after each BUSY, and prints what becomes of it. */
@@ -26,10 +25,6 @@ final class OrderWatcher implements LaneListener {
   OrderWatcher(PrintStream output, Duration timeout) {
     this.output = output;
     this.timeout = timeout;
-  }
-
-  static String formatName(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   void waitUntilConnected(LaneClient client) {
@@ -73,7 +68,7 @@ final class OrderWatcher implements LaneListener {
           response.getRestingQuantity(),
           response.getRemovedQuantity());
     } else {
-      output.print(" reason=" + formatName(reason));
+      output.print(" reason=" + EnumNames.toLowerCase(reason));
     }
     if (reason == RejectReason.DUPLICATE_ID) {
       output.print(" last_id=" + response.getLastAppliedId());
@@ -92,7 +87,7 @@ final class OrderWatcher implements LaneListener {
     } else {
       output.printf(
           "side=%s price=%d quantity=%d%n",
-          formatName(event.getSide()), event.getPrice(), event.getQuantity());
+          EnumNames.toLowerCase(event.getSide()), event.getPrice(), event.getQuantity());
     }
   }
 

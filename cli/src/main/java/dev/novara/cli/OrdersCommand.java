@@ -2,7 +2,7 @@ package dev.novara.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -34,10 +34,8 @@ final class OrdersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws JsonProcessingException {
     FeedAccess access = options.loadAccess();
-    int firmCount = access.config().venue().firmCount();
-    if (firm < 0 || firm >= firmCount) {
-      throw new NovaraException("--firm must be from 0 to " + (firmCount - 1) + ", but is " + firm);
-    }
+
+    Ranges.checkRange("--firm", firm, 0, access.config().venue().firmCount() - 1);
     try (FeedQueries queries = access.openQueries()) {
       OpenOrders page = queries.getOpenOrders(firm, 0, 0);
       printPage(page);

@@ -52,9 +52,7 @@ final class PruneCommand implements Callable<Integer> {
       return 0;
     }
     boolean isComplete = true;
-    try (FeedQueries queries =
-        new FeedAccess(access.config(), access.keys(), access.credentials(), PRUNE_TIMEOUT)
-            .openQueries()) {
+    try (FeedQueries queries = access.withTimeout(PRUNE_TIMEOUT).openQueries()) {
       for (FeedQueries.StatusResult result : results) {
         isComplete &= pruneReplica(queries, result, limit.snapshotBlockIndex());
       }

@@ -1,6 +1,7 @@
 package dev.novara.cli;
 
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.testkit.simulation.Coverage;
 import dev.novara.testkit.simulation.Fault;
 import dev.novara.testkit.simulation.Simulation;
@@ -47,13 +48,8 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (runCount < 1 || maxFailureCount < 1) {
-      throw new NovaraException(
-          "--runs and --max-failures must be 1 or more, but are "
-              + runCount
-              + " and "
-              + maxFailureCount);
-    }
+    Ranges.checkMinimum("--runs", runCount, 1);
+    Ranges.checkMinimum("--max-failures", maxFailureCount, 1);
     if (isTracing && runCount > 1) {
       throw new NovaraException("--trace needs --runs 1, but --runs is " + runCount);
     }

@@ -5,7 +5,7 @@ import dev.novara.cli.status.ClusterStatus;
 import dev.novara.cli.status.StatusReader;
 import dev.novara.cli.status.StatusText;
 import dev.novara.consensus.ClusterConfig;
-import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -31,7 +31,7 @@ final class StatusCommand implements Callable<Integer> {
   @Mixin private ConfigOption configOption = new ConfigOption();
 
   @Option(names = "--json", description = "Prints one JSON object on one line.")
-  private boolean isJson;
+  private boolean printsJson;
 
   @Option(names = "--watch", description = "Repeats every second, until Ctrl-C.")
   private boolean isWatching;
@@ -44,9 +44,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (timeoutMillis < 1) {
-      throw new NovaraException("--timeout-ms must be at least 1, but is " + timeoutMillis);
-    }
+    Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
     ClusterConfig config = configOption.readConfig();
     Members.leavePinnedCpus(config);
     try (var reader = new StatusReader(config, Duration.ofMillis(timeoutMillis))) {
@@ -63,7 +61,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private void printStatus(ClusterStatus status) throws IOException {
-    if (isJson) {
+    if (printsJson) {
       JsonOutput.print(status);
     } else if (isWatching) {
       System.out.println((Ansi.AUTO.enabled() ? CLEAR_SCREEN : "") + StatusText.format(status));

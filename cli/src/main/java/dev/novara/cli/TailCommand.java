@@ -3,6 +3,7 @@ package dev.novara.cli;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.FeedFilter;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,10 @@ final class TailCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (fromStep != null && fromStep < 1) {
-      throw new NovaraException("--from must be 1 or more, but is " + fromStep);
+    if (fromStep != null) {
+      Ranges.checkMinimum("--from", fromStep, 1);
     }
+
     FeedAccess access = options.loadAccess();
     long finalStep;
     try (FeedQueries queries = access.openQueries()) {

@@ -49,6 +49,8 @@ class SetUpCommandsTest {
     runNovara("guard", "--index", 0, "--config", directory.resolve("absent.toml"))
         .assertUserError("absent.toml: no such file");
     runNovara("guard").assertUserError("--index", "novara guard --help");
+    runNovara("export", directory, "--from", 5, "--to", 4)
+        .assertUserError("--to must be 5 or more, but is 4");
   }
 
   @Test

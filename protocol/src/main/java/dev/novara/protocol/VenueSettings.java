@@ -6,18 +6,12 @@ package dev.novara.protocol;
  */
 public record VenueSettings(int laneCount, int firmCount, int bookCapacity) {
   public VenueSettings {
-    checkRange("lanes", laneCount, Limits.MAX_LANES);
-    checkRange("firms", firmCount, Limits.MAX_FIRMS);
-    checkRange("book_capacity", bookCapacity, Limits.MAX_BOOK_CAPACITY);
+    Ranges.checkRange("lanes", laneCount, 1, Limits.MAX_LANES);
+    Ranges.checkRange("firms", firmCount, 1, Limits.MAX_FIRMS);
+    Ranges.checkRange("book_capacity", bookCapacity, 1, Limits.MAX_BOOK_CAPACITY);
   }
 
   public int getLane(int firm) {
     return firm % laneCount;
-  }
-
-  private static void checkRange(String name, int value, int maximum) {
-    if (value < 1 || value > maximum) {
-      throw new NovaraException(name + " must be from 1 to " + maximum + ", but is " + value);
-    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
@@ -214,9 +215,8 @@ public final class ClusterFile {
   }
 
   private static void checkRange(String key, @Nullable Number value, long minimum, long maximum) {
-    if (value != null && (value.longValue() < minimum || value.longValue() > maximum)) {
-      throw new NovaraException(
-          key + " must be from " + minimum + " to " + maximum + ", but is " + value);
+    if (value != null) {
+      Ranges.checkRange(key, value.longValue(), minimum, maximum);
     }
   }
 }

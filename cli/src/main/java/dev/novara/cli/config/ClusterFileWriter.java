@@ -4,6 +4,7 @@ import static dev.novara.cli.config.ClusterFile.NANOS_PER_MICRO;
 import static dev.novara.cli.config.ClusterFile.NANOS_PER_MILLI;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.novara.cli.EnumNames;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
@@ -14,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Locale;
 
 /** Writes a cluster file in a form that is meant to be edited. */
 public final class ClusterFileWriter {
@@ -50,7 +50,7 @@ public final class ClusterFileWriter {
     appendEntry("counters_directory", config.countersDirectory());
     appendEntry("bound_us", Math.ceilDiv(config.boundNanos(), NANOS_PER_MICRO));
     appendEntry("finality_bound_ms", Math.ceilDiv(config.finalityBoundNanos(), NANOS_PER_MILLI));
-    appendEntry("idle_mode", config.idleMode().name().toLowerCase(Locale.ROOT));
+    appendEntry("idle_mode", EnumNames.toLowerCase(config.idleMode()));
     appendEntry(
         "election_timeout_ms", Math.ceilDiv(config.electionTimeoutNanos(), NANOS_PER_MILLI));
     appendEntry("snapshot_interval_steps", config.snapshotIntervalSteps());

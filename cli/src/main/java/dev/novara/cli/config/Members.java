@@ -1,7 +1,8 @@
 package dev.novara.cli.config;
 
+import dev.novara.cli.EnumNames;
 import dev.novara.consensus.ClusterConfig;
-import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.testkit.ClusterControl.Member;
 import dev.novara.testkit.ClusterControl.Role;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -37,11 +37,8 @@ public final class Members {
   /** Refuses an {@code index} for which the cluster file has no table. */
   public static Member getMember(ClusterConfig config, Role role, int index) {
     List<Member> members = listByRole(config, role);
-    if (index < 0 || index >= members.size()) {
-      throw new NovaraException(
-          "the %s index must be from 0 to %d, but is %d"
-              .formatted(role.name().toLowerCase(Locale.ROOT), members.size() - 1, index));
-    }
+    Ranges.checkRange(
+        "the " + EnumNames.toLowerCase(role) + " index", index, 0, members.size() - 1);
     return members.get(index);
   }
 

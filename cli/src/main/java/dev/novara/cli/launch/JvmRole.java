@@ -1,11 +1,11 @@
 package dev.novara.cli.launch;
 
+import dev.novara.cli.EnumNames;
 import dev.novara.protocol.NovaraException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 
 /** Selects a file of JVM options in {@code conf/jvm}, as {@code bin/novara} does. */
 public enum JvmRole {
@@ -33,7 +33,7 @@ public enum JvmRole {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + optionsDirectory.resolve("common.options"));
-    command.add("@" + optionsDirectory.resolve(name().toLowerCase(Locale.ROOT) + ".options"));
+    command.add("@" + optionsDirectory.resolve(EnumNames.toLowerCase(this) + ".options"));
     command.addAll(extraJvmOptions);
     Arrays.stream(System.getenv().getOrDefault("NOVARA_JAVA_OPTS", "").split("\\s+", -1))
         .filter(option -> !option.isEmpty())

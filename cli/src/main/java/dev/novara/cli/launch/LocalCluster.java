@@ -1,5 +1,6 @@
 package dev.novara.cli.launch;
 
+import dev.novara.cli.EnumNames;
 import dev.novara.cli.config.ClusterFile;
 import dev.novara.cli.config.ClusterFileWriter;
 import dev.novara.cli.config.Members;
@@ -19,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -278,7 +278,7 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
 
   private void startProcess(Member member) {
     List<String> arguments = new ArrayList<>();
-    arguments.add(member.role().name().toLowerCase(Locale.ROOT));
+    arguments.add(EnumNames.toLowerCase(member.role()));
     arguments.addAll(
         List.of("--config", configFile.toString(), "--index", Integer.toString(member.index())));
     if (hasFaultSwitch(member)) {

@@ -21,7 +21,7 @@ public final class LocalClusterOptions {
   private final VenueSettings venue;
   private final CpuLayout layout;
   private int boundNanos;
-  private int finalityBoundNanos;
+
   private long snapshotIntervalSteps = ClusterConfig.DEFAULT_SNAPSHOT_INTERVAL_STEPS;
   private boolean isFreezeForecastEnabled = ClusterConfig.DEFAULT_FREEZE_FORECAST;
   private boolean isCommitTraceEnabled;
@@ -33,18 +33,11 @@ public final class LocalClusterOptions {
     this.venue = venue;
     this.layout = layout;
     boundNanos = layout.getBoundNanos();
-    finalityBoundNanos = layout.getFinalityBoundNanos();
   }
 
   /** The cluster file rounds it up to microseconds. */
   public LocalClusterOptions setBoundNanos(int boundNanos) {
     this.boundNanos = boundNanos;
-    return this;
-  }
-
-  /** The cluster file rounds it up to milliseconds. */
-  public LocalClusterOptions setFinalityBoundNanos(int finalityBoundNanos) {
-    this.finalityBoundNanos = finalityBoundNanos;
     return this;
   }
 
@@ -101,7 +94,7 @@ public final class LocalClusterOptions {
     return new ClusterConfig(
         venue,
         boundNanos,
-        finalityBoundNanos,
+        layout.getFinalityBoundNanos(),
         dataDirectory.resolve("keys"),
         memoryDirectory.resolve("counters"),
         layout.idleMode(),

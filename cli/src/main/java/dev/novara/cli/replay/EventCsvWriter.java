@@ -1,5 +1,6 @@
 package dev.novara.cli.replay;
 
+import dev.novara.cli.EnumNames;
 import dev.novara.client.RejectReason;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
@@ -7,7 +8,6 @@ import dev.novara.protocol.ResultCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.util.Locale;
 
 /** Prints steps and their events as the lines of {@code replay}. No value needs quoting. */
 final class EventCsvWriter {
@@ -34,7 +34,7 @@ final class EventCsvWriter {
     endStep();
     request = nextRequest;
     if (ResultCode.isRejection(resultCode)) {
-      String reason = RejectReason.fromCode(resultCode).name().toLowerCase(Locale.ROOT);
+      String reason = EnumNames.toLowerCase(RejectReason.fromCode(resultCode));
       writeLine("reject", request.orderId(), ",,,," + reason);
       return;
     }

@@ -1,6 +1,6 @@
 package dev.novara.cli.replay;
 
-import java.util.Locale;
+import dev.novara.cli.EnumNames;
 
 /** The columns of an order file. */
 enum OrderColumn {
@@ -16,6 +16,6 @@ enum OrderColumn {
   /** Returns the name in the header row. */
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return EnumNames.toLowerCase(this);
   }
 }

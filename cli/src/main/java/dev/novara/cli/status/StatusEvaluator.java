@@ -1,5 +1,6 @@
 package dev.novara.cli.status;
 
+import dev.novara.cli.EnumNames;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.consensus.ConsensusSettings;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class StatusEvaluator {
                 process ->
                     process.state() == ProcessState.RUNNING
                         && process.getCounter(CounterNames.ACTIVE) == 1)
-            .filter(process -> !isDeposed(process))
+            .filter(process -> !isSuperseded(process))
             .max(Comparator.comparingLong(process -> process.getCounter(CounterNames.EPOCH)))
             .orElse(null);
   }
@@ -118,7 +118,10 @@ final class StatusEvaluator {
         guards);
   }
 
-  /** Returns the highest epoch among the replicas that hear a sequencer, or else among all. */
+  /**
+   * Returns the highest epoch among the replicas that receive a sequencer's heartbeats, or else
+   * among all.
+   */
   private int getFollowedEpoch() {
     return statuses.stream()
         .max(
@@ -137,7 +140,7 @@ final class StatusEvaluator {
   }
 
   /** A partitioned sequencer may not know that a quorum has promised a higher epoch. */
-  private boolean isDeposed(ProcessObservation sequencer) {
+  private boolean isSuperseded(ProcessObservation sequencer) {
     return statuses.stream()
             .filter(status -> status.promisedEpoch() > sequencer.getCounter(CounterNames.EPOCH))
             .count()
@@ -152,21 +155,22 @@ final class StatusEvaluator {
     if (status == null) {
       boolean isUnreachable =
           process.state() == ProcessState.RUNNING || process.state() == ProcessState.REMOTE;
-      String state = isUnreachable ? "unreachable" : formatState(process.state());
+      String state = isUnreachable ? "unreachable" : EnumNames.toLowerCase(process.state());
       problems.add(isUnreachable ? result.failure() : name + " is " + state);
       return new ClusterStatus.Replica(name, process.host(), state, null);
     }
     if (process.getCounter(CounterNames.DISK_FULL) != 0) {
       problems.add(name + " does not vote, because its disk is full");
     } else if (status.state() != ReplicaState.SYNCED) {
-      problems.add(name + " is " + formatState(status.state()) + " and has not caught up");
+      problems.add(
+          name + " is " + EnumNames.toLowerCase(status.state()) + " and has not caught up");
     } else if (isAvailable && !status.hasSequencer()) {
-      problems.add(name + " does not hear the active sequencer");
+      problems.add(name + " receives no heartbeat from the active sequencer");
     }
     return new ClusterStatus.Replica(
         name,
         process.host(),
-        formatState(status.state()),
+        EnumNames.toLowerCase(status.state()),
         new ClusterStatus.Positions(
             status.promisedEpoch(),
             status.flushedStep(),
@@ -179,7 +183,7 @@ final class StatusEvaluator {
   private ClusterStatus.Responder describeResponder(
       ProcessObservation process, @Nullable String leaderName) {
     String name = process.member().getName();
-    String state = formatState(process.state());
+    String state = EnumNames.toLowerCase(process.state());
     if (process.state() != ProcessState.RUNNING && process.state() != ProcessState.REMOTE) {
       problems.add(name + " is " + state);
     } else if (process.state() == ProcessState.RUNNING
@@ -200,9 +204,5 @@ final class StatusEvaluator {
 
   private List<ProcessObservation> selectProcesses(Role role) {
     return processes.stream().filter(process -> process.member().role() == role).toList();
-  }
-
-  private static String formatState(Enum<?> state) {
-    return state.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
   private static final Path EXAMPLE = JvmRole.getHomeDirectory().resolve("conf/six-machines.toml");
@@ -70,14 +71,15 @@ class ClusterFileTest {
         .isEqualTo(allowedCpus);
   }
 
-  @Test
-  void writtenFileReadsBackUnchangedAndIsNeverOverwritten() {
+  /** The second layout sleeps, so its finality bound and election timeout are not the defaults. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0-31", "0-1"})
+  void writtenFileReadsBackUnchangedAndIsNeverOverwritten(String cpus) {
     Path file = directory.resolve("a \"quoted\" \\ name/cluster.toml");
     ClusterConfig config =
         new LocalClusterOptions(
-                new VenueSettings(3, 7, 99), CpuLayout.chooseForLocalCluster(CpuList.parse("0-31")))
+                new VenueSettings(3, 7, 99), CpuLayout.chooseForLocalCluster(CpuList.parse(cpus)))
             .setBoundNanos(20_000)
-            .setFinalityBoundNanos(7_000_000)
             .setSnapshotIntervalSteps(1L << 40)
             .setFreezeForecastEnabled(false)
             .setCommitTraceEnabled(true)

@@ -66,7 +66,7 @@ class StatusEvaluatorTest {
   }
 
   @Test
-  void aDeposedSequencerIsNotTheLeader() {
+  void aSupersededSequencerIsNotTheLeader() {
     putProcess(Role.SEQUENCER, 0, ProcessState.STOPPED, Map.of());
     putProcess(Role.SEQUENCER, 1, ProcessState.RUNNING, Map.of("active", 1L, "epoch", 6L));
     assertThat(evaluateStatus().health()).isEqualTo(Health.UNAVAILABLE);

@@ -122,7 +122,7 @@ public final class FeedClient implements AutoCloseable {
   /**
    * Delivers what has arrived, waiting up to {@code waitNanos}, and returns a work count.
    *
-   * @throws FeedException if every replica refused for good, as for a pruned step
+   * @throws FeedException if every replica refused with a permanent error, as for a pruned step
    */
   public int poll(long waitNanos) {
     if (isSubscribed && connection == null && clock.nanoTime() - connectNanos >= 0) {

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.certificate.Certificate;
 import dev.novara.protocol.certificate.StepStatement;
 import dev.novara.protocol.feed.Depth;
@@ -91,7 +91,7 @@ public final class FeedQueries implements AutoCloseable {
 
   /** Returns up to {@code levelCount} levels a side, after {@code minStep} or a later step. */
   public Depth getDepth(int levelCount, long minStep) {
-    checkRange("level count", levelCount, 1, Depth.MAX_LEVEL_COUNT);
+    Ranges.checkRange("level count", levelCount, 1, Depth.MAX_LEVEL_COUNT);
     return queryAny(new FeedRequest(FeedRequest.DEPTH, levelCount, 0, minStep, 0), Depth::decode);
   }
 
@@ -100,7 +100,7 @@ public final class FeedQueries implements AutoCloseable {
    * after {@code minStep} or a later step. A lane may ask only about its own firms.
    */
   public OpenOrders getOpenOrders(int firm, long afterOrderId, long minStep) {
-    checkRange("firm", firm, 0, Limits.MAX_FIRMS - 1);
+    Ranges.checkRange("firm", firm, 0, Limits.MAX_FIRMS - 1);
     return queryAny(
         new FeedRequest(FeedRequest.ORDERS, firm, 0, minStep, afterOrderId), OpenOrders::decode);
   }
@@ -265,13 +265,6 @@ public final class FeedQueries implements AutoCloseable {
     return namesByFailure.entrySet().stream()
         .map(entry -> entry.getValue() + ": " + entry.getKey())
         .collect(joining("; "));
-  }
-
-  private static void checkRange(String name, int value, int minimum, int maximum) {
-    if (value < minimum || value > maximum) {
-      throw new NovaraException(
-          "%s must be from %d to %d, but is %d".formatted(name, minimum, maximum, value));
-    }
   }
 
   private final class ConnectionHandler implements Network.Handler {

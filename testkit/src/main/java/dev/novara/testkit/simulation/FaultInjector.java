@@ -265,7 +265,7 @@ final class FaultInjector {
     scheduleEnd(() -> cluster.network.setExtraDelay(source, destination, 0));
   }
 
-  /** Makes the next fault strike during an election or just after it. */
+  /** Makes the next fault occur during an election or just after it. */
   private void runUntilElection(long timeoutNanos) {
     environment.scheduler().runUntil(this::isElectionOpen, timeoutNanos);
     cluster.runFor(environment.drawSkewedNanos(4 * MILLISECOND));

@@ -152,9 +152,7 @@ final class ReplicaService extends Service {
     return recordedBlockIndex;
   }
 
-  /**
-   * Passes the newest final blocks to the final log. The hash chain vouches for the earlier ones.
-   */
+  /** Passes the newest final blocks to the final log. The hash chain covers the earlier ones. */
   void recordFinalBlocks() {
     if (instance == null) {
       return;

@@ -86,8 +86,8 @@ abstract class Service {
   }
 
   /**
-   * Runs the cluster until this process stops in the middle of a duty cycle, where a fault can
-   * strike.
+   * Runs the cluster until this process stops in the middle of a duty cycle, where a fault can be
+   * injected.
    */
   final void runUntilSuspended() {
     if (process != null) {
