@@ -31,7 +31,9 @@ public record ConsensusSettings(
   public static final int DEFAULT_TAIL_BYTES = 32 << 20;
 
   private static final long DEFAULT_START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final long MAX_SEAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** Each block costs every replica a flush. See journal/block-pipeline.md. */
+  private static final long MAX_SEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final int MIN_TAIL_BLOCKS = 8;
   private static final int MAX_BATCH_BYTES = 256 << 10;
@@ -60,7 +62,7 @@ public record ConsensusSettings(
         config.electionTimeoutNanos(),
         DEFAULT_START_DELAY_NANOS,
         config.finalityBoundNanos(),
-        Math.min(MAX_SEAL_NANOS, config.finalityBoundNanos() / 20),
+        Math.min(MAX_SEAL_NANOS, config.finalityBoundNanos() / 10),
         BlockHeader.MAX_STEPS,
         DEFAULT_TAIL_BYTES);
   }

@@ -59,7 +59,7 @@ public final class MessageReader {
     dataEnd = position + length;
   }
 
-  int getRemainingDataBytes() {
+  private int getRemainingDataBytes() {
     return dataEnd - position;
   }
 

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Streams the log of one won epoch to the replicas, and counts their votes. */
 final class Replicator {
   private static final long MIN_CATCH_UP_BYTES_PER_SECOND = 48 << 20;
-  private static final int NOTICES_PER_FINALITY_BOUND = 25;
+
+  /** A notice waits this many seal intervals for a block that can carry it. */
+  private static final int NOTICE_DELAY_SEALS = 2;
 
   /** The state of one replica on one connection. A new connection discards all of it. */
   private static final class Stream {
@@ -44,7 +46,7 @@ final class Replicator {
       this.isRejoining = isRejoining;
     }
 
-    boolean hasVoted() {
+    private boolean hasVoted() {
       return state != ReplicaState.NULL_VAL;
     }
   }
@@ -256,7 +258,7 @@ final class Replicator {
       return true;
     }
     return (stream.sentFinalBlockIndex != finalBlockIndex || stream.sentCatchUpRate != catchUpRate)
-        && nowNanos - stream.sentNanos >= settings.finalityBoundNanos() / NOTICES_PER_FINALITY_BOUND
+        && nowNanos - stream.sentNanos >= NOTICE_DELAY_SEALS * settings.sealNanos()
         && stream.connection.getQueuedBytes() == 0;
   }
 

@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class EncoderAgent implements Agent {
   /** Each drain takes cache lines from the round thread, so drains are spaced. */
-  private static final int DRAINS_PER_SEAL_INTERVAL = 16;
+  private static final int DRAINS_PER_SEAL_INTERVAL = 32;
 
   private final long sealNanos;
   private final StepQueue stepQueue;

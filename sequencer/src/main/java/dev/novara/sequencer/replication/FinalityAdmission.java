@@ -1,16 +1,19 @@
 package dev.novara.sequencer.replication;
 
+import java.util.Arrays;
+
 /**
  * Computes the last step that may be admitted if its finality is to meet the bound.
  *
- * <p>A window limits the unfinalized steps. One block per round trip is a probe: the steps in
- * flight at its seal, divided by its latency, are the quorum's delivery rate. The window follows
- * that rate times a target latency, so it holds a fixed time of work on any link or disk. A token
- * bucket spreads the window over the round trip. The age of the oldest unfinalized block closes
- * admission during a stall that the window does not fill.
+ * <p>A window limits the unfinalized steps. Each block is a sample: the steps in flight at its
+ * seal, divided by the time to finalize them, are a lower bound of the quorum's delivery rate. The
+ * window grows at once to that rate times a target latency. It shrinks only after a period in which
+ * most steps were slow, and only to the highest rate of that period. So a stall, which shedding
+ * cannot prevent, leaves it unchanged. A token bucket spreads the window over the round trip. The
+ * age of the oldest unfinalized block closes admission during a stall that does not fill it.
  *
- * <p>Shedding cannot remove latency that the load did not cause. So the target includes a base
- * latency, which probes with few steps in flight raise, and which otherwise decays. See
+ * <p>The target includes a base latency, which the load does not cause. It is measured after each
+ * decrease and at intervals, by one block with at most half of the window in flight. See
  * journal/finality-admission.md.
  */
 final class FinalityAdmission {
@@ -20,83 +23,146 @@ final class FinalityAdmission {
   /** The target latency as a share of the bound, unless the base latency requires more. */
   private static final double MIN_TARGET_SHARE = 0.4;
 
-  private static final double BASE_LATENCY_MARGIN = 1.3;
+  private static final double MAX_TARGET_SHARE = 0.75;
+  private static final double BASE_LATENCY_MARGIN = 1.5;
+
+  /** A step is slow if its latency exceeds the target by this factor. */
+  private static final double SLOW_LATENCY_FACTOR = 1.2;
 
   /** The share of the bound that the oldest unfinalized block may have waited. */
   private static final double MAX_TAIL_AGE_SHARE = 0.8;
 
-  private static final double MIN_DECREASE_FACTOR = 0.25;
+  /** The length of a period. An interval without progress counts as at most one bound. */
+  private static final int PERIOD_BOUNDS = 3;
+
+  private static final int PERIODS_PER_BASE_PROBE = 6;
+
   private static final double PACING_GAIN = 1.25;
-  private static final double SMOOTHING = 0.25;
+  private static final double LATENCY_SMOOTHING = 0.125;
 
-  /** The most that a light probe has in flight, as a share of what the peak rate would have. */
-  private static final double LIGHT_PROBE_SHARE = 0.4;
-
-  /** Estimates decay, and an unused window returns to its initial size, over this many bounds. */
+  /** An unused window returns to its initial size over this many bounds. */
   private static final int DECAY_BOUNDS = 100;
 
-  private static final long NO_PROBE = -1;
+  /** Blocks that are sealed while this many samples are open are not sampled. */
+  private static final int MAX_SAMPLES = 64;
+
+  /** A block that is not final yet. */
+  private static final class Sample {
+    long lastStep;
+    long stepCount;
+    long inFlightSteps;
+    long sealNanos;
+
+    /** The seal, or earlier if votes were overdue then, so that they cannot inflate the rate. */
+    long startNanos;
+
+    boolean isBaseProbe;
+  }
 
   private final double boundNanos;
+  private final long sealIntervalNanos;
   private final double maxWindowSteps;
   private final double initialWindowSteps;
+  private final Sample[] samples = new Sample[MAX_SAMPLES];
+
+  private int firstSampleIndex;
+  private int sampleCount;
 
   private double windowSteps;
   private double baseLatencyNanos;
-  private double smoothedLatencyNanos;
-  private double peakStepsPerNano;
-  private boolean wasLastProbeSlow;
+  private double lastProbeLatencyNanos;
+  private double meanLatencyNanos;
 
-  /** Whether half of the window was in flight during the current or the last probe. */
-  private boolean wasWindowUsed;
+  /** Whether the window is halved until the next block has been sealed within it. */
+  private boolean isDraining;
+
+  private long periodCount;
+  private double periodNanos;
+  private double periodPeakStepsPerNano;
+  private long periodSteps;
+  private long periodSlowSteps;
+
+  /** When half of the window was last in flight. */
+  private long windowUseNanos;
 
   private double pacedStep;
   private long sealedStep;
   private long finalStep;
-  private long updateNanos;
-  private long probeStep = NO_PROBE;
-  private long probeNanos;
-  private long probeInFlightSteps;
 
-  FinalityAdmission(long boundNanos, int maxWindowSteps) {
+  /** When the final step last advanced, or when a block was sealed with none in flight. */
+  private long progressNanos;
+
+  private long updateNanos;
+
+  FinalityAdmission(long boundNanos, long sealIntervalNanos, int maxWindowSteps) {
+    this.sealIntervalNanos = sealIntervalNanos;
     this.boundNanos = (double) boundNanos;
     this.maxWindowSteps = maxWindowSteps;
     initialWindowSteps =
         Math.min(
             maxWindowSteps, Math.max(MIN_WINDOW_STEPS, maxWindowSteps / INITIAL_WINDOW_DIVISOR));
+    Arrays.setAll(samples, _ -> new Sample());
   }
 
   /** Starts an epoch in which every step up to {@code lastStep} is final. */
   void reset(long lastStep, long nowNanos) {
     windowSteps = initialWindowSteps;
     baseLatencyNanos = 0;
-    smoothedLatencyNanos = boundNanos / 4;
-    peakStepsPerNano = 0;
-    wasLastProbeSlow = false;
+    lastProbeLatencyNanos = 0;
+    meanLatencyNanos = boundNanos / 4;
+    isDraining = false;
+    sampleCount = 0;
     sealedStep = lastStep;
     finalStep = lastStep;
     pacedStep = lastStep + windowSteps / 2;
-    probeStep = NO_PROBE;
     updateNanos = nowNanos;
+    windowUseNanos = nowNanos;
+    startPeriod();
   }
 
-  /** Records a block that ends at {@code lastStep} and whose first step is from {@code nanos}. */
-  void onSealed(long lastStep, long nanos) {
-    if (lastStep > sealedStep && probeStep == NO_PROBE) {
-      probeStep = lastStep;
-      probeNanos = nanos;
-      probeInFlightSteps = lastStep - finalStep;
-      wasWindowUsed = false;
+  /** Records that the steps up to {@code lastStep} are sealed. */
+  void onSealed(long lastStep, long nowNanos) {
+    if (lastStep == sealedStep) {
+      return;
     }
-    wasWindowUsed |= lastStep - finalStep > windowSteps / 2;
+    if (sealedStep == finalStep) {
+      progressNanos = nowNanos;
+    }
+    long inFlightSteps = lastStep - finalStep;
+    if (inFlightSteps > windowSteps / 2) {
+      windowUseNanos = nowNanos;
+    }
+    if (sampleCount < MAX_SAMPLES) {
+      Sample sample = samples[(firstSampleIndex + sampleCount++) % MAX_SAMPLES];
+      sample.lastStep = lastStep;
+      sample.stepCount = lastStep - sealedStep;
+      sample.inFlightSteps = inFlightSteps;
+      sample.sealNanos = nowNanos;
+      sample.startNanos = nowNanos - Math.max(0, nowNanos - progressNanos - sealIntervalNanos / 2);
+      sample.isBaseProbe = isDraining && inFlightSteps <= windowSteps / 2;
+      isDraining &= !sample.isBaseProbe;
+    }
     sealedStep = lastStep;
   }
 
   void onFinal(long lastStep, long nowNanos) {
+    if (lastStep == finalStep) {
+      return;
+    }
     finalStep = lastStep;
-    if (probeStep != NO_PROBE && lastStep >= probeStep) {
-      probeStep = NO_PROBE;
-      adjustWindow((double) Math.max(1, nowNanos - probeNanos));
+    periodNanos += Math.min((double) (nowNanos - progressNanos), boundNanos);
+    progressNanos = nowNanos;
+    for (; sampleCount > 0 && samples[firstSampleIndex].lastStep <= lastStep; sampleCount--) {
+      completeSample(samples[firstSampleIndex], nowNanos);
+      firstSampleIndex = (firstSampleIndex + 1) % MAX_SAMPLES;
+    }
+    if (periodNanos >= PERIOD_BOUNDS * boundNanos) {
+      if (2 * periodSlowSteps > periodSteps) {
+        setWindow(periodPeakStepsPerNano * getTargetNanos());
+        isDraining = true;
+      }
+      isDraining |= ++periodCount % PERIODS_PER_BASE_PROBE == 0;
+      startPeriod();
     }
   }
 
@@ -104,62 +170,69 @@ final class FinalityAdmission {
   long computeStepLimit(long nowNanos, long tailAgeNanos) {
     double elapsedNanos = (double) (nowNanos - updateNanos);
     updateNanos = nowNanos;
-    decayEstimates(elapsedNanos);
-    double creditSteps = elapsedNanos * PACING_GAIN * windowSteps / smoothedLatencyNanos;
-    double maxStep = Math.min(sealedStep + windowSteps / 2, finalStep + windowSteps);
+    decayWindow(elapsedNanos, nowNanos);
+    if (tailAgeNanos > MAX_TAIL_AGE_SHARE * boundNanos) {
+      // Credit that accrued meanwhile would be released as one burst.
+      return finalStep;
+    }
+    double creditSteps = elapsedNanos * PACING_GAIN * windowSteps / meanLatencyNanos;
+    double maxInFlightSteps = isDraining ? windowSteps / 2 : windowSteps;
+    double maxStep = Math.min(sealedStep + windowSteps / 2, finalStep + maxInFlightSteps);
     pacedStep = Math.min(Math.max(pacedStep, (double) sealedStep) + creditSteps, maxStep);
-    return tailAgeNanos > MAX_TAIL_AGE_SHARE * boundNanos ? finalStep : (long) pacedStep;
+    return (long) pacedStep;
   }
 
   long getWindowSteps() {
     return (long) windowSteps;
   }
 
-  private void adjustWindow(double latencyNanos) {
-    // One stall must not distort the estimates for several round trips after it.
-    double clampedNanos = Math.min(latencyNanos, MAX_TAIL_AGE_SHARE * boundNanos);
-    smoothedLatencyNanos += SMOOTHING * (clampedNanos - smoothedLatencyNanos);
-    if (latencyNanos > boundNanos) {
-      peakStepsPerNano /= 2;
+  private void completeSample(Sample sample, long nowNanos) {
+    double latencyNanos = (double) Math.max(1, nowNanos - sample.sealNanos);
+    if (sample.isBaseProbe) {
+      // One probe that met a stall must not raise the target.
+      baseLatencyNanos = Math.min(Math.min(latencyNanos, lastProbeLatencyNanos), boundNanos);
+      lastProbeLatencyNanos = latencyNanos;
     }
-    peakStepsPerNano = Math.max(peakStepsPerNano, probeInFlightSteps / latencyNanos);
-    if (latencyNanos <= boundNanos && isLightProbe()) {
-      baseLatencyNanos = smoothedLatencyNanos;
+    double targetNanos = getTargetNanos();
+    // A stall must not slow the pacing after it.
+    meanLatencyNanos +=
+        LATENCY_SMOOTHING * (Math.min(latencyNanos, targetNanos) - meanLatencyNanos);
+    periodSteps += sample.stepCount;
+    if (latencyNanos
+        > Math.min(SLOW_LATENCY_FACTOR * targetNanos, MAX_TAIL_AGE_SHARE * boundNanos)) {
+      periodSlowSteps += sample.stepCount;
     }
-    baseLatencyNanos = Math.min(baseLatencyNanos, smoothedLatencyNanos);
-    double targetNanos =
-        Math.clamp(
-            BASE_LATENCY_MARGIN * baseLatencyNanos,
-            MIN_TARGET_SHARE * boundNanos,
-            MAX_TAIL_AGE_SHARE * boundNanos);
-    double ratio = targetNanos / latencyNanos;
-    double fittingSteps = probeInFlightSteps * ratio;
-    if (ratio >= 1) {
-      // A probe with few steps in flight shows only a lower bound of the delivery rate.
-      double minSteps =
-          wasWindowUsed ? windowSteps * (1 + SMOOTHING * (1 - 1 / ratio)) : windowSteps;
-      windowSteps = Math.clamp(fittingSteps, minSteps, 2 * windowSteps);
-    } else if (wasLastProbeSlow || latencyNanos > boundNanos) {
-      windowSteps =
-          Math.clamp(
-              fittingSteps, windowSteps * Math.max(ratio / 2, MIN_DECREASE_FACTOR), windowSteps);
-    }
-    wasLastProbeSlow = ratio < 1;
-    windowSteps = Math.min(Math.max(windowSteps, MIN_WINDOW_STEPS), maxWindowSteps);
+    double stepsPerNano = sample.inFlightSteps / (double) Math.max(1, nowNanos - sample.startNanos);
+    periodPeakStepsPerNano = Math.max(periodPeakStepsPerNano, stepsPerNano);
+    setWindow(Math.max(windowSteps, stepsPerNano * targetNanos));
   }
 
-  /** Returns whether the probe had too few steps in flight for them to explain its latency. */
-  private boolean isLightProbe() {
-    return probeInFlightSteps <= MIN_WINDOW_STEPS
-        || probeInFlightSteps < peakStepsPerNano * LIGHT_PROBE_SHARE * smoothedLatencyNanos;
+  private double getTargetNanos() {
+    return Math.clamp(
+        BASE_LATENCY_MARGIN * baseLatencyNanos,
+        MIN_TARGET_SHARE * boundNanos,
+        MAX_TARGET_SHARE * boundNanos);
   }
 
-  private void decayEstimates(double elapsedNanos) {
+  private void setWindow(double steps) {
+    windowSteps = Math.min(Math.max(steps, MIN_WINDOW_STEPS), maxWindowSteps);
+  }
+
+  private void startPeriod() {
+    periodNanos = 0;
+    periodPeakStepsPerNano = 0;
+    periodSteps = 0;
+    periodSlowSteps = 0;
+  }
+
+  private void decayWindow(double elapsedNanos, long nowNanos) {
     double weight = Math.min(1, elapsedNanos / (DECAY_BOUNDS * boundNanos));
-    baseLatencyNanos *= 1 - weight;
-    peakStepsPerNano *= 1 - weight;
-    if (!wasWindowUsed || sealedStep == finalStep) {
+    if (nowNanos - windowUseNanos > PERIOD_BOUNDS * boundNanos && !hasStalled(nowNanos)) {
       windowSteps += (initialWindowSteps - windowSteps) * weight;
     }
+  }
+
+  private boolean hasStalled(long nowNanos) {
+    return sealedStep != finalStep && nowNanos - progressNanos > boundNanos;
   }
 }

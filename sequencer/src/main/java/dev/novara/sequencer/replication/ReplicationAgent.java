@@ -69,7 +69,8 @@ public final class ReplicationAgent implements Agent {
     proposer = endpoint.getProposer();
     log = proposer.getLog();
     admission =
-        new FinalityAdmission(settings.finalityBoundNanos(), settings.getMaxUnfinalizedSteps());
+        new FinalityAdmission(
+            settings.finalityBoundNanos(), settings.sealNanos(), settings.getMaxUnfinalizedSteps());
     nextSampleNanos = clock.nanoTime();
   }
 

@@ -5,6 +5,7 @@ import static dev.novara.sequencer.replication.QuorumModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.sequencer.replication.QuorumModel.Outcome;
+import java.util.DoubleSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,14 +40,43 @@ class FinalityAdmissionTest {
   }
 
   @Test
-  void keepsAdmittingWhenTheLatencyDoesNotDependOnTheLoad() {
-    model.delayNanos = 5 * MILLISECOND;
+  void keepsAdmittingUnderHeavyJitter() {
+    model.offeredPerSecond = 5e6;
+    model.capacityPerSecond = 100e6;
+    model.delayNanos = 4 * MILLISECOND;
+    model.meanJitterNanos = 4 * MILLISECOND;
+    model.run(2 * SECOND);
+
+    assertThat(model.run(5 * SECOND).onTimePerSecond()).isGreaterThan(1.5e6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_500_000, 4_300_000, 5_000_000})
+  void keepsAdmittingWhenTheLatencyDoesNotDependOnTheLoad(long delayNanos) {
+    model.delayNanos = delayNanos;
     model.run(2 * SECOND);
 
     Outcome outcome = model.run(5 * SECOND);
 
     assertThat(outcome.onTimePerSecond()).isGreaterThan(0.7 * model.capacityPerSecond);
     assertThat(outcome.lateShare()).isZero();
+  }
+
+  @Test
+  void keepsItsWindowThroughFrequentStalls() {
+    model.offeredPerSecond = 8e6;
+    model.capacityPerSecond = 40e6;
+    model.run(SECOND);
+
+    var ratesBetweenStalls = new DoubleSummaryStatistics();
+    for (int stallIndex = 0; stallIndex < 50; stallIndex++) {
+      model.stall(12 * MILLISECOND);
+      // The stall, the backlog and one round trip.
+      model.run(18 * MILLISECOND);
+      ratesBetweenStalls.accept(model.run(12 * MILLISECOND).onTimePerSecond());
+    }
+
+    assertThat(ratesBetweenStalls.getAverage()).isGreaterThan(0.95 * model.offeredPerSecond);
   }
 
   @Test

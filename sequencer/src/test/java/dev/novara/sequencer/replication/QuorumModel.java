@@ -18,7 +18,8 @@ final class QuorumModel {
   record Outcome(
       double onTimePerSecond, double lateShare, long maxLatencyNanos, double idleShare) {}
 
-  private final FinalityAdmission admission = new FinalityAdmission(BOUND_NANOS, 400_000);
+  private final FinalityAdmission admission =
+      new FinalityAdmission(BOUND_NANOS, TICKS_PER_BLOCK * TICK_NANOS, 400_000);
   private final SplittableRandom random = new SplittableRandom(1);
   private final Deque<Block> blocks = new ArrayDeque<>();
   private long nowNanos;

@@ -61,7 +61,7 @@ final class ReplicationBenchmark {
   private static final NanoClock CLOCK = SystemNanoClock.INSTANCE;
   private static final int FIRST_PORT = Integer.getInteger("port", 27_600);
   private static final double OFFERED_PER_SECOND = Integer.getInteger("rate_millions", 40) * 1e6;
-  private static final long SEAL_MICROS = Long.getLong("seal_us", 500);
+  private static final long SEAL_MICROS = Long.getLong("seal_us", 1000);
   private static final int BLOCK_STEPS = Integer.getInteger("block_steps", 8192);
 
   /** If not 0, the limit of all that the sequencer sends, which also delays it by 1.5 ms. */
