@@ -47,4 +47,4 @@ passes it, and a stale interval ends by the clock.
 |---|---|
 | ENOSPC is recognized by its text, which the C library translates. In such a locale a full disk would end the replica. | `bin/novara` sets `LANGUAGE=C`. Not tried under a translated locale. |
 | The JDK gives `System.nanoTime` a common origin only within one JVM, but lane timestamps are compared across processes. | On Linux it is `CLOCK_MONOTONIC`. The lane protocol now requires one time namespace; nothing checks that. |
-| An access beyond the end of a mapped file raises SIGBUS. A client needs write access to its lane files, so it can shorten them under the sequencers. | Open, and stated in the operations page; not tried. Sealed `memfd` files would prevent it, but need a process that hands out descriptors. |
+| An access beyond the end of a mapped file raises SIGBUS. A client needs write access to its lane files, so it can shorten them under the sequencers. | It ended both sequencers. They now wait until a guard restores the size: see [truncated-lane-files.md](truncated-lane-files.md). |

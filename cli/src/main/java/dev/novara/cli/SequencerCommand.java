@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.net.Network;
+import dev.novara.protocol.runtime.BusErrors;
 import dev.novara.sequencer.SequencerProcess;
 import dev.novara.testkit.ClusterControl.Role;
 import dev.novara.testkit.fault.FaultSwitch;
@@ -28,6 +29,8 @@ final class SequencerCommand extends ServeCommand {
 
   @Override
   AutoCloseable startProcess(ClusterConfig config, int index) {
+    // A client can truncate its lane files. The guards then restore their size.
+    BusErrors.retryFaultingAccesses();
     UnaryOperator<Network> networkDecorator =
         faultSwitchFile == null
             ? UnaryOperator.identity()

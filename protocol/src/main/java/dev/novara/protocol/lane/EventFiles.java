@@ -117,6 +117,14 @@ public final class EventFiles implements AutoCloseable {
     unmapAction.run();
   }
 
+  /** Returns the size that each lane's file in {@code directory} must have. */
+  static long readLaneFileBytes(Path directory) {
+    Path path = getFinalityPath(directory);
+    try (MappedFile file = MappedFile.open(path, false)) {
+      return getLaneFileBytes(readHeader(path, file));
+    }
+  }
+
   private long getLaneAddress(int lane) {
     if (lane < 0 || lane >= laneAddresses.length || laneAddresses[lane] == 0) {
       throw new NovaraException("the event file of lane " + lane + " is not mapped");
