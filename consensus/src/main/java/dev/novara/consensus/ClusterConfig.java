@@ -59,8 +59,8 @@ public record ClusterConfig(
   /**
    * A sequencer, active or standby.
    *
-   * @param cpus the CPUs of the round, encoder and replication threads; a thread without an entry
-   *     is not pinned
+   * @param cpus the CPUs of the round, encoder and replication threads, where a thread without an
+   *     entry is not pinned; then optionally those of an ingress and an egress thread
    */
   public record Sequencer(String host, Path laneDirectory, List<Integer> cpus) {
     public int getRoundCpu() {
@@ -73,6 +73,14 @@ public record ClusterConfig(
 
     public int getReplicationCpu() {
       return getCpu(2);
+    }
+
+    public int getIngressCpu() {
+      return getCpu(3);
+    }
+
+    public int getEgressCpu() {
+      return getCpu(4);
     }
 
     private int getCpu(int threadIndex) {

@@ -86,7 +86,7 @@ public final class SequencerNode {
     return engine;
   }
 
-  public Agent getRoundAgent() {
+  public RoundAgent getRoundAgent() {
     return roundAgent;
   }
 

@@ -19,7 +19,9 @@ import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ReplicationAgent;
+import dev.novara.sequencer.round.PipelineSettings;
 import dev.novara.sequencer.round.ResponderFiles;
+import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.sequencer.round.ScratchRound;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
@@ -72,7 +74,7 @@ public final class SequencerProcess implements AutoCloseable {
         resources.add(networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.REPLICATION)));
     if (config.idleMode() == IdleMode.SPIN) {
       long startNanos = System.nanoTime();
-      SequencerWarmUp.run();
+      SequencerWarmUp.run(hasPipeline());
       eventLog.log("warmed up in %d ms", (System.nanoTime() - startNanos) / 1_000_000);
     }
     var node =
@@ -88,6 +90,9 @@ public final class SequencerProcess implements AutoCloseable {
       node.getProposer().acceptDataLoss();
     }
     AgentThreads threads = resources.add(new AgentThreads());
+    if (hasPipeline()) {
+      startPipelineThreads(threads, node);
+    }
     threads.start(
         node.getRoundAgent(), config.idleMode().createIdleStrategy(), member.getRoundCpu());
     startHelperThread(threads, node.getEncoderAgent(), member.getEncoderCpu());
@@ -107,6 +112,18 @@ public final class SequencerProcess implements AutoCloseable {
         resources.add(EventFiles.open(directory)),
         seat,
         ResponderFiles.createTrace(config, name));
+  }
+
+  private boolean hasPipeline() {
+    return config.idleMode() == IdleMode.SPIN && member.getEgressCpu() != CpuAffinity.UNPINNED;
+  }
+
+  private void startPipelineThreads(AgentThreads threads, SequencerNode node) {
+    var idleStrategy = new StandbyIdleStrategy(node.getRoundAgent()::isActive);
+    RoundPipeline pipeline =
+        node.getEngine().addPipeline(PipelineSettings.DEFAULT, idleStrategy::areThreadsPolling);
+    threads.start(pipeline.getIngressAgent(), idleStrategy, member.getIngressCpu());
+    threads.start(pipeline.getEgressAgent(), idleStrategy, member.getEgressCpu());
   }
 
   /** A thread without a CPU of its own sleeps when idle, because it shares one with others. */

@@ -45,7 +45,28 @@ class DecisionWordInterleavingTest {
 
   @Test
   void wokenSequencerDoesNotDisturbItsSuccessor() {
-    new InterleavingExplorer().explore(MAX_PREEMPTIONS, this::createTakeover);
+    new InterleavingExplorer().explore(MAX_PREEMPTIONS, memory -> createTakeover(memory, false));
+
+    assertThat(observedEpochs).contains(List.of(1, 2), List.of(0, 2), List.of(1, 1), List.of(1, 0));
+  }
+
+  @Test
+  void guardAndPipelineAgreeOnEveryRequestWhileItsSlotIsReused() {
+    new InterleavingExplorer().explore(MAX_PREEMPTIONS, this::createPipelineGuardRace);
+
+    assertThat(observedEpochs).contains(List.of(1, 1), List.of(0, 1), List.of(1, 0));
+  }
+
+  @Test
+  void roundThatIsReadDuringACommitAppliesNoAnsweredRequest() {
+    new InterleavingExplorer().explore(MAX_PREEMPTIONS, this::createOverlappedRounds);
+
+    assertThat(observedEpochs).contains(List.of(1, 1), List.of(1, 0, 1), List.of(0, 0, 1));
+  }
+
+  @Test
+  void wokenPipelineDoesNotDisturbItsSuccessor() {
+    new InterleavingExplorer().explore(MAX_PREEMPTIONS, memory -> createTakeover(memory, true));
 
     assertThat(observedEpochs).contains(List.of(1, 2), List.of(0, 2), List.of(1, 1), List.of(1, 0));
   }
@@ -79,21 +100,64 @@ class DecisionWordInterleavingTest {
     LaneFixture.Sequencer sequencer = startSequencer(lanes);
     LaneFixture.Client client = sendFirstRequest(lanes);
     return new Execution(
-        List.of(() -> runRounds(sequencer, 3), () -> resend(lanes, client), lanes::expireBound),
-        () -> {
-          runRounds(sequencer, 2);
-          List<Answer> answers = collectAnswers(lanes, client);
-          List<Long> logged = sequencer.drainOrderIds();
-          assertThat(answers.stream().filter(answer -> !answer.isBusy()).map(Answer::clientOrderId))
-              .containsExactlyElementsOf(logged);
-          assertThat(firstBook.getLastStep()).isEqualTo(logged.size());
-          checkSteps(answers, 1, logged);
-        });
+        List.of(() -> sequencer.runDutyCycles(3), () -> resend(lanes, client), lanes::expireBound),
+        () -> checkLoggedSteps(lanes, sequencer, client, 2));
   }
 
-  private Execution createTakeover(SharedMemory memory) {
+  private Execution createPipelineGuardRace(SharedMemory memory) {
+    var lanes = new LaneFixture(memory, SETTINGS);
+    LaneFixture.Sequencer sequencer = startSequencer(lanes);
+    sequencer.startPipeline();
+    LaneFixture.Client client = sendFirstRequest(lanes);
+    return new Execution(
+        List.of(() -> sequencer.runDutyCycles(4), () -> resend(lanes, client), lanes::expireBound),
+        () -> checkLoggedSteps(lanes, sequencer, client, 4));
+  }
+
+  /** The egress thread has the first request's round, while the ingress thread reads the second. */
+  private Execution createOverlappedRounds(SharedMemory memory) {
+    var lanes =
+        new LaneFixture(memory, new LaneSettings(VENUE, 1, LaneFixture.BOUND_NANOS, 10_000_000, 2));
+    LaneFixture.Sequencer sequencer = startSequencer(lanes);
+    sequencer.startPipeline();
+    LaneFixture.Client client = sendFirstRequest(lanes);
+    sequencer.runDutyCycles(1);
+    client.sendOrders(1);
+    Runnable commitBothRounds =
+        () -> {
+          sequencer.pipeline.getEgressAgent().doWork();
+          sequencer.engine.doWork();
+          sequencer.pipeline.getEgressAgent().doWork();
+        };
+    return new Execution(
+        List.of(
+            commitBothRounds,
+            sequencer.pipeline.getIngressAgent()::doWork,
+            () -> resend(lanes, client),
+            lanes::expireBound),
+        () -> checkLoggedSteps(lanes, sequencer, client, 4));
+  }
+
+  private void checkLoggedSteps(
+      LaneFixture lanes,
+      LaneFixture.Sequencer sequencer,
+      LaneFixture.Client client,
+      int cycleCount) {
+    sequencer.runDutyCycles(cycleCount);
+    List<Answer> answers = collectAnswers(lanes, client);
+    List<Long> logged = sequencer.drainOrderIds();
+    assertThat(answers.stream().filter(answer -> !answer.isBusy()).map(Answer::clientOrderId))
+        .containsExactlyElementsOf(logged);
+    assertThat(firstBook.getLastStep()).isEqualTo(logged.size());
+    checkSteps(answers, 1, logged);
+  }
+
+  private Execution createTakeover(SharedMemory memory, boolean isPipelined) {
     var lanes = new LaneFixture(memory, SETTINGS);
     LaneFixture.Sequencer first = startSequencer(lanes);
+    if (isPipelined) {
+      first.startPipeline();
+    }
     secondBook.reset();
     LaneFixture.Sequencer second = lanes.new Sequencer(1, secondBook, 64);
     LaneFixture.Client client = sendFirstRequest(lanes);
@@ -101,14 +165,15 @@ class DecisionWordInterleavingTest {
         () -> {
           lanes.clock.advance(100);
           assertThat(second.engine.activate(2)).isTrue();
-          runRounds(second, 1);
+          second.runDutyCycles(1);
         };
     return new Execution(
-        List.of(() -> runRounds(first, 2), takeOver, () -> resend(lanes, client)),
+        List.of(
+            () -> first.runDutyCycles(isPipelined ? 4 : 2), takeOver, () -> resend(lanes, client)),
         () -> {
-          runRounds(second, 1);
+          second.runDutyCycles(1);
           List<Answer> answers = collectAnswers(lanes, client);
-          runRounds(first, 1);
+          first.runDutyCycles(isPipelined ? 5 : 1);
           assertThat(first.engine.isActive()).isFalse();
           checkSteps(answers, 1, first.drainOrderIds());
           checkSteps(answers, 2, second.drainOrderIds());
@@ -148,12 +213,6 @@ class DecisionWordInterleavingTest {
     client.poll();
     lanes.clock.advance(200);
     client.sendOrders(1);
-  }
-
-  private static void runRounds(LaneFixture.Sequencer sequencer, int count) {
-    for (int index = 0; index < count; index++) {
-      sequencer.engine.doWork();
-    }
   }
 
   private List<Answer> collectAnswers(LaneFixture lanes, LaneFixture.Client client) {

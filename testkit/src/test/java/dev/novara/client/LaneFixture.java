@@ -11,7 +11,9 @@ import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.AdmissionGate;
 import dev.novara.sequencer.round.Guard;
+import dev.novara.sequencer.round.PipelineSettings;
 import dev.novara.sequencer.round.RoundEngine;
+import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.sequencer.round.StepQueue;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -53,7 +55,7 @@ final class LaneFixture {
 
   /** Lets the bound pass, and the guard answer. Its first attempt may only learn the last word. */
   void expireBound() {
-    clock.advance(BOUND_NANOS);
+    clock.advance(control.getSettings().boundNanos());
     guard.doWork();
     guard.doWork();
   }
@@ -118,12 +120,35 @@ final class LaneFixture {
     final AdmissionGate gate = new AdmissionGate();
     final StepQueue queue;
     final RoundEngine engine;
+    RoundPipeline pipeline;
 
     Sequencer(int seat, OrderBook book, int queueCapacity) {
       queue = new StepQueue(queueCapacity);
       engine =
           new RoundEngine(control, laneAddresses, seat, book, queue, gate, clock, counters, null);
       gate.setStepLimit(Long.MAX_VALUE);
+    }
+
+    /** Adds a pipeline, and starts it with a request of lane 0 that the closed gate refuses. */
+    void startPipeline() {
+      pipeline = engine.addPipeline(new PipelineSettings(0, 0), () -> true);
+      gate.setStepLimit(0);
+      clock.advance(200);
+      new Client(0, -1).sendOrders(1);
+      engine.doWork();
+      gate.setStepLimit(Long.MAX_VALUE);
+      runDutyCycles(2);
+    }
+
+    /** Runs {@code count} duty cycles of each of the sequencer's agents. */
+    void runDutyCycles(int count) {
+      for (int index = 0; index < count; index++) {
+        if (pipeline != null) {
+          pipeline.getIngressAgent().doWork();
+          pipeline.getEgressAgent().doWork();
+        }
+        engine.doWork();
+      }
     }
 
     /** Returns the client order ids of the steps that reached replication since the last call. */

@@ -66,7 +66,8 @@ final class BenchLauncher {
   }
 
   private Report runOnFreshCluster() throws IOException {
-    CpuLayout layout = CpuLayout.chooseForLocalCluster();
+    int boundNanos = getBoundNanos(ClusterConfig.DEFAULT_BOUND_NANOS);
+    CpuLayout layout = CpuLayout.chooseForLocalCluster().adaptToBound(boundNanos);
     CpuPlan cpus =
         chooseCpus(
             layout.spareCpus(),
@@ -77,7 +78,6 @@ final class BenchLauncher {
       throw new NovaraException(
           "wipe, rollback and corrupt need a run whose logs fit the disk: shorten it, or raise --log-gb");
     }
-    int boundNanos = getBoundNanos(ClusterConfig.DEFAULT_BOUND_NANOS);
     // Sleeping threads would answer every request BUSY under a bound of microseconds.
     boolean isBoundKept =
         layout.isDedicated() || (options.boundMicros != null && boundNanos >= 1_000_000);

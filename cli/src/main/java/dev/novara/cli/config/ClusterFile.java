@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class ClusterFile {
   private static final int MAX_PORT = 65_535;
   private static final int MAX_SEQUENCERS = 16;
   private static final int SEQUENCER_THREAD_COUNT = 3;
+  private static final int PIPELINED_SEQUENCER_THREAD_COUNT = 5;
 
   private ClusterFile() {}
 
@@ -122,7 +124,13 @@ public final class ClusterFile {
   record Sequencer(String host, Path laneDirectory, @Nullable List<Integer> cpus) {
     Sequencer {
       checkCpus("cpus", cpus);
-      checkRange("the length of cpus", cpus == null ? 0 : cpus.size(), 0, SEQUENCER_THREAD_COUNT);
+      if (cpus != null
+          && cpus.size() > SEQUENCER_THREAD_COUNT
+          && (cpus.size() != PIPELINED_SEQUENCER_THREAD_COUNT
+              || Set.copyOf(cpus).size() != cpus.size())) {
+        throw new NovaraException(
+            "cpus must have at most 3 entries, or 5 distinct ones, but is " + cpus);
+      }
     }
 
     ClusterConfig.Sequencer createConfig() {
@@ -169,6 +177,14 @@ public final class ClusterFile {
     for (int index = 0; index < guards.size(); index++) {
       ClusterConfig.Guard guard = guards.get(index).createConfig();
       claimCpu(keysByResource, guard.host(), guard.cpu(), "guard[" + index + "].cpu");
+    }
+    // Sequencers may share these two CPUs, because a standby does not use them.
+    for (int index = 0; index < sequencers.size(); index++) {
+      ClusterConfig.Sequencer sequencer = sequencers.get(index).createConfig();
+      for (int cpu : List.of(sequencer.getIngressCpu(), sequencer.getEgressCpu())) {
+        claimCpu(
+            new HashMap<>(keysByResource), sequencer.host(), cpu, "sequencer[" + index + "].cpus");
+      }
     }
   }
 

@@ -57,6 +57,11 @@ public final class RoundAgent implements Agent {
     return engine.doWork();
   }
 
+  /** Returns whether the engine serves an epoch. Any thread may call it. */
+  public boolean isActive() {
+    return queues.getWord(Word.ACTIVE_EPOCH) != 0;
+  }
+
   private void onMessage(int type, MutableDirectBuffer buffer, int offset, int length) {
     switch (type) {
       case PipelineQueues.BLOCK_MESSAGE -> applyBlock(header.wrap(buffer, offset));

@@ -13,9 +13,6 @@ import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -37,11 +34,8 @@ final class LaneSweeper {
   private static final long KEY_INCREMENT = (1L << TAG_SHIFT) - 1;
 
   private static final int GOLDEN_RATIO_INCREMENT = 0x9E3779B9;
-  private static final VarHandle HINT_WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final SharedMemory memory;
-  private final ControlBlock control;
   private final int laneCount;
   private final int ringCapacity;
 
@@ -67,7 +61,6 @@ final class LaneSweeper {
   private long prefetchSink;
 
   LaneSweeper(ControlBlock control, long[] laneAddresses, int seat, int maxRoundSteps) {
-    this.control = control;
     memory = control.getMemory();
     LaneSettings settings = control.getSettings();
     laneCount = laneAddresses.length;
@@ -209,11 +202,9 @@ final class LaneSweeper {
     return keys;
   }
 
-  /** Tells the clients how far their lanes were swept. */
-  void writeCursorHints() {
-    for (int lane = 0; lane < laneCount; lane += Long.BYTES) {
-      control.writeCursorHints(lane, (long) HINT_WORDS.get(cursorHints, lane));
-    }
+  /** Returns for each lane the low byte of its last swept tail. */
+  byte[] getCursorHints() {
+    return cursorHints;
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */

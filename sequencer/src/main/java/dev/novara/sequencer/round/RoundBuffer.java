@@ -5,7 +5,6 @@ import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.book.OrderBook;
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -19,6 +18,9 @@ import dev.novara.protocol.lane.SharedMemory;
  * the book and answered in its slot, so a client cannot change what was matched or is logged.
  */
 final class RoundBuffer {
+  /** A copied result is the result code and the detail word. */
+  static final int WORDS_PER_RESULT = 2;
+
   private final SharedMemory memory;
   private final OrderBook book;
   private final long[] words;
@@ -30,7 +32,7 @@ final class RoundBuffer {
 
   private final byte[] firmLanes;
 
-  private final long[] appliedCounts = new long[Limits.MAX_LANES];
+  private final long[] appliedCounts;
   private int requestCount;
   private int appliedCount;
   private long oldestNanos;
@@ -39,7 +41,9 @@ final class RoundBuffer {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
-  RoundBuffer(SharedMemory memory, OrderBook book, int capacity) {
+  /** {@code appliedCounts} accumulates the count of responses for each lane. */
+  RoundBuffer(SharedMemory memory, OrderBook book, int capacity, long[] appliedCounts) {
+    this.appliedCounts = appliedCounts;
     this.memory = memory;
     this.book = book;
     words = new long[capacity * WORDS_PER_STEP];
@@ -62,7 +66,6 @@ final class RoundBuffer {
     int selectedCount = sweeper.selectRequests(limit, slotAddresses);
     prefetchSlots(selectedCount);
     copyRequests(sweeper.getKeys(), selectedCount, cutoffNanos, commitNanos);
-    book.stage(words, 0, requestCount);
     return selectedCount - requestCount;
   }
 
@@ -82,15 +85,44 @@ final class RoundBuffer {
     int count = appliedCount;
     long step = book.getLastStep() - count;
     for (int index = 0; index < count; index++) {
-      long slot = getLong(slotAddresses, index);
-      long key = getLong(keys, index);
-      int code = book.getResultCode(index);
-      memory.putLong(slot + LaneLayout.STEP_OFFSET, ++step);
-      memory.putLong(slot + LaneLayout.DETAIL_OFFSET, book.getResultDetail(index));
-      memory.putLongRelease(
-          slot + LaneLayout.RESPONSE_OFFSET,
-          LaneLayout.packResponse(epoch, LaneLayout.getTag(key), code));
-      appliedCounts[LaneSweeper.getLaneIndex(key)]++;
+      writeResponse(index, epoch, ++step, book.getResultCode(index), book.getResultDetail(index));
+    }
+  }
+
+  /** Answers the first {@code count} requests with {@code results} that another thread copied. */
+  void writeResponses(long[] results, int count, long committedStep, int epoch) {
+    for (int index = 0; index < count; index++) {
+      long offset = (long) index * WORDS_PER_RESULT;
+      int code = (int) getLong(results, offset);
+      writeResponse(index, epoch, committedStep + index + 1, code, getLong(results, offset + 1));
+    }
+  }
+
+  private void writeResponse(int index, int epoch, long step, int code, long detail) {
+    long slot = getLong(slotAddresses, index);
+    long key = getLong(keys, index);
+    memory.putLong(slot + LaneLayout.STEP_OFFSET, step);
+    memory.putLong(slot + LaneLayout.DETAIL_OFFSET, detail);
+    memory.putLongRelease(
+        slot + LaneLayout.RESPONSE_OFFSET,
+        LaneLayout.packResponse(epoch, LaneLayout.getTag(key), code));
+    appliedCounts[LaneSweeper.getLaneIndex(key)]++;
+  }
+
+  /** Takes the lines for {@code count} requests from the threads that last read this buffer. */
+  void claimLines(int count) {
+    CacheLines.claimLines(words, (long) count * WORDS_PER_STEP);
+    CacheLines.claimLines(slotAddresses, count);
+    CacheLines.claimLines(keys, count);
+  }
+
+  /**
+   * Takes the lines of the requests' slots before their results exist. No client reads the step of
+   * a slot without a response, and only the calling thread writes responses.
+   */
+  void claimSlots() {
+    for (int index = 0, count = requestCount; index < count; index++) {
+      memory.putLong(getLong(slotAddresses, index) + LaneLayout.STEP_OFFSET, 0);
     }
   }
 
@@ -120,20 +152,24 @@ final class RoundBuffer {
 
   /** Undoes a lost round. Its responses must be gone before the next commit reuses their steps. */
   void rollBack() {
-    for (int index = 0; index < appliedCount; index++) {
-      memory.putLong(slotAddresses[index] + LaneLayout.RESPONSE_OFFSET, 0);
-      appliedCounts[LaneSweeper.getLaneIndex(keys[index])]--;
-    }
+    clearResponses(appliedCount);
     book.rollback();
   }
 
+  void clearResponses(int count) {
+    for (int index = 0; index < count; index++) {
+      memory.putLong(slotAddresses[index] + LaneLayout.RESPONSE_OFFSET, 0);
+      appliedCounts[LaneSweeper.getLaneIndex(keys[index])]--;
+    }
+  }
+
   /** Records the latencies of a round that was committed at {@code commitNanos}. */
-  void recordLatencies(long commitNanos, int boundNanos, RoundCounters counters) {
-    if (appliedCount == 0
+  void recordLatencies(int count, long commitNanos, int boundNanos, RoundCounters counters) {
+    if (count == 0
         || commitNanos - oldestNanos <= Math.min(boundNanos, counters.getMaxResponseNanos())) {
       return;
     }
-    for (int index = 0; index < appliedCount; index++) {
+    for (int index = 0; index < count; index++) {
       counters.recordResponse(commitNanos - timestamps[index], boundNanos);
     }
   }
@@ -150,8 +186,9 @@ final class RoundBuffer {
     return appliedCount;
   }
 
-  long getAppliedCount(int laneIndex) {
-    return appliedCounts[laneIndex];
+  /** Returns the earliest timestamp of the copied requests. */
+  long getOldestNanos() {
+    return oldestNanos;
   }
 
   private void prefetchSlots(int count) {

@@ -65,7 +65,7 @@ final class RoundCostModel {
     }
   }
 
-  private static float smooth(float estimate, float sample) {
+  static float smooth(float estimate, float sample) {
     return estimate + (Math.clamp(sample, 1, 2 * estimate) - estimate) * SAMPLE_WEIGHT;
   }
 }

@@ -99,17 +99,24 @@ public final class RoundCounters {
   }
 
   /** Publishes the counters of one lane, or after the last lane the totals. */
-  void publishNext(LaneSweeper sweeper, RoundBuffer buffer) {
+  void publishNext(LaneSweeper sweeper, long[] appliedCounts) {
     int lane = nextIndex++;
     if (lane < laneRequestCounters.length) {
-      long receivedCount = sweeper.updateReceivedCount(lane);
-      laneRequestCounters[lane].setRelease(receivedCount);
-      long busyCount = receivedCount - buffer.getAppliedCount(lane);
-      laneBusyTotal += busyCount - laneBusyCounters[lane].getPlain();
-      laneBusyCounters[lane].setRelease(busyCount);
-      return;
+      publishLane(lane, sweeper.updateReceivedCount(lane), appliedCounts[lane]);
+    } else {
+      nextIndex = 0;
+      publishTotals();
     }
-    nextIndex = 0;
+  }
+
+  void publishLane(int lane, long receivedCount, long appliedCount) {
+    laneRequestCounters[lane].setRelease(receivedCount);
+    long busyCount = receivedCount - appliedCount;
+    laneBusyTotal += busyCount - laneBusyCounters[lane].getPlain();
+    laneBusyCounters[lane].setRelease(busyCount);
+  }
+
+  void publishTotals() {
     long unexplainedCount = laneBusyTotal;
     for (long count : busyCounts) {
       unexplainedCount -= count;

@@ -5,10 +5,10 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RoundCounters.BusyCause;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -24,33 +24,37 @@ public final class RoundEngine implements Agent {
   private static final int WARM_UP_INTERVAL_NANOS = 20_000;
   private static final int COUNTER_INTERVAL_NANOS = 200_000;
 
-  private final ControlBlock control;
-  private final int seat;
   private final OrderBook book;
   private final StepQueue queue;
   private final AdmissionGate gate;
   private final NanoClock clock;
   private final DecisionWriter decision;
+  private final SeatWriter seatWriter;
   private final LaneSweeper sweeper;
   private final RoundBuffer buffer;
   private final RoundCounters counters;
   private final RoundCostModel costs = new RoundCostModel();
   private final RoundTiming timing;
+  private final RoundComponents components;
   private final int boundNanos;
   private final int maxRoundSteps;
   private final AtomicInteger disconnectedFirm = new AtomicInteger(NO_FIRM);
 
-  private int epoch;
+  private @Nullable RoundPipeline pipeline;
   private boolean isOwner;
-  private long baseStep;
   private long nextWarmUpNanos;
   private Runnable codeWarmUp = () -> {};
   private int warmedFirm;
   private long sweepNanos;
   private long nextCounterNanos;
 
-  /** Committed steps that wait in the buffer until the last of them, a long order, has ended. */
+  /**
+   * Committed steps that wait in {@link #heldWords} until the last of them, a long order, has
+   * ended.
+   */
   private int heldStepCount;
+
+  private long[] heldWords;
 
   /** The caller holds the lock of {@code seat}, and has mapped every lane. */
   public RoundEngine(
@@ -63,8 +67,6 @@ public final class RoundEngine implements Agent {
       NanoClock clock,
       Counters counters,
       @Nullable CommitTrace trace) {
-    this.control = control;
-    this.seat = seat;
     this.book = book;
     this.queue = queue;
     this.gate = gate;
@@ -76,8 +78,25 @@ public final class RoundEngine implements Agent {
         Math.min(
             OrderBook.MAX_STEPS_PER_ROUND, queue.getCapacity() / OrderBook.MAX_EVENTS_PER_CALL);
     decision = new DecisionWriter(control, clock, counters, trace);
+    seatWriter = new SeatWriter(control, seat, decision, clock);
     sweeper = new LaneSweeper(control, laneAddresses, seat, maxRoundSteps);
-    buffer = new RoundBuffer(control.getMemory(), book, maxRoundSteps);
+    long[] appliedCounts = new long[laneAddresses.length];
+    buffer = new RoundBuffer(control.getMemory(), book, maxRoundSteps, appliedCounts);
+    heldWords = buffer.getWords();
+    components =
+        new RoundComponents(
+            control,
+            clock,
+            timing,
+            sweeper,
+            book,
+            decision,
+            seatWriter,
+            queue,
+            gate,
+            this.counters,
+            appliedCounts,
+            maxRoundSteps);
   }
 
   /**
@@ -86,27 +105,16 @@ public final class RoundEngine implements Agent {
    */
   public boolean activate(int newEpoch) {
     if (isActive()) {
-      throw new IllegalStateException("epoch " + epoch + " is still active");
+      throw new IllegalStateException("epoch " + seatWriter.getEpoch() + " is still active");
     }
-    // A crashed process can leave the word naming this seat, whose record must then not change.
-    releaseSeat();
-    if (control.readSeatEpoch(seat) >= newEpoch) {
+    if (!seatWriter.tryStartEpoch(newEpoch, book.getLastStep())) {
       return false;
     }
-    epoch = newEpoch;
-    baseStep = book.getLastStep();
     book.getEvents().setCount(0);
     disconnectedFirm.set(NO_FIRM);
-    control.writeSeatBaseStep(seat, baseStep);
-    control.writeSeatEpoch(seat, epoch);
     sweeper.skipToTails();
-    while (!isSuperseded()) {
-      if (tryChangeSeat(seat)) {
-        isOwner = true;
-        return true;
-      }
-    }
-    return false;
+    isOwner = seatWriter.tryTakeLanes();
+    return isOwner;
   }
 
   /**
@@ -114,13 +122,15 @@ public final class RoundEngine implements Agent {
    * takeover, call {@link #doWork} until it is false: a long order is completed first.
    */
   public boolean isActive() {
-    return isOwner || heldStepCount > 0;
+    return isOwner || heldStepCount > 0 || (pipeline != null && pipeline.isRunning());
   }
 
-  /** Admits no more requests. The guards answer from here on. */
+  /** Admits no more requests than the pipeline has in flight. The guards answer from then on. */
   public void deactivate() {
     isOwner = false;
-    releaseSeat();
+    if (pipeline == null || !pipeline.isRunning()) {
+      seatWriter.releaseLanes();
+    }
   }
 
   /**
@@ -136,8 +146,22 @@ public final class RoundEngine implements Agent {
     codeWarmUp = warmUp;
   }
 
+  /**
+   * Lets the engine hand its rounds to a pipeline under high load. Call it before the thread
+   * starts, and run each of the pipeline's agents on a thread of its own.
+   *
+   * @param areThreadsPolling whether those threads would take up work at once
+   */
+  public RoundPipeline addPipeline(PipelineSettings settings, BooleanSupplier areThreadsPolling) {
+    pipeline = new RoundPipeline(components, settings, areThreadsPolling);
+    return pipeline;
+  }
+
   @Override
   public int doWork() {
+    if (pipeline != null && pipeline.isRunning()) {
+      return continuePipeline(pipeline);
+    }
     if (heldStepCount > 0) {
       return continueLongOrder();
     }
@@ -152,7 +176,7 @@ public final class RoundEngine implements Agent {
     }
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
-      counters.publishNext(sweeper, buffer);
+      counters.publishNext(sweeper, components.appliedCounts());
     }
     if (disconnectedFirm.get() != NO_FIRM && getStepAllowance() > 0) {
       cancelDisconnectedFirm();
@@ -164,6 +188,12 @@ public final class RoundEngine implements Agent {
     if (pendingCount > 0) {
       nextWarmUpNanos = startNanos + WARM_UP_INTERVAL_NANOS;
       runRound(previousSweepNanos, startNanos, pendingCount);
+      if (pipeline != null
+          && pipeline.recordEngineRound(pendingCount)
+          && isOwner
+          && heldStepCount == 0) {
+        pipeline.start(startNanos, decision.getCutoffNanos(), getStepAllowance());
+      }
     } else if (ageNanos > timing.getRefreshAgeNanos()) {
       commit(startNanos - timing.getIdleAgeNanos(), 0);
       if (startNanos >= nextWarmUpNanos) {
@@ -177,6 +207,25 @@ public final class RoundEngine implements Agent {
   @Override
   public String roleName() {
     return "round";
+  }
+
+  private int continuePipeline(RoundPipeline runningPipeline) {
+    if (!isOwner || disconnectedFirm.get() != NO_FIRM) {
+      runningPipeline.requestStop();
+    }
+    int workCount = runningPipeline.continueRounds();
+    if (runningPipeline.isRunning()) {
+      return workCount;
+    }
+    sweepNanos = runningPipeline.getSweepNanos();
+    heldStepCount = runningPipeline.getHeldStepCount();
+    heldWords = runningPipeline.getHeldWords();
+    if (isOwner) {
+      checkOwnership();
+    } else {
+      seatWriter.releaseLanes();
+    }
+    return 1;
   }
 
   /** After 10 ms without this, a round takes over 10 us of cache and TLB misses, and loses. */
@@ -212,16 +261,17 @@ public final class RoundEngine implements Agent {
     int expiredCount =
         buffer.readRequests(
             sweeper, limit, cutoffNanos, startNanos + costs.predictRoundNanos(limit));
+    book.stage(buffer.getWords(), 0, buffer.getRequestCount());
     long readNanos = clock.nanoTime();
     applyUntil(readNanos, deadlineNanos);
-    buffer.writeResponses(epoch);
+    buffer.writeResponses(seatWriter.getEpoch());
     int stepCount = buffer.getAppliedCount();
     costs.recordDemand(Math.min(demand, allowance));
     long commitNanos = Math.min(deadlineNanos, readNanos + costs.predictApplyNanos(stepCount));
     boolean isWon =
         commit(timing.chooseCutoff(startNanos, commitNanos, costs.getDemandNanos()), stepCount);
     if (isWon) {
-      buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
+      buffer.recordLatencies(stepCount, decision.getCommitNanos(), boundNanos, counters);
     } else {
       counters.addBusy(BusyCause.ROLLBACK, stepCount);
     }
@@ -253,39 +303,27 @@ public final class RoundEngine implements Agent {
 
   /** Returns how many steps both replication and the queue can take now. */
   private int getStepAllowance() {
-    int queueCount =
-        Math.min(
-            queue.getFreeStepCount(maxRoundSteps),
-            queue.getFreeEventCount(maxRoundSteps * OrderBook.MAX_EVENTS_PER_CALL)
-                / OrderBook.MAX_EVENTS_PER_CALL);
-    return Math.clamp(gate.getStepLimit() - book.getLastStep(), 0, queueCount);
+    return queue.getStepAllowance(maxRoundSteps, gate.getStepLimit() - book.getLastStep());
   }
 
   /** Commits the last {@code stepCount} steps of the book, or rolls them back. */
   private boolean commit(long proposedCutoffNanos, int stepCount) {
-    long step = book.getLastStep();
-    long proposal =
-        DecisionWord.pack(decision.getNextCutoff(proposedCutoffNanos, stepCount), step, seat);
-    if (!decision.tryCommit(proposal)) {
+    if (!seatWriter.tryCommit(
+        proposedCutoffNanos, book.getLastStep(), stepCount, sweeper.getCursorHints())) {
       if (stepCount > 0) {
         buffer.rollBack();
       }
       checkOwnership();
       return false;
     }
-    sweeper.writeCursorHints();
-    decision.announce(step, epoch);
     if (stepCount > 0) {
       book.commit();
       queue.writeEvents(book.getEvents());
       if (book.isPending()) {
         heldStepCount = stepCount;
+        heldWords = buffer.getWords();
       } else {
         queue.writeSteps(buffer.getWords(), stepCount);
-      }
-      if (step - baseStep > DecisionWord.STEP_RANGE / 2) {
-        baseStep = step;
-        control.writeSeatBaseStep(seat, step);
       }
     }
     return true;
@@ -315,7 +353,7 @@ public final class RoundEngine implements Agent {
     boolean isComplete = book.resume();
     queue.writeEvents(book.getEvents());
     if (isComplete) {
-      queue.writeSteps(buffer.getWords(), heldStepCount);
+      queue.writeSteps(heldWords, heldStepCount);
       heldStepCount = 0;
     }
     return 1;
@@ -330,31 +368,6 @@ public final class RoundEngine implements Agent {
   }
 
   private void checkOwnership() {
-    isOwner &= DecisionWord.getSeat(decision.getWord()) == seat;
-  }
-
-  private boolean isSuperseded() {
-    for (int otherSeat = 0; otherSeat < control.getSettings().seatCount(); otherSeat++) {
-      if (control.readSeatEpoch(otherSeat) > epoch) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void releaseSeat() {
-    decision.reload();
-    while (DecisionWord.getSeat(decision.getWord()) == seat) {
-      tryChangeSeat(DecisionWord.NO_SEAT);
-    }
-  }
-
-  private boolean tryChangeSeat(int newSeat) {
-    long cutoffNanos = decision.getNextCutoff(clock.nanoTime(), 0);
-    boolean isWon = decision.tryCommit(DecisionWord.pack(cutoffNanos, baseStep, newSeat));
-    if (isWon) {
-      decision.announce(0, 0);
-    }
-    return isWon;
+    isOwner &= seatWriter.isOwner();
   }
 }

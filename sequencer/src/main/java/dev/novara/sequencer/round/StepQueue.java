@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.book.OrderBook;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 
@@ -55,6 +56,16 @@ public final class StepQueue {
     return capacity;
   }
 
+  /** Returns how many steps fit with all their events, but no more than either argument. */
+  int getStepAllowance(int maxCount, long grantedCount) {
+    int freeCount =
+        Math.min(
+            getFreeStepCount(maxCount),
+            getFreeEventCount(maxCount * OrderBook.MAX_EVENTS_PER_CALL)
+                / OrderBook.MAX_EVENTS_PER_CALL);
+    return Math.clamp(grantedCount, 0, freeCount);
+  }
+
   int getFreeStepCount(int requiredCount) {
     return steps.getFreeCount(requiredCount);
   }
@@ -69,9 +80,13 @@ public final class StepQueue {
 
   /** Moves all of {@code batch} to the queue. */
   void writeEvents(EventBatch batch) {
-    if (batch.getCount() > 0) {
-      events.write(batch.getWords(), batch.getCount());
-      batch.setCount(0);
+    writeEvents(batch.getWords(), batch.getCount());
+    batch.setCount(0);
+  }
+
+  void writeEvents(long[] words, int count) {
+    if (count > 0) {
+      events.write(words, count);
     }
   }
 }

@@ -14,6 +14,7 @@ public final class Coverage {
     REVOKED_EVENTS,
     LONG_ORDERS,
     LOST_ROUNDS,
+    PIPELINED_ROUNDS,
     ELECTIONS,
     GUARD_COMMITS,
     FINAL_EPOCHS,

@@ -2,9 +2,11 @@ package dev.novara.testkit.simulation;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.sequencer.round.PipelineSettings;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The topology, sizes and timing of one run. Buffers are tiny so that they wrap and fill. The
@@ -14,6 +16,7 @@ import java.util.SplittableRandom;
  * @param sequencerHosts for each sequencer, the index of its lane host
  * @param offerProbability the chance that a client offers a batch in one duty cycle
  * @param maxPreemptionWeight the most access weight that a process uses between two preemptions
+ * @param pipelineSettings null if the sequencers have no pipeline
  */
 record Profile(
     VenueSettings venue,
@@ -33,7 +36,8 @@ record Profile(
     long maxLinkDelayNanos,
     long maxFlushNanos,
     long maxPreemptionWeight,
-    long maxPreemptionNanos) {
+    long maxPreemptionNanos,
+    @Nullable PipelineSettings pipelineSettings) {
 
   static final long MILLISECOND = 1_000_000;
   static final int BOUND_NANOS = 500_000;
@@ -42,6 +46,9 @@ record Profile(
   static final long FEED_TIMEOUT_NANOS = 20 * MILLISECOND;
   private static final long START_DELAY_NANOS = 5 * MILLISECOND;
   private static final long SEAL_NANOS = 250_000;
+
+  private static final PipelineSettings CONSTANT_PIPELINE = new PipelineSettings(0, 0);
+  private static final PipelineSettings INTERMITTENT_PIPELINE = new PipelineSettings(1, 1);
 
   static final List<Integer> TWO_HOSTS = List.of(0, 0, 1);
 
@@ -73,7 +80,8 @@ record Profile(
         choose(random, 20_000L, 100_000L, 400_000L),
         choose(random, 20_000L, 200_000L, 800_000L),
         choose(random, 1_000L, 8_000L, 8_000L, 1_000_000L),
-        choose(random, 50_000L, 400_000L));
+        choose(random, 50_000L, 400_000L),
+        random.nextBoolean() ? null : choose(random, CONSTANT_PIPELINE, INTERMITTENT_PIPELINE));
   }
 
   /** Returns the profile of the scripted scenarios: three lanes and little random delay. */
@@ -97,7 +105,8 @@ record Profile(
         50_000,
         200_000,
         20_000,
-        20_000);
+        20_000,
+        null);
   }
 
   ConsensusSettings createConsensusSettings(List<InetSocketAddress> replicaAddresses) {
