@@ -48,7 +48,10 @@ public final class TomlFile {
     try {
       Map<String, JsonNode> entries = normalizeKeys(parseFile(file), "");
       JsonNode version = entries.remove(VERSION_KEY);
-      if (version != null && !(version.isInt() && version.intValue() == FORMAT_VERSION)) {
+      if (version != null) {
+        checkType(version.isInt(), version, VERSION_KEY, "an integer");
+      }
+      if (version != null && version.intValue() != FORMAT_VERSION) {
         throw new NovaraException(
             "version " + version + " is not supported; this build reads version " + FORMAT_VERSION);
       }

@@ -30,6 +30,8 @@ public final class CoreLatencyProbe {
   }
 
   private static long measurePair(int firstCpu, int secondCpu) {
+    // Fails if no thread can run on secondCpu, for whose answer the sender would spin forever.
+    PinnedTask.join(PinnedTask.start(secondCpu, () -> secondCpu));
     var line = new AtomicLongArray(2 * WORD_INDEX + 1);
     var responder = PinnedTask.start(secondCpu, () -> answerRequests(line));
     long medianNanos = PinnedTask.join(PinnedTask.start(firstCpu, () -> sendRequests(line)));

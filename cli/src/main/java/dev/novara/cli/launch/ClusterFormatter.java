@@ -28,8 +28,7 @@ public final class ClusterFormatter {
   public static void formatCluster(ClusterConfig config) {
     List<Path> directories =
         config.replicas().stream().map(ClusterConfig.Replica::directory).toList();
-    if (config.replicas().stream().map(ClusterConfig.Replica::directory).distinct().count()
-        < directories.size()) {
+    if (directories.stream().distinct().count() < directories.size()) {
       throw new NovaraException(
           "the replicas are on separate hosts: run 'format --keys' once, then 'format --replica INDEX' on each host");
     }

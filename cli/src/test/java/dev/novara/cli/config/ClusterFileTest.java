@@ -121,6 +121,7 @@ class ClusterFileTest {
       textBlock =
           """
           version = 1       | version = 2\\nnew_key = 1 | version 2 is not supported; this build reads version 1
+          version = 1       | version = "1"            | version must be an integer, but is "1"
           bound_us          | bound_ns                 | unknown key bound_ns; expected one of
           feed_port         | feedport                 | unknown key replica[0].feedport
           lanes = 49        | ''                       | missing key venue.lanes

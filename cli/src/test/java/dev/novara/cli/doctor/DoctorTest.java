@@ -1,14 +1,18 @@
 package dev.novara.cli.doctor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.cli.doctor.StallProbe.Interval;
+import dev.novara.protocol.runtime.CpuAffinity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DoctorTest {
@@ -75,5 +79,14 @@ class DoctorTest {
   private void writeSetting(String name, String value) throws IOException {
     Files.createDirectories(root.resolve(name).getParent());
     Files.writeString(root.resolve(name), value + "\n");
+  }
+
+  @Test
+  @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void latencyProbeRefusesAnOfflineCpu() {
+    int allowedCpu = CpuAffinity.getAllowedCpus().getFirst();
+    assertThatThrownBy(
+            () -> CoreLatencyProbe.measure(allowedCpu, List.of(CpuAffinity.MAX_CPUS - 1)))
+        .hasMessageStartingWith("cannot run on CPUs [1023]");
   }
 }

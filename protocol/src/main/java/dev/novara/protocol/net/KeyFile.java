@@ -40,7 +40,7 @@ final class KeyFile {
     } catch (IOException exception) {
       throw IoErrors.createException("cannot read key file " + path, exception);
     }
-    String version = file.properties.getProperty("version", "(none)");
+    String version = file.properties.getProperty("version", "(none)").strip();
     if (!version.equals(VERSION)) {
       throw new NovaraException(
           "key file %s has format version %s, but this release reads version %s"
@@ -54,7 +54,7 @@ final class KeyFile {
   }
 
   byte[] getValue(String name, int byteCount) {
-    String text = properties.getProperty(name, "");
+    String text = properties.getProperty(name, "").strip();
     if (!text.matches("\\p{XDigit}{" + 2 * byteCount + "}")) {
       throw new NovaraException(
           "key file %s has no %s of %d hexadecimal digits".formatted(path, name, 2 * byteCount));

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,18 @@ class KeyDirectoryTest {
     Files.writeString(keyFile, "version=2\n");
     assertThatThrownBy(() -> keys.loadCredentials(LANE))
         .hasMessageContainingAll("version 2", "version 1");
+  }
+
+  @Test
+  void ignoresTrailingSpacesOfAPastedFile() throws IOException {
+    for (String name : List.of("public.keys", "lane1.key")) {
+      Path file = directory.resolve(name);
+      Files.writeString(file, Files.readString(file).replace("\n", "  \n"));
+    }
+
+    assertThat(KeyDirectory.open(directory).loadCredentials(LANE).getPairKey(REPLICA))
+        .isEqualTo(keys.loadCredentials(REPLICA).getPairKey(LANE))
+        .isNotNull();
   }
 
   @Test
