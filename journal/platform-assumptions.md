@@ -27,6 +27,18 @@ was found.
 Cursor hints and the closed interval are read with plain loads. A stale hint delays a response until the cutoff
 passes it, and a stale interval ends by the clock.
 
+A second, independent reading used the comments of `jdk.internal.misc.Unsafe` in JDK 25, where a compare-and-set is a volatile read
+and write. It covered the rows above and these, and also found no missing ordering.
+
+| Data | Why it is ordered |
+|---|---|
+| Two sequencers that take the lanes at once | Each stores its epoch and then loads the other's, which even x86-64 may reorder. That is harmless: the loser's compare-and-set returns the winner's word, which follows the winner's epoch. |
+| The pipeline's mailboxes | Plain fields, then the sequence with release. A sender changes a field only after a later message shows that the receiver has read it. |
+| The pipeline's ring of four rounds | Round k + 1 is commanded after the outcome of k - 2, which follows the egress thread's last use of k - 3. |
+| A slot that the ingress thread reads while it is reused | Two release and acquire pairs lead from that read to the egress thread's compare-and-set, so it fails as on one thread. |
+| The cache of flushed groups | The overwritten address, a store-store fence, then the copy. A reader copies, has an acquire fence, then checks the address. |
+| The voter, flush and feed threads | Volatile fields, monitors and immutable records only |
+
 ## Files and sockets
 
 | Rule | The code | Checked by |
@@ -38,6 +50,11 @@ passes it, and a stale interval ends by the clock.
 | Some file systems refuse `O_DIRECT` | The file is created first, then opened with or without it. | A cluster on ramfs traded and handed over, and `inspect` found the log intact. |
 | Direct I/O must not overlap `fork` | A replica starts no process. | Reading |
 | A write can be partial | File writes loop. A socket's unsent bytes stay queued until it is writable. A partly written handshake message closes the connection. | Reading |
+| After a failed direct write, the range is undefined (`write(2)`) | The whole group is written again, and no flushed page is. | Reading |
+| Direct and buffered I/O should not be mixed on a file (`open(2)`) | Replicas, `inspect` and `export` choose the mode by the same rule. | Reading |
+| A full send buffer gives `EAGAIN` (`send(2)`) | The JDK returns 0, and the rest stays queued. | `FrameFuzzer`, with short reads and writes |
+| `accept(2)` can report an error of the new connection | Every error is treated as no connection. | Reading |
+| Stores to a mapping are durable only after `msync(2)` | None is called. The client guide says that a state file does not survive its host. | Reading |
 | Closing any descriptor of a file releases the process's locks on it | A second attempt in one process fails before it opens the file. | Reading |
 | A store to a hole in a mapped file on a full tmpfs raises SIGBUS | Lane, event, counters, trace and state files are written in full before they are mapped. | With the tmpfs filled under a running cluster, orders became final and a handover succeeded. A 20 MiB tmpfs was refused in one line, and left empty. |
 
@@ -48,3 +65,6 @@ passes it, and a stale interval ends by the clock.
 | ENOSPC is recognized by its text, which the C library translates. In such a locale a full disk would end the replica. | `bin/novara` sets `LANGUAGE=C`. Not tried under a translated locale. |
 | The JDK gives `System.nanoTime` a common origin only within one JVM, but lane timestamps are compared across processes. | On Linux it is `CLOCK_MONOTONIC`. The lane protocol now requires one time namespace; nothing checks that. |
 | An access beyond the end of a mapped file raises SIGBUS. A client needs write access to its lane files, so it can shorten them under the sequencers. | It ended both sequencers. They now wait until a guard restores the size: see [truncated-lane-files.md](truncated-lane-files.md). |
+| Without direct I/O, the pages of a failed flush stay cached and count as clean. A restarted replica would read blocks that are not on the disk, and its own flush would succeed. | Shown on ext4 on a full loop device, with plain system calls: the first `fdatasync` failed, a new descriptor read all 24 MiB, and its `fdatasync` succeeded. After `POSIX_FADV_DONTNEED` the read failed. A replica now evicts its files when it locks the directory. `FileSystemDiskTest` checks the eviction; no replica was run on that device. |
+| `fsync(2)` does not cover a directory's own entry, and the parent was synced only if the same process had created the directory. | It is now synced at each start, if it is accessible. Checked with `strace`. |
+| After `EMFILE` the connection stays in the backlog, so the selector reports it again at once. | Open. The thread serves its other connections but does not sleep until a descriptor is free. Found by reading. |

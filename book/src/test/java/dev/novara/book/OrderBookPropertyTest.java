@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.OrderType;
-import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import java.io.ByteArrayInputStream;
@@ -132,8 +131,7 @@ class OrderBookPropertyTest {
       replica.applyAll(
           batch,
           (index, code, detail) -> {
-            boolean hasRemoved = code != ResultCode.DUPLICATE_ID && detail >>> 32 != 0;
-            int removedPrice = hasRemoved ? replica.getRemovedPrice() : 0;
+            int removedPrice = replica.getRemovedPrice();
             assertThat(new StepResult(code, detail, removedPrice, StepResult.drainEvents(replica)))
                 .isEqualTo(firstResponses.get(index));
           });
