@@ -1,0 +1,305 @@
+package dev.novara.sequencer.round;
+
+import dev.novara.book.OrderBook;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.lane.CommitTrace;
+import dev.novara.protocol.lane.ControlBlock;
+import dev.novara.protocol.runtime.Counters;
+import dev.novara.sequencer.round.RoundCounters.BusyCause;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/** A copy of the round engine that finds requests with a {@link TagSweeper}. Not wired in. */
+public final class TagRoundEngine implements Agent {
+  private static final int NO_FIRM = -1;
+
+  private static final int WARM_UP_INTERVAL_NANOS = 20_000;
+  private static final int COUNTER_INTERVAL_NANOS = 200_000;
+
+  private final OrderBook book;
+  private final StepQueue queue;
+  private final AdmissionGate gate;
+  private final NanoClock clock;
+  private final DecisionWriter decision;
+  private final SeatWriter seatWriter;
+  private final TagSweeper sweeper;
+  private final TagRoundBuffer buffer;
+  private final RoundCounters counters;
+  private final RoundCostModel costs = new RoundCostModel();
+  private final RoundTiming timing;
+  private final int boundNanos;
+  private final int maxRoundSteps;
+  private final AtomicInteger disconnectedFirm = new AtomicInteger(NO_FIRM);
+
+  private boolean isOwner;
+  private long nextWarmUpNanos;
+  private Runnable codeWarmUp = () -> {};
+  private int warmedFirm;
+  private long nextCounterNanos;
+
+  /**
+   * Committed steps that wait in {@link #heldWords} until the last of them, a long order, has
+   * ended.
+   */
+  private int heldStepCount;
+
+  private long[] heldWords;
+
+  /** The caller holds the lock of {@code seat}, and has mapped every lane. */
+  public TagRoundEngine(
+      ControlBlock control,
+      long[] laneAddresses,
+      int seat,
+      OrderBook book,
+      StepQueue queue,
+      AdmissionGate gate,
+      NanoClock clock,
+      Counters counters,
+      @Nullable CommitTrace trace) {
+    this.book = book;
+    this.queue = queue;
+    this.gate = gate;
+    this.clock = clock;
+    this.counters = new RoundCounters(counters, laneAddresses.length);
+    boundNanos = control.getSettings().boundNanos();
+    timing = RoundTiming.forBound(boundNanos);
+    maxRoundSteps =
+        Math.min(
+            OrderBook.MAX_STEPS_PER_ROUND, queue.getCapacity() / OrderBook.MAX_EVENTS_PER_CALL);
+    decision = new DecisionWriter(control, clock, counters, trace);
+    seatWriter = new SeatWriter(control, seat, decision, clock);
+    sweeper = new TagSweeper(control, laneAddresses, seat, maxRoundSteps);
+    long[] appliedCounts = new long[laneAddresses.length];
+    buffer = new TagRoundBuffer(control.getMemory(), book, maxRoundSteps, appliedCounts);
+    heldWords = buffer.getWords();
+  }
+
+  /**
+   * Takes over the lanes, with the step after the book's last. Returns false if a sequencer of the
+   * same or a higher epoch has used them. The engine must not be active.
+   */
+  public boolean activate(int newEpoch) {
+    if (isActive()) {
+      throw new IllegalStateException("epoch " + seatWriter.getEpoch() + " is still active");
+    }
+    if (!seatWriter.tryStartEpoch(newEpoch, book.getLastStep())) {
+      return false;
+    }
+    book.getEvents().setCount(0);
+    disconnectedFirm.set(NO_FIRM);
+    sweeper.skipToTails();
+    isOwner = seatWriter.tryTakeLanes();
+    return isOwner;
+  }
+
+  /**
+   * Returns whether the engine still uses the book or the queue. After {@link #deactivate} or a
+   * takeover, call {@link #doWork} until it is false: a long order is completed first.
+   */
+  public boolean isActive() {
+    return isOwner || heldStepCount > 0;
+  }
+
+  /** Admits no more requests than the pipeline has in flight. The guards answer from then on. */
+  public void deactivate() {
+    isOwner = false;
+    seatWriter.releaseLanes();
+  }
+
+  /**
+   * Asks for a step that cancels all orders of {@code firm}. Returns false while an earlier request
+   * is open. An accepted request is applied unless the epoch ends first.
+   */
+  public boolean requestDisconnectCancel(int firm) {
+    return disconnectedFirm.compareAndSet(NO_FIRM, firm);
+  }
+
+  /** Sets what the idle engine runs to keep its code cached. Call it before the thread starts. */
+  public void setCodeWarmUp(Runnable warmUp) {
+    codeWarmUp = warmUp;
+  }
+
+  @Override
+  public int doWork() {
+    if (heldStepCount > 0) {
+      return continueLongOrder();
+    }
+    if (!isOwner) {
+      return 0;
+    }
+    long startNanos = clock.nanoTime();
+    long ageNanos = startNanos - decision.getCutoffNanos();
+    if (ageNanos > timing.getStallAgeNanos()) {
+      recoverFromStall(startNanos);
+      return 1;
+    }
+    if (startNanos >= nextCounterNanos) {
+      nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
+      counters.publishTotals();
+    }
+    if (disconnectedFirm.get() != NO_FIRM && getStepAllowance() > 0) {
+      cancelDisconnectedFirm();
+      return 1;
+    }
+    int pendingCount =
+        sweeper.probeSlots(decision.getCutoffNanos(), startNanos - timing.visibilityNanos());
+    if (pendingCount > 0) {
+      nextWarmUpNanos = startNanos + WARM_UP_INTERVAL_NANOS;
+      runRound(startNanos, pendingCount);
+    } else if (ageNanos > timing.getRefreshAgeNanos()) {
+      commit(startNanos - timing.getIdleAgeNanos(), 0);
+      if (startNanos >= nextWarmUpNanos) {
+        nextWarmUpNanos = startNanos + WARM_UP_INTERVAL_NANOS;
+        warmCaches();
+      }
+    }
+    return pendingCount;
+  }
+
+  @Override
+  public String roleName() {
+    return "round";
+  }
+
+  /** After 10 ms without this, a round takes over 10 us of cache and TLB misses, and loses. */
+  private void warmCaches() {
+    warmedFirm = (warmedFirm + 1) % book.getSettings().firmCount();
+    buffer.warmBook(warmedFirm);
+    codeWarmUp.run();
+  }
+
+  private void runRound(long startNanos, int pendingCount) {
+    int allowance = getStepAllowance();
+    if (allowance <= 0) {
+      counters.addBusy(BusyCause.FINALITY, pendingCount);
+      commit(startNanos - timing.visibilityNanos(), 0);
+      return;
+    }
+    long cutoffNanos = decision.getCutoffNanos();
+    long deadlineNanos = cutoffNanos + timing.commitAgeNanos();
+    int capacity =
+        costs.getRequestCapacity(Math.min(deadlineNanos - startNanos, timing.getRoundNanos()));
+    int demand = 0;
+    if (pendingCount > Math.min(capacity, allowance)) {
+      demand = sweeper.getDemand();
+      capacity =
+          Math.max(
+              capacity, Math.min(demand, costs.getRequestCapacity(deadlineNanos - startNanos)));
+    }
+    int limit = Math.min(Math.min(capacity, allowance), pendingCount);
+    int expiredCount =
+        buffer.readRequests(
+            sweeper, limit, cutoffNanos, startNanos + costs.predictRoundNanos(limit));
+    book.stage(buffer.getWords(), 0, buffer.getRequestCount());
+    long readNanos = clock.nanoTime();
+    applyUntil(readNanos, deadlineNanos);
+    buffer.writeResponses(seatWriter.getEpoch());
+    int stepCount = buffer.getAppliedCount();
+    costs.recordDemand(Math.min(demand, allowance));
+    long commitNanos = Math.min(deadlineNanos, readNanos + costs.predictApplyNanos(stepCount));
+    boolean isWon =
+        commit(timing.chooseCutoff(startNanos, commitNanos, costs.getDemandNanos()), stepCount);
+    if (isWon) {
+      buffer.recordLatencies(stepCount, decision.getCommitNanos(), boundNanos, counters);
+    } else {
+      counters.addBusy(BusyCause.ROLLBACK, stepCount);
+    }
+    int shedCount = pendingCount - expiredCount - stepCount;
+    counters.recordRound(isWon);
+    counters.addBusy(
+        allowance < Math.min(capacity, maxRoundSteps) ? BusyCause.FINALITY : BusyCause.OVERLOAD,
+        shedCount);
+    costs.recordRound(
+        readNanos - startNanos,
+        decision.getCommitNanos() - readNanos,
+        stepCount,
+        shedCount > 0 && capacity <= allowance);
+  }
+
+  /** Applies the buffered requests, and reads the clock again if they might not all fit. */
+  private void applyUntil(long nowNanos, long deadlineNanos) {
+    int requestCount = buffer.getRequestCount();
+    int fittingCount = Math.max(1, costs.getStepCapacity(deadlineNanos - nowNanos));
+    while (fittingCount > 0) {
+      int endIndex =
+          Math.min(requestCount, buffer.getAppliedCount() + Math.ceilDiv(3 * fittingCount, 4));
+      if (!buffer.applyRequests(endIndex) || endIndex == requestCount) {
+        return;
+      }
+      fittingCount = costs.getStepCapacity(deadlineNanos - clock.nanoTime());
+    }
+  }
+
+  /** Returns how many steps both replication and the queue can take now. */
+  private int getStepAllowance() {
+    return queue.getStepAllowance(maxRoundSteps, gate.getStepLimit() - book.getLastStep());
+  }
+
+  /** Commits the last {@code stepCount} steps of the book, or rolls them back. */
+  private boolean commit(long proposedCutoffNanos, int stepCount) {
+    if (!seatWriter.tryCommit(
+        proposedCutoffNanos, book.getLastStep(), stepCount, sweeper.getCursorHints())) {
+      if (stepCount > 0) {
+        buffer.rollBack();
+      }
+      checkOwnership();
+      return false;
+    }
+    if (stepCount > 0) {
+      book.commit();
+      queue.writeEvents(book.getEvents());
+      if (book.isPending()) {
+        heldStepCount = stepCount;
+        heldWords = buffer.getWords();
+      } else {
+        queue.writeSteps(buffer.getWords(), stepCount);
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Makes time for a full round, by adopting a guard's decision or by shedding the oldest requests.
+   */
+  private void recoverFromStall(long nowNanos) {
+    decision.reload();
+    checkOwnership();
+    if (isOwner && nowNanos - decision.getCutoffNanos() > timing.getRefreshAgeNanos()) {
+      commit(nowNanos - timing.getIdleAgeNanos(), 0);
+    }
+  }
+
+  private int continueLongOrder() {
+    if (isOwner) {
+      long nowNanos = clock.nanoTime();
+      if (nowNanos - decision.getCutoffNanos() > timing.getStallAgeNanos()) {
+        recoverFromStall(nowNanos);
+      }
+    }
+    if (queue.getFreeEventCount(OrderBook.MAX_EVENTS_PER_CALL) < OrderBook.MAX_EVENTS_PER_CALL) {
+      return 0;
+    }
+    boolean isComplete = book.resume();
+    queue.writeEvents(book.getEvents());
+    if (isComplete) {
+      queue.writeSteps(heldWords, heldStepCount);
+      heldStepCount = 0;
+    }
+    return 1;
+  }
+
+  private void cancelDisconnectedFirm() {
+    buffer.applyVenueStep(
+        StepBatch.packHeader(disconnectedFirm.get(), OrderType.DISCONNECT_CANCEL, 0));
+    if (commit(Long.MIN_VALUE, 1)) {
+      disconnectedFirm.set(NO_FIRM);
+    }
+  }
+
+  private void checkOwnership() {
+    isOwner &= seatWriter.isOwner();
+  }
+}
