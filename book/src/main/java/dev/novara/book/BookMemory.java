@@ -3,8 +3,8 @@ package dev.novara.book;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.novara.protocol.runtime.Libc;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
@@ -16,8 +16,10 @@ import org.agrona.UnsafeApi;
  * <pre>
  *   0  null record
  *  64  header: the scalar fields below
- * 192  UnlinkQueue
+ * 192  pending totals of the PriceTrie
+ *      UnlinkQueue
  *      StepRecords
+ *      LevelCache
  *      regions that {@link Layout} assigns, starting with the firm records
  * </pre>
  *
@@ -53,10 +55,12 @@ final class BookMemory implements AutoCloseable {
 
   // Fields of UnlinkQueue.
   static final int UNLINK_END = 108;
-  static final int UNLINK_QUEUE = 192;
 
+  static final int PENDING_TOTALS = 192;
+  static final int UNLINK_QUEUE = PENDING_TOTALS + PriceTrie.PENDING_BYTES;
   static final int STEP_RECORDS = UNLINK_QUEUE + UnlinkQueue.REGION_BYTES;
-  static final int FIRST_REGION = STEP_RECORDS + StepRecords.REGION_BYTES;
+  static final int LEVEL_CACHE = STEP_RECORDS + StepRecords.REGION_BYTES;
+  static final int FIRST_REGION = LEVEL_CACHE + LevelCache.REGION_BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int HUGE_PAGE_BYTES = 2 << 20;
@@ -127,13 +131,9 @@ final class BookMemory implements AutoCloseable {
   }
 
   /** The result is ignored: a kernel without transparent huge pages only makes the book slower. */
-  @SuppressWarnings("restricted")
   private static void requestHugePages(long address, long sizeBytes) {
-    Linker linker = Linker.nativeLinker();
     MethodHandle madvise =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("madvise"),
-            FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+        Libc.findFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     try {
       madvise.invokeExact(address, sizeBytes, MADV_HUGEPAGE);
     } catch (Throwable throwable) {

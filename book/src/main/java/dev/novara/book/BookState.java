@@ -89,21 +89,6 @@ final class BookState implements AutoCloseable {
     return getInt(base + ORDER_CAPACITY) - OrderStore.getOrderCount(base);
   }
 
-  /**
-   * Makes the bound of {@code side} cover {@code price} and returns true, unless an order at that
-   * price may cross.
-   */
-  static boolean tryRaiseBound(long base, int side, int price) {
-    int rank = getRank(side, price);
-    if (rank > getRankBound(base, side)) {
-      if (mayCross(base, side, price)) {
-        return false;
-      }
-      setRankBound(base, side, rank);
-    }
-    return true;
-  }
-
   /** Returns false if an order on {@code side} at {@code price} certainly does not cross. */
   private static boolean mayCross(long base, int side, int price) {
     return getRank(side, price) + getRankBound(base, side ^ 1) >= 0;
@@ -153,29 +138,17 @@ final class BookState implements AutoCloseable {
 
   /** Adds an order to a book that is not full and returns true, unless the order may cross. */
   static boolean tryAddOrder(long base, int firm, long id, int side, int price, int quantity) {
-    if (!tryRaiseBound(base, side, price)) {
+    if (mayCross(base, side, price)) {
       return false;
     }
-    addOrder(
-        base,
-        OrderStore.getBucket(base, firm, id),
-        StepBatch.packHeader(firm, 0, side),
-        id,
-        PriceTrie.findOrCreateLevel(base, price),
-        quantity);
+    setRankBound(base, side, Math.max(getRankBound(base, side), getRank(side, price)));
+    long level = PriceTrie.findOrCreateLevel(base, price);
+    LevelCache.addLevel(base, side, price, level);
+    PriceTrie.addQuantity(base, level, quantity);
+    long bucket = OrderStore.getBucket(base, firm, id);
+    long owner = StepBatch.packHeader(firm, 0, side);
+    UndoLog.recordAdd(base, OrderStore.add(base, bucket, owner, id, level, quantity));
     return true;
-  }
-
-  /** Adds an order within its side's bound to a book that is not full. */
-  static void addOrder(long base, long bucket, long owner, long id, long level, int quantity) {
-    UndoLog.recordAdd(base, OrderStore.getFreeOrder(base));
-    OrderStore.add(base, bucket, owner, id, level, quantity);
-  }
-
-  /** Removes {@code order}, to which {@code link} refers. The unlink queue must have room. */
-  static void makeTombstone(long base, long order, long link) {
-    UnlinkQueue.add(base, order);
-    OrderStore.makeTombstone(base, order, link);
   }
 
   /** Removes up to {@code quantity} from the order, and returns the quantity removed. */
@@ -199,9 +172,21 @@ final class BookState implements AutoCloseable {
     putLong(base + COMMITTED_RANK_BOUNDS, getLong(base + RANK_BOUNDS));
   }
 
-  static void rollback(long base) {
+  /** Reverts the first {@code stepCount} of the {@link StepRecords}, which are all that applied. */
+  static void rollback(long base, int stepCount) {
+    OrderStore.clearRemovedList(base);
     UnlinkQueue.rollback(base);
-    UndoLog.undoChanges(base);
+    for (int index = stepCount - 1; index >= 0; index--) {
+      long record = StepRecords.getRecord(base, index);
+      long operand = StepRecords.getUndoOperand(record);
+      if (operand < 0) {
+        UndoLog.undoChanges(base, -operand);
+      } else if (operand != NULL) {
+        OrderStore.undoAdd(base, operand);
+      }
+      int firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
+      OrderStore.setLastId(base, firm, StepRecords.getEarlierId(record));
+    }
     putLong(base + RANK_BOUNDS, getLong(base + COMMITTED_RANK_BOUNDS));
     commit(base);
   }

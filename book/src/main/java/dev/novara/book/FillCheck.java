@@ -51,6 +51,7 @@ final class FillCheck {
   /** Starts the check of an order on {@code side} that crosses {@code bestLevel}. */
   void start(
       int firm, int side, int price, int quantity, boolean excludesOwnOrders, long bestLevel) {
+    PriceTrie.flushTotals(base);
     this.firm = firm;
     this.excludesOwnOrders = excludesOwnOrders;
     makerSide = side ^ 1;

@@ -202,12 +202,8 @@ public final class OrderBook implements AutoCloseable {
     }
     events.setCount(eventCount);
     matcher.abort();
-    BookState.rollback(base);
-    while (appliedCount > 0) {
-      long record = StepRecords.getRecord(base, --appliedCount);
-      int firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
-      OrderStore.setLastId(base, firm, StepRecords.getEarlierId(record));
-    }
+    BookState.rollback(base, appliedCount);
+    appliedCount = 0;
   }
 
   /** Applies and commits every step, long orders included, and discards the events. */

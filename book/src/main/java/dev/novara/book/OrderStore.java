@@ -168,8 +168,11 @@ final class OrderStore {
     return getReference(base, FREE_ORDER);
   }
 
-  /** Appends an order to the queue of {@code level} and to its firm's list. */
-  static void add(long base, long bucket, long owner, long id, long level, int quantity) {
+  /**
+   * Appends an order to the queue of {@code level} and to its firm's list, and returns it. The caller
+   * adds its quantity to the level.
+   */
+  static long add(long base, long bucket, long owner, long id, long level, int quantity) {
     long order = getFreeOrder(base);
     putReference(base, FREE_ORDER, getReference(base, order + CHAIN));
     putLong(base + order + ID, id);
@@ -180,19 +183,20 @@ final class OrderStore {
     append(base, order, getFirmSentinel(owner & FIRM_MASK), FIRM_PREVIOUS, FIRM_NEXT);
     append(base, order, level, PREVIOUS, NEXT);
     addToOrderCount(base, 1);
-    PriceTrie.addQuantity(base, level, quantity);
+    return order;
   }
 
   /** Removes {@code order}, to which the hash chain link at {@code link} refers. */
   static void remove(long base, long order, long link) {
     removeFromIndexes(base, order, link);
+    PriceTrie.subtractQuantity(base, getLevel(base, order), getQuantity(base, order));
     putReference(base, getReference(base, REMOVED_TAIL) + CHAIN, order);
     putReference(base, REMOVED_TAIL, order);
     unlink(base, order, PREVIOUS, NEXT);
     unlink(base, order, FIRM_PREVIOUS, FIRM_NEXT);
   }
 
-  /** Removes {@code order} as {@link #remove} does, but leaves it in its queue and its list. */
+  /** Removes {@code order} as {@link #remove} does, but leaves it in its queue and its list. The caller subtracts its quantity from the level. */
   static void makeTombstone(long base, long order, long link) {
     toggleTombstone(base, order);
     removeFromIndexes(base, order, link);
@@ -230,6 +234,8 @@ final class OrderStore {
   }
 
   static void undoAdd(long base, long order) {
+    // Restored tombstones of the other side can keep the level from becoming empty.
+    LevelCache.removeLevel(base, getPrice(base, order));
     remove(base, order, findLinkOf(base, order));
   }
 
@@ -268,11 +274,10 @@ final class OrderStore {
     PriceTrie.addQuantity(base, getLevel(base, order), getQuantity(base, order));
   }
 
-  /** Removes the order from its hash chain, the order count and the trie's totals. */
+  /** Removes the order from its hash chain and the order count. */
   private static void removeFromIndexes(long base, long order, long link) {
     putReference(base, link, getReference(base, order + CHAIN));
     addToOrderCount(base, -1);
-    PriceTrie.subtractQuantity(base, getLevel(base, order), getQuantity(base, order));
   }
 
   private static boolean isTombstone(long base, long order) {

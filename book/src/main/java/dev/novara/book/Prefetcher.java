@@ -2,6 +2,8 @@ package dev.novara.book;
 
 import static dev.novara.book.BookMemory.getReference;
 import static dev.novara.book.StepRecords.RECORD_BYTES;
+import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.putInt;
 
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -22,10 +24,13 @@ final class Prefetcher {
   /** Above this many nodes, the price levels no longer stay in the cache. */
   private static final int WIDE_NODE_COUNT = 6000;
 
-  private static final int MAX_STEP_COUNT = OrderBook.MAX_STEPS_PER_ROUND;
+  private static final int LOADED_HEIGHTS = 3;
 
   private final long base;
-  private final int[] offsets = new int[2 * MAX_STEP_COUNT];
+
+  // A step adds at most LOADED_HEIGHTS nodes and one target, so the indexes are in range.
+  private final int[] nodeOffsets = new int[LOADED_HEIGHTS * OrderBook.MAX_STEPS_PER_ROUND];
+  private final int[] targetOffsets = new int[OrderBook.MAX_STEPS_PER_ROUND];
 
   /** Keeps the compiler from removing the loads. An overwritten sum would not. */
   @SuppressWarnings("UnusedVariable")
@@ -57,52 +62,52 @@ final class Prefetcher {
   }
 
   void prefetch(long first, long end) {
-    long sum = loadBuckets(base, first, end) + loadTargets(base, first, end);
-    if (PriceTrie.getNodeCount(base) > WIDE_NODE_COUNT) {
-      sum += loadLevels(first, end);
-    }
-    checksum += sum;
+    checksum +=
+        PriceTrie.getNodeCount(base) > WIDE_NODE_COUNT
+            ? loadOrdersAndLevels(first, end)
+            : loadOrders(base, first, end);
   }
 
-  private static long loadBuckets(long base, long first, long end) {
+  /** Loads each step's buckets, and the order that is probably its target. */
+  private static long loadOrders(long base, long first, long end) {
     long sum = 0;
     for (long record = first; record != end; record += RECORD_BYTES) {
       sum += getReference(base, StepRecords.getBucket(record));
-      sum += getReference(base, StepRecords.getTargetBucket(record));
-    }
-    return sum;
-  }
-
-  private static long loadTargets(long base, long first, long end) {
-    long sum = 0;
-    for (long record = first; record != end; record += RECORD_BYTES) {
       sum += OrderStore.touchOrder(base, getReference(base, StepRecords.getTargetBucket(record)));
     }
     return sum;
   }
 
-  /** Loads the level, its parent and its last order for new orders, and the targets' levels. */
-  private long loadLevels(long first, long end) {
-    int count = 0;
+  /** Also loads the three lowest nodes of each new order's price, and the targets' nodes. */
+  private long loadOrdersAndLevels(long first, long end) {
+    int[] nodes = nodeOffsets;
+    int[] targets = targetOffsets;
+    long nodeCount = 0;
+    long targetCount = 0;
     for (long record = first; record != end; record += RECORD_BYTES) {
+      long header = StepRecords.getHeader(record);
       int key = PriceTrie.getLevelKey(StepRecords.getPrice(record));
-      offsets[count] = (int) PriceTrie.getBucket(base, key);
-      offsets[count + 1] = (int) PriceTrie.getBucket(base, key >>> PriceTrie.DIGIT_BITS);
-      count += 2 & getTypeMask(RESTING_TYPES, StepRecords.getHeader(record));
+      for (int height = 0; height < LOADED_HEIGHTS; height++) {
+        int bucket = (int) PriceTrie.getBucket(base, key >>> height * PriceTrie.DIGIT_BITS);
+        putInt(nodes, nodeCount + height, bucket);
+      }
+      nodeCount += LOADED_HEIGHTS & getTypeMask(RESTING_TYPES, header);
+      putInt(targets, targetCount, (int) StepRecords.getTargetBucket(record));
+      targetCount -= getTypeMask(TARGETING_TYPES, header);
     }
-    for (int index = 0; index < count; index++) {
-      offsets[index] = (int) getReference(base, offsets[index]);
+    for (long index = 0; index != nodeCount; index++) {
+      putInt(nodes, index, (int) getReference(base, getInt(nodes, index)));
     }
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += PriceTrie.touchNode(base, offsets[index]);
+    long sum = loadOrders(base, first, end);
+    for (long index = 0; index != nodeCount; index++) {
+      sum += PriceTrie.touchNode(base, getInt(nodes, index));
     }
-    for (long record = first; record != end; record += RECORD_BYTES) {
-      long target = getReference(base, StepRecords.getTargetBucket(record));
-      sum += PriceTrie.touchParent(base, OrderStore.getLevel(base, target));
+    for (long index = 0; index != targetCount; index++) {
+      long target = getReference(base, getInt(targets, index));
+      sum += PriceTrie.touchAncestors(base, OrderStore.getLevel(base, target));
     }
-    for (int index = 0; index < count; index += 2) {
-      sum += PriceTrie.touchLastOrder(base, offsets[index]);
+    for (long index = 0; index != nodeCount; index += LOADED_HEIGHTS) {
+      sum += PriceTrie.touchLastOrder(base, getInt(nodes, index));
     }
     return sum;
   }

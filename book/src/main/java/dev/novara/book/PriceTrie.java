@@ -4,6 +4,7 @@ import static dev.novara.book.BookMemory.FREE_NODE;
 import static dev.novara.book.BookMemory.NODE_BUCKETS;
 import static dev.novara.book.BookMemory.NODE_COUNT;
 import static dev.novara.book.BookMemory.NULL;
+import static dev.novara.book.BookMemory.PENDING_TOTALS;
 import static dev.novara.book.BookMemory.RETAINED_HEAD;
 import static dev.novara.book.BookMemory.RETAINED_LIMIT;
 import static dev.novara.book.BookMemory.RETAINED_MASK;
@@ -38,6 +39,10 @@ import org.agrona.BitUtil;
  * referenced by a FIFO queue, and is freed only when it leaves that queue at a commit. So the
  * levels near the spread empty and refill without a change of structure, and a rollback finds every
  * level that it needs.
+ *
+ * <p>Changes to the totals from height 2 up collect in a few pending entries, one for each recently
+ * used node of that height. A store whose address is the end of a long chain of loads would delay the
+ * loads of the next step.
  */
 final class PriceTrie {
   static final int DIGIT_BITS = 6;
@@ -48,6 +53,13 @@ final class PriceTrie {
 
   static final int PREVIOUS = 0;
   static final int NEXT = 4;
+
+  private static final int PENDING_COUNT = 8;
+  private static final int PENDING_NODE = 0;
+  private static final int PENDING_DELTA = 8;
+  private static final int PENDING_ENTRY_BYTES = 16;
+
+  static final int PENDING_BYTES = PENDING_COUNT * PENDING_ENTRY_BYTES;
 
   private static final int BITMAP = 0;
   private static final int TOTAL = 8;
@@ -155,23 +167,48 @@ final class PriceTrie {
     return findNode(base, key);
   }
 
+  /**
+   * Adds {@code delta} to the level's quantity and to the totals above it, and returns true if the
+   * level is then empty. The caller marks a level that became empty or occupied.
+   */
+  static boolean addToTotals(long base, long level, long delta) {
+    long total = addToTotal(base, level, delta);
+    long parent = getParent(base, level);
+    addToTotal(base, parent, delta);
+    long entry = getPendingEntry(base, getKey(base, level) >>> 2 * DIGIT_BITS);
+    if (getReference(entry, PENDING_NODE) != getParent(base, parent)) {
+      flushEntry(base, entry);
+      putReference(entry, PENDING_NODE, getParent(base, parent));
+    }
+    putLong(entry + PENDING_DELTA, getLong(entry + PENDING_DELTA) + delta);
+    return total << REFERENCE_BITS == 0;
+  }
+
   static void addQuantity(long base, long level, long quantity) {
-    long total = getLong(base + level + TOTAL);
-    putLong(base + level + TOTAL, total + quantity);
-    addToInnerTotals(base, getParent(base, level), quantity);
-    if (total << REFERENCE_BITS == 0) {
+    if (getQuantity(base, level) == 0) {
       toggleAncestorBits(base, level);
     }
+    addToTotals(base, level, quantity);
   }
 
   static void subtractQuantity(long base, long level, long quantity) {
-    long total = addToTotal(base, level, -quantity);
-    addToInnerTotals(base, getParent(base, level), -quantity);
-    if (total << REFERENCE_BITS == 0) {
-      if (total == 0) {
-        retainLevel(base, level);
-      }
-      toggleAncestorBits(base, level);
+    if (addToTotals(base, level, -quantity)) {
+      markEmpty(base, level);
+    }
+  }
+
+  static void markEmpty(long base, long level) {
+    LevelCache.removeLevel(base, getPrice(base, level));
+    if (getLong(base + level + TOTAL) == 0) {
+      retainLevel(base, level);
+    }
+    toggleAncestorBits(base, level);
+  }
+
+  /** Makes the totals above height 1 exact. */
+  static void flushTotals(long base) {
+    for (int index = 0; index < PENDING_COUNT; index++) {
+      flushEntry(base, getPendingEntry(base, index));
     }
   }
 
@@ -179,6 +216,10 @@ final class PriceTrie {
   static void releaseLevels(long base) {
     int head = getInt(base + RETAINED_HEAD);
     int excessCount = getInt(base + RETAINED_TAIL) - head - getInt(base + RETAINED_LIMIT);
+    if (excessCount <= 0) {
+      return;
+    }
+    flushTotals(base);
     for (; excessCount > 0; excessCount--) {
       long node = getReference(base, getQueueSlot(base, head++));
       // The totals above MAX_SUM_HEIGHT hold no quantity, but a node with quantity has children.
@@ -195,9 +236,10 @@ final class PriceTrie {
     return getBitmap(base, node) + getParent(base, node);
   }
 
-  /** Loads the cache lines of the node and of its parent, and returns a meaningless value. */
-  static long touchParent(long base, long node) {
-    return getBitmap(base, node) + touchNode(base, getParent(base, node));
+  /** Loads the cache lines of the level and its two nearest ancestors, as {@link #touchNode}. */
+  static long touchAncestors(long base, long level) {
+    long parent = getParent(base, level);
+    return getBitmap(base, level) + getBitmap(base, parent) + touchNode(base, getParent(base, parent));
   }
 
   /** If the node is a level, loads the start of its last order. Returns a meaningless value. */
@@ -224,10 +266,15 @@ final class PriceTrie {
         : DIGIT_MASK - Long.numberOfLeadingZeros(bitmap);
   }
 
-  /** Updates heights 1 to {@link #MAX_SUM_HEIGHT}. */
-  private static void addToInnerTotals(long base, long node, long delta) {
-    addToTotal(base, node, delta);
-    node = getParent(base, node);
+  private static long getPendingEntry(long base, int key) {
+    return base + (long) (key & (PENDING_COUNT - 1)) * PENDING_ENTRY_BYTES + PENDING_TOTALS;
+  }
+
+  /** Updates heights 2 to {@link #MAX_SUM_HEIGHT}. An entry of a freed node has a delta of 0. */
+  private static void flushEntry(long base, long entry) {
+    long delta = getLong(entry + PENDING_DELTA);
+    putLong(entry + PENDING_DELTA, 0);
+    long node = getReference(entry, PENDING_NODE);
     addToTotal(base, node, delta);
     node = getParent(base, node);
     addToTotal(base, node, delta);

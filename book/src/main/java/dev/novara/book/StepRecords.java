@@ -17,10 +17,13 @@ import org.agrona.UnsafeApi;
  * <pre>
  * input   0  the four words of a StepBatch entry
  *
- * output  0  result detail                 20  removed or reduced order
- *         8  the firm's earlier last id    24  hash bucket of the step's own id
- *        16  result code                   28  hash bucket of its target
+ * output  0  result detail               20  undo operand
+ *         8  the firm's earlier last id  24  hash bucket of the step's own id
+ *        16  result code                 28  hash bucket of its target; then the target
  * </pre>
+ *
+ * <p>The undo operand is the order that a passive step added, or NULL. For any other step it is the
+ * negated end of the {@link UndoLog} before that step.
  */
 final class StepRecords {
   static final int RECORD_BYTES = StepBatch.WORDS_PER_STEP * Long.BYTES;
@@ -37,9 +40,9 @@ final class StepRecords {
   private static final int DETAIL = OUTPUT;
   private static final int EARLIER_ID = OUTPUT + 8;
   private static final int RESULT_CODE = OUTPUT + 16;
-  private static final int TARGET = OUTPUT + 20;
+  private static final int UNDO_OPERAND = OUTPUT + 20;
   private static final int BUCKET = OUTPUT + 24;
-  private static final int TARGET_BUCKET = OUTPUT + 28;
+  private static final int TARGET = OUTPUT + 28;
 
   private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
@@ -111,8 +114,13 @@ final class StepRecords {
     return getInt(record + RESULT_CODE);
   }
 
-  static void setResultCode(long record, int resultCode) {
+  static long getUndoOperand(long record) {
+    return getInt(record + UNDO_OPERAND);
+  }
+
+  static void setResult(long record, int resultCode, long undoOperand) {
     putInt(record + RESULT_CODE, resultCode);
+    putInt(record + UNDO_OPERAND, (int) undoOperand);
   }
 
   static long getTarget(long record) {
@@ -134,10 +142,10 @@ final class StepRecords {
   }
 
   static long getTargetBucket(long record) {
-    return getInt(record + TARGET_BUCKET);
+    return getInt(record + TARGET);
   }
 
   static void setTargetBucket(long record, int bucket) {
-    putInt(record + TARGET_BUCKET, bucket);
+    putInt(record + TARGET, bucket);
   }
 }

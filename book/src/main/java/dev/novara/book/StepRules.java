@@ -2,6 +2,7 @@ package dev.novara.book;
 
 import static dev.novara.book.BookMemory.NULL;
 import static dev.novara.protocol.OrderFlags.SELF_TRADE_PREVENTION;
+import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -26,6 +27,7 @@ final class StepRules {
     int type = StepBatch.unpackType(header);
     StepRecords.setEarlierId(record, lastId);
     StepRecords.setDetail(record, 0);
+    long undoEnd = UndoLog.getEnd(base);
     int resultCode;
     if (type == OrderType.DISCONNECT_CANCEL) {
       resultCode = matcher.startMassCancel(step, firm, 0);
@@ -40,7 +42,7 @@ final class StepRules {
       OrderStore.setLastId(base, firm, orderId);
       resultCode = applyRequest(record, step, firm, type, StepBatch.unpackFlags(header));
     }
-    StepRecords.setResultCode(record, resultCode);
+    StepRecords.setResult(record, resultCode, -undoEnd);
     return resultCode;
   }
 
@@ -70,6 +72,11 @@ final class StepRules {
       type = OrderType.LIMIT;
       flags =
           (flags & SELF_TRADE_PREVENTION) | OrderStore.getSide(base, StepRecords.getTarget(record));
+    }
+    if (type == OrderType.LIMIT
+        && BookState.getFreeOrderCount(base) > 0
+        && BookState.tryAddOrder(base, firm, orderId, flags & SELL, price, quantity)) {
+      return ResultCode.RESTING;
     }
     int resultCode = matcher.startOrder(step, firm, orderId, type, flags, price, quantity);
     StepRecords.setDetail(record, StepRecords.getDetail(record) | matcher.getTradedQuantity());

@@ -8,8 +8,8 @@ import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putLong;
 
 /**
- * The changes since the last commit. A change is one word: its kind in bits 0-1, an order's offset
- * in bits 2-31, and a quantity in bits 32-63. Tombstones are in the {@link UnlinkQueue} instead.
+ * The changes that {@link StepRules} made since the last commit. A change is one word: its kind in bits 0-1, an order's offset
+ * in bits 2-31, and a quantity in bits 32-63. {@link PassiveSteps} makes no entries.
  */
 final class UndoLog {
   /** A step makes a change for each unit of work, and a replace also removes and adds an order. */
@@ -52,10 +52,13 @@ final class UndoLog {
     putReference(base, UNDO_END, getReference(base, UNDO_START));
   }
 
-  /** Reverts every recorded change, newest first. */
-  static void undoChanges(long base) {
-    OrderStore.clearRemovedList(base);
-    while (getReference(base, UNDO_END) != getReference(base, UNDO_START)) {
+  static long getEnd(long base) {
+    return getReference(base, UNDO_END);
+  }
+
+  /** Reverts the changes after {@code earlierEnd}, newest first. */
+  static void undoChanges(long base, long earlierEnd) {
+    while (getEnd(base) != earlierEnd) {
       long word = popWord(base);
       int operand = (int) word & ~KIND_MASK;
       switch ((int) word & KIND_MASK) {
