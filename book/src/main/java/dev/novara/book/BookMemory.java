@@ -19,8 +19,8 @@ import org.agrona.UnsafeApi;
  * 192  pending totals of the PriceTrie
  *      UnlinkQueue
  *      StepRecords
- *      LevelCache
- *      regions that {@link Layout} assigns, starting with the firm records
+ *      firm records
+ *      regions that {@link Layout} assigns, starting with the LevelCache
  * </pre>
  *
  * <p>The structures are static functions of the base address, not objects. The compiled code then
@@ -53,14 +53,16 @@ final class BookMemory implements AutoCloseable {
   static final int RETAINED_HEAD = 176;
   static final int RETAINED_TAIL = 180;
 
+  static final int LEVEL_CACHE_MASK = 144;
+
   // Fields of UnlinkQueue.
   static final int UNLINK_END = 108;
 
   static final int PENDING_TOTALS = 192;
   static final int UNLINK_QUEUE = PENDING_TOTALS + PriceTrie.PENDING_BYTES;
   static final int STEP_RECORDS = UNLINK_QUEUE + UnlinkQueue.REGION_BYTES;
-  static final int LEVEL_CACHE = STEP_RECORDS + StepRecords.REGION_BYTES;
-  static final int FIRST_REGION = LEVEL_CACHE + LevelCache.REGION_BYTES;
+  static final int FIRM_RECORDS = STEP_RECORDS + StepRecords.REGION_BYTES;
+  static final int FIRST_REGION = FIRM_RECORDS + OrderStore.FIRM_REGION_BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int HUGE_PAGE_BYTES = 2 << 20;

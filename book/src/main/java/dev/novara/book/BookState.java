@@ -30,11 +30,13 @@ final class BookState implements AutoCloseable {
   /** The regions of a book's memory. */
   static final class Regions {
     private final BookMemory.Layout layout = new BookMemory.Layout();
+    private final LevelCache levelCache;
     private final OrderStore orders;
     private final PriceTrie trie;
     private final UndoLog undoLog;
 
     Regions(VenueSettings settings) {
+      levelCache = new LevelCache(layout, settings.bookCapacity());
       orders = new OrderStore(layout, settings);
       trie = new PriceTrie(layout, settings.bookCapacity());
       undoLog = new UndoLog(layout, settings.bookCapacity());
@@ -66,6 +68,7 @@ final class BookState implements AutoCloseable {
   void reset() {
     long base = getBaseAddress();
     memory.clear();
+    regions.levelCache.initialize(base);
     regions.orders.initialize(base, hashSeed);
     regions.trie.initialize(base, hashSeed);
     regions.undoLog.initialize(base);

@@ -1,10 +1,13 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.LEVEL_CACHE;
+import static dev.novara.book.BookMemory.FIRST_REGION;
+import static dev.novara.book.BookMemory.LEVEL_CACHE_MASK;
 import static dev.novara.book.BookMemory.NULL;
 import static org.agrona.UnsafeApi.getInt;
 import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
+
+import org.agrona.BitUtil;
 
 /**
  * A direct-mapped cache of levels that hold orders of a known side. An order that finds its level
@@ -12,13 +15,24 @@ import static org.agrona.UnsafeApi.putLong;
  * price and its level, and a price's two sides have adjacent entries.
  */
 final class LevelCache {
-  private static final int PRICE_COUNT = 4096;
+  private static final int MAX_PRICE_COUNT = 4096;
   private static final int ENTRY_BYTES = 8;
   private static final int LEVEL = 4;
 
-  static final int REGION_BYTES = 2 * PRICE_COUNT * ENTRY_BYTES;
+  private final int priceCount;
 
-  private LevelCache() {}
+  /** {@code layout} has no region yet, so that the entries are at a constant offset. */
+  LevelCache(BookMemory.Layout layout, int orderCapacity) {
+    priceCount = BitUtil.findNextPositivePowerOfTwo(Math.min(orderCapacity, MAX_PRICE_COUNT));
+    if (layout.reserveRegion(2 * priceCount, ENTRY_BYTES) != FIRST_REGION) {
+      throw new IllegalArgumentException("layout already has a region");
+    }
+  }
+
+  /** Builds an empty cache in zeroed memory. */
+  void initialize(long base) {
+    putInt(base + LEVEL_CACHE_MASK, priceCount - 1);
+  }
 
   /** Returns the level of {@code price} if it is cached for {@code side}, or else NULL. */
   static long findLevel(long base, long side, int price) {
@@ -40,6 +54,7 @@ final class LevelCache {
   }
 
   private static long getEntry(long base, long side, int price) {
-    return base + (2L * (price & (PRICE_COUNT - 1)) + side) * ENTRY_BYTES + LEVEL_CACHE;
+    long index = Integer.toUnsignedLong(price & getInt(base + LEVEL_CACHE_MASK));
+    return base + (2 * index + side) * ENTRY_BYTES + FIRST_REGION;
   }
 }

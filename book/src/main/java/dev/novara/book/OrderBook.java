@@ -25,6 +25,9 @@ public final class OrderBook implements AutoCloseable {
   /** The most events that one step or one call of {@link #resume} adds. */
   public static final int MAX_EVENTS_PER_CALL = Matcher.WORK_BUDGET + 1;
 
+  /** The words that {@link #copyResults} writes for each step. */
+  public static final int WORDS_PER_RESULT = 2;
+
   /** Steps between commits in {@link #applyAll}. Short rounds reuse records while still cached. */
   private static final int BULK_ROUND_STEPS = 64;
 
@@ -120,14 +123,9 @@ public final class OrderBook implements AutoCloseable {
     return appliedCount;
   }
 
-  /** Returns the result code of the round's applied step at {@code index}, counted from 0. */
-  public int getResultCode(int index) {
-    return StepRecords.getResultCode(getMaskedRecord(index));
-  }
-
-  /** Returns {@link #getResultDetail()} of the round's applied step at {@code index}. */
-  public long getResultDetail(int index) {
-    return StepRecords.getDetail(getMaskedRecord(index));
+  /** Writes the result code and the result detail of each step since the last commit. */
+  public void copyResults(long[] results) {
+    StepRecords.copyResults(StepRecords.getRecord(base, 0), appliedCount, results);
   }
 
   /** Returns the quantity that the last {@link #apply} traded, unless it was a DUPLICATE_ID. */
@@ -305,10 +303,6 @@ public final class OrderBook implements AutoCloseable {
     return base;
   }
 
-  private long getMaskedRecord(int index) {
-    return StepRecords.getRecord(base, index & (MAX_STEPS_PER_ROUND - 1));
-  }
-
   /** Returns the record after the applied ones, if {@code count} more steps may follow. */
   private long getFreeRecord(int count) {
     if (isPending()) {
@@ -374,7 +368,8 @@ public final class OrderBook implements AutoCloseable {
     for (appliedCount = reportedCount; appliedCount < endCount; ) {
       int index = appliedCount++;
       resultRecord = StepRecords.getRecord(base, index);
-      listener.onStep(firstIndex + index, getResultCode(index), getResultDetail());
+      listener.onStep(
+          firstIndex + index, StepRecords.getResultCode(resultRecord), getResultDetail());
     }
   }
 

@@ -15,6 +15,7 @@ import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
@@ -56,17 +57,15 @@ final class OrderStore {
   private static final int FIRM_BYTES = 16;
   private static final int TOMBSTONE = Integer.MIN_VALUE;
 
+  static final int FIRM_REGION_BYTES = Limits.MAX_FIRMS * FIRM_BYTES;
+
   private final BucketTable buckets;
   private final int firmCount;
   private final int recordCount;
   private final int orderRegion;
 
-  /** {@code layout} has no region yet, so that the firm records are at a constant offset. */
   OrderStore(BookMemory.Layout layout, VenueSettings settings) {
     firmCount = settings.firmCount();
-    if (layout.reserveRegion(firmCount, FIRM_BYTES) != BookMemory.FIRST_REGION) {
-      throw new IllegalArgumentException("layout already has a region");
-    }
     recordCount = settings.bookCapacity() + OrderBook.MAX_STEPS_PER_ROUND;
     buckets = new BucketTable(layout, recordCount * 3 / 2);
     orderRegion = layout.reserveRegion(recordCount, ORDER_BYTES);
@@ -135,7 +134,7 @@ final class OrderStore {
   }
 
   static long getFirmSentinel(long firm) {
-    return firm * FIRM_BYTES + (BookMemory.FIRST_REGION - FIRM_LAST_ID);
+    return firm * FIRM_BYTES + (BookMemory.FIRM_RECORDS - FIRM_LAST_ID);
   }
 
   /** Returns the successor in a firm's list, which starts and ends at the firm's sentinel. */
@@ -169,8 +168,8 @@ final class OrderStore {
   }
 
   /**
-   * Appends an order to the queue of {@code level} and to its firm's list, and returns it. The caller
-   * adds its quantity to the level.
+   * Appends an order to the queue of {@code level} and to its firm's list, and returns it. The
+   * caller adds its quantity to the level.
    */
   static long add(long base, long bucket, long owner, long id, long level, int quantity) {
     long order = getFreeOrder(base);
@@ -196,7 +195,10 @@ final class OrderStore {
     unlink(base, order, FIRM_PREVIOUS, FIRM_NEXT);
   }
 
-  /** Removes {@code order} as {@link #remove} does, but leaves it in its queue and its list. The caller subtracts its quantity from the level. */
+  /**
+   * Removes {@code order} as {@link #remove} does, but leaves it in its queue and its list. The
+   * caller subtracts its quantity from the level.
+   */
   static void makeTombstone(long base, long order, long link) {
     toggleTombstone(base, order);
     removeFromIndexes(base, order, link);

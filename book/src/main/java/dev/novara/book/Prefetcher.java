@@ -88,7 +88,7 @@ final class Prefetcher {
       long header = StepRecords.getHeader(record);
       int key = PriceTrie.getLevelKey(StepRecords.getPrice(record));
       for (int height = 0; height < LOADED_HEIGHTS; height++) {
-        int bucket = (int) PriceTrie.getBucket(base, key >>> height * PriceTrie.DIGIT_BITS);
+        int bucket = (int) PriceTrie.getBucket(base, key >>> (height * PriceTrie.DIGIT_BITS));
         putInt(nodes, nodeCount + height, bucket);
       }
       nodeCount += LOADED_HEIGHTS & getTypeMask(RESTING_TYPES, header);

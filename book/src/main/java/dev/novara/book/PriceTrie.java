@@ -41,8 +41,8 @@ import org.agrona.BitUtil;
  * level that it needs.
  *
  * <p>Changes to the totals from height 2 up collect in a few pending entries, one for each recently
- * used node of that height. A store whose address is the end of a long chain of loads would delay the
- * loads of the next step.
+ * used node of that height. A store whose address is the end of a long chain of loads would delay
+ * the loads of the next step.
  */
 final class PriceTrie {
   static final int DIGIT_BITS = 6;
@@ -175,7 +175,7 @@ final class PriceTrie {
     long total = addToTotal(base, level, delta);
     long parent = getParent(base, level);
     addToTotal(base, parent, delta);
-    long entry = getPendingEntry(base, getKey(base, level) >>> 2 * DIGIT_BITS);
+    long entry = getPendingEntry(base, getKey(base, level) >>> (2 * DIGIT_BITS));
     if (getReference(entry, PENDING_NODE) != getParent(base, parent)) {
       flushEntry(base, entry);
       putReference(entry, PENDING_NODE, getParent(base, parent));
@@ -239,7 +239,9 @@ final class PriceTrie {
   /** Loads the cache lines of the level and its two nearest ancestors, as {@link #touchNode}. */
   static long touchAncestors(long base, long level) {
     long parent = getParent(base, level);
-    return getBitmap(base, level) + getBitmap(base, parent) + touchNode(base, getParent(base, parent));
+    return getBitmap(base, level)
+        + getBitmap(base, parent)
+        + touchNode(base, getParent(base, parent));
   }
 
   /** If the node is a level, loads the start of its last order. Returns a meaningless value. */

@@ -7,6 +7,7 @@ import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
 
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.runtime.UncheckedArrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
@@ -65,6 +66,18 @@ final class StepRecords {
         null,
         firstRecord,
         (long) count * RECORD_BYTES);
+  }
+
+  /** Writes the result code and the detail of {@code count} consecutive records. */
+  static void copyResults(long firstRecord, int count, long[] results) {
+    long end = (long) count * OrderBook.WORDS_PER_RESULT;
+    Objects.checkFromToIndex(0, end, results.length);
+    long record = firstRecord;
+    for (long offset = 0; offset != end; offset += OrderBook.WORDS_PER_RESULT) {
+      UncheckedArrays.putLong(results, offset, getResultCode(record));
+      UncheckedArrays.putLong(results, offset + 1, getDetail(record));
+      record += RECORD_BYTES;
+    }
   }
 
   static void setInput(long record, long header, long orderId, long targetId, long priceQuantity) {

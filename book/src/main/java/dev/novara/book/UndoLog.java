@@ -8,8 +8,9 @@ import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putLong;
 
 /**
- * The changes that {@link StepRules} made since the last commit. A change is one word: its kind in bits 0-1, an order's offset
- * in bits 2-31, and a quantity in bits 32-63. {@link PassiveSteps} makes no entries.
+ * The changes that {@link StepRules} made since the last commit. A change is one word: its kind in
+ * bits 0-1, an order's offset in bits 2-31, and a quantity in bits 32-63. {@link PassiveSteps}
+ * makes no entries.
  */
 final class UndoLog {
   /** A step makes a change for each unit of work, and a replace also removes and adds an order. */

@@ -18,10 +18,7 @@ public final class BookBenchmark {
   private static final int CHUNKS_PER_SLICE = 600;
   private static final int ROUNDS_PER_CHUNK = 5;
   private static final int CHUNK_STEPS = ROUNDS_PER_CHUNK * ROUND_STEPS;
-
-  /** Keeps the compiler from removing the results. */
-  @SuppressWarnings("UnusedVariable")
-  private static long checksum;
+  private static final long[] RESULTS = new long[ROUND_STEPS * OrderBook.WORDS_PER_RESULT];
 
   private BookBenchmark() {}
 
@@ -62,13 +59,10 @@ public final class BookBenchmark {
 
   /** Applies the steps from {@code startIndex} to {@code endIndex - 1} as one round. */
   static void applyRound(OrderBook book, long[] words, int startIndex, int endIndex) {
-    long sum = 0;
     while (startIndex < endIndex) {
       book.stage(words, startIndex, endIndex);
       int count = book.applyStaged(endIndex - startIndex);
-      for (int index = 0; index < count; index++) {
-        sum += book.getResultCode(index) + book.getResultDetail(index);
-      }
+      book.copyResults(RESULTS);
       startIndex += count;
       book.commit();
       if (book.isPending()) {
@@ -76,7 +70,6 @@ public final class BookBenchmark {
       }
       book.getEvents().setCount(0);
     }
-    checksum += sum;
   }
 
   private static void completeLongOrder(OrderBook book) {

@@ -338,8 +338,8 @@ class RoundEngineTest {
     RequestChannel.ResponseHandler handler = (_, _, _, _, _) -> {};
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long minAllocatedBytes = Long.MAX_VALUE;
-    // Class loading and linking allocate in the first passes.
-    for (int pass = 0; pass < 4; pass++) {
+    // Class loading, linking and requests for compilation allocate in some early passes.
+    for (int pass = 0; pass < 20; pass++) {
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       for (int round = 0; round < 2000; round++) {
         client.send(OrderType.LIMIT, round % 2, 100, 1, 0);

@@ -112,6 +112,10 @@ public final class LaneLayout {
         | sequence << TAG_SHIFT;
   }
 
+  public static boolean hasSlack(long header) {
+    return (header & (long) MAX_SLACK_TICKS << 24) != 0;
+  }
+
   public static int getSlackNanos(long header) {
     return ((int) (header >>> 24) & MAX_SLACK_TICKS) * DecisionWord.TICK_NANOS;
   }

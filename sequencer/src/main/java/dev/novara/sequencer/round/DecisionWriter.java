@@ -47,6 +47,11 @@ final class DecisionWriter {
     return commitNanos;
   }
 
+  /** Returns how old the cutoff was that the last attempt tried to replace. */
+  long getAgeNanos() {
+    return ageNanos;
+  }
+
   void reload() {
     word = control.readDecision();
     cutoffNanos = DecisionWord.getCutoffNanos(word, clock.nanoTime());

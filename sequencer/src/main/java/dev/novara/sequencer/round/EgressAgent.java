@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.book.OrderBook;
 import dev.novara.sequencer.round.RoundCounters.BusyCause;
 import org.agrona.concurrent.Agent;
 
@@ -80,7 +81,7 @@ public final class EgressAgent implements Agent {
       if (stepCount > 0 && report.getField(PipelineRound.IS_LONG_ORDER) == 0) {
         queue.writeSteps(round.words, stepCount);
       }
-      round.buffer.recordLatencies(stepCount, decision.getCommitNanos(), boundNanos, counters);
+      round.buffer.recordLatencies(stepCount, decision, boundNanos, counters);
     } else {
       round.buffer.clearResponses(stepCount);
       counters.addBusy(BusyCause.ROLLBACK, stepCount);
@@ -95,7 +96,7 @@ public final class EgressAgent implements Agent {
     long cutoffNanos = round.matchReport.getField(PipelineRound.CUTOFF_NANOS);
     long committedStep = lastStep - stepCount;
     prefetchSink +=
-        CacheLines.loadLines(round.results, (long) stepCount * RoundBuffer.WORDS_PER_RESULT);
+        CacheLines.loadLines(round.results, (long) stepCount * OrderBook.WORDS_PER_RESULT);
     int allowance = queue.getStepAllowance(maxRoundSteps, gate.getStepLimit() - committedStep);
     round.buffer.writeResponses(round.results, stepCount, committedStep, seatWriter.getEpoch());
     // The round thread matches nothing once an outcome has shown that the seat is lost.

@@ -6,6 +6,9 @@ import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TAG_SHIFT;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
+import static dev.novara.sequencer.round.RoundTiming.FULL_SHARE;
+import static dev.novara.sequencer.round.RoundTiming.SHARE_BITS;
+import static java.util.Objects.requireNonNull;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.ControlBlock;
@@ -22,13 +25,17 @@ import java.util.Arrays;
  *
  * <p>A request is named by a key: bits 0-23 hold its distance from the lane's tail, bits 32-39 the
  * lane index, and bits 40-63 its tag. The loops avoid data-dependent branches, because a
- * misprediction costs a third of a request.
+ * misprediction costs a third of a request. Those of varying length end on {@code !=} with a stride
+ * above 1, which the compiler does not unroll: that would add two more mispredicted exits.
  */
 final class LaneSweeper {
   /** A round is lengthened for this many requests of each lane, but not for more. */
   private static final int FAIR_TURN_COUNT = 4;
 
   private static final int LANE_SHIFT = 32;
+
+  /** A queue entry is a key, and for a lane's first key also its tail word. */
+  private static final int ENTRY_WORDS = 2;
 
   /** Turns a key into that of the lane's next request. */
   private static final long KEY_INCREMENT = (1L << TAG_SHIFT) - 1;
@@ -49,7 +56,7 @@ final class LaneSweeper {
   private final long[] countedTails;
 
   /** A queue of keys: first one for each lane with requests, then their successors. */
-  private final long[] keys;
+  private final long[] entries;
 
   private long[] tailWords;
   private long[] previousTailWords;
@@ -76,11 +83,11 @@ final class LaneSweeper {
       tailAddresses[lane] = laneAddresses[lane] + LaneLayout.getTailOffset(lane);
       ringAddresses[lane] = laneAddresses[lane] + LaneLayout.getRingOffset(settings, seat);
     }
-    keys = new long[maxRoundSteps + laneCount + 1];
+    entries = new long[(maxRoundSteps + laneCount + 1) * ENTRY_WORDS];
   }
 
-  static int getLaneIndex(long key) {
-    return (int) (key >>> LANE_SHIFT) & 0xFF;
+  static long getLaneIndex(long key) {
+    return (key >>> LANE_SHIFT) & 0xFF;
   }
 
   /** Ignores every request that is enqueued now. */
@@ -108,33 +115,26 @@ final class LaneSweeper {
    * requests.
    */
   int findOpenLanes(long cutoffNanos) {
-    long[] words = tailWords;
-    long[] previousWords = previousTailWords;
-    long cutoffTicks = DecisionWord.toTicks(cutoffNanos);
-    long openLanes = 0;
-    for (int lane = words.length - 1; lane >= 0; lane--) {
-      long difference = words[lane] ^ getLong(previousWords, lane);
-      long isAnswered = LaneLayout.compareNewestTimestamp(words[lane], cutoffTicks) & timestampMask;
-      openLanes = 2 * openLanes + (((difference | -difference) & ~isAnswered) >>> 63);
-    }
-    long[] queue = keys;
-    byte[] hints = cursorHints;
-    long pendingTotal = 0;
-    long activeCount = 0;
+    long[] words = requireNonNull(tailWords);
+    long[] previousWords = requireNonNull(previousTailWords);
     // The first lane rotates, so that no lane index is favoured in the last, incomplete turn.
     rotation += GOLDEN_RATIO_INCREMENT;
     int firstLane = (int) ((Integer.toUnsignedLong(rotation) * laneCount) >>> 32);
-    for (long rest = Long.rotateRight(openLanes, firstLane); rest != 0; rest &= rest - 1) {
-      int lane = (Long.numberOfTrailingZeros(rest) + firstLane) & (Long.SIZE - 1);
+    long openLanes = Long.rotateRight(markOpenLanes(words, previousWords, cutoffNanos), firstLane);
+    activeLaneCount = Long.bitCount(openLanes);
+    long[] queue = requireNonNull(entries);
+    byte[] hints = cursorHints;
+    long pendingTotal = 0;
+    for (long offset = 0; openLanes != 0; openLanes &= openLanes - 1, offset += ENTRY_WORDS) {
+      int lane = (Long.numberOfTrailingZeros(openLanes) + firstLane) & (Long.SIZE - 1);
       long word = getLong(words, lane);
       long previous = getLong(previousWords, lane);
       long pending = (word - previous) & TAG_MASK;
       hints[lane] = (byte) word;
-      putLong(queue, activeCount, previous << TAG_SHIFT | (long) lane << LANE_SHIFT | pending);
-      activeCount += -pending >>> 63;
+      putLong(queue, offset, previous << TAG_SHIFT | (long) lane << LANE_SHIFT | pending);
+      putLong(queue, offset + 1, word);
       pendingTotal += pending;
     }
-    activeLaneCount = (int) activeCount;
     return (int) pendingTotal;
   }
 
@@ -143,48 +143,51 @@ final class LaneSweeper {
    * them are in the first {@link #FAIR_TURN_COUNT} turns. A lane loses the requests that are
    * probably answered already. If it still has more than {@code share}, it starts at a cancel.
    *
-   * @param openShare the share of the time since the last sweep that lies after the cutoff
+   * @param openShare as {@link RoundTiming#getOpenShare} returns it
    */
-  int narrowRequests(float openShare, int share) {
-    long[] queue = keys;
-    long[] words = tailWords;
-    int openFraction = (int) (openShare * 256);
-    int activeCount = activeLaneCount;
+  int narrowRequests(int openShare, int share) {
+    long[] queue = requireNonNull(entries);
     int maxDistance = ringCapacity;
     int demand = 0;
-    for (int index = 0; index < activeCount; index++) {
-      long key = queue[index];
+    for (long offset = 0, end = (long) activeLaneCount * ENTRY_WORDS;
+        offset != end;
+        offset += ENTRY_WORDS) {
+      long key = getLong(queue, offset);
       int pending = (int) key;
       int stored = Math.min(pending, maxDistance);
-      int distance =
-          Math.max(1 + (((stored - 1) * openFraction + 64) >> 8), Math.min(stored, share));
-      int skipCount = LaneLayout.findFirstCancel(getLong(words, getLaneIndex(key)), distance);
+      int openCount = 1 + (((stored - 1) * openShare + FULL_SHARE / 4) >> SHARE_BITS);
+      int distance = Math.max(openCount, Math.min(stored, share));
+      int skipCount = LaneLayout.findFirstCancel(getLong(queue, offset + 1), distance);
       distance -=
           skipCount & (~((distance - skipCount - share) | (CANCEL_MASK_BITS - distance)) >> 31);
-      queue[index] = key + (pending - distance) * KEY_INCREMENT;
+      putLong(queue, offset, key + (pending - distance) * KEY_INCREMENT);
       demand += Math.min(distance, FAIR_TURN_COUNT);
     }
     return demand;
   }
 
   /**
-   * Selects at most {@code limit} requests, stores their slot addresses, and returns their count.
+   * Selects at most {@code limit} requests, stores their slot addresses and keys in {@code
+   * requests}, which has the layout of {@link RequestSlots}, and returns their count.
    */
-  int selectRequests(int limit, long[] slotAddresses) {
-    long[] queue = keys;
-    long[] rings = ringAddresses;
-    long offsetMask = (ringCapacity - 1L) * SLOT_BYTES;
-    long end = activeLaneCount;
-    int count = 0;
-    while (count < end && count < limit) {
-      long key = getLong(queue, count);
-      long offset = ((key >>> TAG_SHIFT) * SLOT_BYTES) & offsetMask;
-      putLong(slotAddresses, count++, getLong(rings, getLaneIndex(key)) + offset);
+  int selectRequests(int limit, long[] requests) {
+    long[] queue = requireNonNull(entries);
+    long[] rings = requireNonNull(ringAddresses);
+    requireNonNull(requests);
+    long indexMask = ringCapacity - 1L;
+    long limitOffset = (long) limit * ENTRY_WORDS;
+    long end = (long) activeLaneCount * ENTRY_WORDS;
+    long offset = 0;
+    for (; offset != Math.min(end, limitOffset); offset += ENTRY_WORDS) {
+      long key = getLong(queue, offset);
+      long slot =
+          getLong(rings, getLaneIndex(key)) + ((key >>> TAG_SHIFT) & indexMask) * SLOT_BYTES;
+      RequestSlots.setRequest(requests, offset * (RequestSlots.WORDS / ENTRY_WORDS), slot, key);
       key += KEY_INCREMENT;
       putLong(queue, end, key);
-      end += -(int) key >>> 31;
+      end += (-(int) key >> 31) & ENTRY_WORDS;
     }
-    return count;
+    return (int) offset / ENTRY_WORDS;
   }
 
   int getActiveLaneCount() {
@@ -197,11 +200,6 @@ final class LaneSweeper {
         memory.getLong(ringAddresses[lane] + (tailWords[lane] & (ringCapacity - 1)) * SLOT_BYTES);
   }
 
-  /** Returns the array that starts with the selected keys. */
-  long[] getKeys() {
-    return keys;
-  }
-
   /** Returns for each lane the low byte of its last swept tail. */
   byte[] getCursorHints() {
     return cursorHints;
@@ -212,5 +210,19 @@ final class LaneSweeper {
     receivedCounts[laneIndex] += (tailWords[laneIndex] - countedTails[laneIndex]) & TAG_MASK;
     countedTails[laneIndex] = tailWords[laneIndex];
     return receivedCounts[laneIndex];
+  }
+
+  /** Returns a bit for each lane whose tail has advanced to a request after the cutoff. */
+  private long markOpenLanes(long[] words, long[] previousWords, long cutoffNanos) {
+    long cutoffTicks = DecisionWord.toTicks(cutoffNanos);
+    long mask = timestampMask;
+    long closedLanes = -1;
+    for (int lane = words.length - 1; lane >= 0; lane--) {
+      long word = getLong(words, lane);
+      long isUnchanged = ((word - getLong(previousWords, lane)) & TAG_MASK) - 1;
+      long isAnswered = LaneLayout.compareNewestTimestamp(word, cutoffTicks) & mask;
+      closedLanes = 2 * closedLanes + ((isUnchanged | isAnswered) >>> 63);
+    }
+    return ~closedLanes;
   }
 }

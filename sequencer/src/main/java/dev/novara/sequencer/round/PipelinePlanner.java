@@ -82,7 +82,7 @@ final class PipelinePlanner {
   }
 
   void recordRead(long measuredNanos) {
-    readNanos = RoundCostModel.smooth(readNanos, (float) measuredNanos);
+    readNanos = smoothCost(readNanos, (float) measuredNanos);
   }
 
   /**
@@ -92,13 +92,16 @@ final class PipelinePlanner {
    */
   void recordMatch(int requestCount, int stepCount, long waitNanos, long matchNanos) {
     if (stepCount >= MIN_SAMPLE_STEPS) {
-      applyNanos = RoundCostModel.smooth(applyNanos, (float) matchNanos / stepCount);
-      requestNanos =
-          RoundCostModel.smooth(requestNanos, (float) waitNanos / requestCount + applyNanos);
+      applyNanos = smoothCost(applyNanos, (float) matchNanos / stepCount);
+      requestNanos = smoothCost(requestNanos, (float) waitNanos / requestCount + applyNanos);
     } else {
       // An estimate that is too high could otherwise prevent the samples that correct it.
       applyNanos += (INITIAL_APPLY_NANOS - applyNanos) * DECAY_WEIGHT;
       requestNanos += (INITIAL_REQUEST_NANOS - requestNanos) * DECAY_WEIGHT;
     }
+  }
+
+  private static float smoothCost(float estimate, float sample) {
+    return estimate + (Math.clamp(sample, 1, 2 * estimate) - estimate) / 16;
   }
 }

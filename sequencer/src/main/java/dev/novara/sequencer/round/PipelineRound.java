@@ -45,7 +45,7 @@ final class PipelineRound {
   PipelineRound(RoundBuffer buffer, int capacity) {
     this.buffer = buffer;
     words = buffer.getWords();
-    results = new long[capacity * RoundBuffer.WORDS_PER_RESULT];
+    results = new long[capacity * OrderBook.WORDS_PER_RESULT];
     events = new long[capacity * OrderBook.MAX_EVENTS_PER_CALL * EventBatch.WORDS_PER_EVENT];
   }
 

@@ -1,13 +1,10 @@
 package dev.novara.sequencer.round;
 
 import static dev.novara.protocol.StepBatch.WORDS_PER_STEP;
-import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
-import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
-import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneLayout;
@@ -18,26 +15,23 @@ import dev.novara.protocol.lane.SharedMemory;
  * the book and answered in its slot, so a client cannot change what was matched or is logged.
  */
 final class RoundBuffer {
-  /** A copied result is the result code and the detail word. */
-  static final int WORDS_PER_RESULT = 2;
-
   private final SharedMemory memory;
   private final OrderBook book;
   private final long[] words;
-  private final long[] slotAddresses;
-  private final long[] timestamps;
-  private final long[] keys;
+  private final long[] results;
 
-  private final StepBatch warmUpSteps = new StepBatch(2);
+  /** In the layout of {@link RequestSlots}. */
+  private final long[] requests;
+
+  private final StepBatch warmUpSteps = new StepBatch(3);
 
   private final byte[] firmLanes;
 
   private final long[] appliedCounts;
   private int requestCount;
   private int appliedCount;
-  private long oldestNanos;
 
-  /** Keeps the loads of {@link #prefetchSlots} from being optimized away. */
+  /** Keeps the loads of {@link RequestSlots#loadSlots} from being optimized away. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
@@ -47,9 +41,8 @@ final class RoundBuffer {
     this.memory = memory;
     this.book = book;
     words = new long[capacity * WORDS_PER_STEP];
-    slotAddresses = new long[capacity];
-    timestamps = new long[capacity];
-    keys = new long[capacity];
+    requests = new long[capacity * RequestSlots.WORDS];
+    results = new long[capacity * OrderBook.WORDS_PER_RESULT];
     VenueSettings venue = book.getSettings();
     firmLanes = new byte[venue.firmCount()];
     for (int firm = 0; firm < firmLanes.length; firm++) {
@@ -63,9 +56,14 @@ final class RoundBuffer {
    * count of requests that were left out.
    */
   int readRequests(LaneSweeper sweeper, int limit, long cutoffNanos, long commitNanos) {
-    int selectedCount = sweeper.selectRequests(limit, slotAddresses);
-    prefetchSlots(selectedCount);
-    copyRequests(sweeper.getKeys(), selectedCount, cutoffNanos, commitNanos);
+    int selectedCount = sweeper.selectRequests(limit, requests);
+    long end = getOffset(selectedCount);
+    prefetchSink = RequestSlots.loadSlots(memory, requests, end);
+    end =
+        RequestSlots.copyRequests(
+            memory, requests, end, words, firmLanes, cutoffNanos, commitNanos);
+    requestCount = (int) end / RequestSlots.WORDS;
+    appliedCount = 0;
     return selectedCount - requestCount;
   }
 
@@ -77,43 +75,22 @@ final class RoundBuffer {
     return !book.isPending();
   }
 
-  /**
-   * Answers the applied requests in their slots. A client that reads earlier responses takes some
-   * of these lines back, and only in a loop this short do the resulting misses overlap.
-   */
+  /** Answers the applied requests in their slots. */
   void writeResponses(int epoch) {
-    int count = appliedCount;
-    long step = book.getLastStep() - count;
-    for (int index = 0; index < count; index++) {
-      writeResponse(index, epoch, ++step, book.getResultCode(index), book.getResultDetail(index));
-    }
+    book.copyResults(results);
+    writeResponses(results, appliedCount, book.getLastStep() - appliedCount, epoch);
   }
 
-  /** Answers the first {@code count} requests with {@code results} that another thread copied. */
-  void writeResponses(long[] results, int count, long committedStep, int epoch) {
-    for (int index = 0; index < count; index++) {
-      long offset = (long) index * WORDS_PER_RESULT;
-      int code = (int) getLong(results, offset);
-      writeResponse(index, epoch, committedStep + index + 1, code, getLong(results, offset + 1));
-    }
-  }
-
-  private void writeResponse(int index, int epoch, long step, int code, long detail) {
-    long slot = getLong(slotAddresses, index);
-    long key = getLong(keys, index);
-    memory.putLong(slot + LaneLayout.STEP_OFFSET, step);
-    memory.putLong(slot + LaneLayout.DETAIL_OFFSET, detail);
-    memory.putLongRelease(
-        slot + LaneLayout.RESPONSE_OFFSET,
-        LaneLayout.packResponse(epoch, LaneLayout.getTag(key), code));
-    appliedCounts[LaneSweeper.getLaneIndex(key)]++;
+  /** Answers the first {@code count} requests with {@link OrderBook#copyResults copied} results. */
+  void writeResponses(long[] copiedResults, int count, long committedStep, int epoch) {
+    RequestSlots.writeResponses(
+        memory, requests, getOffset(count), copiedResults, appliedCounts, committedStep, epoch);
   }
 
   /** Takes the lines for {@code count} requests from the threads that last read this buffer. */
   void claimLines(int count) {
     CacheLines.claimLines(words, (long) count * WORDS_PER_STEP);
-    CacheLines.claimLines(slotAddresses, count);
-    CacheLines.claimLines(keys, count);
+    CacheLines.claimLines(requests, getOffset(count));
   }
 
   /**
@@ -122,16 +99,17 @@ final class RoundBuffer {
    */
   void claimSlots() {
     for (int index = 0, count = requestCount; index < count; index++) {
-      memory.putLong(getLong(slotAddresses, index) + LaneLayout.STEP_OFFSET, 0);
+      memory.putLong(getSlot(index) + LaneLayout.STEP_OFFSET, 0);
     }
   }
 
-  /** Applies an order and its cancel for {@code firm}, and rolls both back. */
+  /** Opens a level, joins it and cancels an order for {@code firm}, and rolls all that back. */
   void warmBook(int firm) {
     long orderId = book.getLastOrderId(firm) + 1;
     warmUpSteps.setCount(0);
     warmUpSteps.add(firm, OrderType.LIMIT, OrderFlags.BUY, orderId, 1, 1, 0);
-    warmUpSteps.add(firm, OrderType.CANCEL, 0, orderId + 1, 0, 0, orderId);
+    warmUpSteps.add(firm, OrderType.LIMIT, OrderFlags.BUY, orderId + 1, 1, 1, 0);
+    warmUpSteps.add(firm, OrderType.CANCEL, 0, orderId + 2, 0, 0, orderId);
     System.arraycopy(warmUpSteps.getWords(), 0, words, 0, warmUpSteps.getWords().length);
     appliedCount = 0;
     book.stage(words, 0, warmUpSteps.getCount());
@@ -158,19 +136,18 @@ final class RoundBuffer {
 
   void clearResponses(int count) {
     for (int index = 0; index < count; index++) {
-      memory.putLong(slotAddresses[index] + LaneLayout.RESPONSE_OFFSET, 0);
-      appliedCounts[LaneSweeper.getLaneIndex(keys[index])]--;
+      memory.putLong(getSlot(index) + LaneLayout.RESPONSE_OFFSET, 0);
+      appliedCounts[(int) RequestSlots.getLaneIndex(requests, getOffset(index))]--;
     }
   }
 
-  /** Records the latencies of a round that was committed at {@code commitNanos}. */
-  void recordLatencies(int count, long commitNanos, int boundNanos, RoundCounters counters) {
-    if (count == 0
-        || commitNanos - oldestNanos <= Math.min(boundNanos, counters.getMaxResponseNanos())) {
+  /** Records the latencies of the first {@code count} requests, which {@code decision} just won. */
+  void recordLatencies(int count, DecisionWriter decision, int boundNanos, RoundCounters counters) {
+    if (decision.getAgeNanos() <= Math.min(boundNanos, counters.getMaxResponseNanos())) {
       return;
     }
     for (int index = 0; index < count; index++) {
-      counters.recordResponse(commitNanos - timestamps[index], boundNanos);
+      counters.recordResponse(decision.getCommitNanos() - getTimestamp(index), boundNanos);
     }
   }
 
@@ -188,74 +165,22 @@ final class RoundBuffer {
 
   /** Returns the earliest timestamp of the copied requests. */
   long getOldestNanos() {
+    long oldestNanos = Long.MAX_VALUE;
+    for (int index = 0; index < requestCount; index++) {
+      oldestNanos = Math.min(oldestNanos, getTimestamp(index));
+    }
     return oldestNanos;
   }
 
-  private void prefetchSlots(int count) {
-    long[] slots = slotAddresses;
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += memory.getLong(slots[index]);
-    }
-    prefetchSink = sum;
+  private static long getOffset(int index) {
+    return (long) index * RequestSlots.WORDS;
   }
 
-  private void copyRequests(
-      long[] selectedKeys, int selectedCount, long cutoffNanos, long commitNanos) {
-    long[] slots = slotAddresses;
-    long[] stepWords = words;
-    int count = 0;
-    long oldest = Long.MAX_VALUE;
-    for (int index = 0; index < selectedCount; index++) {
-      long slot = getLong(slots, index);
-      long key = getLong(selectedKeys, index);
-      // If the client reuses the slot during these reads, a guard has won, and this round loses.
-      long timestamp = memory.getLongAcquire(slot + LaneLayout.TIMESTAMP_OFFSET);
-      long header = memory.getLong(slot + LaneLayout.HEADER_OFFSET);
-      long clientOrderId = memory.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET);
-      long targetOrderId = memory.getLong(slot + LaneLayout.TARGET_ORDER_ID_OFFSET);
-      long priceQuantity = memory.getLong(slot + LaneLayout.PRICE_QUANTITY_OFFSET);
-      int slackNanos = LaneLayout.getSlackNanos(header);
-      if (timestamp <= cutoffNanos
-          || LaneLayout.getTag(header ^ key) != 0
-          || (slackNanos != 0 && commitNanos - timestamp > slackNanos)) {
-        continue;
-      }
-      int code = validateRequest(header, clientOrderId, LaneSweeper.getLaneIndex(key));
-      if (code != 0) {
-        header = StepBatch.packHeader(0, OrderType.MALFORMED, 0);
-        clientOrderId = 0;
-        targetOrderId = 0;
-        priceQuantity = StepBatch.packPriceQuantity(0, code);
-      }
-      long offset = (long) count * WORDS_PER_STEP;
-      putLong(stepWords, offset, header & LaneLayout.STEP_HEADER_MASK);
-      putLong(stepWords, offset + 1, clientOrderId);
-      putLong(stepWords, offset + 2, targetOrderId);
-      putLong(stepWords, offset + 3, priceQuantity);
-      putLong(slots, count, slot);
-      putLong(keys, count, key);
-      putLong(timestamps, count++, timestamp);
-      oldest = Math.min(oldest, timestamp);
-    }
-    requestCount = count;
-    appliedCount = 0;
-    oldestNanos = oldest;
+  private long getSlot(int index) {
+    return RequestSlots.getSlot(requests, getOffset(index));
   }
 
-  /** Returns 0, or the code of the rejection. */
-  private int validateRequest(long header, long clientOrderId, int laneIndex) {
-    int type = StepBatch.unpackType(header);
-    if (type < OrderType.LIMIT || type > OrderType.MASS_CANCEL) {
-      return ResultCode.INVALID_TYPE;
-    }
-    if ((StepBatch.unpackFlags(header) & ~OrderFlags.ALL) != 0) {
-      return ResultCode.INVALID_FLAGS;
-    }
-    if (clientOrderId < 1) {
-      return ResultCode.INVALID_ID;
-    }
-    int firm = StepBatch.unpackFirm(header);
-    return firm < firmLanes.length && firmLanes[firm] == laneIndex ? 0 : ResultCode.INVALID_FIRM;
+  private long getTimestamp(int index) {
+    return RequestSlots.getTimestamp(requests, getOffset(index));
   }
 }

@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class RoundEngine implements Agent {
   private static final int NO_FIRM = -1;
 
+  /** A round that plans to end at its deadline loses too often to one slow cache miss. */
+  private static final int RESPONSE_RESERVE_NANOS = 200;
+
+  /** For this many steps, another clock read costs more than it saves. */
+  private static final int UNCHECKED_STEPS = 8;
+
   private static final int WARM_UP_INTERVAL_NANOS = 20_000;
   private static final int COUNTER_INTERVAL_NANOS = 200_000;
 
@@ -244,7 +250,7 @@ public final class RoundEngine implements Agent {
       return;
     }
     long cutoffNanos = decision.getCutoffNanos();
-    long deadlineNanos = cutoffNanos + timing.commitAgeNanos();
+    long deadlineNanos = cutoffNanos + timing.commitAgeNanos() - RESPONSE_RESERVE_NANOS;
     int capacity =
         costs.getRequestCapacity(Math.min(deadlineNanos - startNanos, timing.getRoundNanos()));
     int demand = 0;
@@ -271,7 +277,7 @@ public final class RoundEngine implements Agent {
     boolean isWon =
         commit(timing.chooseCutoff(startNanos, commitNanos, costs.getDemandNanos()), stepCount);
     if (isWon) {
-      buffer.recordLatencies(stepCount, decision.getCommitNanos(), boundNanos, counters);
+      buffer.recordLatencies(stepCount, decision, boundNanos, counters);
     } else {
       counters.addBusy(BusyCause.ROLLBACK, stepCount);
     }
@@ -292,8 +298,8 @@ public final class RoundEngine implements Agent {
     int requestCount = buffer.getRequestCount();
     int fittingCount = Math.max(1, costs.getStepCapacity(deadlineNanos - nowNanos));
     while (fittingCount > 0) {
-      int endIndex =
-          Math.min(requestCount, buffer.getAppliedCount() + Math.ceilDiv(3 * fittingCount, 4));
+      int partCount = Math.min(fittingCount, UNCHECKED_STEPS + 3 * fittingCount / 4);
+      int endIndex = Math.min(requestCount, buffer.getAppliedCount() + partCount);
       if (!buffer.applyRequests(endIndex) || endIndex == requestCount) {
         return;
       }
@@ -317,7 +323,6 @@ public final class RoundEngine implements Agent {
       return false;
     }
     if (stepCount > 0) {
-      book.commit();
       queue.writeEvents(book.getEvents());
       if (book.isPending()) {
         heldStepCount = stepCount;
@@ -325,6 +330,7 @@ public final class RoundEngine implements Agent {
       } else {
         queue.writeSteps(buffer.getWords(), stepCount);
       }
+      book.commit();
     }
     return true;
   }

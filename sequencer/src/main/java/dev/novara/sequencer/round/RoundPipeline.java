@@ -75,7 +75,7 @@ public final class RoundPipeline {
     clock = components.clock();
     int capacity = Math.min(components.maxRoundSteps(), MAX_ROUND_STEPS);
     planner = new PipelinePlanner(components.timing(), capacity);
-    results = new long[capacity * RoundBuffer.WORDS_PER_RESULT];
+    results = new long[capacity * OrderBook.WORDS_PER_RESULT];
     for (int index = 0; index < ring.length; index++) {
       var buffer =
           new RoundBuffer(
@@ -222,11 +222,8 @@ public final class RoundPipeline {
             || round.sweepReport.getField(PipelineRound.OLDEST_NANOS) <= decidedCutoffNanos;
     int stepCount = isVoid ? 0 : applySteps(round.words, Math.min(requestCount, allowance));
     // The egress thread has read these lines. In a bulk copy their misses overlap.
-    for (int index = 0; index < stepCount; index++) {
-      results[RoundBuffer.WORDS_PER_RESULT * index] = book.getResultCode(index);
-      results[RoundBuffer.WORDS_PER_RESULT * index + 1] = book.getResultDetail(index);
-    }
-    System.arraycopy(results, 0, round.results, 0, stepCount * RoundBuffer.WORDS_PER_RESULT);
+    book.copyResults(results);
+    System.arraycopy(results, 0, round.results, 0, stepCount * OrderBook.WORDS_PER_RESULT);
     EventBatch events = book.getEvents();
     System.arraycopy(
         events.getWords(), 0, round.events, 0, events.getCount() * EventBatch.WORDS_PER_EVENT);

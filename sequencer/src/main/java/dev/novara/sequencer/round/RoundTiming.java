@@ -11,6 +11,9 @@ package dev.novara.sequencer.round;
  */
 record RoundTiming(
     int guardAgeNanos, int guardStaggerNanos, int commitAgeNanos, int visibilityNanos) {
+  static final int SHARE_BITS = 8;
+  static final int FULL_SHARE = 1 << SHARE_BITS;
+
   /** A guard's clock read and one cache-line transfer between dies, with their variance. */
   private static final int GUARD_MARGIN_NANOS = 500;
 
@@ -61,13 +64,16 @@ record RoundTiming(
         commitNanos - Math.max(commitAgeNanos - nextRoundNanos, 3L * visibilityNanos / 2));
   }
 
-  /** Returns the share of the requests between two sweeps that the cutoff has not answered. */
-  float getOpenShare(long previousSweepNanos, long cutoffNanos, long sweepNanos) {
-    long openNanos = sweepNanos - cutoffNanos;
+  /**
+   * Returns the share of the requests between two sweeps that the cutoff has not answered, from 0
+   * to {@link #FULL_SHARE}.
+   */
+  int getOpenShare(long previousSweepNanos, long cutoffNanos, long sweepNanos) {
+    long openNanos = Math.max(sweepNanos - cutoffNanos, 0);
     long intervalNanos = sweepNanos - previousSweepNanos;
     return openNanos >= intervalNanos || openNanos > SLEEPING_BOUND_NANOS
-        ? 1
-        : (float) Math.max(openNanos, 0) / intervalNanos;
+        ? FULL_SHARE
+        : (int) (openNanos * FULL_SHARE / intervalNanos);
   }
 
   /** After a short round the cutoff trails by this much, so that slow senders are not shed. */
