@@ -60,7 +60,8 @@ public record ClusterConfig(
    * A sequencer, active or standby.
    *
    * @param cpus the CPUs of the round, encoder and replication threads, where a thread without an
-   *     entry is not pinned; then optionally those of an ingress and an egress thread
+   *     entry is not pinned; then optionally those of an ingress and an egress thread, or one for
+   *     both
    */
   public record Sequencer(String host, Path laneDirectory, List<Integer> cpus) {
     public int getRoundCpu() {

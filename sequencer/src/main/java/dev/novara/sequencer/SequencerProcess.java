@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.CompositeAgent;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** A running sequencer, active or standby, with its lock, mappings, book and threads. */
@@ -115,15 +116,21 @@ public final class SequencerProcess implements AutoCloseable {
   }
 
   private boolean hasPipeline() {
-    return config.idleMode() == IdleMode.SPIN && member.getEgressCpu() != CpuAffinity.UNPINNED;
+    return config.idleMode() == IdleMode.SPIN && member.getIngressCpu() != CpuAffinity.UNPINNED;
   }
 
   private void startPipelineThreads(AgentThreads threads, SequencerNode node) {
     var idleStrategy = new StandbyIdleStrategy(node.getRoundAgent()::isActive);
     RoundPipeline pipeline =
         node.getEngine().addPipeline(PipelineSettings.DEFAULT, idleStrategy::areThreadsPolling);
-    threads.start(pipeline.getIngressAgent(), idleStrategy, member.getIngressCpu());
-    threads.start(pipeline.getEgressAgent(), idleStrategy, member.getEgressCpu());
+    Agent ingress = pipeline.getIngressAgent();
+    Agent egress = pipeline.getEgressAgent();
+    if (member.getEgressCpu() == CpuAffinity.UNPINNED) {
+      threads.start(new CompositeAgent(egress, ingress), idleStrategy, member.getIngressCpu());
+    } else {
+      threads.start(ingress, idleStrategy, member.getIngressCpu());
+      threads.start(egress, idleStrategy, member.getEgressCpu());
+    }
   }
 
   /** A thread without a CPU of its own sleeps when idle, because it shares one with others. */

@@ -32,7 +32,7 @@ public final class ClusterFile {
   private static final int MAX_PORT = 65_535;
   private static final int MAX_SEQUENCERS = 16;
   private static final int SEQUENCER_THREAD_COUNT = 3;
-  private static final int PIPELINED_SEQUENCER_THREAD_COUNT = 5;
+  private static final int MAX_SEQUENCER_THREADS = 5;
 
   private ClusterFile() {}
 
@@ -124,12 +124,11 @@ public final class ClusterFile {
   record Sequencer(String host, Path laneDirectory, @Nullable List<Integer> cpus) {
     Sequencer {
       checkCpus("cpus", cpus);
+      checkRange("the length of cpus", cpus == null ? 0 : cpus.size(), 0, MAX_SEQUENCER_THREADS);
       if (cpus != null
           && cpus.size() > SEQUENCER_THREAD_COUNT
-          && (cpus.size() != PIPELINED_SEQUENCER_THREAD_COUNT
-              || Set.copyOf(cpus).size() != cpus.size())) {
-        throw new NovaraException(
-            "cpus must have at most 3 entries, or 5 distinct ones, but is " + cpus);
+          && Set.copyOf(cpus).size() != cpus.size()) {
+        throw new NovaraException("cpus must be distinct if it has over 3 entries, but is " + cpus);
       }
     }
 
