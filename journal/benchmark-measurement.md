@@ -42,6 +42,25 @@ for a host freeze. Each witness therefore has its own process. There are four wh
 CPUs do not leave a freeze together; any two satisfy the definition. More witnesses can only move
 responses from the other two classes to `late_host_freeze`, so compare runs with equal counts.
 
+## What `late_other` is
+
+I listed every `late_other` response of two runs with `--no-freeze-forecast`, with the stalls of the four witnesses. The host
+was also running builds.
+
+| Witnesses stalled for 1 µs or more of its flight | 40M/s: 6,480 responses | 5M/s: 3,152 | Median lateness |
+|---|---|---|---|
+| Two or more | 76% | 89% | 36 and 45 µs |
+| One | 17% | 6% | 1.0 and 1.5 µs |
+| None | 7% | 5% | 1.4 and 2.2 µs |
+
+The first row is host freezes. In 95-97% of it the response came after the second-last witness had resumed, by a median of 7 µs,
+and the witnesses' common stall was a median of 4 µs too short. If seven CPUs resume in random order, the first three are all
+witnesses in 4/35 of the freezes, or 11%. The first row was about 7% and 13% of all late responses. So the guess was right, and
+faster code cannot change this share: only the forecast, or more guards or witnesses, can.
+
+The other rows are 2.2 and 1.6 in 100,000 requests. They came in about 27 and 37 clusters.
+Their cause is not established.
+
 ## Faults end with the phases
 
 A fault without a duration could last for ever, but then a killed client never resolves its requests

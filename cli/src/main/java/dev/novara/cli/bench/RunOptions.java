@@ -2,6 +2,7 @@ package dev.novara.cli.bench;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.testkit.report.WitnessStalls;
 import java.nio.file.Path;
@@ -142,9 +143,8 @@ final class RunOptions {
   }
 
   private static void checkRange(String option, @Nullable Integer value, int minimum, int maximum) {
-    if (value != null && (value < minimum || value > maximum)) {
-      throw new NovaraException(
-          option + " must be from " + minimum + " to " + maximum + ", but is " + value);
+    if (value != null) {
+      Ranges.checkRange(option, value, minimum, maximum);
     }
   }
 }
