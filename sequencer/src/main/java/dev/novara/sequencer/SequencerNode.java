@@ -57,7 +57,13 @@ public final class SequencerNode {
             clock,
             counters,
             lanes.trace());
-    roundAgent = new RoundAgent(book, engine, queues, settings.maxBlockSteps());
+    roundAgent =
+        new RoundAgent(
+            book,
+            engine,
+            queues,
+            lanes.eventFiles().getFinalityRecord(lanes.seat()),
+            settings.maxBlockSteps());
     var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat());
     encoderAgent = new EncoderAgent(settings, stepQueue, eventPublisher, queues, clock);
     var endpoint = new ProposerEndpoint(settings, sequencerIndex, clock, network, queues, eventLog);

@@ -92,7 +92,7 @@ public final class SequencerProcess implements AutoCloseable {
     }
     AgentThreads threads = resources.add(new AgentThreads());
     if (hasPipeline()) {
-      startPipelineThreads(threads, node);
+      startPipelineThreads(threads, node, lanes);
     }
     threads.start(
         node.getRoundAgent(), config.idleMode().createIdleStrategy(), member.getRoundCpu());
@@ -119,10 +119,14 @@ public final class SequencerProcess implements AutoCloseable {
     return config.idleMode() == IdleMode.SPIN && member.getIngressCpu() != CpuAffinity.UNPINNED;
   }
 
-  private void startPipelineThreads(AgentThreads threads, SequencerNode node) {
+  private void startPipelineThreads(AgentThreads threads, SequencerNode node, LaneSeat lanes) {
+    var lagMonitor = new StandbyLagMonitor(lanes.eventFiles(), lanes.seat());
     var idleStrategy = new StandbyIdleStrategy(node.getRoundAgent()::isActive);
     RoundPipeline pipeline =
-        node.getEngine().addPipeline(PipelineSettings.DEFAULT, idleStrategy::areThreadsPolling);
+        node.getEngine()
+            .addPipeline(
+                PipelineSettings.DEFAULT,
+                nowNanos -> idleStrategy.areThreadsPolling() && !lagMonitor.isLagging(nowNanos));
     Agent ingress = pipeline.getIngressAgent();
     Agent egress = pipeline.getEgressAgent();
     if (member.getEgressCpu() == CpuAffinity.UNPINNED) {

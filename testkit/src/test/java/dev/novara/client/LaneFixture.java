@@ -131,7 +131,7 @@ final class LaneFixture {
 
     /** Adds a pipeline, and starts it with a request of lane 0 that the closed gate refuses. */
     void startPipeline() {
-      pipeline = engine.addPipeline(new PipelineSettings(0, 0), () -> true);
+      pipeline = engine.addPipeline(new PipelineSettings(0, 0), _ -> true);
       gate.setStepLimit(0);
       clock.advance(200);
       new Client(0, -1).sendOrders(1);

@@ -155,7 +155,7 @@ class RoundPipelineTest {
   void runsOnlyUnderSustainedLoadAndCountsEveryRequest() {
     sequencer.engine.deactivate();
     runCycles(3);
-    sequencer.pipeline = sequencer.engine.addPipeline(PipelineSettings.DEFAULT, () -> true);
+    sequencer.pipeline = sequencer.engine.addPipeline(PipelineSettings.DEFAULT, _ -> true);
     sequencer.engine.activate(2);
     runCycles(1);
     client.sendOrders(900);
@@ -178,13 +178,34 @@ class RoundPipelineTest {
   }
 
   @Test
+  void engineServesAloneWhileThePipelineIsNotPermitted() {
+    sequencer.engine.deactivate();
+    runCycles(3);
+    long endNanos = lanes.clock.nanoTime() + 10_000;
+    sequencer.pipeline =
+        sequencer.engine.addPipeline(new PipelineSettings(0, 0), nowNanos -> nowNanos < endNanos);
+    sequencer.engine.activate(2);
+    runCycles(1);
+    for (int round = 0; round < 20; round++) {
+      client.sendOrders(1);
+      runCycles(1);
+    }
+    runCycles(20);
+
+    assertThat(sequencer.pipeline.getRoundCount()).isBetween(5L, 10L);
+    assertThat(sequencer.pipeline.isRunning()).isFalse();
+    assertThat(client.countApplied()).isEqualTo(20);
+  }
+
+  @Test
   void steadyStateAllocatesNothing() {
     var steps = new StepBatch(64);
     var events = new EventBatch(64);
     RequestChannel.ResponseHandler handler = (_, _, _, _, _) -> {};
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long minAllocatedBytes = Long.MAX_VALUE;
-    for (int pass = 0; pass < 4; pass++) {
+    // Class loading, linking and compilation requests allocate in the first passes.
+    for (int pass = 0; pass < 20; pass++) {
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       for (int round = 0; round < 2000; round++) {
         client.send(OrderType.LIMIT, round % 2, 100, 1, 0);

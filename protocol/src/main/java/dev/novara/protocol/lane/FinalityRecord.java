@@ -12,6 +12,7 @@ package dev.novara.protocol.lane;
  * offset 8    epoch count
  * offset 16   cluster id, or 0 before the first start
  * offset 128  heartbeat: the writer's clock in ns, or 0 before its first start
+ * offset 192  the last step that the seat applied as a standby
  * offset 256  per epoch: the epoch, its first step
  * </pre>
  */
@@ -20,6 +21,7 @@ public final class FinalityRecord {
   private static final int EPOCH_COUNT_OFFSET = 8;
   private static final int CLUSTER_ID_OFFSET = 16;
   private static final int HEARTBEAT_OFFSET = 128;
+  private static final int APPLIED_STEP_OFFSET = 192;
   private static final int EPOCHS_OFFSET = 256;
   private static final int EPOCH_BYTES = 16;
 
@@ -66,6 +68,10 @@ public final class FinalityRecord {
     return memory.getLongAcquire(address + HEARTBEAT_OFFSET);
   }
 
+  public long getAppliedStep() {
+    return memory.getLongAcquire(address + APPLIED_STEP_OFFSET);
+  }
+
   /** Appends an epoch whose start is final. {@code index} is the current epoch count. */
   public void appendEpoch(int index, int epoch, long firstStep) {
     memory.putLong(getEpochAddress(index), epoch);
@@ -84,6 +90,10 @@ public final class FinalityRecord {
 
   public void publishHeartbeat(long nowNanos) {
     memory.putLongRelease(address + HEARTBEAT_OFFSET, nowNanos);
+  }
+
+  public void publishAppliedStep(long step) {
+    memory.putLongRelease(address + APPLIED_STEP_OFFSET, step);
   }
 
   private long getEpochAddress(int index) {

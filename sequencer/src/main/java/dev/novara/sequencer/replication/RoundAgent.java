@@ -6,6 +6,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.protocol.lane.FinalityRecord;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.RoundEngine;
 import java.io.IOException;
@@ -20,6 +21,7 @@ public final class RoundAgent implements Agent {
   private final OrderBook book;
   private final RoundEngine engine;
   private final PipelineQueues queues;
+  private final FinalityRecord seatRecord;
   private final StepBatch steps;
   private final BlockDecoder decoder = new BlockDecoder();
   private final BlockHeader header = new BlockHeader();
@@ -30,7 +32,13 @@ public final class RoundAgent implements Agent {
 
   private boolean isStopping;
 
-  public RoundAgent(OrderBook book, RoundEngine engine, PipelineQueues queues, int maxBlockSteps) {
+  public RoundAgent(
+      OrderBook book,
+      RoundEngine engine,
+      PipelineQueues queues,
+      FinalityRecord seatRecord,
+      int maxBlockSteps) {
+    this.seatRecord = seatRecord;
     this.book = book;
     this.engine = engine;
     this.queues = queues;
@@ -69,6 +77,7 @@ public final class RoundAgent implements Agent {
       default -> activateEngine(LogPosition.decode(buffer, offset));
     }
     queues.setWord(Word.APPLIED_STEP, book.getLastStep());
+    seatRecord.publishAppliedStep(book.getLastStep());
   }
 
   private void applyBlock(BlockHeader block) {

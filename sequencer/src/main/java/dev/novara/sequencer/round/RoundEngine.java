@@ -8,7 +8,7 @@ import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RoundCounters.BusyCause;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -154,12 +154,12 @@ public final class RoundEngine implements Agent {
 
   /**
    * Lets the engine hand its rounds to a pipeline under high load. Call it before the thread
-   * starts, and run each of the pipeline's agents on a thread of its own.
+   * starts, and run each of the pipeline's agents on another thread.
    *
-   * @param areThreadsPolling whether those threads would take up work at once
+   * @param isPermitted whether the pipeline may run at a given time; the round thread calls it
    */
-  public RoundPipeline addPipeline(PipelineSettings settings, BooleanSupplier areThreadsPolling) {
-    pipeline = new RoundPipeline(components, settings, areThreadsPolling);
+  public RoundPipeline addPipeline(PipelineSettings settings, LongPredicate isPermitted) {
+    pipeline = new RoundPipeline(components, settings, isPermitted);
     return pipeline;
   }
 
@@ -195,7 +195,7 @@ public final class RoundEngine implements Agent {
       nextWarmUpNanos = startNanos + WARM_UP_INTERVAL_NANOS;
       runRound(previousSweepNanos, startNanos, pendingCount);
       if (pipeline != null
-          && pipeline.recordEngineRound(pendingCount)
+          && pipeline.recordEngineRound(pendingCount, startNanos)
           && isOwner
           && heldStepCount == 0) {
         pipeline.start(startNanos, decision.getCutoffNanos(), getStepAllowance());

@@ -4,7 +4,7 @@ import static dev.novara.protocol.StepBatch.WORDS_PER_STEP;
 
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.EventBatch;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -30,7 +30,7 @@ public final class RoundPipeline {
   private static final float LOAD_WEIGHT = 1f / 16;
 
   private final PipelineSettings settings;
-  private final BooleanSupplier areThreadsPolling;
+  private final LongPredicate isPermitted;
   private final OrderBook book;
   private final NanoClock clock;
   private final PipelinePlanner planner;
@@ -67,10 +67,9 @@ public final class RoundPipeline {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
-  RoundPipeline(
-      RoundComponents components, PipelineSettings settings, BooleanSupplier areThreadsPolling) {
+  RoundPipeline(RoundComponents components, PipelineSettings settings, LongPredicate isPermitted) {
     this.settings = settings;
-    this.areThreadsPolling = areThreadsPolling;
+    this.isPermitted = isPermitted;
     book = components.book();
     clock = components.clock();
     int capacity = Math.min(components.maxRoundSteps(), MAX_ROUND_STEPS);
@@ -104,9 +103,9 @@ public final class RoundPipeline {
   }
 
   /** Records a round of the engine, and returns whether the pipeline should run the next ones. */
-  boolean recordEngineRound(int pendingCount) {
+  boolean recordEngineRound(int pendingCount, long nowNanos) {
     recordLoad(pendingCount);
-    return averageRequestCount >= settings.startRequestCount() && areThreadsPolling.getAsBoolean();
+    return averageRequestCount >= settings.startRequestCount() && isPermitted.test(nowNanos);
   }
 
   /** The engine must own the lanes and have no uncommitted or held step. */
@@ -175,7 +174,10 @@ public final class RoundPipeline {
     long endNanos = arrivalNanos + planner.predictMatchNanos(requestCount);
     cutoffNanos = planner.chooseCutoff(cutoffNanos, sweepNanos, endNanos, requestCount);
     recordLoad(requestCount + (int) report.getField(PipelineRound.SHED_COUNT));
-    isStopping |= book.isPending() || averageRequestCount < settings.stopRequestCount();
+    isStopping |=
+        book.isPending()
+            || averageRequestCount < settings.stopRequestCount()
+            || !isPermitted.test(arrivalNanos);
     if (!isStopping) {
       commandRead(endNanos, requestCount);
     }

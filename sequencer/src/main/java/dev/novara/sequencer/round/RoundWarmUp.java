@@ -114,7 +114,7 @@ public final class RoundWarmUp {
       var events = new EventBatch(OrderBook.MAX_STEPS_PER_ROUND);
       var rival = new DecisionWriter(lanes.getControl(), clock, Counters.createInMemory(), null);
       RoundPipeline pipeline =
-          hasPipeline ? engine.addPipeline(PIPELINE_SETTINGS, () -> true) : null;
+          hasPipeline ? engine.addPipeline(PIPELINE_SETTINGS, _ -> true) : null;
       engine.activate(1);
       repeatUntilCompiled(
           () -> {

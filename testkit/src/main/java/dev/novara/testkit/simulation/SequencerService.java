@@ -109,7 +109,7 @@ final class SequencerService extends Service {
         });
     PipelineSettings pipelineSettings = environment.profile().pipelineSettings();
     if (pipelineSettings != null) {
-      startPipeline(process, node.getEngine().addPipeline(pipelineSettings, () -> true));
+      startPipeline(process, node.getEngine().addPipeline(pipelineSettings, _ -> true));
     }
     process.startAgent(
         node.getRoundAgent(),
