@@ -34,6 +34,7 @@ public final class Voter {
   private final MessageWriter writer;
   private final EventLog eventLog;
   private final long bootId;
+  private final LagMonitor lagMonitor;
 
   private Phase phase = Phase.UNBOUND;
   private @Nullable Connection sequencer;
@@ -62,6 +63,7 @@ public final class Voter {
     this.writer = writer;
     this.eventLog = eventLog;
     tail = storage.getTail();
+    lagMonitor = new LagMonitor(settings.getProgressTimeoutNanos(), nowNanos);
     tickNanos = nowNanos;
     state = getBootState();
     promisedEpoch = Math.max(storage.getStoredPromise(), tail.getHistory().getLastEpoch());
@@ -109,6 +111,7 @@ public final class Voter {
     }
     syncBlockIndex = append.syncBlockIndex();
     catchUpBytesPerSecond = append.catchUpBytesPerSecond();
+    lagMonitor.onFinalBlockAnnounced(append.finalBlockIndex());
     reader.beginData();
     for (BlockHeader block = reader.readBlock(); block != null; block = reader.readBlock()) {
       if (!appendBlock(block)) {
@@ -190,6 +193,7 @@ public final class Voter {
     // A stall of this process, or of its host, is no evidence against the sequencer.
     silenceNanos += Math.min(nowNanos - tickNanos, settings.getStatusIntervalNanos());
     tickNanos = nowNanos;
+    lagMonitor.update(storage.getFlushedPosition().blockIndex(), nowNanos);
     Connection connection = sequencer;
     if (connection == null) {
       return;
@@ -344,6 +348,11 @@ public final class Voter {
   /** Returns whether this replica votes for a sequencer that it hears. */
   public boolean hasSequencer() {
     return phase == Phase.JOINED && !isSequencerSilent();
+  }
+
+  /** Returns whether this replica stays far behind a final position that a quorum can serve. */
+  public boolean isLagging() {
+    return lagMonitor.isLagging() && hasSequencer();
   }
 
   /** Returns the rate at which to fetch blocks from peers, or 0 while none should be fetched. */

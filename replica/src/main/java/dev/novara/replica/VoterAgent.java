@@ -28,6 +28,7 @@ final class VoterAgent implements Agent, VoterView {
   private final AtomicCounter finalStepCounter;
   private final AtomicCounter diskFullCounter;
   private volatile boolean hasSequencer;
+  private volatile boolean isLagging;
 
   VoterAgent(
       ConsensusSettings settings,
@@ -68,6 +69,7 @@ final class VoterAgent implements Agent, VoterView {
   private void publishState() {
     LogPosition flushed = storage.getFlushedPosition();
     hasSequencer = voter.hasSequencer();
+    isLagging = voter.isLagging();
     epochCounter.setRelease(voter.getPromisedEpoch());
     flushedStepCounter.setRelease(flushed.lastStep());
     if (storage.getFinalBlockIndex()
@@ -90,6 +92,11 @@ final class VoterAgent implements Agent, VoterView {
   @Override
   public boolean hasSequencer() {
     return hasSequencer;
+  }
+
+  @Override
+  public boolean isLagging() {
+    return isLagging;
   }
 
   @Override

@@ -22,12 +22,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A non-blocking subscription to the final steps. When its replica fails, falls silent or is cut
- * off from the sequencer, it continues on the next one with no gap and no repeat. It holds a
- * connection only while it is subscribed, and allocates nothing per record. One thread uses it.
+ * A non-blocking subscription to the final steps. When its replica fails, falls silent, stops
+ * delivering or is cut off from the sequencer, it continues on the next one with no gap and no
+ * repeat. It holds a connection only while it is subscribed, and allocates nothing per record. One
+ * thread uses it.
  */
 public final class FeedClient implements AutoCloseable {
   public static final long DEFAULT_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** How many timeouts a replica may hold final steps and send none. Each expiry doubles it. */
+  private static final int INITIAL_REPLAY_TIMEOUTS = 10;
 
   private final Network network;
   private final NanoClock clock;
@@ -45,6 +49,8 @@ public final class FeedClient implements AutoCloseable {
   private String lastFailure = "";
   private long connectNanos;
   private long deadlineNanos;
+  private long replayTimeoutCount = INITIAL_REPLAY_TIMEOUTS;
+  private long replayWaitNanos;
 
   /**
    * Creates a client that owns {@code network}.
@@ -149,6 +155,7 @@ public final class FeedClient implements AutoCloseable {
 
   private void sendRequest() {
     decoder.startRequest().encode(requestBuffer);
+    replayWaitNanos = 0;
     extendDeadline();
     if (connection != null && !connection.send(requestBuffer, 0, FeedRequest.BYTES)) {
       switchReplica("the request queue is full", false);
@@ -199,6 +206,8 @@ public final class FeedClient implements AutoCloseable {
     if (type == FeedMessages.RECORDS) {
       failureCount = 0;
       permanentFailureCount = 0;
+      replayTimeoutCount = INITIAL_REPLAY_TIMEOUTS;
+      replayWaitNanos = 0;
       extendDeadline();
       decoder.deliverRecords(buffer, offset, length);
     } else if (type == FeedMessages.FINALITY) {
@@ -212,6 +221,14 @@ public final class FeedClient implements AutoCloseable {
     // A replica without a sequencer may be partitioned, so once it has nothing left to send, its
     // heartbeats stop extending the deadline.
     boolean isComplete = decoder.isCompleteThrough(finalStep);
+    // The time since the last message counts for one timeout at most: this client may have paused.
+    long silenceNanos = timeoutNanos + Math.min(0, clock.nanoTime() - deadlineNanos);
+    replayWaitNanos = isComplete ? 0 : replayWaitNanos + silenceNanos;
+    if (replayWaitNanos > replayTimeoutCount * timeoutNanos) {
+      replayTimeoutCount *= 2;
+      switchReplica("no records within the replay timeout", false);
+      return;
+    }
     if (hasSequencer || !isComplete) {
       extendDeadline();
     }

@@ -41,6 +41,22 @@ class FinalityTest {
   }
 
   @Test
+  void aReplicaLagsWhileItsDiskHoldsItBehindTheFinalPosition() {
+    cluster.stalledDisks.add(4);
+    cluster.addSteps(0, 5);
+    cluster.runTimeouts(5);
+    assertThat(cluster.getVoter(4).isLagging()).isFalse();
+
+    cluster.runTimeouts(10);
+    assertThat(cluster.getVoter(4).isLagging()).isTrue();
+    assertThat(cluster.getVoter(3).isLagging()).isFalse();
+
+    cluster.stalledDisks.clear();
+    cluster.runTimeouts(1);
+    assertThat(cluster.getVoter(4).isLagging()).isFalse();
+  }
+
+  @Test
   void aPartitionedQuorumStopsAdmissionAndRevokesNothing() {
     Proposer proposer = cluster.getProposer(0);
     cluster.partition(0, 0, 1, 2);

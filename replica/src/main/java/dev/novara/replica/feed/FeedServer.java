@@ -178,6 +178,10 @@ final class FeedServer implements Agent, Network.Handler {
     if (subscription == null) {
       return;
     }
+    if (voter.isLagging()) {
+      // Heartbeats would keep the subscriber here, although a quorum has later steps.
+      subscription.fail(FeedError.NOT_SYNCED);
+    }
     FeedError error = subscription.getError();
     if (error == null) {
       subscriptions.add(subscription);

@@ -9,6 +9,9 @@ public interface VoterView {
   /** Returns whether a sequencer was heard recently, so that the final position is current. */
   boolean hasSequencer();
 
+  /** Returns whether other replicas have long had final steps that this one has not flushed. */
+  boolean isLagging();
+
   int getPromisedEpoch();
 
   /** Returns the last step of the log's final block. It is raised after the final block index. */

@@ -175,6 +175,35 @@ class FeedSubscriptionTest extends FeedFixture {
   }
 
   @Test
+  void leavesAReplicaThatHearsTheSequencerButCannotFlush() {
+    log.addRandomBlocks(2);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntilComplete(subscriber);
+    log.addRandomBlocks(2);
+    replicas.get(1).finalizeBlocks(log);
+
+    replicas.get(0).isLagging = true;
+
+    runUntilComplete(subscriber);
+    assertThat(subscriber.rows).isEqualTo(log.rows);
+  }
+
+  @Test
+  void leavesAReplicaWhoseReplayMakesNoProgress() {
+    log.addRandomBlocks(100);
+    applyLog();
+    replicas.get(0).isReplayBlocked = true;
+
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+
+    runUntilComplete(subscriber);
+    assertThat(subscriber.rows).isEqualTo(log.rows);
+    assertThat(subscriber.client.getLastFailure())
+        .isEqualTo("replica0: no records within the replay timeout");
+  }
+
+  @Test
   void stalledReaderHoldsUpNobodyAndLosesNothing() {
     replicas.stream().skip(1).forEach(ScriptedReplica::stop);
     RecordingSubscriber stalled = subscribe(OPERATOR, 1, ALL);

@@ -25,7 +25,9 @@ final class ScriptedReplica implements VoterView {
   final SimulatedDisk disk = new SimulatedDisk(1);
   ReplicaState state = ReplicaState.SYNCED;
   boolean hasSequencer = true;
+  boolean isLagging;
   boolean isPaused;
+  boolean isReplayBlocked;
   FeedSettings settings;
   VoteSigner signer;
   ReplicaDirectory directory;
@@ -104,7 +106,9 @@ final class ScriptedReplica implements VoterView {
   void runDutyCycle() {
     try {
       for (Agent agent : isPaused ? List.<Agent>of() : agents) {
-        agent.doWork();
+        if (!isReplayBlocked || !agent.roleName().equals("feed-replayer")) {
+          agent.doWork();
+        }
       }
     } catch (Exception exception) {
       LangUtil.rethrowUnchecked(exception);
@@ -118,6 +122,11 @@ final class ScriptedReplica implements VoterView {
   @Override
   public ReplicaState getState() {
     return state;
+  }
+
+  @Override
+  public boolean isLagging() {
+    return isLagging;
   }
 
   @Override

@@ -1,0 +1,36 @@
+package dev.novara.consensus;
+
+/** Detects a replica that takes longer than a timeout to flush what others have made final. */
+final class LagMonitor {
+  private final long timeoutNanos;
+  private long announcedBlockIndex;
+  private long targetBlockIndex;
+  private long targetNanos;
+  private boolean isLagging;
+
+  LagMonitor(long timeoutNanos, long nowNanos) {
+    targetNanos = nowNanos;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  void onFinalBlockAnnounced(long blockIndex) {
+    announcedBlockIndex = blockIndex;
+    targetBlockIndex = Math.min(targetBlockIndex, blockIndex);
+  }
+
+  /** A lagging replica recovers only when it reaches a target within the timeout. */
+  void update(long flushedBlockIndex, long nowNanos) {
+    boolean isOverdue = nowNanos - targetNanos > timeoutNanos;
+    if (flushedBlockIndex >= targetBlockIndex) {
+      isLagging = isOverdue;
+      targetBlockIndex = announcedBlockIndex;
+      targetNanos = nowNanos;
+    } else {
+      isLagging |= isOverdue;
+    }
+  }
+
+  boolean isLagging() {
+    return isLagging;
+  }
+}
