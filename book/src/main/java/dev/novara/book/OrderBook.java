@@ -188,6 +188,15 @@ public final class OrderBook implements AutoCloseable {
     stagedCount = 0;
   }
 
+  /** Commits, and makes the staged steps that are not applied the first of the next round. */
+  public void commitKeepingStaged() {
+    int keptCount = Math.max(stagedCount - appliedCount, 0);
+    StepRecords.moveRecords(
+        StepRecords.getRecord(base, appliedCount), keptCount, StepRecords.getRecord(base, 0));
+    commit();
+    stagedCount = keptCount;
+  }
+
   /** Reverts the steps since the last commit, and removes their events. */
   public void rollback() {
     stagedCount = 0;

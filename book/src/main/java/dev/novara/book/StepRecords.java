@@ -80,6 +80,12 @@ final class StepRecords {
     }
   }
 
+  /** Moves both parts of {@code count} records. The ranges may overlap. */
+  static void moveRecords(long sourceRecord, int count, long targetRecord) {
+    UnsafeApi.copyMemory(sourceRecord, targetRecord, (long) count * RECORD_BYTES);
+    UnsafeApi.copyMemory(sourceRecord + OUTPUT, targetRecord + OUTPUT, (long) count * RECORD_BYTES);
+  }
+
   static void setInput(long record, long header, long orderId, long targetId, long priceQuantity) {
     putLong(record, header);
     putLong(record + ORDER_ID, orderId);

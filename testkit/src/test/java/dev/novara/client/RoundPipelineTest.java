@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.sun.management.ThreadMXBean;
 import dev.novara.book.OrderBook;
@@ -76,6 +77,26 @@ class RoundPipelineTest {
     assertThat(client.answers).extracting(Answer::step).containsExactly(0L, 0L, 1L);
     assertThat(book.getRestingOrderCount()).isZero();
     assertThat(sequencer.drainOrderIds()).containsExactly(3L);
+  }
+
+  @Test
+  void roundThatIsStagedDuringACommitCancelsTheOrdersOfThatCommit() {
+    client.send(OrderType.LIMIT, OrderFlags.SELL, 100, 5, 0);
+    runCycles(1);
+    client.send(OrderType.LIMIT, OrderFlags.SELL, 101, 7, 0);
+    client.send(OrderType.CANCEL, 0, 0, 0, 0);
+    sequencer.pipeline.getIngressAgent().doWork();
+    sequencer.engine.doWork();
+    assertThat(book.getLastStep()).isEqualTo(1);
+    runCycles(2);
+
+    assertThat(client.answers)
+        .extracting(Answer::code, Answer::detail)
+        .containsExactly(
+            tuple(ResultCode.RESTING, 0L),
+            tuple(ResultCode.RESTING, 0L),
+            tuple(ResultCode.ACCEPTED, 5L << 32));
+    assertThat(book.getOpenOrders(1)).hasSize(1);
   }
 
   @Test

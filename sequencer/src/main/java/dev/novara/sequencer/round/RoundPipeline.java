@@ -64,6 +64,9 @@ public final class RoundPipeline {
   private long cutoffNanos;
   private int requestCount;
 
+  /** Steps of the planned round that the book staged while the previous round was committing. */
+  private int stagedCount;
+
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
@@ -182,8 +185,8 @@ public final class RoundPipeline {
       commandRead(endNanos, requestCount);
     }
     if (settledSequence != matchedSequence && !book.isPending()) {
-      // The commit discards the staged steps, but their lines stay cached.
-      book.stage(round.words, 0, Math.min(requestCount, STAGE_STEPS));
+      stagedCount = Math.min(requestCount, STAGE_STEPS);
+      book.stage(round.words, 0, stagedCount);
     }
   }
 
@@ -208,9 +211,14 @@ public final class RoundPipeline {
     }
     if (outcomes.getField(EgressAgent.IS_WON) == 0) {
       book.rollback();
+      stagedCount = 0;
       return;
     }
-    book.commit();
+    if (stagedCount > 0) {
+      book.commitKeepingStaged();
+    } else {
+      book.commit();
+    }
     if (book.isPending() && heldStepCount == 0) {
       heldSequence = settledSequence;
       Mailbox report = PipelineRound.getRound(ring, heldSequence).matchReport;
@@ -223,6 +231,7 @@ public final class RoundPipeline {
         book.isPending()
             || round.sweepReport.getField(PipelineRound.OLDEST_NANOS) <= decidedCutoffNanos;
     int stepCount = isVoid ? 0 : applySteps(round.words, Math.min(requestCount, allowance));
+    stagedCount = 0;
     // The egress thread has read these lines. In a bulk copy their misses overlap.
     book.copyResults(results);
     System.arraycopy(results, 0, round.results, 0, stepCount * OrderBook.WORDS_PER_RESULT);
@@ -244,18 +253,18 @@ public final class RoundPipeline {
   private int applySteps(long[] words, int count) {
     long startNanos = clock.nanoTime();
     long nowNanos = startNanos;
-    int stagedCount = 0;
+    int stagedEnd = Math.min(stagedCount, count);
     int stepCount = 0;
     while (stepCount < count && !book.isPending()) {
       int fittingCount = 3 * planner.getStepCapacity(decidedCutoffNanos, nowNanos) / 4;
       if (fittingCount == 0) {
         break;
       }
-      if (stepCount == stagedCount) {
-        stagedCount = Math.min(count, stepCount + STAGE_STEPS);
-        book.stage(words, stepCount, stagedCount);
+      if (stepCount == stagedEnd) {
+        stagedEnd = Math.min(count, stepCount + STAGE_STEPS);
+        book.stage(words, stepCount, stagedEnd);
       }
-      stepCount = book.applyStaged(Math.min(stagedCount, stepCount + fittingCount));
+      stepCount = book.applyStaged(Math.min(stagedEnd, stepCount + fittingCount));
       nowNanos = clock.nanoTime();
     }
     planner.recordMatch(requestCount, stepCount, startNanos - arrivalNanos, nowNanos - startNanos);
