@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 /** Checks the drained records of all lanes against a running cluster that had no other clients. */
 public final class ClusterCheck {
   public static final int REPLICA_COUNT = 5;
+  public static final int NO_LANE = -1;
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterFile cluster;
@@ -61,8 +62,12 @@ public final class ClusterCheck {
     return statuses;
   }
 
-  /** Adds every violation to the findings. {@code observers} are closed. */
-  public void check(Path recordDirectory, List<Outage> outages, List<FeedObserver> observers)
+  /**
+   * Adds every violation to the findings. {@code observers} are closed. The record of {@code
+   * truncatedLane} is ignored.
+   */
+  public void check(
+      Path recordDirectory, List<Outage> outages, List<FeedObserver> observers, int truncatedLane)
       throws IOException {
     var timings = new Timings(venue);
     List<LaneChecker> lanes = new ArrayList<>();
@@ -72,7 +77,9 @@ public final class ClusterCheck {
         throw new NovaraException(path + " does not exist: every lane must be recorded");
       }
       lanes.add(new LaneChecker(lane, new RecordFile(path), venue, outages, findings, timings));
-      lanes.getLast().check();
+      if (lane != truncatedLane) {
+        lanes.getLast().check();
+      }
     }
     timings.report(findings);
     try (var queries =

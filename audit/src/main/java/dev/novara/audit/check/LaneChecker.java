@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one lane's record by itself, and collects its outcomes for the {@link LogChecker}. */
 final class LaneChecker {
@@ -47,6 +49,7 @@ final class LaneChecker {
   private long nextEventSequence;
   private long lastFinalStep;
   private long drainedStep = -1;
+  private boolean isChecked;
   private boolean hasMoved;
   private long busyCount;
   private long refusalCount;
@@ -73,6 +76,11 @@ final class LaneChecker {
     return drainedStep;
   }
 
+  /** Returns false if the lane's files were truncated, so that its record proves nothing. */
+  boolean isChecked() {
+    return isChecked;
+  }
+
   boolean hasMoved() {
     return hasMoved;
   }
@@ -80,9 +88,17 @@ final class LaneChecker {
   /** Returns the promise that is broken if the log has an unclaimed step with this firm and id. */
   Promise classifyUnclaimedStep(int firm, long orderId) {
     Promise promise = Promise.P5;
+    long offerSequence = -1;
     for (Entry entry : entries) {
-      if (entry.firm() == firm && entry.orderId() == orderId) {
-        if (entry.kind() == Kind.REVOKED) {
+      if (entry.kind() == Kind.BUSY_RANGE) {
+        if (offerSequence >= entry.sequence()
+            && offerSequence < entry.sequence() + entry.detail()) {
+          promise = Promise.P2;
+        }
+      } else if (entry.firm() == firm && entry.orderId() == orderId) {
+        if (entry.kind() == Kind.OFFER) {
+          offerSequence = entry.sequence();
+        } else if (entry.kind() == Kind.REVOKED) {
           return Promise.P6;
         } else if (entry.kind() == Kind.RESPONSE && STATUSES[entry.type()] == ResponseStatus.BUSY) {
           promise = Promise.P2;
@@ -93,10 +109,16 @@ final class LaneChecker {
   }
 
   void check() {
+    isChecked = true;
     for (index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
-      if (!isPermittedRepeat(entry)) {
-        checkEntry(entry);
+      if (entry.kind() == Kind.BUSY_RANGE && entry.detail() < 1) {
+        report(Promise.CALLBACKS, "the range is empty: " + entry);
+      }
+      for (Entry part : splitRange(entry)) {
+        if (!isPermittedRepeat(part)) {
+          checkEntry(part);
+        }
       }
     }
     if (drainedStep < 0) {
@@ -115,11 +137,22 @@ final class LaneChecker {
     findings.addCount("repeated callbacks", repeatCount);
   }
 
+  /** Returns one entry for each response, because a repeat may group BUSY responses differently. */
+  private static List<Entry> splitRange(Entry entry) {
+    if (entry.kind() != Kind.BUSY_RANGE) {
+      return List.of(entry);
+    }
+    return LongStream.range(entry.sequence(), entry.sequence() + entry.detail())
+        .mapToObj(sequence -> Entry.createBusyRange(entry.timeNanos(), sequence, 1))
+        .toList();
+  }
+
   private void checkEntry(Entry entry) {
     switch (entry.kind()) {
       case OPEN -> checkOpen(entry);
       case OFFER -> unansweredOffers.add(entry);
       case RESPONSE -> checkResponse(entry);
+      case BUSY_RANGE -> busyCount += removeAnsweredOffer(entry) == null ? 0 : 1;
       case DELAYED -> checkDelay(entry);
       case FINAL, REVOKED -> checkOutcome(entry);
       case EVENT -> checkEvent(entry);
@@ -161,12 +194,18 @@ final class LaneChecker {
     for (Entry entry : entries.subList((int) open.detail(), index)) {
       switch (entry.kind()) {
         case OPEN, OFFER, IDLE_POLL, REFUSALS, DRAINED -> {}
-        default -> repeatableCallbacks.put(new CallbackKey(entry.kind(), entry.sequence()), entry);
+        default ->
+            splitRange(entry)
+                .forEach(
+                    part ->
+                        repeatableCallbacks.put(
+                            new CallbackKey(part.kind(), part.sequence()), part));
       }
     }
   }
 
-  private void checkResponse(Entry response) {
+  /** Returns the offer that {@code response} answers, or null after reporting that it has none. */
+  private @Nullable Entry removeAnsweredOffer(Entry response) {
     while (!unansweredOffers.isEmpty()
         && unansweredOffers.getFirst().sequence() < response.sequence()) {
       report(Promise.P1, "no first response, in order, to " + unansweredOffers.removeFirst());
@@ -174,7 +213,7 @@ final class LaneChecker {
     if (unansweredOffers.isEmpty()
         || unansweredOffers.getFirst().sequence() != response.sequence()) {
       report(Promise.P1, "no unanswered request for " + response);
-      return;
+      return null;
     }
     Entry offer = unansweredOffers.removeFirst();
     timings.addOffers(offer.timeNanos(), 1);
@@ -182,13 +221,21 @@ final class LaneChecker {
     if (offer.timeNanos() >= openNanos) {
       timings.uninterruptedResponse.add(response.timeNanos() - offer.timeNanos());
     }
+    highestAnsweredIdByFirm.merge(offer.firm(), offer.orderId(), Math::max);
+    return offer;
+  }
+
+  private void checkResponse(Entry response) {
+    Entry offer = removeAnsweredOffer(response);
+    if (offer == null) {
+      return;
+    }
     if (offer.firm() != response.firm()
         || offer.orderId() != response.orderId()
         || offer.price() != response.price()
         || offer.quantity() != response.quantity()) {
       report(Promise.P1, response + " describes another request than " + offer);
     }
-    highestAnsweredIdByFirm.merge(response.firm(), response.orderId(), Math::max);
     ResponseStatus status = STATUSES[response.type()];
     if (status == ResponseStatus.BUSY) {
       busyCount++;

@@ -47,19 +47,21 @@ final class LogChecker implements Consumer<LogStep> {
       new PriorityQueue<>(Comparator.comparingLong(LogChecker::getNextFinalStep));
   private final NavigableMap<Long, Integer> epochByFirstStep = new TreeMap<>();
   private final long[] countByResultCode = new long[256];
-  private final boolean hasMovedLane;
+  private final boolean permitsUnclaimedMalformedSteps;
   private long lastStep;
   private int lastEpoch;
   private int unclaimedStepCount;
 
-  /** {@code lanes} has every lane by index, already checked. */
+  /** {@code lanes} has every lane by index, already checked unless it was truncated. */
   LogChecker(Venue venue, List<LaneChecker> lanes, Findings findings) {
     this.venue = venue;
     this.lanes = lanes;
     this.findings = findings;
     book = new ReferenceBook(venue.bookCapacity());
     lanesByNextFinalStep.addAll(lanes);
-    hasMovedLane = lanes.stream().anyMatch(LaneChecker::hasMoved);
+    // A move logs a probe, and cannot resolve malformed requests. The log does not name their lane.
+    permitsUnclaimedMalformedSteps =
+        lanes.stream().anyMatch(lane -> lane.hasMoved() || !lane.isChecked());
   }
 
   ReferenceBook getBook() {
@@ -156,14 +158,19 @@ final class LogChecker implements Consumer<LogStep> {
       if (!Venue.hasCancelOnDisconnect(request.firm())) {
         findings.addViolation(Promise.DISCONNECT, "the firm did not ask for " + step);
       }
-    } else if (claimCount == 0 && !(hasMovedLane && request.type() == OrderType.MALFORMED)) {
-      // The exception is documented: a move logs a probe, and cannot resolve malformed requests.
+    } else if (claimCount == 0 && requiresClaim(request)) {
       Promise promise =
           ++unclaimedStepCount > MAX_CLASSIFIED_STEP_COUNT
               ? Promise.P5
               : getLane(request.firm()).classifyUnclaimedStep(request.firm(), request.orderId());
       findings.addViolation(promise, "no client has a final result for " + step);
     }
+  }
+
+  private boolean requiresClaim(Request request) {
+    return request.type() == OrderType.MALFORMED
+        ? !permitsUnclaimedMalformedSteps
+        : getLane(request.firm()).isChecked();
   }
 
   private void checkClaim(LogStep step, Result result, int lane) {

@@ -2,15 +2,19 @@ package dev.novara.audit.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.novara.audit.check.ClusterCheck;
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.fault.ProxyNetwork.Route;
 import dev.novara.audit.record.ClusterFile;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -26,6 +30,9 @@ final class AuditCluster implements AutoCloseable {
    *
    * @param hasSecondHost adds a sequencer and a guard on a second lane directory
    * @param isSpinning uses the pinned layout and the real bounds, and no proxies
+   * @param hasPipeline widens the bound, and gives the spinning sequencers ingress and egress
+   *     threads
+   * @param hasTruncatedLane gives the last lane a recorder of its own, for {@link LaneTruncator}
    */
   record Settings(
       int laneCount,
@@ -35,8 +42,11 @@ final class AuditCluster implements AutoCloseable {
       int snapshotIntervalSteps,
       int recorderCount,
       boolean hasSecondHost,
-      boolean isSpinning) {}
+      boolean isSpinning,
+      boolean hasPipeline,
+      boolean hasTruncatedLane) {}
 
+  private static final int PIPELINE_BOUND_MICROS = 20;
   private static final Path HOME = Path.of(System.getProperty("novara.home"));
 
   final List<ManagedProcess> replicas = new ArrayList<>();
@@ -52,6 +62,7 @@ final class AuditCluster implements AutoCloseable {
   private final Findings findings;
   private final ClusterFile clusterFile;
   private final Path sharedMemoryDirectory;
+  private final Map<Long, Long> pipelinedRoundsByProcessId = new HashMap<>();
   private final Thread shutdownHook = new Thread(this::releaseResources);
 
   /** Formats the cluster in {@code directory}, and starts nothing. */
@@ -79,6 +90,15 @@ final class AuditCluster implements AutoCloseable {
     root.put("snapshot_interval_steps", settings.snapshotIntervalSteps());
     if (!settings.isSpinning()) {
       root.put("election_timeout_ms", settings.electionTimeoutMillis());
+    }
+    if (settings.hasPipeline()) {
+      root.put("bound_us", PIPELINE_BOUND_MICROS);
+      for (JsonNode sequencer : root.required("sequencer")) {
+        sequencer
+            .withArrayProperty("cpus")
+            .add(getClientCpu(settings.recorderCount() + 1))
+            .add(getClientCpu(settings.recorderCount()));
+      }
     }
     if (settings.hasSecondHost()) {
       for (String role : List.of("sequencer", "guard")) {
@@ -111,31 +131,77 @@ final class AuditCluster implements AutoCloseable {
     }
   }
 
+  /** Returns the lane whose files may be truncated, or {@link ClusterCheck#NO_LANE}. */
+  int getTruncatedLane() {
+    return settings.hasTruncatedLane() ? settings.laneCount() - 1 : ClusterCheck.NO_LANE;
+  }
+
+  /** The recorder of the truncated lane is the last one. */
   void startRecorders(long seed, String load) throws IOException {
     for (int index = 0; index < settings.recorderCount(); index++) {
-      String name = "client" + index;
-      List<String> command = new ArrayList<>();
-      if (settings.isSpinning()) {
-        // In the documented layout, the lane clients have the highest CPUs.
-        command.addAll(
-            List.of(
-                "taskset",
-                "-c",
-                Integer.toString(Runtime.getRuntime().availableProcessors() - 1 - index)));
-      }
-      command.addAll(
-          List.of(
-              HOME.resolve("bin/audit").toString(),
-              "record",
-              "--config=" + writeClusterFile(name),
-              "--directory=" + recordDirectory,
-              "--processes=" + settings.recorderCount(),
-              "--index=" + index,
-              "--seed=" + seed,
-              "--load=" + load,
-              "--spin=" + settings.isSpinning()));
-      addProcess(name, command, recorders).start();
+      startRecorder(
+          index,
+          getClientCpu(index),
+          seed,
+          load,
+          "--processes=" + settings.recorderCount(),
+          "--skip-lane=" + getTruncatedLane(),
+          "--spin=" + settings.isSpinning());
     }
+    if (settings.hasTruncatedLane()) {
+      // It sleeps, so it can share a CPU with the replicas.
+      startRecorder(getTruncatedLane(), 0, seed, load, "--processes=" + settings.laneCount());
+    }
+  }
+
+  /**
+   * Returns the recorders whose records are checked. Each one's position is its {@code --index}.
+   */
+  List<ManagedProcess> getCheckedRecorders() {
+    return recorders.subList(0, settings.recorderCount());
+  }
+
+  /** Notes the running sequencers' counts of pipelined rounds, which a restart would reset. */
+  void samplePipelinedRounds() {
+    if (!settings.hasPipeline()) {
+      return;
+    }
+    Path countersDirectory =
+        clusterFile.resolvePath(clusterFile.root().required("counters_directory"));
+    for (ManagedProcess sequencer : sequencers) {
+      var counters = Counters.read(countersDirectory.resolve(sequencer.getName() + ".counters"));
+      pipelinedRoundsByProcessId.put(
+          counters.processId(), counters.getValue("pipelined_rounds_total"));
+    }
+  }
+
+  long getPipelinedRoundCount() {
+    return pipelinedRoundsByProcessId.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private void startRecorder(int index, int cpu, long seed, String load, String... options)
+      throws IOException {
+    String name = "client" + index;
+    List<String> command = new ArrayList<>();
+    if (settings.isSpinning()) {
+      command.addAll(List.of("taskset", "-c", Integer.toString(cpu)));
+    }
+    command.addAll(
+        List.of(
+            HOME.resolve("bin/audit").toString(),
+            "record",
+            "--config=" + writeClusterFile(name),
+            "--directory=" + recordDirectory,
+            "--index=" + index,
+            "--seed=" + seed,
+            "--load=" + load));
+    command.addAll(List.of(options));
+    addProcess(name, command, recorders).start();
+  }
+
+  /** In the documented layout, the lane clients have the highest CPUs. */
+  private static int getClientCpu(int index) {
+    return Runtime.getRuntime().availableProcessors() - 1 - index;
   }
 
   /** Returns whether {@code novara status} reported a healthy cluster within {@code timeout}. */

@@ -82,6 +82,7 @@ final class FaultInjector {
         millis < WAVE_MILLIS && !kinds.isEmpty();
         millis += (long) (random.nextExponential() * meanGapMillis)) {
       runUntil(millis);
+      cluster.samplePipelinedRounds();
       FaultKind kind = choose(kinds, random);
       long faultMillis =
           random.nextBoolean() ? random.nextLong(20, 500) : random.nextLong(500, WAVE_MILLIS);
@@ -141,7 +142,7 @@ final class FaultInjector {
 
   /** Makes a recorder halt inside a callback, which a kill at a random time seldom achieves. */
   private Fault crashInCallback(RandomGenerator random) throws IOException, InterruptedException {
-    int index = random.nextInt(cluster.recorders.size());
+    int index = random.nextInt(cluster.getCheckedRecorders().size());
     ManagedProcess recorder = cluster.recorders.get(index);
     recorder.restartIfExited();
     Path crashFile = RecordCommand.getCrashFile(cluster.recordDirectory, index);
@@ -187,6 +188,12 @@ final class FaultInjector {
       }
       case KILL_ALL -> killTogether(cluster.processes);
       case REPLACE_LANE_DIRECTORY -> replaceLaneDirectories();
+      case TRUNCATE_LANE -> {
+        ManagedProcess recorder = cluster.recorders.getLast();
+        recorder.restartIfExited();
+        yield new Fault(
+            new LaneTruncator(cluster, findings).truncateFile(recorder, random), recorder::restart);
+      }
       case TERMINATE -> stop(random.nextBoolean() ? sequencer : server, true);
       case PAUSE_SEQUENCER -> pause(sequencer);
       case PAUSE_OTHER ->

@@ -21,7 +21,8 @@ enum FaultKind {
   SLOW_DISK(2),
   FULL_DISK(2),
   BLOCK_THREE_DISKS(2),
-  CLOCK_STEP(1);
+  CLOCK_STEP(1),
+  TRUNCATE_LANE(8);
 
   final int weight;
 

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +28,7 @@ final class ManagedProcess {
   }
 
   private final String name;
+  private final Path logFile;
   private final ProcessBuilder builder;
   private final LongBuffer controls;
   private final Findings findings;
@@ -40,6 +43,7 @@ final class ManagedProcess {
       throws IOException {
     this.name = name;
     this.findings = findings;
+    logFile = directory.resolve(name + ".log");
     Path controlFile = directory.resolve(name + ".faults");
     try (FileChannel channel = FileChannel.open(controlFile, CREATE, READ, WRITE)) {
       controls =
@@ -51,8 +55,7 @@ final class ManagedProcess {
     builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(directory.resolve(name + ".log").toFile()));
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().put("LD_PRELOAD", home.resolve("lib/libfaults.so").toString());
     builder.environment().put("AUDIT_FAULT_FILE", controlFile.toString());
     builder
@@ -69,9 +72,12 @@ final class ManagedProcess {
     return current != null && current.isAlive();
   }
 
+  boolean isRunning() {
+    return isAlive() && !isPaused;
+  }
+
   boolean canFlush() {
-    return isAlive()
-        && !isPaused
+    return isRunning()
         && getControl(Control.FLUSH_BLOCKED) == 0
         && getControl(Control.DISK_FULL) == 0;
   }
@@ -139,17 +145,26 @@ final class ManagedProcess {
     return controls.get(control.ordinal());
   }
 
-  /** Restarts a process that exited by itself. Only a start on a full disk may cause that. */
+  /**
+   * Restarts a process that exited by itself. Only a start on a full disk or on a truncated lane
+   * file may cause that.
+   */
   void restartIfExited() throws IOException {
     Process current = process;
     if (current == null || current.isAlive() || getControl(Control.DISK_FULL) != 0) {
       return;
     }
-    if (!wasStartedOnFullDisk) {
+    if (!wasStartedOnFullDisk && !hasRefusedTruncatedFile()) {
       findings.addViolation(
           Promise.RECOVERY, name + " exited with code " + current.exitValue() + "; see its log");
     }
     start();
+  }
+
+  private boolean hasRefusedTruncatedFile() throws IOException {
+    String log = Files.readString(logFile, StandardCharsets.ISO_8859_1).strip();
+    return log.substring(log.lastIndexOf('\n') + 1)
+        .matches(".*/lane-\\d+\\.\\w+ has \\d+ bytes, but must have .*");
   }
 
   /** Returns whether the process exited with code 0 within the timeout. */

@@ -40,6 +40,9 @@ public final class RunCommand implements Callable<Integer> {
   /** The busiest lanes fall short of their share, so a burst reaches about 40M requests/s. */
   private static final String SPINNING_LOAD = "1000:900,1000000:1000,60000000:100";
 
+  /** Keeps the load above the rate that starts the pipeline for a third of the time. */
+  private static final String PIPELINE_LOAD = "1000:300,1000000:500,12000000:350,60000000:50";
+
   @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: 1.")
   private long firstSeed = 1;
 
@@ -57,6 +60,12 @@ public final class RunCommand implements Callable<Integer> {
       description =
           "Pinned threads, the real bounds, and bursts of 40M requests/s. It needs CPUs 0 to N-1, N >= 16, and has no network faults.")
   private boolean isSpinning;
+
+  @Option(
+      names = "--pipeline",
+      description =
+          "With --spin: a bound of 20 us, and ingress and egress threads. It needs 32 CPUs.")
+  private boolean hasPipeline;
 
   @Option(
       names = "--duration-s",
@@ -91,6 +100,9 @@ public final class RunCommand implements Callable<Integer> {
               + Runtime.getRuntime().availableProcessors()
               + " are allowed");
     }
+    if (hasPipeline && !(isSpinning && Runtime.getRuntime().availableProcessors() >= 32)) {
+      throw new NovaraException("--pipeline needs --spin and 32 CPUs");
+    }
     int failureCount = 0;
     for (long seed = firstSeed; seed < firstSeed + runCount; seed++) {
       String prefix = "novara-audit-" + seed + "-";
@@ -118,13 +130,27 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private AuditCluster.Settings chooseSettings(long seed) {
+    boolean hasTruncatedLane =
+        faultKinds != null
+            ? faultKinds.contains(FaultKind.TRUNCATE_LANE)
+            : !isShort && seed % 5 == 0;
     if (isSpinning) {
       int clientCpuCount = Runtime.getRuntime().availableProcessors() >= 32 ? 16 : 4;
       return new AuditCluster.Settings(
-          49, 300, 1_000_000, 0, 2_000_000, clientCpuCount, false, true);
+          49,
+          300,
+          1_000_000,
+          0,
+          2_000_000,
+          clientCpuCount - (hasPipeline ? 2 : 0),
+          false,
+          true,
+          hasPipeline,
+          hasTruncatedLane);
     }
     if (isShort) {
-      return new AuditCluster.Settings(4, 20, 2_000, 500, 20_000, 2, false, false);
+      return new AuditCluster.Settings(
+          4, 20, 2_000, 500, 20_000, 2, false, false, false, hasTruncatedLane);
     }
     return new AuditCluster.Settings(
         6,
@@ -134,17 +160,22 @@ public final class RunCommand implements Callable<Integer> {
         50_000,
         3,
         seed % 3 == 0,
-        false);
+        false,
+        false,
+        hasTruncatedLane);
   }
 
   private String chooseLoad() {
     if (load != null) {
       return load;
     }
+    if (hasPipeline) {
+      return PIPELINE_LOAD;
+    }
     return isSpinning ? SPINNING_LOAD : isShort ? SHORT_LOAD : RecordCommand.DEFAULT_LOAD;
   }
 
-  private List<FaultKind> chooseFaultKinds() {
+  private List<FaultKind> chooseFaultKinds(long seed) {
     if (faultGapMillis == 0) {
       return List.of();
     }
@@ -156,6 +187,9 @@ public final class RunCommand implements Callable<Integer> {
               FaultKind.PARTITION_SEQUENCER,
               FaultKind.PARTITION_OTHER,
               FaultKind.CLOSE_CONNECTIONS));
+    }
+    if (!chooseSettings(seed).hasTruncatedLane()) {
+      kinds.remove(FaultKind.TRUNCATE_LANE);
     }
     if (isShort && faultKinds == null) {
       // On 2 cores, the warm-up of that many processes takes 20 s each time.
@@ -206,7 +240,7 @@ public final class RunCommand implements Callable<Integer> {
       try {
         outages =
             new FaultInjector(cluster, check, diskDamage, findings)
-                .run(seed, chooseFaultKinds(), durationMillis, faultGapMillis);
+                .run(seed, chooseFaultKinds(seed), durationMillis, faultGapMillis);
         waitUntilReplicasAreSynced(cluster, check);
       } finally {
         observers.forEach(FeedObserver::close);
@@ -226,7 +260,14 @@ public final class RunCommand implements Callable<Integer> {
             "novara status is not healthy " + RECOVERY_TIMEOUT.toSeconds() + " s after the drain");
       }
       FaultInjector.log("checking");
-      check.check(recordDirectory, outages, observers);
+      check.check(recordDirectory, outages, observers, cluster.getTruncatedLane());
+      if (hasPipeline) {
+        cluster.samplePipelinedRounds();
+        findings.addCount("pipelined rounds", cluster.getPipelinedRoundCount());
+        if (cluster.getPipelinedRoundCount() == 0) {
+          findings.addViolation(Promise.RECOVERY, "no round was pipelined despite --pipeline");
+        }
+      }
     }
   }
 }

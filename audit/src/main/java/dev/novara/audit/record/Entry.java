@@ -44,7 +44,9 @@ public record Entry(
     /** The detail is the count of refused offers since the previous entry of this kind. */
     REFUSALS,
     /** Nothing is open, and every event up to the step was delivered. */
-    DRAINED
+    DRAINED,
+    /** BUSY responses without their requests' fields. The detail is their count. */
+    BUSY_RANGE
   }
 
   /** Creates an entry that describes no request or event. */
@@ -55,6 +57,10 @@ public record Entry(
   public static Entry createOpen(long timeNanos, long sequence, long generation, long polledCount) {
     return new Entry(
         Kind.OPEN, timeNanos, sequence, 0, 0, 0, 0, polledCount, 0, 0, 0, 0, generation);
+  }
+
+  public static Entry createBusyRange(long timeNanos, long firstSequence, long count) {
+    return new Entry(Kind.BUSY_RANGE, timeNanos, firstSequence, 0, 0, 0, 0, count, 0, 0, 0, 0, 0);
   }
 
   public static Entry createOffer(long timeNanos, long sequence, Request request) {

@@ -8,6 +8,7 @@ import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.StepBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -18,7 +19,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
-/** Offers one lane's share of the load on schedule, and records it. One thread uses it. */
+/**
+ * Offers one lane's share of the load on schedule, and records it. One thread uses it. Bit 0 of the
+ * lane selects {@code stageBatch}, and bit 1 an override of {@code onBusyResponses}.
+ */
 final class LaneRecorder {
   private static final int BATCH_SIZE = 16;
   private static final int GENERATION_OFFSET = 8;
@@ -35,7 +39,8 @@ final class LaneRecorder {
   private final RecordingListener listener;
   private final LoadCycle load;
   private final double trafficShare;
-  private final OrderRequest[] batch = new OrderRequest[BATCH_SIZE];
+  private final StepBatch batch = new StepBatch(BATCH_SIZE);
+  private final OrderRequest singleRequest = new OrderRequest();
 
   private LaneClient client;
   private int hostIndex;
@@ -61,17 +66,16 @@ final class LaneRecorder {
     if (laneDirectories.isEmpty()) {
       throw new NovaraException("none of " + cluster.getLaneDirectories() + " exists on this host");
     }
-    stateFile = directory.resolve("lane-" + lane + ".state");
+    stateFile = RecordCommand.getStateFile(directory, lane);
     record = new RecordFile(RecordFile.getPath(directory, lane));
     // Every id of an earlier process is at most its entry count plus its refusals, far below 2^36.
     long openCount = record.stream().filter(entry -> entry.kind() == Kind.OPEN).count();
     generator =
         new RequestGenerator(
             cluster.getVenue(), lane, seed << 24 ^ openCount << 8 ^ lane, (openCount << 36) + 1);
-    listener = new RecordingListener(record, generator);
+    listener = new RecordingListener(record, generator, (lane & 2) != 0);
     trafficShare = generator.getTrafficShare();
     record.preallocate((long) (preallocatedBytes * trafficShare));
-    Arrays.setAll(batch, index -> new OrderRequest());
     client = openClient();
   }
 
@@ -140,25 +144,40 @@ final class LaneRecorder {
   private void offerBatch(int count, boolean isPlain) {
     int firstIndex = record.size();
     long firstSequence = client.getNextSequence();
+    batch.setCount(0);
     for (int index = 0; index < count; index++) {
       Request request = isPlain ? generator.createPlainOrder() : generator.drawRequest();
       record.add(Entry.createOffer(0, firstSequence + index, request));
-      batch[index].setWords(
-          request.firm() | (long) request.type() << 16 | (long) request.flags() << 20,
+      batch.add(
+          request.firm(),
+          request.type(),
+          request.flags(),
           request.orderId(),
-          request.targetOrderId(),
-          Integer.toUnsignedLong(request.price()) | (long) request.quantity() << 32);
+          request.price(),
+          request.quantity(),
+          request.targetOrderId());
     }
     long nowNanos = System.nanoTime();
     record.setTimes(firstIndex, nowNanos);
-    int stagedCount = 0;
-    while (stagedCount < count
-        && client.stage(batch[stagedCount], nowNanos) == OfferResult.ENQUEUED) {
-      stagedCount++;
-    }
+    int stagedCount =
+        (lane & 1) != 0 ? client.stageBatch(batch, nowNanos) : stageEachRequest(nowNanos);
     client.publish();
     record.setSize(firstIndex + stagedCount);
     refusalCount += count - stagedCount;
+  }
+
+  /** Returns the count of requests before the first refusal. */
+  private int stageEachRequest(long nowNanos) {
+    long[] words = batch.getWords();
+    for (int index = 0; index < batch.getCount(); index++) {
+      int offset = index * StepBatch.WORDS_PER_STEP;
+      singleRequest.setWords(
+          words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
+      if (client.stage(singleRequest, nowNanos) != OfferResult.ENQUEUED) {
+        return index;
+      }
+    }
+    return batch.getCount();
   }
 
   /** Waits until a sequencer or guard has created the lanes, and returns their generation. */

@@ -51,6 +51,12 @@ public final class RecordCommand implements Callable<Integer> {
       description = "This recorder takes the lanes that equal it modulo --processes.")
   private int processIndex;
 
+  @Option(
+      names = "--skip-lane",
+      paramLabel = "N",
+      description = "A lane that this recorder leaves to another.")
+  private int skippedLane = -1;
+
   @Option(names = "--seed", description = "Selects the requests.")
   private long seed = 1;
 
@@ -74,6 +80,10 @@ public final class RecordCommand implements Callable<Integer> {
     return directory.resolve("crash-" + processIndex);
   }
 
+  public static Path getStateFile(Path directory, int lane) {
+    return directory.resolve("lane-" + lane + ".state");
+  }
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = ClusterFile.read(config);
@@ -82,7 +92,9 @@ public final class RecordCommand implements Callable<Integer> {
     List<LaneRecorder> recorders = new ArrayList<>();
     int laneCount = cluster.getVenue().laneCount();
     for (int lane :
-        IntStream.range(0, laneCount).filter(l -> l % processCount == processIndex).toArray()) {
+        IntStream.range(0, laneCount)
+            .filter(l -> l % processCount == processIndex && l != skippedLane)
+            .toArray()) {
       recorders.add(
           new LaneRecorder(
               cluster,

@@ -1,6 +1,7 @@
 package dev.novara.audit.record;
 
 import dev.novara.audit.record.Entry.Kind;
+import dev.novara.client.BusyResponses;
 import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.RejectReason;
@@ -13,11 +14,13 @@ import dev.novara.client.Side;
 final class RecordingListener implements LaneListener {
   private final RecordFile record;
   private final RequestGenerator generator;
+  private final boolean recordsBusyRanges;
   private boolean isCrashRequested;
   private long lastAppliedNanos;
   private long lastFinalSequence = -1;
 
-  RecordingListener(RecordFile record, RequestGenerator generator) {
+  RecordingListener(RecordFile record, RequestGenerator generator, boolean recordsBusyRanges) {
+    this.recordsBusyRanges = recordsBusyRanges;
     this.record = record;
     this.generator = generator;
   }
@@ -43,6 +46,17 @@ final class RecordingListener implements LaneListener {
       if (response.getRestingQuantity() > 0) {
         generator.addTarget(response.getFirm(), response.getClientOrderId());
       }
+    }
+  }
+
+  @Override
+  public void onBusyResponses(BusyResponses responses) {
+    if (recordsBusyRanges) {
+      appendEntry(
+          Entry.createBusyRange(
+              System.nanoTime(), responses.getFirstSequence(), responses.getCount()));
+    } else {
+      LaneListener.super.onBusyResponses(responses);
     }
   }
 

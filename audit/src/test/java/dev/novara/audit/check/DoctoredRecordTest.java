@@ -106,6 +106,68 @@ class DoctoredRecordTest {
   }
 
   @Test
+  void acceptsABusyRange() {
+    replaceEntry(BUSY_RESPONSE, Entry.createBusyRange(0, 1, 1));
+    assertThat(checkHistory()).isEmpty();
+  }
+
+  @Test
+  void rejectsABusyRangeThatIsTooShort() {
+    appendTwoOffers(Entry.createBusyRange(0, 4, 1));
+    assertThat(checkHistory()).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void rejectsABusyRangeThatIsTooLong() {
+    appendTwoOffers(Entry.createBusyRange(0, 4, 3));
+    assertThat(checkHistory()).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void rejectsOverlappingBusyRanges() {
+    appendTwoOffers(Entry.createBusyRange(0, 4, 2), Entry.createBusyRange(0, 5, 1));
+    assertThat(checkHistory()).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void rejectsAnEmptyBusyRange() {
+    insertAfter(BUY_FINAL, Entry.createBusyRange(0, 4, 0));
+    assertThat(checkHistory()).containsExactly(Promise.CALLBACKS);
+  }
+
+  @Test
+  void acceptsTheRepeatOfABusyRangeInParts() {
+    appendTwoOffers(
+        Entry.createBusyRange(0, 4, 2),
+        Entry.createOpen(0, 6, 0, entries.indexOf(BUY_FINAL) + 1),
+        Entry.createBusyRange(0, 4, 1),
+        Entry.createBusyRange(0, 5, 1));
+    assertThat(checkHistory()).isEmpty();
+  }
+
+  @Test
+  void rejectsAnAppliedRequestOfABusyRange() {
+    replaceEntry(BUSY_RESPONSE, Entry.createBusyRange(0, 1, 1));
+    log.add(new LogStep(3, 2, BUSY_BUY, RESTS));
+    assertThat(checkHistory()).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void permitsUnclaimedStepsOnlyOfATruncatedLane() {
+    var venue = new Venue(2, 2, 10, 5_000, 10_000_000);
+    var intactLane =
+        new LaneChecker(
+            0, List.of(entries.getLast()), venue, outages, findings, new Timings(venue));
+    var truncatedLane = new LaneChecker(1, entries, venue, outages, findings, new Timings(venue));
+    intactLane.check();
+    var logChecker = new LogChecker(venue, List.of(intactLane, truncatedLane), findings);
+    logChecker.accept(new LogStep(1, 1, BUSY_BUY, RESTS));
+    assertThat(findings.getBrokenPromises()).isEmpty();
+    logChecker.accept(new LogStep(2, 1, SELL, RESTS));
+    assertThat(findings.getBrokenPromises()).containsExactly(Promise.P5);
+  }
+
+  @Test
   void countsLateAnswersWithoutFailing() {
     replaceEntry(BUSY_RESPONSE, BUSY_RESPONSE.copyAs(Kind.RESPONSE, 5_100));
     replaceEntry(BUY_FINAL, BUY_FINAL.copyAs(Kind.FINAL, 10_001_000));
@@ -316,6 +378,12 @@ class DoctoredRecordTest {
 
   private void insertAfter(Entry predecessor, Entry... insertions) {
     entries.addAll(entries.indexOf(predecessor) + 1, List.of(insertions));
+  }
+
+  /** Appends the offers with sequence numbers 4 and 5, and then {@code callbacks}. */
+  private void appendTwoOffers(Entry... callbacks) {
+    insertAfter(BUY_FINAL, callbacks);
+    insertAfter(BUY_FINAL, Entry.createOffer(0, 4, BUSY_BUY), Entry.createOffer(0, 5, BUSY_BUY));
   }
 
   private void replaceEntry(Entry original, Entry replacement) {
