@@ -102,6 +102,26 @@ class OrderBookShapeTest {
   }
 
   @Test
+  void levelWithAPendingTotalFreesItsAncestors() {
+    int capacity = 2;
+    try (var driver = new BookDriver(capacity)) {
+      // Multiples of this price share a pending entry, and the prices from 4096 use another.
+      int priceStride = 1 << 20;
+      for (int index = 2; index < 1000; index++) {
+        driver.applyLimit(0, SELL, index * priceStride, 1);
+        // This flushes the order's quantity, so that only its cancel is pending at the release.
+        addAndCancelOrder(driver, priceStride);
+        driver.applyCancel(0, driver.book.getLastOrderId(0));
+        for (int price = 4096; price <= 4096 + capacity; price++) {
+          addAndCancelOrder(driver, price);
+        }
+      }
+      assertThat(driver.book.getRestingOrderCount()).isZero();
+      assertThat(PriceTrie.getNodeCount(driver.book.getBaseAddress())).isLessThan(7 * capacity);
+    }
+  }
+
+  @Test
   void fullBookOfIsolatedPricesSurvivesTheLongestRounds() {
     int capacity = 40_000;
     int priceStride = 20_000;
@@ -174,6 +194,11 @@ class OrderBookShapeTest {
         .map(index -> chainLengths.incrementAndGet(bucketFunction.applyAsLong(index)))
         .average()
         .orElseThrow();
+  }
+
+  private static void addAndCancelOrder(BookDriver driver, int price) {
+    driver.applyLimit(1, SELL, price, 1);
+    driver.applyCancel(1, driver.book.getLastOrderId(1));
   }
 
   /** Returns a book in which firm 0 offers one unit at each of {@code 1 + index * priceStride}. */
