@@ -24,11 +24,12 @@ One run each; the cluster's figures are from the burst of `open.toml`, at 3-4M s
 |---|---|---|---|
 | 100 µs | 4.20 | 1.2, 1.8 ms | 8.5 ms |
 | 250 µs | 3.19 | 1.3, 2.0 ms | 8.0 ms |
-| 500 µs (kept) | 3.17 | 1.4, 2.1 ms | 6.8 and 3.3 ms |
+| 500 µs | 3.17 | 1.4, 2.1 ms | 6.8 and 3.3 ms |
 | 1,000 µs | | | 7.1 ms |
 
 The cluster's differences are within its noise. A block costs five socket writes of about 21 µs each and wakes two threads on
-each replica, so 500 µs halves that work for 0.1 ms of latency.
+each replica, so 500 µs halves that work for 0.1 ms of latency. On two-core replicas that work made notices late, so the
+interval is now 1 ms ([separate-machines.md](separate-machines.md#our-own-causes-of-late-notices)).
 
 ## All five, or four and a relay
 

@@ -18,7 +18,7 @@ stated. "Idle" is the share of 250 µs intervals in which nothing was admitted.
 | 2. Base latency from light probes; two slow probes before a decrease | 15.0M, max 5.3 ms, 22% idle | 14.8M, 0 late | 1.0M, 82% idle | 0.01M | 3.3M |
 | 3. No credit accrues while the window is full; a used window grows | 15.0M, 3% idle | 14.9M, 0.008% late | 1.0M, 3% idle | 0.03M | 3.7M |
 | 4. A late probe decreases at once; "light" is relative to the latency | 15.0M | 15.0M, 0.048% late | 1.0M | 8.1M | 2.2M |
-| 5. Target = the greater of 4 ms and 1.3 x base (kept) | 15.0M, max 5.3 ms, 3% idle | 14.7M, 0 late | 1.0M, max 5.3 ms | 9.9M | 1.8M |
+| 5. Target = the greater of 4 ms and 1.3 x base | 15.0M, max 5.3 ms, 3% idle | 14.7M, 0 late | 1.0M, max 5.3 ms | 9.9M | 1.8M |
 
 ## What went wrong
 
@@ -33,7 +33,7 @@ stated. "Idle" is the share of 250 µs intervals in which nothing was admitted.
   11.9M/s.
 - **A collapsed window did not recover without traffic**, because the flag "the window was used" was cleared only by the next probe.
 
-## What remains
+## What remained in version 5
 
 The first window is a guess: 35,000 steps. Against 1M/s, 35% of the first 100 ms are late, by up to 25 ms. A smaller one
 would shed the start of every opening burst on fast hardware, where this one admits 39.1M of 40M/s in the first 100 ms.
@@ -42,3 +42,41 @@ Frequent stalls collapse the window although shedding does not lower the late sh
 5.9M of 8M/s are on time and 6% are late; every 30 ms, 0.23M/s and 21%. Replicas on starved virtual machines showed the same.
 I tried not to decrease the window on a light probe. That gave 6.1M and 0.64M/s, but after a tenfold fall of the capacity
 37-63% of the steps were late for 300 ms. The bound outranks goodput, so it was not kept.
+
+## Version 6: stalls leave the window alone (kept)
+
+On a contended host version 5 gave 0.05-1.0M/s for whole seconds. The wrong idea was to judge the capacity by one probe. Now every
+block is a sample, the window follows the highest delivery rate, and it shrinks only after 30 ms in which most steps were slow. A
+stall counts as at most 10 ms of those. After a fall of the capacity no sample is fast, so the same rule still finds it.
+
+The model now seals a block each millisecond. Each cell has on-time steps in millions a second, and the late share.
+
+| Offered, capacity, delay, mean jitter | Version 5 | Version 6 | No window |
+|---|---|---|---|
+| 40, 15, 2 ms, 0.5 ms | 14.3, 0.055% | 14.6, 0.018% | |
+| 40, 15, 3.5 ms, 0.1 ms | 9.6, 0 | 14.9, 0 | |
+| 40, 15, 5 ms, 0.1 ms | 11.6, 0 | 14.8, 0.014% | |
+| 40, 15, 7 ms, 0.1 ms | 3.6, 0 | 9.5, 0 | |
+| 5, 100, 4 ms, 2 ms | 2.4, 8.6% | 4.1, 8.8% | |
+| 5, 100, 4 ms, 4 ms | 0.03, 30% | 2.3, 29% | |
+| 5, 100, 7 ms, 2 ms | 0.01, 36% | 0.00, 37% | |
+| 8 offered; a stall of 5-15 ms every 30 ms | 4.8, 15% | 5.5, 14% | 5.8, 15% |
+| 8 offered; random stalls of 8 ms, 20 ms apart | 5.8, 7.3% | 6.3, 8.7% | 6.4, 9.0% |
+| 8 offered; random stalls of 15 ms, 10 ms apart | 2.1, 20% | 3.4, 25% | 3.5, 28% |
+| The first 100 ms after a fall from 15 to 1.5 | 1.1, 46% | 1.4, 35% | |
+| The first 100 ms against a capacity of 1 | 0.59, 36% | 0.23, 74% | |
+
+The cost: a wrong first window now lasts two periods. And where stalls are frequent the late share stays about the same, so the
+late count grows with the goodput.
+
+| Tried | Result | Change |
+|---|---|---|
+| Credit accrues while the tail age closes admission | At 7 ms of delay, 53% late | It does not accrue. |
+| The rate's interval starts at the last vote | With 1 ms blocks, 0.09M/s at 5 ms of delay | Only the time by which votes were overdue is added. |
+| One probe sets the base latency | 0.56% late with a jitter of 0.5 ms | The lower of the last two probes |
+| A probe only after a decrease | At 3.5 ms of delay the window neither grew nor shrank: 6.8M/s | A probe every sixth period too |
+| Close at a tail age of 1.25 targets, not 8 ms | Stalls of 8 ms: 6.08M, 7.4%. Stalls of 5 ms: 6.33M, 6.1%, against 6.77M, 6.8%. | Not kept. The late steps of a stall are those admitted before it can be seen. |
+| Least targets of 4, 5 and 6.5 ms on six machines, in turns of 268 ms | 3.5, 3.7 and 3.4M/s; 3.8, 2.2 and 3.5% late | No trend, so 4 ms stays. |
+
+Local runs of `open.toml` during other builds gave 2.9-5.3M/s with 1.1-1.2% late notices in three runs of version 5, and
+2.7-8.3M/s with 0.9-21% in four runs of version 6 or its draft. The load differed too much between them to compare. [separate-machines.md](separate-machines.md#our-own-causes-of-late-notices) has the real comparison.

@@ -61,7 +61,8 @@ Rates are in millions a second. "Late" is per 10,000 notices. Every run's histor
 | B, burst of `open.toml` x 0.25, the other host | 7.6 | 4.02 | 47% | 20 | 3.3 | 11.8 |
 
 The capped run shows nothing about admission: that host was as slow without the cap. Its raw round trip under load was 5-6 ms,
-against 2-3 ms from the other host. [docs/separate-machines.md](../docs/separate-machines.md) has the run with slow replicas.
+against 2-3 ms from the other host. At 2M offered, with 26-30% steal time on two or more
+replicas, phases without a fault gave 0.87-1.38M/s and 1.8-6.4% late; with paused or slow replicas, 0.63-1.07M/s and 4.4-7.2%.
 
 Four shorter runs read only the sequencer's counters, in phases of 2 s:
 
@@ -96,6 +97,80 @@ One more election came while `bench` was starting.
 ## Sustained load
 
 The first attempt, on the slow host of B, finalized 0.03-0.14M/s and was stopped after 80 s. In it the standby stood once, and lost.
-The second did not start, because of such an election. The third is in [docs/separate-machines.md](../docs/separate-machines.md).
+The second did not start, because of such an election. The third finalized 2.55M of 4M/s, with 2.8% late.
 It lasted 464 s instead of 10 minutes. The links were not capped again on a calm host, so admission against an unknown link limit
 is shown only by the model.
+
+## Our own causes of late notices
+
+A third cluster, C, of the same shape. I had blamed the machines alone, and that was wrong. A plain TCP echo to the five replicas, one
+message each 500 µs, had its third answer within 10.2 ms in all of 48,000 rounds, while Novara had 1.4-2.0% late. A temporary trace of
+each seal and vote, and `schedstat`, showed two-core replicas that were 60-95% busy. Per second of load the applier took 0.3-0.8 s,
+the flush thread 0.2-0.3 s, the tunnel 0.2 s, the voter 0.1 s and C2 up to 0.4 s. The voter waited for a CPU as long as it ran.
+
+| Change | Goodput at 1, 3 and 7-9M/s offered | Late notices | Kept |
+|---|---|---|---|
+| None | 0.71, 1.69, 2.67 | 2.0, 1.5, 1.4% | |
+| Draft of [version 6](finality-admission.md) of the window, two runs | 0.75-0.79, 2.08-2.24, 3.12-3.69 | 0.5-4.2, 0.4-1.5, 0.8-0.9% | Yes |
+| That, and no final notice between two blocks, two runs | 0.84-0.88, 2.26-2.47, 4.30-4.75 | 0.5-0.8, 0.4-0.5, 0.3-0.4% | Yes |
+| Both, with applier and compilers at `SCHED_IDLE` | 0.77, 1.89, 2.69 | 2.9, 5.2, 8.4% | No |
+| That, with idle spinners so that no virtual CPU halts | 0.82, 2.08, 3.24 | 0.9, 1.8, 2.7% | No |
+
+The notice was due 400 µs after the last message, and a block came every 500 µs, so under load it went alone, against its comment.
+BBR held the congestion window at about 18 packets, whatever their size, so the count of messages probably limits a stalled stream too.
+Reno made no difference to the plain echo.
+
+Runs differ too much for smaller effects, so the seal interval changed every 268 ms within a run. Two runs at 8-9M/s offered, from the trace:
+
+| Seal interval | Final, M/s | Seal to third vote, p99 | Late |
+|---|---|---|---|
+| 500 µs | 4.28, 4.05 | 10.2, 11.0 ms | 1.30, 2.77% |
+| 1,000 µs (kept) | 4.68, 4.49 | 7.2, 8.3 ms | 0.10, 0.40% |
+| 1,500 µs | 4.68, 4.60 | 6.5, 8.6 ms | 0.01, 0.66% |
+
+The three kept changes together (7161e23) against the same build without them, in turn, at 1, 3 and 8-9M/s offered:
+
+| Pair | Before: goodput | Late notices | After: goodput | Late notices |
+|---|---|---|---|---|
+| 1 | 0.85, 2.42, 4.39 | 0.30, 0.04, 0.01% | 0.88, 2.39, 3.73 | 0.35, 0.06, 0.03% |
+| 2 | 0.71, 2.05, 4.27 | 1.43, 0.72, 0.28% | 0.84, 2.28, 4.26 | 0.82, 0.04, 0.05% |
+| 3 | 0.81, 2.28, 3.91 | 1.97, 0.14, 0.35% | 0.92, 2.59, 4.76 | 0, 0.03, 0.05% |
+
+On calm hosts (pair 1) they gain nothing. Single runs of 10 s at 8-9M/s offered:
+
+| Variant | Goodput | Late responses | Late notices | Maximum |
+|---|---|---|---|---|
+| Defaults | 5.35M | 60,644 | 0.07% | 14.8 ms |
+| A snapshot every 2M steps instead of 200M | 5.59M | 47,260 | 0.10% | 17.2 ms |
+| Round thread and guard at `SCHED_FIFO` | 3.78M | 33,157 | 0.15% | 14.0 ms |
+
+Segment rolls were not measured apart; these runs had about two each. Later one sequencer host got 9% steal time. There,
+a capped link gave 0.45M/s with 34% late, and two replicas down gave 0.05, 0.00 and 0.03M/s with 45-94% late. On the other host the same faults
+gave 1.40M and 2.17M/s.
+
+## The audit on cluster C
+
+| Schedule | Steps | Epochs with steps | Revoked | Result |
+|---|---|---|---|---|
+| Trickle, all kinds | 23,134 | 15 | 2 | Held |
+| Peak of 12.6M/s, all kinds, three power losses of every machine | 2.70M | 8 | 121 | Held |
+| Without the fix of the delay notice: kills and pauses of clients, partitions of sequencers | 507,994 | 17 | 223 | Held, so it misses that bug |
+| Without the fix: clients stay away for four epochs | 134,621 | 26 | 0 | **P3 broken 32 times** |
+| The same with the fix | 152,017 | 28 | 0 | Held |
+| The same kind at a peak of 2.8M/s, with power losses and partitions | 1.80M | 18 | 0 | Held |
+| Peak of 11.7M/s, all kinds, with the feed fixes below | 4.03M | 7 | 2,244 | Held |
+
+That confirms the inferred cause of the missing delay notices. Only one replica in each schedule had its files damaged, which keeps
+the schedule inside the fault model.
+
+## A slow replica kept its subscribers
+
+With one disk at 2 MiB/s, the history check failed with "no replica serves final step", although four replicas did. Its feed client was on
+the slow one, whose heartbeats kept extending the timeout.
+
+My first fix makes a replica end its subscriptions while it lags behind the final position. The run failed again, probably because the
+replica had caught up by then and was replaying 15M steps through that disk. That fix stays, because a full or blocked disk holds a live
+subscriber in the same way; only unit tests show this. The client now also leaves after 10 s without records, and doubles that limit
+each time. The run then passed. A healthy replay of over 10 s is started again elsewhere, and so can take up to three times as long.
+
+A replica that delivers slowly still keeps its subscriber: through a link of 20 Mbit/s the check did not end within 100 s.
