@@ -86,7 +86,7 @@ public final class EgressAgent implements Agent {
       round.buffer.clearResponses(stepCount);
       counters.addBusy(BusyCause.ROLLBACK, stepCount);
     }
-    counters.recordRound(isWon);
+    counters.recordPipelinedRound(isWon);
     countRequests(round, stepCount);
   }
 

@@ -15,6 +15,7 @@ public final class RoundCounters {
   public static final String BUSY = "busy_total";
 
   public static final String ROUNDS = "rounds_total";
+  public static final String PIPELINED_ROUNDS = "pipelined_rounds_total";
   public static final String LOST_ROUNDS = "lost_rounds_total";
 
   /** Applied requests that were answered after the bound, and the longest time that one took. */
@@ -54,11 +55,13 @@ public final class RoundCounters {
   private final AtomicCounter[] laneRequestCounters;
   private final AtomicCounter[] laneBusyCounters;
   private final AtomicCounter roundCounter;
+  private final AtomicCounter pipelinedRoundCounter;
   private final AtomicCounter lostRoundCounter;
   private final AtomicCounter lateCounter;
   private final AtomicCounter maxCounter;
   private long laneBusyTotal;
   private long roundCount;
+  private long pipelinedRoundCount;
   private long lostRoundCount;
   private long lateCount;
   private long maxResponseNanos;
@@ -75,6 +78,7 @@ public final class RoundCounters {
       laneBusyCounters[lane] = counters.getCounter(LANE_BUSY, "lane", lane);
     }
     roundCounter = counters.getCounter(ROUNDS);
+    pipelinedRoundCounter = counters.getCounter(PIPELINED_ROUNDS);
     lostRoundCounter = counters.getCounter(LOST_ROUNDS);
     lateCounter = counters.getCounter(LATE_RESPONSES);
     maxCounter = counters.getCounter(RESPONSE_MAX);
@@ -87,6 +91,11 @@ public final class RoundCounters {
   void recordRound(boolean isWon) {
     roundCount++;
     lostRoundCount += isWon ? 0 : 1;
+  }
+
+  void recordPipelinedRound(boolean isWon) {
+    pipelinedRoundCount++;
+    recordRound(isWon);
   }
 
   void recordResponse(long latencyNanos, int boundNanos) {
@@ -126,6 +135,7 @@ public final class RoundCounters {
       busyCounters[index].setRelease(busyCounts[index]);
     }
     roundCounter.setRelease(roundCount);
+    pipelinedRoundCounter.setRelease(pipelinedRoundCount);
     lostRoundCounter.setRelease(lostRoundCount);
     lateCounter.setRelease(lateCount);
     maxCounter.setRelease(maxResponseNanos);
