@@ -21,6 +21,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -337,9 +338,9 @@ class RoundEngineTest {
     var events = new EventBatch(64);
     RequestChannel.ResponseHandler handler = (_, _, _, _, _) -> {};
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long minAllocatedBytes = Long.MAX_VALUE;
+    long[] allocatedBytes = new long[20];
     // Class loading, linking and requests for compilation allocate in some early passes.
-    for (int pass = 0; pass < 20; pass++) {
+    for (int pass = 0; pass < allocatedBytes.length; pass++) {
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       for (int round = 0; round < 2000; round++) {
         client.send(OrderType.LIMIT, round % 2, 100, 1, 0);
@@ -351,12 +352,12 @@ class RoundEngineTest {
         events.setCount(0);
         sequencer.queue.drain(steps, events);
       }
-      minAllocatedBytes =
-          Math.min(minAllocatedBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+      allocatedBytes[pass] = threads.getCurrentThreadAllocatedBytes() - startBytes;
     }
 
-    assertThat(minAllocatedBytes).isZero();
-    assertThat(book.getLastStep()).isGreaterThan(7000);
+    assertThat(LongStream.of(allocatedBytes).filter(byteCount -> byteCount == 0))
+        .hasSizeGreaterThanOrEqualTo(allocatedBytes.length / 4);
+    assertThat(book.getLastStep()).isGreaterThan(35_000);
   }
 
   private void runRound() {
