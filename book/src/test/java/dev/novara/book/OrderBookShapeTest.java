@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -118,6 +119,25 @@ class OrderBookShapeTest {
       }
       assertThat(driver.book.getRestingOrderCount()).isZero();
       assertThat(PriceTrie.getNodeCount(driver.book.getBaseAddress())).isLessThan(7 * capacity);
+    }
+  }
+
+  @Test
+  void roundWithMoreCancelsThanTheUnlinkQueueHoldsRollsBack() {
+    int cancelCount = 2 * UnlinkQueue.MAX_ORDERS_PER_ROUND;
+    try (BookDriver driver = createAsks(0)) {
+      var cancels = new StepBatch(cancelCount);
+      for (int targetId = 1; targetId <= cancelCount; targetId++) {
+        cancels.add(0, OrderType.CANCEL, 0, ORDER_COUNT + targetId, 0, 0, targetId);
+      }
+      long hash = driver.book.computeStateHash();
+
+      driver.book.stage(cancels.getWords(), 0, cancelCount);
+      driver.book.applyStaged(cancelCount);
+      assertThat(driver.book.getRestingOrderCount()).isEqualTo(ORDER_COUNT - cancelCount);
+      driver.book.rollback();
+
+      assertThat(driver.book.computeStateHash()).isEqualTo(hash);
     }
   }
 
