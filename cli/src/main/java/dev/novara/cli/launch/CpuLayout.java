@@ -31,7 +31,7 @@ public record CpuLayout(
   /** The fewest CPUs on which a sequencer host with remote replicas spins. */
   public static final int MIN_SEQUENCER_HOST_CPUS = 8;
 
-  /** Under a tighter bound, ingress and egress threads lower goodput: journal/topologies.md. */
+  /** Under a tighter bound, the pipeline gains little or loses. See journal/topologies.md. */
   private static final int MIN_PIPELINE_BOUND_NANOS = 20_000;
 
   private static final int PIPELINE_CPU_COUNT = 2;
