@@ -67,7 +67,7 @@ final class OrderStore {
   OrderStore(BookMemory.Layout layout, VenueSettings settings) {
     firmCount = settings.firmCount();
     recordCount = settings.bookCapacity() + OrderBook.MAX_STEPS_PER_ROUND;
-    buckets = new BucketTable(layout, recordCount * 3 / 2);
+    buckets = new BucketTable(layout, recordCount);
     orderRegion = layout.reserveRegion(recordCount, ORDER_BYTES);
   }
 
