@@ -14,6 +14,9 @@ final class FreezeForecast {
   /** The closed interval starts this much early, for the error of a prediction. */
   private static final int MARGIN_NANOS = 1000;
 
+  /** Whatever the bound: under overload, requests wait for most of it even without a stall. */
+  private static final int MIN_STALL_NANOS = 5000;
+
   private static final int MIN_PERIOD_NANOS = 900_000;
   private static final int MAX_CLOSED_NANOS = 100_000;
   private static final int HISTORY_LENGTH = 64;
@@ -47,7 +50,7 @@ final class FreezeForecast {
   void recordClockRead(long nowNanos) {
     long stallStartNanos = previousNanos;
     previousNanos = nowNanos;
-    if (nowNanos - stallStartNanos > boundNanos) {
+    if (nowNanos - stallStartNanos > MIN_STALL_NANOS) {
       if (!confirmSeries(stallStartNanos)) {
         findSeries(stallStartNanos);
       }

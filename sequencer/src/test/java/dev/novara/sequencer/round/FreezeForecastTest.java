@@ -19,19 +19,29 @@ class FreezeForecastTest {
   void learnsOverlappingPeriodsAmongRandomStalls() {
     Outcome outcome =
         simulateHost(
-            1000 * MILLISECOND, 4 * MILLISECOND, 10 * MILLISECOND + 40, 7 * MILLISECOND - 300);
+            5000,
+            1000 * MILLISECOND,
+            4 * MILLISECOND,
+            10 * MILLISECOND + 40,
+            7 * MILLISECOND - 300);
 
     assertThat(outcome.predictedShare()).isGreaterThan(0.95);
     assertThat(outcome.closedShare()).isLessThan(0.005);
   }
 
   @Test
+  void predictsFreezesThatAreShorterThanTheBound() {
+    assertThat(simulateHost(50_000, 1000 * MILLISECOND, 4 * MILLISECOND).predictedShare())
+        .isGreaterThan(0.95);
+  }
+
+  @Test
   void reopensWhenThePeriodicFreezesStop() {
-    assertThat(simulateHost(100 * MILLISECOND, 4 * MILLISECOND).closedShare()).isZero();
+    assertThat(simulateHost(5000, 100 * MILLISECOND, 4 * MILLISECOND).closedShare()).isZero();
   }
 
   /** Runs one second, with periodic freezes until {@code endNanos}, and measures its last 70%. */
-  private static Outcome simulateHost(long endNanos, long... periods) {
+  private static Outcome simulateHost(int boundNanos, long endNanos, long... periods) {
     var random = new SplittableRandom(3);
     var periodicStarts = new TreeSet<Long>();
     for (long period : periods) {
@@ -43,7 +53,7 @@ class FreezeForecastTest {
     random.longs(200, 0, 1000 * MILLISECOND).forEach(starts::add);
     starts.add(Long.MAX_VALUE);
     try (var lanes =
-        new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
+        new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, boundNanos, 1), 0)) {
       var forecast = new FreezeForecast(lanes.getControl());
       long closedNanos = 0;
       int predictedCount = 0;
@@ -53,7 +63,7 @@ class FreezeForecastTest {
         closedNanos += isMeasured && lanes.getControl().isClosed(now) ? 200 : 0;
         while (starts.first() <= now) {
           boolean isPredicted =
-              lanes.getControl().isClosed(now - 5000) && lanes.getControl().isClosed(now);
+              lanes.getControl().isClosed(now - boundNanos) && lanes.getControl().isClosed(now);
           predictedCount +=
               periodicStarts.contains(starts.removeFirst()) && isMeasured && isPredicted ? 1 : 0;
           now += FREEZE_NANOS;
