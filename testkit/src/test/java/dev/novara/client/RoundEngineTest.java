@@ -110,6 +110,17 @@ class RoundEngineTest {
   }
 
   @Test
+  void overloadedRoundReachesTheQueueBeforeTheEngineStops() {
+    client.sendOrders(5);
+    sequencer.gate.setStepLimit(2);
+    runRound();
+    sequencer.engine.deactivate();
+
+    assertThat(sequencer.engine.isActive()).isFalse();
+    assertThat(sequencer.drainOrderIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void closedGateAnswersBusyAndReopens() {
     client.sendOrders(3);
     runRoundWithAllowance(0);

@@ -73,8 +73,8 @@ public final class IngressAgent implements Agent {
           timing.getOpenShare(commands.getField(PREVIOUS_SWEEP_NANOS), cutoffNanos, sweepNanos),
           Math.ceilDiv(limit, sweeper.getActiveLaneCount()));
     }
-    int expiredCount =
-        buffer.readRequests(sweeper, limit, cutoffNanos, commands.getField(COMMIT_NANOS));
+    buffer.selectRequests(sweeper, limit);
+    int expiredCount = buffer.readRequests(cutoffNanos, commands.getField(COMMIT_NANOS));
     requestCount = buffer.getRequestCount();
     return pendingCount - expiredCount - requestCount;
   }

@@ -50,13 +50,18 @@ final class RoundBuffer {
     }
   }
 
+  /** Selects at most {@code limit} swept requests. It leaves the previous round's words intact. */
+  void selectRequests(LaneSweeper sweeper, int limit) {
+    requestCount = sweeper.selectRequests(limit, requests);
+  }
+
   /**
-   * Copies at most {@code limit} swept requests. Leaves out those that are already answered by
-   * {@code cutoffNanos}, and those whose own slack ends before {@code commitNanos}. Returns the
-   * count of requests that were left out.
+   * Copies the selected requests. Leaves out those that are already answered by {@code
+   * cutoffNanos}, and those whose own slack ends before {@code commitNanos}. Returns the count of
+   * requests that were left out.
    */
-  int readRequests(LaneSweeper sweeper, int limit, long cutoffNanos, long commitNanos) {
-    int selectedCount = sweeper.selectRequests(limit, requests);
+  int readRequests(long cutoffNanos, long commitNanos) {
+    int selectedCount = requestCount;
     long end = getOffset(selectedCount);
     prefetchSink = RequestSlots.loadSlots(memory, requests, end);
     end =

@@ -62,6 +62,12 @@ public final class RoundEngine implements Agent {
 
   private long[] heldWords;
 
+  /**
+   * Committed steps of the buffer that are not in the queue yet. Under overload they wait for the
+   * next round's loads of its slots, which hide the cache misses of the queue's stores.
+   */
+  private int unqueuedStepCount;
+
   /** The caller holds the lock of {@code seat}, and has mapped every lane. */
   public RoundEngine(
       ControlBlock control,
@@ -133,6 +139,7 @@ public final class RoundEngine implements Agent {
 
   /** Admits no more requests than the pipeline has in flight. The guards answer from then on. */
   public void deactivate() {
+    queueCommittedSteps();
     isOwner = false;
     if (pipeline == null || !pipeline.isRunning()) {
       seatWriter.releaseLanes();
@@ -198,16 +205,20 @@ public final class RoundEngine implements Agent {
           && pipeline.recordEngineRound(pendingCount, startNanos)
           && isOwner
           && heldStepCount == 0) {
+        queueCommittedSteps();
         pipeline.start(startNanos, decision.getCutoffNanos(), getStepAllowance());
       }
-    } else if (ageNanos > timing.getRefreshAgeNanos()) {
+      return pendingCount;
+    }
+    queueCommittedSteps();
+    if (ageNanos > timing.getRefreshAgeNanos()) {
       commit(startNanos - timing.getIdleAgeNanos(), 0);
       if (startNanos >= nextWarmUpNanos) {
         nextWarmUpNanos = startNanos + WARM_UP_INTERVAL_NANOS;
         warmCaches();
       }
     }
-    return pendingCount;
+    return 0;
   }
 
   @Override
@@ -245,6 +256,7 @@ public final class RoundEngine implements Agent {
   private void runRound(long previousSweepNanos, long startNanos, int pendingCount) {
     int allowance = getStepAllowance();
     if (allowance <= 0) {
+      queueCommittedSteps();
       counters.addBusy(BusyCause.FINALITY, pendingCount);
       commit(startNanos - timing.visibilityNanos(), 0);
       return;
@@ -264,9 +276,10 @@ public final class RoundEngine implements Agent {
               capacity, Math.min(demand, costs.getRequestCapacity(deadlineNanos - startNanos)));
     }
     int limit = Math.min(Math.min(capacity, allowance), pendingCount);
+    buffer.selectRequests(sweeper, limit);
+    queueCommittedSteps();
     int expiredCount =
-        buffer.readRequests(
-            sweeper, limit, cutoffNanos, startNanos + costs.predictRoundNanos(limit));
+        buffer.readRequests(cutoffNanos, startNanos + costs.predictRoundNanos(limit));
     book.stage(buffer.getWords(), 0, buffer.getRequestCount());
     long readNanos = clock.nanoTime();
     applyUntil(readNanos, deadlineNanos);
@@ -280,6 +293,9 @@ public final class RoundEngine implements Agent {
       buffer.recordLatencies(stepCount, decision, boundNanos, counters);
     } else {
       counters.addBusy(BusyCause.ROLLBACK, stepCount);
+    }
+    if (demand == 0) {
+      queueCommittedSteps();
     }
     int shedCount = pendingCount - expiredCount - stepCount;
     counters.recordRound(isWon);
@@ -309,7 +325,8 @@ public final class RoundEngine implements Agent {
 
   /** Returns how many steps both replication and the queue can take now. */
   private int getStepAllowance() {
-    return queue.getStepAllowance(maxRoundSteps, gate.getStepLimit() - book.getLastStep());
+    int freeCount = queue.getStepAllowance(maxRoundSteps, maxRoundSteps) - unqueuedStepCount;
+    return Math.clamp(gate.getStepLimit() - book.getLastStep(), 0, Math.max(freeCount, 0));
   }
 
   /** Commits the last {@code stepCount} steps of the book, or rolls them back. */
@@ -323,22 +340,31 @@ public final class RoundEngine implements Agent {
       return false;
     }
     if (stepCount > 0) {
-      queue.writeEvents(book.getEvents());
       if (book.isPending()) {
+        queue.writeEvents(book.getEvents());
         heldStepCount = stepCount;
         heldWords = buffer.getWords();
       } else {
-        queue.writeSteps(buffer.getWords(), stepCount);
+        unqueuedStepCount = stepCount;
       }
       book.commit();
     }
     return true;
   }
 
+  private void queueCommittedSteps() {
+    if (unqueuedStepCount > 0) {
+      queue.writeEvents(book.getEvents());
+      queue.writeSteps(buffer.getWords(), unqueuedStepCount);
+      unqueuedStepCount = 0;
+    }
+  }
+
   /**
    * Makes time for a full round, by adopting a guard's decision or by shedding the oldest requests.
    */
   private void recoverFromStall(long nowNanos) {
+    queueCommittedSteps();
     decision.reload();
     checkOwnership();
     if (isOwner && nowNanos - decision.getCutoffNanos() > timing.getRefreshAgeNanos()) {
@@ -366,9 +392,11 @@ public final class RoundEngine implements Agent {
   }
 
   private void cancelDisconnectedFirm() {
+    queueCommittedSteps();
     buffer.applyVenueStep(
         StepBatch.packHeader(disconnectedFirm.get(), OrderType.DISCONNECT_CANCEL, 0));
     if (commit(Long.MIN_VALUE, 1)) {
+      queueCommittedSteps();
       disconnectedFirm.set(NO_FIRM);
     }
   }
