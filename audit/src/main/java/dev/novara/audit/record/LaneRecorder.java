@@ -10,14 +10,11 @@ import dev.novara.client.ReplicaFeed;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Offers one lane's share of the load on schedule, and records it. One thread uses it. Bit 0 of the
@@ -25,10 +22,12 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class LaneRecorder {
   private static final int BATCH_SIZE = 16;
-  private static final int GENERATION_OFFSET = 8;
   private static final int MAX_BACKLOG = 4_096;
   private static final long MARKER_PERIOD_NANOS = 10_000_000;
   private static final long MOVE_TIMEOUT_NANOS = 1_500_000_000;
+
+  /** Deleting a lane directory takes milliseconds. */
+  private static final Duration DELETION_TIMEOUT = Duration.ofMillis(500);
 
   private final ClusterFile cluster;
   private final List<Path> laneDirectories;
@@ -180,20 +179,7 @@ final class LaneRecorder {
     return batch.getCount();
   }
 
-  /** Waits until a sequencer or guard has created the lanes, and returns their generation. */
-  private static long waitForGeneration(Path laneDirectory) {
-    Path controlFile = laneDirectory.resolve("control");
-    while (!Files.exists(controlFile)) {
-      LockSupport.parkNanos(10_000_000);
-    }
-    try {
-      return ByteBuffer.wrap(Files.readAllBytes(controlFile)).getLong(GENERATION_OFFSET);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
-  private LaneClient openClient() {
+  private LaneClientOptions createOptions() {
     Venue venue = cluster.getVenue();
     var options =
         new LaneClientOptions()
@@ -205,13 +191,24 @@ final class LaneRecorder {
       options.setCancelOnDisconnect(
           Duration.ofNanos(venue.finalityBoundNanos()).plusMillis(200), firms);
     }
+    return options;
+  }
+
+  private LaneClient openClient() {
     Path laneDirectory = laneDirectories.get(hostIndex);
-    long generation = waitForGeneration(laneDirectory);
-    LaneClient opened = LaneClient.open(laneDirectory, lane, listener, options);
+    LaneOpener.Opened<LaneClient> opened =
+        LaneOpener.openLane(
+            laneDirectory,
+            DELETION_TIMEOUT,
+            () -> LaneClient.open(laneDirectory, lane, listener, createOptions()));
     openNanos = System.nanoTime();
     scheduleNanos = openNanos;
     record.add(
-        Entry.createOpen(openNanos, opened.getNextSequence(), generation, record.getPolledCount()));
-    return opened;
+        Entry.createOpen(
+            openNanos,
+            opened.client().getNextSequence(),
+            opened.generation(),
+            record.getPolledCount()));
+    return opened.client();
   }
 }
