@@ -145,6 +145,19 @@ class OrderBookTest {
   }
 
   @Test
+  void stageRefusesAnUnknownFirmAndChangesNothing() {
+    long hash = book.computeStateHash();
+    for (int firm : new int[] {BookDriver.FIRM_COUNT, 0xFFFF}) {
+      var steps = new StepBatch(1);
+      steps.add(firm, OrderType.LIMIT, BUY, 1, 100, 1, 0);
+      assertThatIllegalStateException()
+          .isThrownBy(() -> book.stage(steps.getWords(), 0, 1))
+          .withMessageContaining("firm " + firm);
+    }
+    assertThat(book.computeStateHash()).isEqualTo(hash);
+  }
+
+  @Test
   void stageAcceptsAnyWordsOfAKnownFirmAndChangesNothing() {
     try (var generator = new FlowGenerator(FlowShape.parse("resting=1e4,mid=1e9,spread=1e7"))) {
       generator.generatePreload();
