@@ -66,6 +66,11 @@ public final class LaneFuzzer {
         .toList();
   }
 
+  /** Loads the classes, so that their instrumentation counts toward no input's timeout. */
+  public static void fuzzerInitialize() {
+    checkLanes(new byte[0]);
+  }
+
   public static void fuzzerTestOneInput(byte[] input) {
     checkLanes(input);
   }
