@@ -74,3 +74,20 @@ burst overloads the recorder itself.
   although three disks are intact. The runbook named only three lost disks, and now names this too. It was not run.
 - On a 64 MiB tmpfs, a sequencer and a guard each exit with 2, name the needed and the available bytes, and leave no
   file. That was run by hand, because it needs a mount.
+
+## Second audit: pipeline, batch calls and the new book
+
+| Check | Outcome |
+|---|---|
+| `--pipeline` with the test for an already answered request removed from `RoundPipeline.matchRound` | 11,399 violations of P2 and P5 in 4 s without faults, so the mode does exercise that race |
+| Data written by 008f268 (616,292 steps, with snapshots), opened by 244e04f | The same feed, book and open orders. The old recorder, market maker and C client work against the new sequencer. |
+| `replay --offline` of 12 random files of 500,000 rows, each at two capacities, on both commits | Byte-identical |
+| `bin/fuzz LaneFuzzer 180` | 21,059 inputs, no finding |
+| 13 planted bugs in the book | Nine failed a test and two made the tests hang. Two survived, and now have tests: no flush of pending totals before a release (it leaks trie nodes), and no limit of the unlink queue on passive steps. |
+
+Two runs failed for causes in the test tools. Seed 3018 deleted the lane directory during `LaneClient.open`, which throws
+as documented; the recorder now retries if that generation is gone. Jazzer spent 11 s instrumenting classes inside the
+first input's 10 s timeout on a loaded host; `LaneFuzzer` now loads them before.
+
+A truncated lane loses its own responses, so its record is ignored rather than checked with exceptions. In those seeds
+an unclaimed malformed step is also permitted, because the log does not name its lane.
