@@ -5,7 +5,7 @@
 The book has one writer, so its time per step limits the whole system. The target was 25 ns a step
 with undo at 100,000 resting orders, and 5 times exchange-core's book. It must also cover the whole
 price and id ranges without a quadratic input or an unbounded call. **Both speed targets were
-missed**: 44-73 ns, and a median of 4.1 times.
+missed**: 44-73 ns, and a median of 4.1 times. [book-loop.md](book-loop.md) continues this entry.
 
 ## Method
 

@@ -32,8 +32,9 @@ are worth 0.4% of requests. The goal of 1 in 100,000 in total was missed; the be
 
 `late_other` is 3-9 in 100,000 with the forecast off, against a target of 1. A response counts as a host freeze only if
 two witnesses stay stalled for as long as it is late, and a witness often resumes before the first responder. I take
-that to be most of `late_other`, but did not verify it response by response. A guard margin of 450 or 650 ns made no
+that to be most of `late_other`, and [benchmark-measurement.md](benchmark-measurement.md) confirms that. A guard margin of 450 or 650 ns made no
 difference (1,196-1,984 against 1,631-2,433), so the guard's own speed is not the cause.
 
-A stall counts only if it is longer than the bound. At a 50 µs bound the forecast therefore learns nothing, and
-overloaded rounds, which use the whole bound, had 0.37% late.
+At first a stall counted only if it was longer than the bound. At a 50 µs bound the forecast therefore learned nothing,
+and overloaded rounds, which use the whole bound, had 341,000-523,000 late responses in 80M. Counting every stall over
+5 µs gave 4-3,294, for 2.4% refused.

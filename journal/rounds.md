@@ -3,7 +3,8 @@
 ## Problem
 
 The goal was 40M applied requests a second under a 5 µs bound, and the first target 10M. **Both were missed:** the
-cluster applies 4.3-6.2M. This entry says where the time goes and what was tried.
+cluster applies 3.3-7.9M. This entry says where the time goes and what was tried. [book-loop.md](book-loop.md) and
+[topologies.md](topologies.md) continue it for the book and for more threads.
 
 ## Baseline
 
@@ -77,10 +78,50 @@ The ingress threads were a throwaway prototype with a fixed round length, tuned 
 committed. They remove about 0.6 µs from the round but add two cross-die transfers and a second wait to each
 request, which comes out of the same 5 µs.
 
-Not built, with estimates from the model: an egress and commit thread (up to +50% if every hop costs its minimum,
-which the ingress prototype did not reach; it needs partial commits in the book); tags instead of tails (saves one
-0.2 µs miss, but 98 more loads do not fit in the reorder buffer); a sweep that overlaps matching (three rounds of
-latency instead of two); two commits a round, by age (+7-10%).
+Estimates from the model at that time were: an egress and commit thread, up to +50%; tags instead of tails, one 0.2 µs
+miss fewer; a sweep that overlaps matching, three rounds of latency instead of two. All three were then built, and none
+wins at 5 µs: see [topologies.md](topologies.md). Two commits a round, by age (+7-10% by the model), was not built.
 
-At a 50 µs bound, where `O` hardly matters, goodput is still 6.3M/s. So `c` is the limit, and about three quarters of
-it is the book. The next step is a book with fewer cold lines per order, or a core with a cache of its own.
+## Second pass
+
+At a 50 µs bound, where `O` hardly matters, goodput was still 6.3M/s, so the book came first. Then the round's own loops:
+
+| Commit | Runs | Goodput | BUSY | Late responses | Of them `late_other` | Maximum |
+|---|---|---|---|---|---|---|
+| `3bd75c6` (`baseline`) | 3 | 4.38, 2.81, 4.01M/s | 89-93% | 63,938-71,059 | 5,360-7,577 | 66-451 µs |
+| `008f268` (before this pass) | 3 | 4.46, 3.89, 4.38M/s | 89-90% | 1,403-5,049 | 552-2,348 | 52-64 µs |
+| `244e04f` | 6 | 6.23, 7.90, 3.32, 4.98, 5.73, 5.26M/s | 80-90% | 1,158-6,618 | 483-3,971 | 50-130 µs |
+
+The medians rose by 37% over the baseline and 26% over `008f268`, but the ranges overlap. The generator changed too.
+`steady.toml` applied 87% and 94% against 69% twice. The cost: at 100 requests/s the median response is about 0.4 µs
+slower (2.5-3.3 against 2.2-3.0 µs), with the same BUSY share. Keeping the levels near the spread cached did not help.
+
+Gains of single changes, from variants that alternate inside one run of the round engine, over six processes:
+
+| Change | Gain |
+|---|---|
+| The level cache, and each loop as a small static method that is compiled alone (`6b84dfe`, `0d49786`) | -6 to +23% in six pairs of separate runs; the copy fell from about 95 to 50 instructions |
+| Planning to end 200 ns before the deadline, without a second clock read in short rounds | +2 to +6%; lost rounds fell from 3-7% to 1-2% |
+| Queueing an overloaded round's steps just before the next round loads its slots (`244e04f`) | +4 to +7% |
+
+| What lost | Result |
+|---|---|
+| Loading the tails once to prefetch them, and again to store them | -15 to -30%: busy clients take the lines back in between |
+| A store instead of a load to prefetch the slots | 0 to -5% |
+| Claiming the queue's lines with stores before the slots' or the book's loads | -1%; -1 to -7% |
+| Queueing every 60 or 200 steps | -1 to -6% |
+| Unlinking tombstones in the next round as well | No more than the deferred queue alone |
+| Reading 20% or 50% more requests than are predicted to fit, or 14% fewer | 0%; -4 to -7%; -2% |
+| A cutoff that trails by at least 450 or 900 ns instead of 675 | -1%; -2% |
+| Demand headroom 1 or 2 instead of 1.5; 8 fair turns instead of 4 | -5%; 0%; +1% |
+| Reusing the commit's clock read as the next round's start | -1% |
+| Default deoptimization limits | No difference in six pairs of runs |
+
+**Moving the round thread.** Its rate is about 5M/s on some virtual CPUs and 9-11M/s on others, and that changes every
+few hundred milliseconds; a busy sibling thread on the host is the likely cause. A controller probed CPUs for 3 ms each and
+swapped the round thread with another spinning thread. In six cluster runs the best of the sequencer's three CPUs gained
+-1 to +10%, and the best of six 0 to +11%. That did not pay for pauses on hosts with equal cores, so it stayed a script
+and was not committed.
+
+What remains is about 2.4 µs of fixed cost in a round of 3.4 µs, of which 1.2 µs are four dependent misses. A copy of the
+newest request in the tail's line would save one of them only in rounds in which no lane has two requests.
