@@ -63,9 +63,19 @@ on the heap would stop a replica's voting thread.
 ## What it cost
 
 A step that creates a level first fails in the loop. In the same runs, wide prices became slower alone: by 10-25% at a mean
-spread of 10,000 ticks, and by 5-20% at 5 million. In the cluster, `wide_prices.toml` gave 1.3-3.2M/s in eight runs, against
-1.35M/s in one earlier run; its prefetch has fewer dependent passes. It remains the worst workload. Each order there
-creates and later frees two trie nodes, which takes about six cold lines.
+spread of 10,000 ticks, and by 5-20% at 5 million. **In the cluster no gain on `wide_prices.toml` is shown.** Four alternating runs
+gave these M/s:
+
+| `008f268` | `0d49786` | `244e04f` |
+|---|---|---|
+| 1.54, 1.18, 0.78, 0.99 | 2.16, 1.37, 1.59, 1.81 | 0.88, 1.63, 0.94, 1.50 |
+
+The middle commit looks better, and seven other runs near it gave 1.3-3.2M/s. I did not find why. On wide prices, the
+smaller hash table makes no difference to the book alone, and the deferred queue gains 2-7% within one run. In two of
+those seven runs the slowest response took 2.0 and 2.9 ms. That is unexplained too, and did not recur in 17 runs of `244e04f`.
+
+Each order there creates and later frees two trie nodes, which takes about six cold lines. Merged prefetch passes did not
+change that; it needs a structure with one node for an isolated price.
 
 ## Not built
 
