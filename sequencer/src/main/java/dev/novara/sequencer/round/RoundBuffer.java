@@ -9,6 +9,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
+import java.util.Objects;
 
 /**
  * The private copy of one round's requests. Each is read from its slot once, validated, applied to
@@ -88,6 +89,8 @@ final class RoundBuffer {
 
   /** Answers the first {@code count} requests with {@link OrderBook#copyResults copied} results. */
   void writeResponses(long[] copiedResults, int count, long committedStep, int epoch) {
+    // A later entry holds a stale or null slot address, which the loop would not notice.
+    Objects.checkIndex(count, requestCount + 1);
     RequestSlots.writeResponses(
         memory, requests, getOffset(count), copiedResults, appliedCounts, committedStep, epoch);
   }
