@@ -12,7 +12,7 @@ import dev.novara.protocol.StepBatch;
  * Hashes the ids of staged steps, and loads the cache lines that the steps will use. Java has no
  * prefetch instruction, and a load that misses blocks retirement. Each pass is therefore a loop of
  * a few instructions without data-dependent branches, so that all its misses fit in the reorder
- * buffer and overlap. A pass follows one more reference than the pass before it.
+ * buffer and overlap.
  */
 final class Prefetcher {
   // Sets of types. Type 0 is the highest bit.
