@@ -61,12 +61,32 @@ public final class OrderRequest {
     return this;
   }
 
+  /** Makes the venue reject this replace, and keep its target, if it would trade. */
+  public OrderRequest enablePostOnly() {
+    return enableReplaceOption(OrderFlags.POST_ONLY);
+  }
+
+  /** Limits this replace's quantity to what its target still has, so that no fill is reopened. */
+  public OrderRequest enableKeepQuantity() {
+    return enableReplaceOption(OrderFlags.KEEP_QUANTITY);
+  }
+
   /** Asks for BUSY unless it can be applied within {@code slackNanos}; 0 is the venue's bound. */
   public OrderRequest setSlackNanos(int slackNanos) {
     if (slackNanos < 0) {
       throw new IllegalArgumentException("slackNanos must not be negative, but is " + slackNanos);
     }
     this.slackNanos = slackNanos;
+    return this;
+  }
+
+  private OrderRequest enableReplaceOption(int flag) {
+    int type = StepBatch.unpackType(header);
+    if (type != OrderType.REPLACE) {
+      throw new IllegalStateException(
+          "the option requires a REPLACE, but the request is a " + RequestType.fromCode(type));
+    }
+    header |= StepBatch.packHeader(0, 0, flag);
     return this;
   }
 

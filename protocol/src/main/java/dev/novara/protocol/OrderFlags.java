@@ -8,7 +8,17 @@ public final class OrderFlags {
   /** Cancels the firm's own resting order instead of trading with it. */
   public static final int SELF_TRADE_PREVENTION = 2;
 
+  /** Rejects a replace that would trade, and leaves its target in the book. */
+  public static final int POST_ONLY = 4;
+
+  /** Limits a replace's quantity to the quantity that its target still has. */
+  public static final int KEEP_QUANTITY = 8;
+
+  /** The flags that are valid for all types. */
   public static final int ALL = SELL | SELF_TRADE_PREVENTION;
+
+  /** The flags that are valid only for {@link OrderType#REPLACE}. */
+  public static final int REPLACE_OPTIONS = POST_ONLY | KEEP_QUANTITY;
 
   private OrderFlags() {}
 }

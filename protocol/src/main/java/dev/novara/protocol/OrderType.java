@@ -23,5 +23,8 @@ public final class OrderType {
   /** A mass cancel that the venue issues. It uses no client order id. Clients cannot send it. */
   public static final int DISCONNECT_CANCEL = 10;
 
+  /** A change of the venue's rules: see {@link ControlKind}. Clients cannot send it. */
+  public static final int CONTROL = 11;
+
   private OrderType() {}
 }

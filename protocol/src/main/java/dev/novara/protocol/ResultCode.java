@@ -24,6 +24,13 @@ public final class ResultCode {
   public static final int INVALID_FLAGS = 15;
   public static final int INVALID_ID = 16;
   public static final int INVALID_FIRM = 17;
+  public static final int HALTED = 18;
+  public static final int FIRM_SUSPENDED = 19;
+  public static final int QUANTITY_LIMIT = 20;
+  public static final int NOTIONAL_LIMIT = 21;
+  public static final int RESTING_ORDER_LIMIT = 22;
+  public static final int RATE_LIMIT = 23;
+  public static final int PRICE_BAND = 24;
 
   private ResultCode() {}
 

@@ -1,0 +1,57 @@
+package dev.novara.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an {@link OrderType#CONTROL} step does. The step's price field holds {@link #getCode}, its
+ * firm field the subject or 0, and its client order id 0. Unused operands are 0.
+ */
+public enum ControlKind {
+  /** Rejects new orders and replaces of all firms. */
+  HALT(1),
+  /** Ends a halt. */
+  RESUME(2),
+  /** Creates the firm, on lane {@code firm % laneCount}. */
+  ADD_FIRM(3),
+  /** Cancels the firm's orders, and rejects its new orders and replaces. */
+  SUSPEND_FIRM(4),
+  /** Ends a suspension. */
+  RESUME_FIRM(5),
+  /** Cancels the firm's orders. */
+  CANCEL_ALL(6),
+  /** Cancels the firm's orders, and sets its last applied client order id to 0. */
+  RESET_IDS(7),
+  /** Sets the firm's {@link VenueLimit} with the code in the quantity field to the target field. */
+  SET_FIRM_LIMIT(8),
+  /** Sets a {@link VenueLimit} of the venue, or its default for all firms, in the same way. */
+  SET_VENUE_LIMIT(9),
+  /** Sets the firm's disconnect timeout to the target field, in ns. 0 ends the registration. */
+  SET_CANCEL_ON_DISCONNECT(10);
+
+  private static final ControlKind[] VALUES = values();
+
+  private final int code;
+
+  ControlKind(int code) {
+    this.code = code;
+  }
+
+  /** Returns the kind with {@code code}, or null. */
+  public static @Nullable ControlKind findByCode(int code) {
+    return code >= 1 && code <= VALUES.length ? VALUES[code - 1] : null;
+  }
+
+  public int getCode() {
+    return code;
+  }
+
+  /** Returns whether the step's firm field names a firm. */
+  public boolean hasFirm() {
+    return this != HALT && this != RESUME && this != SET_VENUE_LIMIT;
+  }
+
+  /** Returns whether the step removes the firm's resting orders, as a mass cancel does. */
+  public boolean cancelsOrders() {
+    return this == SUSPEND_FIRM || this == CANCEL_ALL || this == RESET_IDS;
+  }
+}
