@@ -179,6 +179,18 @@ final class Election {
     return donorIndex;
   }
 
+  /**
+   * Returns the id of the won epoch. An epoch number is granted twice only by replicas that lost
+   * their promises, and so have restarted with other random boot ids.
+   */
+  int computeEpochId() {
+    long hash = epoch;
+    for (Ballot ballot : ballots) {
+      hash = 31 * hash + ballot.bootId;
+    }
+    return Long.hashCode(hash);
+  }
+
   LogSummary findHighestLog() {
     return ballots[findDonorIndex()].log;
   }

@@ -37,7 +37,7 @@ public final class LogTail {
     }
     cursor.advanceTo(block);
     if (block.isEpochStart()) {
-      history = history.withEpoch(block.getEpoch(), block.getFirstStep(), block.getBlockIndex());
+      history = history.withEntry(block.getEpochEntry());
     }
     return true;
   }

@@ -232,7 +232,8 @@ public final class Proposer {
   private void appendEpochStart() {
     var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(0)]);
     epochStartEncoder.getCursor().setPosition(tail.getPosition());
-    epochStartEncoder.encodeEpochStart(epoch, settings.venue(), buffer, 0);
+    int epochId = requireNonNull(replicator).getEpochId();
+    epochStartEncoder.encodeEpochStart(epoch, epochId, settings.venue(), buffer, 0);
     log.appendUnapplied(new BlockHeader().wrap(buffer, 0), cycleNanos);
   }
 
@@ -366,6 +367,16 @@ public final class Proposer {
   /** Returns whether requests may be admitted. */
   public boolean isServing() {
     return role == Role.ACTIVE && isEpochStartFinal() && hasSyncedQuorum();
+  }
+
+  /**
+   * Returns whether the log's final position is that of a running venue. After a restart it can be
+   * any earlier one, until this sequencer serves or hears from the replicas of one that does.
+   */
+  public boolean isFinalPositionCurrent() {
+    return isServing()
+        || (monitor.getFollowingCount() >= Limits.QUORUM_SIZE
+            && log.getFinalHistory().getLastEpoch() == getHighestEpoch());
   }
 
   LogFetcher getFetcher() {

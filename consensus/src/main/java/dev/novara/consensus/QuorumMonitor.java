@@ -1,5 +1,6 @@
 package dev.novara.consensus;
 
+import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.protocol.Limits;
 
 /** Counts the replicas that could vote, and explains in the log why a sequencer has to wait. */
@@ -10,6 +11,7 @@ final class QuorumMonitor {
   private final ElectionQuorum quorum = new ElectionQuorum();
   private final BackOffTimer waitingTimer;
   private int syncedCount;
+  private int followingCount;
   private long electionUnneededNanos;
   private boolean isElectionRequired;
 
@@ -23,11 +25,14 @@ final class QuorumMonitor {
   void update(long nowNanos, boolean isEpochStartFinal) {
     quorum.clear();
     int fullDiskCount = 0;
+    followingCount = 0;
     for (ReplicaSession session : sessions) {
       if (session.isPresent(nowNanos) && session.isDiskFull()) {
         fullDiskCount++;
       } else if (session.isPresent(nowNanos)) {
         quorum.add(session.getState());
+        followingCount +=
+            session.getState() == ReplicaState.SYNCED && !session.isPreVoteGiven() ? 1 : 0;
       }
     }
     syncedCount = quorum.getSyncedCount();
@@ -47,6 +52,11 @@ final class QuorumMonitor {
 
   int getSyncedCount() {
     return syncedCount;
+  }
+
+  /** Returns the count of synced replicas that hear an active sequencer. */
+  int getFollowingCount() {
+    return followingCount;
   }
 
   /** Returns whether too few replicas are synced to vote, but enough are present to elect. */

@@ -89,12 +89,21 @@ final class Replicator {
     this.epoch = epoch;
     tail = log.getTail();
     epochStartIndex = adopted.lastBlockIndex() + 1;
-    history = adopted.history().withEpoch(epoch, adopted.lastStep() + 1, epochStartIndex);
+    history =
+        adopted
+            .history()
+            .withEntry(
+                new EpochHistory.Entry(
+                    epoch, adopted.lastStep() + 1, epochStartIndex, election.computeEpochId()));
     finalBlockIndex = log.getFinalBlockIndex();
     finalStep = log.getFinalStep();
     progressNanos = nowNanos;
     rateNanos = nowNanos;
     ratePosition = tail.getBlocks().getEndPosition();
+  }
+
+  int getEpochId() {
+    return history.entries().getLast().id();
   }
 
   void onVote(ReplicaSession session, VoteDecoder vote, long nowNanos) {

@@ -9,18 +9,25 @@ import org.agrona.MutableDirectBuffer;
 
 /**
  * The immutable list of a log's epoch-start blocks. Its encoding is a 32-bit entry count, then
- * epoch (32 bits), first step and first block index (64 bits each) per entry, little-endian.
+ * epoch (32 bits), first step and first block index (64 bits each) per entry, little-endian. If the
+ * count's highest bit is set, each entry ends with its id (32 bits); otherwise all ids are 0.
  */
 public record EpochHistory(List<Entry> entries) {
   public static final EpochHistory EMPTY = new EpochHistory(List.of());
   private static final int ENTRY_BYTES = 20;
+  private static final int HAS_IDS_FLAG = 1 << 31;
 
-  /** An epoch that applied no step has the same {@code firstStep} as its successor. */
-  public record Entry(int epoch, long firstStep, long firstBlockIndex) {}
+  /**
+   * An epoch that applied no step has the same {@code firstStep} as its successor.
+   *
+   * @param id distinguishes epochs that agree in the other fields, as they can after a restore from
+   *     backup; 0 in a log of format version 1
+   */
+  public record Entry(int epoch, long firstStep, long firstBlockIndex, int id) {}
 
   public EpochHistory {
     entries = List.copyOf(entries);
-    Entry previous = new Entry(0, 1, 0);
+    Entry previous = new Entry(0, 1, 0, 0);
     for (Entry entry : entries) {
       if (entry.epoch <= previous.epoch
           || entry.firstStep < previous.firstStep
@@ -33,37 +40,44 @@ public record EpochHistory(List<Entry> entries) {
 
   /** Decodes untrusted input from at most {@code length} bytes. */
   public static EpochHistory decode(DirectBuffer buffer, int offset, int length) {
-    int count = length < Integer.BYTES ? -1 : buffer.getInt(offset, LITTLE_ENDIAN);
-    if (count < 0 || count > (length - Integer.BYTES) / ENTRY_BYTES) {
+    int countWord = length < Integer.BYTES ? -1 : buffer.getInt(offset, LITTLE_ENDIAN);
+    boolean hasIds = (countWord & HAS_IDS_FLAG) != 0;
+    int count = countWord & ~HAS_IDS_FLAG;
+    if (count > (length - Integer.BYTES) / getEntryBytes(hasIds)) {
       throw new MalformedDataException("epoch history does not fit in " + length + " bytes");
     }
     var entries = new ArrayList<Entry>(count);
     for (int index = 0; index < count; index++) {
-      int position = offset + Integer.BYTES + index * ENTRY_BYTES;
+      int position = offset + Integer.BYTES + index * getEntryBytes(hasIds);
       entries.add(
           new Entry(
               buffer.getInt(position, LITTLE_ENDIAN),
               buffer.getLong(position + 4, LITTLE_ENDIAN),
-              buffer.getLong(position + 12, LITTLE_ENDIAN)));
+              buffer.getLong(position + 12, LITTLE_ENDIAN),
+              hasIds ? buffer.getInt(position + ENTRY_BYTES, LITTLE_ENDIAN) : 0));
     }
     return new EpochHistory(entries);
   }
 
   /** Returns the encoded length. */
   public int encode(MutableDirectBuffer buffer, int offset) {
-    buffer.putInt(offset, entries.size(), LITTLE_ENDIAN);
+    boolean hasIds = hasIds();
+    buffer.putInt(offset, entries.size() | (hasIds ? HAS_IDS_FLAG : 0), LITTLE_ENDIAN);
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
-      int position = offset + Integer.BYTES + index * ENTRY_BYTES;
+      int position = offset + Integer.BYTES + index * getEntryBytes(hasIds);
       buffer.putInt(position, entry.epoch, LITTLE_ENDIAN);
       buffer.putLong(position + 4, entry.firstStep, LITTLE_ENDIAN);
       buffer.putLong(position + 12, entry.firstBlockIndex, LITTLE_ENDIAN);
+      if (hasIds) {
+        buffer.putInt(position + ENTRY_BYTES, entry.id, LITTLE_ENDIAN);
+      }
     }
     return getEncodedLength();
   }
 
   public int getEncodedLength() {
-    return Integer.BYTES + entries.size() * ENTRY_BYTES;
+    return Integer.BYTES + entries.size() * getEntryBytes(hasIds());
   }
 
   /** Returns 0 for an empty history. */
@@ -71,10 +85,14 @@ public record EpochHistory(List<Entry> entries) {
     return entries.isEmpty() ? 0 : entries.getLast().epoch;
   }
 
-  /** Returns this history with one more entry. */
+  /** Returns this history with one more entry, whose id is 0. */
   public EpochHistory withEpoch(int epoch, long firstStep, long firstBlockIndex) {
+    return withEntry(new Entry(epoch, firstStep, firstBlockIndex, 0));
+  }
+
+  public EpochHistory withEntry(Entry entry) {
     var extended = new ArrayList<>(entries);
-    extended.add(new Entry(epoch, firstStep, firstBlockIndex));
+    extended.add(entry);
     return new EpochHistory(extended);
   }
 
@@ -114,6 +132,14 @@ public record EpochHistory(List<Entry> entries) {
     }
     return Math.min(
         getEndOfEntries(count, lastBlockIndex), other.getEndOfEntries(count, otherLastBlockIndex));
+  }
+
+  private boolean hasIds() {
+    return entries.stream().anyMatch(entry -> entry.id != 0);
+  }
+
+  private static int getEntryBytes(boolean hasIds) {
+    return ENTRY_BYTES + (hasIds ? Integer.BYTES : 0);
   }
 
   private long getEndOfEntries(int count, long lastBlockIndex) {

@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-class EpochHistoryTest {
+final class EpochHistoryTest {
   // Epoch 3 applied no step.
   private static final EpochHistory HISTORY =
       EpochHistory.EMPTY.withEpoch(1, 1, 1).withEpoch(3, 50, 10).withEpoch(4, 50, 11);
@@ -38,5 +38,14 @@ class EpochHistoryTest {
     buffer.putByte(4, (byte) 3);
     assertThatThrownBy(() -> EpochHistory.decode(buffer, 0, length))
         .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void epochsThatDifferOnlyInTheirIdShareNoBlock() {
+    EpochHistory original = HISTORY.withEntry(new EpochHistory.Entry(5, 60, 15, -7));
+    EpochHistory restored = HISTORY.withEntry(new EpochHistory.Entry(5, 60, 15, 8));
+    assertThat(original.findLastCommonBlock(20, restored, 20)).isEqualTo(14);
+    var buffer = new UnsafeBuffer(new byte[original.getEncodedLength()]);
+    assertThat(EpochHistory.decode(buffer, 0, original.encode(buffer, 0))).isEqualTo(original);
   }
 }

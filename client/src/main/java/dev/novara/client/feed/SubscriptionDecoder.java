@@ -138,7 +138,8 @@ final class SubscriptionDecoder {
         new EpochHistory.Entry(
             buffer.getInt(offset + FeedMessages.EPOCH_NUMBER_OFFSET, LITTLE_ENDIAN),
             buffer.getLong(offset + STEP_OFFSET, LITTLE_ENDIAN),
-            buffer.getLong(offset + FeedMessages.EPOCH_BLOCK_OFFSET, LITTLE_ENDIAN)));
+            buffer.getLong(offset + FeedMessages.EPOCH_BLOCK_OFFSET, LITTLE_ENDIAN),
+            buffer.getInt(offset + FeedMessages.EPOCH_ID_OFFSET, LITTLE_ENDIAN)));
   }
 
   private void validateRecords(DirectBuffer buffer, int offset, int length) {

@@ -58,8 +58,8 @@ public final class BlockDecoder {
 
   /** Returns the settings that an epoch-start block records. */
   public static VenueSettings decodeVenueSettings(BlockHeader block) {
-    if (!block.isEpochStart()
-        || block.getLength() != BlockHeader.BYTES + BlockEncoder.EPOCH_START_PAYLOAD_BYTES) {
+    int idBytes = block.getLength() - BlockHeader.BYTES - BlockEncoder.EPOCH_START_PAYLOAD_BYTES;
+    if (!block.isEpochStart() || (idBytes != 0 && idBytes != Integer.BYTES)) {
       throw new MalformedDataException(
           "block " + block.getBlockIndex() + " holds no venue settings");
     }

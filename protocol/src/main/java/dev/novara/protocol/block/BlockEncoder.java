@@ -50,9 +50,15 @@ public final class BlockEncoder {
     return cursor;
   }
 
-  /** Encodes the block that begins {@code epoch}, and returns its length. */
+  /** Encodes the block that begins {@code epoch} with the id 0, and returns its length. */
   public int encodeEpochStart(
       int epoch, VenueSettings venue, MutableDirectBuffer buffer, int offset) {
+    return encodeEpochStart(epoch, 0, venue, buffer, offset);
+  }
+
+  /** Encodes the block that begins {@code epoch}, and returns its length. */
+  public int encodeEpochStart(
+      int epoch, int epochId, VenueSettings venue, MutableDirectBuffer buffer, int offset) {
     if (epoch <= cursor.getEpoch()) {
       throw new IllegalArgumentException(
           "epoch " + epoch + " must exceed the last epoch " + cursor.getEpoch());
@@ -62,8 +68,9 @@ public final class BlockEncoder {
     buffer.putInt(payloadOffset, venue.laneCount(), LITTLE_ENDIAN);
     buffer.putInt(payloadOffset + 4, venue.firmCount(), LITTLE_ENDIAN);
     buffer.putInt(payloadOffset + 8, venue.bookCapacity(), LITTLE_ENDIAN);
-    return sealBlock(
-        BlockHeader.KIND_EPOCH_START, epoch, 0, EPOCH_START_PAYLOAD_BYTES, buffer, offset);
+    buffer.putInt(payloadOffset + EPOCH_START_PAYLOAD_BYTES, epochId, LITTLE_ENDIAN);
+    int payloadBytes = EPOCH_START_PAYLOAD_BYTES + (epochId == 0 ? 0 : Integer.BYTES);
+    return sealBlock(BlockHeader.KIND_EPOCH_START, epoch, 0, payloadBytes, buffer, offset);
   }
 
   /** Encodes {@code stepCount} steps, possibly 0, and returns the block's length. */

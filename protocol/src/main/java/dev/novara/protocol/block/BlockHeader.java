@@ -3,6 +3,7 @@ package dev.novara.protocol.block;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.novara.protocol.EpochHistory;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -33,7 +34,7 @@ public final class BlockHeader {
   /** Holds zero or more steps of the previous block's epoch. */
   public static final int KIND_STEPS = 1;
 
-  /** Begins an epoch. Holds the venue settings and no step. */
+  /** Begins an epoch. Holds the venue settings, the epoch id unless it is 0, and no step. */
   public static final int KIND_EPOCH_START = 2;
 
   public static final int CHECKSUM_OFFSET = 0;
@@ -128,6 +129,16 @@ public final class BlockHeader {
 
   public BlockHash getPreviousHash() {
     return BlockHash.decode(buffer, offset + PREVIOUS_HASH_OFFSET);
+  }
+
+  /** Returns the history entry of an epoch-start block. */
+  public EpochHistory.Entry getEpochEntry() {
+    int idOffset = BYTES + BlockEncoder.EPOCH_START_PAYLOAD_BYTES;
+    int id =
+        getLength() >= idOffset + Integer.BYTES
+            ? buffer.getInt(offset + idOffset, LITTLE_ENDIAN)
+            : 0;
+    return new EpochHistory.Entry(getEpoch(), getFirstStep(), getBlockIndex(), id);
   }
 
   /** Returns the end of the log prefix that ends with this block. */

@@ -47,7 +47,8 @@ public final class FeedMessages {
   public static final int RECORDS_OFFSET = 16;
   public static final int EPOCH_BLOCK_OFFSET = 16;
   public static final int EPOCH_NUMBER_OFFSET = 24;
-  public static final int EPOCH_BYTES = 28;
+  public static final int EPOCH_ID_OFFSET = 28;
+  public static final int EPOCH_BYTES = 32;
 
   private FeedMessages() {}
 

@@ -151,6 +151,7 @@ final class Subscription {
       buffer.putLong(STEP_OFFSET, entry.firstStep(), LITTLE_ENDIAN);
       buffer.putLong(FeedMessages.EPOCH_BLOCK_OFFSET, entry.firstBlockIndex(), LITTLE_ENDIAN);
       buffer.putInt(FeedMessages.EPOCH_NUMBER_OFFSET, entry.epoch(), LITTLE_ENDIAN);
+      buffer.putInt(FeedMessages.EPOCH_ID_OFFSET, entry.id(), LITTLE_ENDIAN);
       sentFinalStep = -1;
       if (!sender.sendMessage(FeedMessages.EPOCH, 0, requestId, FeedMessages.EPOCH_BYTES)) {
         return 0;

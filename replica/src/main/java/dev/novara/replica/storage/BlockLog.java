@@ -92,7 +92,7 @@ public final class BlockLog {
                 + appendedCursor.getPosition());
       }
       if (block.isEpochStart()) {
-        history = history.withEpoch(block.getEpoch(), block.getFirstStep(), block.getBlockIndex());
+        history = history.withEntry(block.getEpochEntry());
       }
       openGroup.add(buffer, offset, length);
       appendedCursor.advanceTo(block);

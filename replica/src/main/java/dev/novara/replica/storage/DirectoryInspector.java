@@ -81,8 +81,7 @@ final class DirectoryInspector implements StoredLog.Visitor {
     }
     decoder.decodeSteps(block, steps);
     if (block.isEpochStart()) {
-      epochs.add(
-          new EpochHistory.Entry(block.getEpoch(), block.getFirstStep(), block.getBlockIndex()));
+      epochs.add(block.getEpochEntry());
     }
     blockCount++;
     stepCount += block.getStepCount();

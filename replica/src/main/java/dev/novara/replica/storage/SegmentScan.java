@@ -50,7 +50,7 @@ record SegmentScan(LogPrefix end, RecoveryReport report) {
       }
       cursor.advanceTo(block);
       if (block.isEpochStart()) {
-        history = history.withEpoch(block.getEpoch(), block.getFirstStep(), block.getBlockIndex());
+        history = history.withEntry(block.getEpochEntry());
       }
     }
     return new LogPrefix(cursor.getPosition(), history);

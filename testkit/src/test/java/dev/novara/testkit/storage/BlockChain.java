@@ -147,7 +147,7 @@ final class BlockChain {
     EpochHistory history = EpochHistory.EMPTY;
     for (BlockHeader block : blocks) {
       if (block.isEpochStart()) {
-        history = history.withEpoch(block.getEpoch(), block.getFirstStep(), block.getBlockIndex());
+        history = history.withEntry(block.getEpochEntry());
       }
     }
     return new LogPrefix(
