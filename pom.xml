@@ -3,19 +3,22 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.novara</groupId>
   <artifactId>novara-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
 
   <modules>
+    <module>runtime</module>
     <module>protocol</module>
     <module>book</module>
     <module>consensus</module>
     <module>client</module>
     <module>sequencer</module>
     <module>replica</module>
-    <module>testkit</module>
     <module>cli</module>
+    <module>bench</module>
+    <module>simulator</module>
     <module>audit</module>
+    <module>distribution</module>
   </modules>
 
   <properties>
@@ -63,6 +66,17 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
+        <executions>
+          <!-- Other modules resolve the test jar even when tests are skipped. -->
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -4,11 +4,11 @@
   <parent>
     <groupId>dev.novara</groupId>
     <artifactId>novara-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>novara-audit</artifactId>
 
-  <!-- The client is the only Novara dependency, so no check can use the product's book or testkit. -->
+  <!-- The client is the only Novara dependency, so no check can use the product's book or benchmark. -->
   <dependencies>
     <dependency>
       <groupId>dev.novara</groupId>
@@ -26,4 +26,8 @@
       <version>2.22.4</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <finalName>novara-audit</finalName>
+  </build>
 </project>

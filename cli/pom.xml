@@ -4,14 +4,24 @@
   <parent>
     <groupId>dev.novara</groupId>
     <artifactId>novara-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>novara-cli</artifactId>
 
   <dependencies>
     <dependency>
       <groupId>dev.novara</groupId>
-      <artifactId>novara-testkit</artifactId>
+      <artifactId>novara-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-sequencer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-replica</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -35,10 +45,9 @@
       <version>1.10.0</version>
     </dependency>
     <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>2.2.2</version>
     </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>
@@ -47,49 +56,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <properties>
-    <distribution.format>dir</distribution.format>
-    <distribution.name>distribution</distribution.name>
-  </properties>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.7.1</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-            <configuration>
-              <descriptors>
-                <descriptor>src/assembly/distribution.xml</descriptor>
-              </descriptors>
-              <formats>
-                <format>${distribution.format}</format>
-              </formats>
-              <finalName>${distribution.name}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
-
-  <profiles>
-    <!-- Writes target/novara-VERSION.tar.gz. -->
-    <profile>
-      <id>archive</id>
-      <properties>
-        <distribution.format>tar.gz</distribution.format>
-        <distribution.name>novara-${project.version}</distribution.name>
-      </properties>
-    </profile>
-  </profiles>
 </project>

@@ -1,13 +1,13 @@
 package dev.novara.cli;
 
 import dev.novara.cli.config.ClusterFile;
+import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
 import dev.novara.cli.launch.ChildProcess;
 import dev.novara.cli.launch.ClusterFormatter;
 import dev.novara.cli.launch.LocalCluster;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
-import dev.novara.testkit.ClusterControl.Member;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,13 +1,13 @@
 package dev.novara.cli;
 
 import dev.novara.cli.config.Members;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.launch.ClusterFormatter;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.Principal;
-import dev.novara.testkit.ClusterControl.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.novara.cli;
 
+import dev.novara.cli.config.Role;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.sequencer.round.GuardProcess;
-import dev.novara.testkit.ClusterControl.Role;
 import picocli.CommandLine.Command;
 
 @Command(

@@ -1,16 +1,14 @@
 package dev.novara.cli;
 
-import dev.novara.cli.bench.BenchCommand;
-import dev.novara.cli.bench.DemoCommand;
-import dev.novara.cli.bench.GeneratorCommand;
-import dev.novara.cli.bench.WitnessCommand;
 import dev.novara.cli.replay.ReplayCommand;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.logging.LogManager;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,7 +21,7 @@ import picocli.CommandLine.ScopeType;
     name = "novara",
     description = "A replicated order sequencer.",
     mixinStandardHelpOptions = true,
-    version = "novara 0.1.0",
+    version = "novara 0.2.0",
     scope = ScopeType.INHERIT)
 public final class Main {
   /** The exit code for invalid arguments and other failures that the user can correct. */
@@ -44,11 +42,7 @@ public final class Main {
           MetricsCommand.class,
           DoctorCommand.class,
           OrderCommand.class,
-          BenchCommand.class,
-          DemoCommand.class,
           ReplayCommand.class,
-          GeneratorCommand.class,
-          WitnessCommand.class,
           BookCommand.class,
           TailCommand.class,
           OrdersCommand.class,
@@ -56,9 +50,7 @@ public final class Main {
           VerifyCommand.class,
           PruneCommand.class,
           InspectCommand.class,
-          ExportCommand.class,
-          SimulateCommand.class,
-          CommandLine.HelpCommand.class);
+          ExportCommand.class);
 
   private Main() {}
 
@@ -75,20 +67,29 @@ public final class Main {
   }
 
   public static CommandLine createCommandLine() {
-    return createCommandLine(COMMANDS);
+    return createCommandLine(listCommands());
+  }
+
+  private static List<Class<?>> listCommands() {
+    List<Class<?>> commands = new ArrayList<>(COMMANDS);
+    ServiceLoader.load(ExtensionCommand.class).stream()
+        .forEach(provider -> commands.add(provider.type()));
+    commands.add(CommandLine.HelpCommand.class);
+    return commands;
   }
 
   /** Picocli inspects every command that it is given, which slows the start of each process. */
   private static List<Class<?>> selectCommands(String[] arguments) {
+    List<Class<?>> commands = listCommands();
     List<Class<?>> matches =
-        COMMANDS.stream()
+        commands.stream()
             .filter(
                 type ->
                     arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
     return matches.isEmpty() || matches.contains(CommandLine.HelpCommand.class)
-        ? COMMANDS
+        ? commands
         : matches;
   }
 

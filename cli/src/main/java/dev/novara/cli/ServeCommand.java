@@ -1,13 +1,14 @@
 package dev.novara.cli;
 
+import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
+import dev.novara.cli.config.Role;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ThreadPriority;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.util.concurrent.Callable;
@@ -38,6 +39,10 @@ abstract class ServeCommand implements Callable<Integer> {
   }
 
   abstract AutoCloseable startProcess(ClusterConfig config, int index);
+
+  protected Network decorateNetwork(Network network) {
+    return network;
+  }
 
   @Override
   public Integer call() throws InterruptedException {

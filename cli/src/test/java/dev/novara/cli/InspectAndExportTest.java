@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class InspectAndExportTest {
   private static final Path FIXTURE =
-      Path.of(System.getProperty("novara.home"), "testkit/src/test/resources/fixtures/replica-v1");
+      Path.of(System.getProperty("novara.home"), "replica/src/test/resources/fixtures/replica-v1");
 
   @TempDir private Path directory;
 

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.novara.cli.config.Member;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.launch.ChildProcess;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.JvmRole;
@@ -15,8 +17,6 @@ import dev.novara.cli.status.ClusterStatus;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.cli.status.StatusReader;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

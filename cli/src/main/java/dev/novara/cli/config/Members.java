@@ -4,8 +4,6 @@ import dev.novara.cli.EnumNames;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.runtime.CpuAffinity;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;

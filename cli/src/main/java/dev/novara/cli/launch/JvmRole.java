@@ -29,6 +29,20 @@ public enum JvmRole {
 
   /** Returns the command line that runs {@code novara arguments} on this JVM and class path. */
   public List<String> createCommand(List<String> extraJvmOptions, List<String> arguments) {
+    return createCommand(extraJvmOptions, System.getProperty("java.class.path"), arguments);
+  }
+
+  /** Returns the command line of this role's server, without the jars of extension commands. */
+  List<String> createServerCommand(List<String> options) {
+    String classPath =
+        System.getProperty("novara.server.class.path", System.getProperty("java.class.path"));
+    List<String> arguments = new ArrayList<>(List.of(EnumNames.toLowerCase(this)));
+    arguments.addAll(options);
+    return createCommand(List.of(), classPath, arguments);
+  }
+
+  private List<String> createCommand(
+      List<String> extraJvmOptions, String classPath, List<String> arguments) {
     Path optionsDirectory = getHomeDirectory().resolve("conf/jvm");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -39,7 +53,7 @@ public enum JvmRole {
         .filter(option -> !option.isEmpty())
         .forEach(command::add);
     command.add("-D" + HOME_PROPERTY + "=" + getHomeDirectory());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
+    command.addAll(List.of("-cp", classPath, MAIN_CLASS));
     command.addAll(arguments);
     return command;
   }

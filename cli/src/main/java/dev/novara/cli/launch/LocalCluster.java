@@ -1,9 +1,10 @@
 package dev.novara.cli.launch;
 
-import dev.novara.cli.EnumNames;
 import dev.novara.cli.config.ClusterFile;
 import dev.novara.cli.config.ClusterFileWriter;
+import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.status.CounterNames;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.IoErrors;
@@ -11,13 +12,10 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.PrivateDirectories;
-import dev.novara.testkit.ClusterControl;
-import dev.novara.testkit.fault.FaultSwitch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** A cluster of real processes on this host. None of them outlives the launching process. */
-public final class LocalCluster implements ClusterControl, AutoCloseable {
+public final class LocalCluster implements AutoCloseable {
   public static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
@@ -42,7 +40,7 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
   private final ClusterConfig config;
   private final Path logDirectory;
   private final List<Integer> spareCpus;
-  private final boolean hasFaultSwitches;
+  private final ServerCommands serverCommands;
   private final List<Integer> allowedCpus = CpuAffinity.getAllowedCpus();
   private final Map<Member, ChildProcess> processes = new ConcurrentHashMap<>();
 
@@ -51,13 +49,13 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
       Path configFile,
       Path logDirectory,
       List<Integer> spareCpus,
-      boolean hasFaultSwitches) {
+      ServerCommands serverCommands) {
     this.supervisor = supervisor;
     this.configFile = configFile;
     this.config = ClusterFile.read(configFile);
     this.logDirectory = logDirectory;
     this.spareCpus = spareCpus;
-    this.hasFaultSwitches = hasFaultSwitches;
+    this.serverCommands = serverCommands;
   }
 
   /** Formats a new cluster in temporary directories, starts it and waits until it is ready. */
@@ -78,7 +76,11 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
       ClusterFileWriter.write(configFile, config);
       var cluster =
           new LocalCluster(
-              supervisor, configFile, dataDirectory, options.getLayout().spareCpus(), true);
+              supervisor,
+              configFile,
+              dataDirectory,
+              options.getLayout().spareCpus(),
+              options.getServerCommands());
       ClusterFormatter.formatCluster(cluster.config);
       cluster.startAll();
       return cluster;
@@ -110,7 +112,12 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
     try {
       createPrivateDirectory(logDirectory);
       var cluster =
-          new LocalCluster(supervisor, configFile.toAbsolutePath(), logDirectory, List.of(), false);
+          new LocalCluster(
+              supervisor,
+              configFile.toAbsolutePath(),
+              logDirectory,
+              List.of(),
+              ServerCommands.PRODUCTION);
       cluster.startAll();
       return cluster;
     } catch (RuntimeException exception) {
@@ -182,28 +189,26 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
     return supervisor;
   }
 
-  @Override
   public ClusterConfig getConfig() {
     return config;
   }
 
-  @Override
   public Path getConfigFile() {
     return configFile;
   }
 
-  @Override
+  /** Returns the CPUs that no cluster process uses. It is empty if the processes share CPUs. */
   public List<Integer> getSpareCpus() {
     return spareCpus;
   }
 
-  @Override
+  /** Returns the id of the member's process, or empty if it is not running. */
   public OptionalLong findProcessId(Member member) {
     ChildProcess process = getProcess(member);
     return process.isAlive() ? OptionalLong.of(process.getProcess().pid()) : OptionalLong.empty();
   }
 
-  @Override
+  /** Returns the index of the running, active sequencer with the highest epoch. */
   public OptionalInt findActiveSequencer() {
     OptionalInt activeIndex = OptionalInt.empty();
     long highestEpoch = 0;
@@ -221,27 +226,19 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
     return activeIndex;
   }
 
-  @Override
-  public Path getFaultSwitchFile(Member member) {
-    return config.countersDirectory().resolveSibling(member.getName() + ".faults");
-  }
-
-  @Override
   public void kill(Member member) {
     getProcess(member).kill();
   }
 
-  @Override
   public void pause(Member member) {
     getProcess(member).pause();
   }
 
-  @Override
   public void resume(Member member) {
     getProcess(member).resume();
   }
 
-  @Override
+  /** Starts a process that has exited, and returns without waiting for it to be ready. */
   public synchronized void restart(Member member) {
     if (getProcess(member).isAlive()) {
       throw new IllegalStateException(member.getName() + " is still running");
@@ -268,33 +265,21 @@ public final class LocalCluster implements ClusterControl, AutoCloseable {
       createPrivateDirectory(config.commitTraceDirectory());
     }
     for (Member member : Members.listAll(config)) {
-      if (hasFaultSwitch(member)) {
-        FaultSwitch.create(getFaultSwitchFile(member));
-      }
       startProcess(member);
     }
     waitUntilReady();
   }
 
   private void startProcess(Member member) {
-    List<String> arguments = new ArrayList<>();
-    arguments.add(EnumNames.toLowerCase(member.role()));
-    arguments.addAll(
-        List.of("--config", configFile.toString(), "--index", Integer.toString(member.index())));
-    if (hasFaultSwitch(member)) {
-      arguments.addAll(List.of("--fault-switch", getFaultSwitchFile(member).toString()));
-    }
+    List<String> options =
+        List.of("--config", configFile.toString(), "--index", Integer.toString(member.index()));
     processes.put(
         member,
         supervisor.start(
             member.getName(),
-            JvmRole.valueOf(member.role().name()).createCommand(List.of(), arguments),
+            serverCommands.createCommand(config, member, options),
             Members.getBackgroundCpus(config, member, allowedCpus),
             logDirectory.resolve(member.getName() + ".log")));
-  }
-
-  private boolean hasFaultSwitch(Member member) {
-    return hasFaultSwitches && member.role() != Role.GUARD;
   }
 
   private boolean isReady(Member member) {

@@ -26,6 +26,7 @@ public final class LocalClusterOptions {
   private boolean isFreezeForecastEnabled = ClusterConfig.DEFAULT_FREEZE_FORECAST;
   private boolean isCommitTraceEnabled;
   private boolean isKeepingFiles;
+  private ServerCommands serverCommands = ServerCommands.PRODUCTION;
   private Path parentDirectory = DEFAULT_PARENT_DIRECTORY;
 
   /** The bounds default to those of {@code layout}. */
@@ -65,6 +66,11 @@ public final class LocalClusterOptions {
   /** Sets the directory in which the cluster's own directory is created. */
   public LocalClusterOptions setParentDirectory(Path parentDirectory) {
     this.parentDirectory = parentDirectory;
+    return this;
+  }
+
+  public LocalClusterOptions setServerCommands(ServerCommands serverCommands) {
+    this.serverCommands = serverCommands;
     return this;
   }
 
@@ -119,6 +125,10 @@ public final class LocalClusterOptions {
         layout.guardCpus().stream()
             .map(cpu -> new ClusterConfig.Guard(sequencerHost, laneDirectory, cpu))
             .toList());
+  }
+
+  ServerCommands getServerCommands() {
+    return serverCommands;
   }
 
   CpuLayout getLayout() {

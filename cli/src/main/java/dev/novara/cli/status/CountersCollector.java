@@ -1,8 +1,8 @@
 package dev.novara.cli.status;
 
+import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
 import dev.novara.consensus.ClusterConfig;
-import dev.novara.testkit.ClusterControl.Member;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;

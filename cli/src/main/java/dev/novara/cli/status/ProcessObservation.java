@@ -1,11 +1,11 @@
 package dev.novara.cli.status;
 
+import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.ProcessStat;
-import dev.novara.testkit.ClusterControl.Member;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

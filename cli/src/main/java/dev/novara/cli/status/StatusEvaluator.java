@@ -1,6 +1,7 @@
 package dev.novara.cli.status;
 
 import dev.novara.cli.EnumNames;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.consensus.ConsensusSettings;
@@ -8,7 +9,6 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.sequencer.round.RoundCounters;
-import dev.novara.testkit.ClusterControl.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,13 +1,13 @@
 package dev.novara.cli.status;
 
+import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
+import dev.novara.cli.config.Role;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.sequencer.replication.ReplicationAgent;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

@@ -3,6 +3,8 @@ package dev.novara.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.config.ClusterFileWriter;
+import dev.novara.cli.config.Member;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.launch.ClusterFormatter;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.LocalCluster;
@@ -13,8 +15,6 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

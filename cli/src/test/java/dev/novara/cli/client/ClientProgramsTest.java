@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.CommandResult;
+import dev.novara.cli.config.Member;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.LocalCluster;
 import dev.novara.cli.launch.LocalClusterOptions;
@@ -21,8 +23,6 @@ import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -167,7 +167,7 @@ final class ClientProgramsTest {
   /** Compiles and runs the example with the client artifact and its dependencies alone. */
   private Process startMarketMaker(int firm, int midPrice) throws IOException {
     String classPath =
-        Stream.of(LaneClient.class, Limits.class, UnsafeApi.class, Digest.class)
+        Stream.of(LaneClient.class, Limits.class, OpenOrders.class, UnsafeApi.class, Digest.class)
             .map(type -> type.getProtectionDomain().getCodeSource().getLocation().getPath())
             .collect(Collectors.joining(File.pathSeparator));
     List<String> command = new ArrayList<>();

@@ -2,6 +2,8 @@ package dev.novara.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.cli.config.Member;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.LocalCluster;
 import dev.novara.cli.launch.LocalClusterOptions;
@@ -10,8 +12,6 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;

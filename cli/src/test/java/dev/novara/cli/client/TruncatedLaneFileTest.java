@@ -3,7 +3,9 @@ package dev.novara.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.LocalCluster;
 import dev.novara.cli.launch.LocalClusterOptions;
@@ -14,8 +16,6 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneFileRestorer;
 import dev.novara.protocol.runtime.Counters;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,8 +10,6 @@ import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuList;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package dev.novara.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.cli.config.Member;
+import dev.novara.cli.config.Role;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
-import dev.novara.testkit.ClusterControl.Member;
-import dev.novara.testkit.ClusterControl.Role;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -26,7 +26,9 @@ class CertificateTest {
 
   @BeforeAll
   static void readFixture() throws Exception {
-    keys = KeyDirectory.open(Path.of(CertificateTest.class.getResource("/keys-v1").toURI()));
+    keys =
+        KeyDirectory.open(
+            Path.of(System.getProperty("novara.home"), "runtime/src/test/resources/keys-v1"));
     bytes =
         Files.readAllBytes(
             Path.of(CertificateTest.class.getResource("/certificate-v1.bin").toURI()));

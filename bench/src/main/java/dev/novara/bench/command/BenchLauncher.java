@@ -1,0 +1,213 @@
+package dev.novara.bench.command;
+
+import dev.novara.bench.fault.Fault;
+import dev.novara.bench.fault.FaultServers;
+import dev.novara.bench.load.RunPlan;
+import dev.novara.bench.report.Report;
+import dev.novara.bench.workload.Workload;
+import dev.novara.cli.config.ClusterFile;
+import dev.novara.cli.launch.CpuLayout;
+import dev.novara.cli.launch.LocalCluster;
+import dev.novara.cli.launch.LocalClusterOptions;
+import dev.novara.cli.status.CounterNames;
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.runtime.CpuAffinity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Plans a benchmark, refuses one that cannot run, and provides its cluster and its files. */
+final class BenchLauncher {
+  private static final int MAX_TIMELINE_INTERVALS = 100_000;
+
+  private final Workload workload;
+  private final RunOptions options;
+  private final Consumer<String> progress;
+  private final List<Fault> faults;
+  private final ResourcePlan resources;
+
+  private BenchLauncher(Workload workload, RunOptions options, Consumer<String> progress)
+      throws IOException {
+    options.checkOptions();
+    if (options.intervalMicros != null
+        && workload.getDurationNanos() / 1_000 / options.intervalMicros > MAX_TIMELINE_INTERVALS) {
+      throw new NovaraException(
+          "--interval-us "
+              + options.intervalMicros
+              + " gives more than "
+              + MAX_TIMELINE_INTERVALS
+              + " intervals");
+    }
+    this.workload = workload;
+    this.options = options;
+    this.progress = progress;
+    faults = options.faults.stream().map(Fault::parseFault).toList();
+    resources = ResourcePlan.choosePlan(workload, options);
+  }
+
+  static Report runBenchmark(Workload workload, RunOptions options, Consumer<String> progress)
+      throws IOException {
+    var launcher = new BenchLauncher(workload, options, progress);
+    List<Integer> allowedCpus = CpuAffinity.getAllowedCpus();
+    try {
+      return options.configFile == null
+          ? launcher.runOnFreshCluster()
+          : launcher.runOnRunningCluster(options.configFile);
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    } finally {
+      CpuAffinity.restrictProcess(allowedCpus);
+    }
+  }
+
+  private Report runOnFreshCluster() throws IOException {
+    int boundNanos = getBoundNanos(ClusterConfig.DEFAULT_BOUND_NANOS);
+    CpuLayout layout = CpuLayout.chooseForLocalCluster().adaptToBound(boundNanos);
+    CpuPlan cpus =
+        chooseCpus(
+            layout.spareCpus(),
+            layout.isDedicated() ? layout.backgroundCpus() : CpuAffinity.getAllowedCpus());
+    RunPlan plan = createPlan(cpus, layout.guardCpus().size());
+    if (resources.isPruning()
+        && faults.stream().anyMatch(fault -> fault.action().isDestructive())) {
+      throw new NovaraException(
+          "wipe, rollback and corrupt need a run whose logs fit the disk: shorten it, or raise --log-gb");
+    }
+    // Sleeping threads would answer every request BUSY under a bound of microseconds.
+    boolean isBoundKept =
+        layout.isDedicated() || (options.boundMicros != null && boundNanos >= 1_000_000);
+    var clusterOptions =
+        new LocalClusterOptions(workload.createVenueSettings(), layout)
+            .setBoundNanos(isBoundKept ? boundNanos : layout.getBoundNanos())
+            .setCommitTraceEnabled(true)
+            .setServerCommands(FaultServers.selectCommands(faults))
+            .setSnapshotIntervalSteps(resources.snapshotIntervalSteps())
+            .setParentDirectory(options.parentDirectory)
+            .setKeepingFiles(options.isKeepingFiles);
+    if (options.isFreezeForecastEnabled != null) {
+      clusterOptions.setFreezeForecastEnabled(options.isFreezeForecastEnabled);
+    }
+    if (!layout.isDedicated()) {
+      progress.accept(CpuLayout.describeSleepingMode());
+    }
+    progress.accept("starting a cluster of five replicas, two sequencers and two guards");
+    try (var files = new RunFiles(plan, cpus, resources);
+        LocalCluster cluster = LocalCluster.start(clusterOptions)) {
+      if (options.isKeepingFiles) {
+        progress.accept("its files stay in " + cluster.getDirectory());
+      }
+      ClusterConfig config = cluster.getConfig();
+      Path laneDirectory = config.sequencers().getFirst().laneDirectory();
+      long finalityBoundNanos =
+          isBoundKept ? config.finalityBoundNanos() : ClusterConfig.DEFAULT_FINALITY_BOUND_NANOS;
+      var target =
+          new TargetCluster(
+              cluster.getConfigFile(),
+              config,
+              laneDirectory,
+              cluster,
+              boundNanos,
+              finalityBoundNanos);
+      return executeRun(plan, cpus, files, target);
+    }
+  }
+
+  private Report runOnRunningCluster(Path configFile) throws IOException {
+    ClusterConfig config = ClusterFile.read(configFile);
+    checkVenue(configFile, config.venue());
+    if (faults.stream().anyMatch(fault -> fault.target() != Fault.Target.CLIENT)) {
+      throw new NovaraException(
+          "with --config, a fault can only target a client: bench signals no process that it did not start");
+    }
+    var countersByName = ProcessProbe.readCounters(config);
+    Set<String> localNames = countersByName.keySet();
+    Path laneDirectory =
+        IntStream.range(0, config.sequencers().size())
+            .filter(index -> localNames.contains("sequencer" + index))
+            .mapToObj(index -> config.sequencers().get(index).laneDirectory())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new NovaraException(
+                        "no sequencer of " + configFile + " is running on this host"));
+    if (countersByName.values().stream()
+        .noneMatch(counters -> counters.getValue(CounterNames.ACTIVE) == 1)) {
+      progress.accept(
+          "no sequencer on this host is active, so requests get BUSY: run 'novara handover' if"
+              + " the leader is on another host");
+    }
+    List<Integer> spareCpus = CpuPlan.findSpareCpus(config, localNames);
+    List<Integer> sharedCpus = CpuPlan.findUnpinnedCpus(config, localNames);
+    sharedCpus.removeAll(spareCpus);
+    CpuPlan cpus = chooseCpus(spareCpus, sharedCpus);
+    RunPlan plan = createPlan(cpus, 0);
+    var target =
+        new TargetCluster(
+            configFile.toAbsolutePath(),
+            config,
+            laneDirectory,
+            null,
+            getBoundNanos(config.boundNanos()),
+            config.finalityBoundNanos());
+    try (var files = new RunFiles(plan, cpus, resources)) {
+      return executeRun(plan, cpus, files, target);
+    }
+  }
+
+  private Report executeRun(RunPlan plan, CpuPlan cpus, RunFiles files, TargetCluster target) {
+    var setup =
+        new RunSetup(
+            plan, options, resources, cpus, faults, files.waitForFiles(), target, progress);
+    try (var run = new BenchRun(setup, files.getSupervisor())) {
+      return run.executeRun();
+    }
+  }
+
+  private CpuPlan chooseCpus(List<Integer> spareCpus, List<Integer> sharedCpus) {
+    return CpuPlan.choosePlan(
+        spareCpus, sharedCpus, options, ResourcePlan.isLong(workload) || resources.isPruning());
+  }
+
+  private RunPlan createPlan(CpuPlan cpus, int guardCount) {
+    RunPlan plan =
+        RunPlan.create(
+            workload,
+            cpus.idleMode(),
+            options.getWarmUpMillis(),
+            cpus.generatorCpus(),
+            options.clientProcessCount);
+    faults.forEach(
+        fault ->
+            fault.checkFault(
+                workload.getDurationNanos() / 1_000_000, guardCount, plan.countProcesses()));
+    return plan;
+  }
+
+  private int getBoundNanos(int defaultNanos) {
+    return options.boundMicros == null ? defaultNanos : options.boundMicros * 1_000;
+  }
+
+  private void checkVenue(Path configFile, VenueSettings venue) {
+    if (venue.laneCount() != workload.laneCount() || venue.firmCount() != workload.firmCount()) {
+      throw new NovaraException(
+          "the workload has %d lanes and %d firms, but %s has %d and %d"
+              .formatted(
+                  workload.laneCount(),
+                  workload.firmCount(),
+                  configFile,
+                  venue.laneCount(),
+                  venue.firmCount()));
+    }
+    if (venue.bookCapacity() <= workload.book().restingOrders()) {
+      throw new NovaraException(
+          "the workload has %d resting orders, but the book_capacity of %s is %d"
+              .formatted(workload.book().restingOrders(), configFile, venue.bookCapacity()));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.novara.bench.command;
+
+import dev.novara.bench.Deadlines;
+import dev.novara.bench.load.GeneratorAgent;
+import dev.novara.bench.load.LaneDriver;
+import dev.novara.bench.load.RecordingRing;
+import dev.novara.bench.load.RunControl;
+import dev.novara.bench.load.RunPlan;
+import dev.novara.bench.load.RunPlan.ThreadPlan;
+import dev.novara.cli.ExtensionCommand;
+import dev.novara.cli.config.ClusterFile;
+import dev.novara.client.LaneClient;
+import dev.novara.client.LaneClientOptions;
+import dev.novara.client.ReplicaFeed;
+import dev.novara.client.feed.FeedException;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.runtime.AgentThreads;
+import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.protocol.runtime.CpuList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** A generator process of {@code bench}. It runs until it is killed. */
+@Command(name = "bench-client", hidden = true)
+public final class GeneratorCommand implements ExtensionCommand {
+  @Option(names = "--config", required = true)
+  private Path configFile = Path.of("");
+
+  @Option(names = "--lane-directory", required = true)
+  private Path laneDirectory = Path.of("");
+
+  @Option(names = "--run-directory", required = true)
+  private Path runDirectory = Path.of("");
+
+  @Option(names = "--index", required = true)
+  private int processIndex;
+
+  /** Where the compilers and the unpinned threads run once the lanes are open. */
+  @Option(names = "--background-cpus", required = true)
+  private String backgroundCpus = "";
+
+  /** Set if the book may already hold orders and ids of this process's firms. */
+  @Option(names = "--adopt-orders")
+  private boolean isAdoptingOrders;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = ClusterFile.read(configFile);
+    var directory = new RunDirectory(runDirectory);
+    RunPlan plan = directory.readPlan();
+    List<ThreadPlan> threads =
+        plan.threads().stream().filter(thread -> thread.processIndex() == processIndex).toList();
+    List<List<LaneDriver>> driversByThread =
+        threads.parallelStream()
+            .map(
+                thread ->
+                    thread.lanes().stream()
+                        .map(lane -> createDriver(config, directory, plan, lane))
+                        .toList())
+            .toList();
+    List<LaneDriver> drivers = driversByThread.stream().flatMap(List::stream).toList();
+    waitUntilSettled(drivers);
+    if (isAdoptingOrders) {
+      adoptOpenOrders(config, drivers);
+    }
+
+    RunControl control = RunControl.open(directory.getControlFile());
+    List<GeneratorAgent> agents =
+        driversByThread.stream().map(group -> new GeneratorAgent(plan, control, group)).toList();
+    // Empties the young generation, so that no collection is due during the run.
+    System.gc();
+    CpuAffinity.restrictProcess(CpuList.parse(backgroundCpus));
+    var agentThreads = new AgentThreads();
+    for (int index = 0; index < threads.size(); index++) {
+      ThreadPlan thread = threads.get(index);
+      agentThreads.start(agents.get(index), plan.createIdleStrategy(thread), thread.cpu());
+    }
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private LaneDriver createDriver(
+      ClusterConfig config, RunDirectory directory, RunPlan plan, int lane) {
+    var options =
+        new LaneClientOptions()
+            .setStateFile(directory.getClientState(lane))
+            .setOpenCapacity(plan.computeOpenCapacity(lane, config.finalityBoundNanos()))
+            .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
+    return new LaneDriver(
+        plan.workload(),
+        lane,
+        RecordingRing.openForWriting(directory.getLaneRecording(lane)),
+        listener -> LaneClient.open(laneDirectory, lane, listener, options));
+  }
+
+  /** The benchmark ends this process if the lanes never connect. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private static void waitUntilSettled(List<LaneDriver> drivers) {
+    List<LaneDriver> unsettled = new ArrayList<>(drivers);
+    while (!unsettled.isEmpty()) {
+      if (!unsettled.removeIf(LaneDriver::pollAndCheckSettled)) {
+        Thread.yield();
+      }
+    }
+  }
+
+  private static void adoptOpenOrders(ClusterConfig config, List<LaneDriver> drivers) {
+    drivers.parallelStream()
+        .forEach(
+            driver ->
+                Deadlines.waitUntil(() -> tryAdoptOpenOrders(config, driver), Long.MAX_VALUE));
+  }
+
+  /** Returns false while no replica can answer, as during a fault that takes the quorum away. */
+  private static boolean tryAdoptOpenOrders(ClusterConfig config, LaneDriver driver) {
+    try (FeedQueries queries = ReplicaProbe.createQueries(config)) {
+      driver.adoptOpenOrders(queries);
+      return true;
+    } catch (FeedException exception) {
+      System.err.println("cannot read the open orders yet: " + exception.getMessage());
+      return false;
+    }
+  }
+}

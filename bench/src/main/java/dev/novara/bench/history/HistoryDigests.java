@@ -1,0 +1,86 @@
+package dev.novara.bench.history;
+
+import dev.novara.bench.load.Fingerprints;
+import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.EventWords;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The digests of the final results and events of every lane, as one side of the check saw them. */
+public final class HistoryDigests {
+  private static final int MAX_WINDOW_COUNT = 4096;
+  private static final long REQUEST_HEADER_MASK = 0xFF_FFFF;
+
+  private final int[] laneByFirm;
+  private final StepDigest[] results;
+  private final StepDigest[] events;
+  private final EventWords.Consumer eventConsumer = this::addEvent;
+
+  /** Covers the steps after {@code baseStep}. {@code expectedStepCount} only sizes the windows. */
+  public HistoryDigests(VenueSettings venue, long baseStep, long expectedStepCount) {
+    int windowShift = Long.SIZE - Long.numberOfLeadingZeros(expectedStepCount / MAX_WINDOW_COUNT);
+    laneByFirm = IntStream.range(0, venue.firmCount()).map(venue::getLane).toArray();
+    results = createDigests(venue, baseStep, windowShift);
+    events = createDigests(venue, baseStep, windowShift);
+  }
+
+  /** Reports where these digests of the clients differ from {@code replayed}. */
+  public void compareWithReplay(HistoryDigests replayed, Violations violations) {
+    for (int lane = 0; lane < results.length; lane++) {
+      results[lane].compareWithReplay(
+          replayed.results[lane], "lane " + lane + ": the final results", violations);
+      events[lane].compareWithReplay(
+          replayed.events[lane], "lane " + lane + ": the final events", violations);
+    }
+  }
+
+  StepDigest getResults(int lane) {
+    return results[lane];
+  }
+
+  StepDigest getEvents(int lane) {
+    return events[lane];
+  }
+
+  /** Adds a step of the log, given as its {@link StepBatch} words and its first response. */
+  void addStep(
+      int epoch,
+      long step,
+      long header,
+      long id,
+      long targetId,
+      long priceQuantity,
+      int resultCode,
+      long detail) {
+    // The venue issues a cancel on disconnect itself, so no client has a response to it.
+    if (StepBatch.unpackType(header) != OrderType.DISCONNECT_CANCEL) {
+      long fingerprint =
+          Fingerprints.hashResult(
+              header & REQUEST_HEADER_MASK, id, targetId, priceQuantity, resultCode, detail);
+      results[laneByFirm[StepBatch.unpackFirm(header)]].addItem(epoch, step, fingerprint);
+    }
+  }
+
+  /** Adds book events to the digests of their makers' and takers' lanes. */
+  void addEvents(int epoch, EventBatch batch) {
+    for (int index = 0; index < batch.getCount(); index++) {
+      EventWords.split(epoch, batch, index, eventConsumer);
+    }
+  }
+
+  private void addEvent(long header, long step, long orderId, long priceQuantity) {
+    events[laneByFirm[EventWords.unpackFirm(header)]].addItem(
+        EventWords.unpackEpoch(header),
+        step,
+        Fingerprints.hashEvent(header, orderId, priceQuantity));
+  }
+
+  private static StepDigest[] createDigests(VenueSettings venue, long baseStep, int windowShift) {
+    return Stream.generate(() -> new StepDigest(baseStep, windowShift))
+        .limit(venue.laneCount())
+        .toArray(StepDigest[]::new);
+  }
+}

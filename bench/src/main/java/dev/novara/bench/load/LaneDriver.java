@@ -1,0 +1,188 @@
+package dev.novara.bench.load;
+
+import dev.novara.bench.workload.ArrivalSchedule;
+import dev.novara.bench.workload.OrderFlow;
+import dev.novara.bench.workload.Workload;
+import dev.novara.bench.workload.Workload.Phase;
+import dev.novara.client.ConnectionState;
+import dev.novara.client.LaneClient;
+import dev.novara.client.LaneListener;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.feed.OpenOrders;
+import java.lang.invoke.VarHandle;
+import java.util.function.Function;
+
+/**
+ * Offers one lane's requests through its {@link LaneClient}, and records all that happens. The
+ * methods that take {@code nowNanos} return it, or a later clock read if they did any work.
+ */
+public final class LaneDriver {
+  private final Workload workload;
+  private final int lane;
+  private final OrderFlow flow;
+  private final ArrivalSchedule schedule;
+  private final LaneRecorder recorder;
+  private final LaneClient client;
+  private final StepBatch batch = new StepBatch(Records.MAX_BATCH_SIZE);
+  private final boolean isNeverReading;
+  private final long timedSkewNanos;
+  private boolean isReading = true;
+  private long skewNanos;
+  private long lastSendNanos;
+  private long maxLagNanos;
+  private int sweepMakerCount;
+
+  public LaneDriver(
+      Workload workload,
+      int lane,
+      RecordingRing ring,
+      Function<LaneListener, LaneClient> clientFactory) {
+    this.workload = workload;
+    this.lane = lane;
+    flow = new OrderFlow(workload, lane);
+    schedule = new ArrivalSchedule(workload, lane);
+    recorder = new LaneRecorder(ring);
+    Workload.FaultyLanes faultyLanes = workload.faultyLanes();
+    isNeverReading = faultyLanes.neverReading().contains(lane);
+    timedSkewNanos = faultyLanes.skewed().contains(lane) ? faultyLanes.skewMicros() * 1_000 : 0;
+    client = clientFactory.apply(new RecordingListener(recorder, flow));
+    recorder.recordAttach(client.getNextSequence());
+  }
+
+  /** Polls, and returns whether the client is connected and its requests all have an outcome. */
+  public boolean pollAndCheckSettled() {
+    long unused = pollClient(System.nanoTime());
+    return client.getConnectionState() == ConnectionState.CONNECTED && !client.hasOpenResults();
+  }
+
+  /** Takes over the resting orders and last ids that the lane's firms have in the final book. */
+  public void adoptOpenOrders(FeedQueries queries) {
+    flow.clearLiveOrders();
+    long answeredSequence = client.getNextSequence() - 1;
+    for (int firm = lane; firm < workload.firmCount(); firm += workload.laneCount()) {
+      long afterId = 0;
+      OpenOrders page;
+      do {
+        page = queries.getOpenOrders(firm, afterId, client.getFinalStep());
+        flow.continueIds(firm, page.lastOrderId());
+        for (OpenOrders.Order order : page.orders()) {
+          afterId = order.clientOrderId();
+          flow.addLiveOrder(firm, afterId, order.side(), order.quantity(), answeredSequence);
+        }
+      } while (page.hasMore());
+    }
+  }
+
+  int getLane() {
+    return lane;
+  }
+
+  void startPhase(int phaseIndex, Phase phase, long startNanos) {
+    boolean isTimed = phaseIndex != Records.UNTIMED_PHASE;
+    recorder.recordPhase(phaseIndex);
+    schedule.startPhase(phase, startNanos);
+    sweepMakerCount = phase.sweep().makerCount();
+    isReading = !(isTimed && isNeverReading);
+    skewNanos = isTimed ? timedSkewNanos : 0;
+    maxLagNanos = 0;
+  }
+
+  void setElapsedNanos(long elapsedNanos) {
+    flow.setElapsedNanos(elapsedNanos);
+  }
+
+  long pollClient(long nowNanos) {
+    if (!isReading
+        || (client.poll(nowNanos, LaneClient.DEFAULT_POLL_LIMIT) == 0
+            && !recorder.hasUnobservedCallbacks())) {
+      return nowNanos;
+    }
+    long observedNanos = System.nanoTime();
+    if (recorder.hasUnobservedCallbacks()) {
+      recorder.recordObserved(observedNanos);
+    }
+    return observedNanos;
+  }
+
+  /** Offers one batch of the requests that are due. */
+  long offerDueRequests(long nowNanos) {
+    long lagNanos = schedule.getLagNanos(nowNanos);
+    if (lagNanos < 0) {
+      return nowNanos;
+    }
+    if (lagNanos > maxLagNanos) {
+      maxLagNanos = lagNanos;
+      recorder.recordLag(lagNanos);
+    }
+    recorder.reserveBatch();
+
+    if (schedule.takeSweep(nowNanos)) {
+      flow.generateSweep(batch, sweepMakerCount);
+    } else {
+      long sequence = client.getNextSequence();
+      int count = schedule.takeArrivals(nowNanos, Records.MAX_BATCH_SIZE);
+      flow.generateRequests(batch, count, sequence - client.getUnansweredCount(), sequence);
+    }
+    return publishBatch();
+  }
+
+  /** Offers resting orders, with at most {@code maxUnansweredCount} requests in flight. */
+  long offerPreload(long nowNanos, int maxUnansweredCount) {
+    int count = Math.min(flow.getDepthDeficit(), maxUnansweredCount) - client.getUnansweredCount();
+    count = Math.min(count, Math.min(client.getFreeSlotCount(), Records.MAX_BATCH_SIZE));
+    if (count <= 0) {
+      return nowNanos;
+    }
+    recorder.reserveBatch();
+
+    flow.generatePreload(batch, count);
+    return publishBatch();
+  }
+
+  boolean isLoaded() {
+    return flow.getDepthDeficit() <= 0 && !client.hasOpenResults();
+  }
+
+  boolean hasOpenResults() {
+    return client.hasOpenResults();
+  }
+
+  boolean hasEventsThrough(long step) {
+    return client.getDeliveredEventStep() >= step;
+  }
+
+  private long publishBatch() {
+    int offeredCount = batch.getCount();
+    long cancelMask = 0;
+    for (int index = 0; index < offeredCount; index++) {
+      // A comparison would compile to a branch that is mispredicted for every second request.
+      cancelMask |= (long) ((1 << OrderType.CANCEL) >>> batch.getType(index) & 1) << index;
+    }
+    skewNanos = -skewNanos;
+
+    long sendNanos = System.nanoTime();
+    int enqueuedCount;
+    boolean isWarmUp = sendNanos - lastSendNanos > LaneClient.COLD_NANOS;
+    while (true) {
+      enqueuedCount = client.stageBatch(batch, sendNanos + skewNanos);
+      if (!isWarmUp) {
+        break;
+      }
+      // As in LaneClient.offer, the first pass after an idle spell only warms the caches.
+      isWarmUp = false;
+      client.discardStaged();
+      VarHandle.fullFence();
+      sendNanos = System.nanoTime();
+    }
+    lastSendNanos = sendNanos;
+    recorder.recordBatch(sendNanos, skewNanos, offeredCount, enqueuedCount, cancelMask);
+    client.publish();
+    // The fence empties the store buffer, so that the clock is read once the batch is visible.
+    VarHandle.fullFence();
+    long publishedNanos = System.nanoTime();
+    recorder.recordPublished(publishedNanos);
+    return publishedNanos;
+  }
+}

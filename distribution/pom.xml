@@ -1,0 +1,93 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.novara</groupId>
+    <artifactId>novara-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>novara-distribution</artifactId>
+
+  <!-- Assembles the archive, and holds the tests that span all modules. -->
+  <dependencies>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-audit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-cli</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <properties>
+    <distribution.format>dir</distribution.format>
+    <distribution.name>distribution</distribution.name>
+  </properties>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.7.1</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/assembly/distribution.xml</descriptor>
+              </descriptors>
+              <formats>
+                <format>${distribution.format}</format>
+              </formats>
+              <finalName>${distribution.name}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
+  <profiles>
+    <!-- Writes target/novara-VERSION.tar.gz. -->
+    <profile>
+      <id>archive</id>
+      <properties>
+        <distribution.format>tar.gz</distribution.format>
+        <distribution.name>novara-${project.version}</distribution.name>
+      </properties>
+    </profile>
+  </profiles>
+</project>

@@ -1,0 +1,127 @@
+package dev.novara.distribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.cli.CommandResult;
+import dev.novara.cli.Main;
+import dev.novara.cli.launch.JvmRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs a copy of {@code bin/novara} against a mock {@code mvn} and a mock {@code java}. */
+class LauncherScriptTest {
+  @TempDir private Path directory;
+  private Path home;
+
+  @BeforeEach
+  void createCheckout() throws IOException {
+    home = directory.toRealPath().resolve("my checkout");
+    for (String name : List.of("bin/novara", "bin/find-jdk.sh")) {
+      writeFile(home.resolve(name), Files.readString(JvmRole.getHomeDirectory().resolve(name)));
+    }
+    for (String name :
+        List.of(
+            "pom.xml",
+            ".mvn/jvm.config",
+            "cli/pom.xml",
+            "cli/src/main/A.java",
+            "distribution/src/assembly/a.xml")) {
+      writeFile(home.resolve(name), "");
+    }
+    writeFile(directory.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");
+    writeFile(directory.resolve("jdk/bin/javac"), "");
+    writeFile(directory.resolve("jdk/bin/java"), "#!/bin/sh\nprintf '%s\\n' \"$@\"\n");
+    writeFile(
+        directory.resolve("tools/mvn"),
+        """
+        #!/bin/sh
+        echo build >>../builds.txt
+        grep -q broken cli/src/main/A.java && echo 'compilation error' && exit 1
+        sleep 0.2
+        mkdir -p distribution/target/distribution/novara-1/lib
+        """);
+    Files.createSymbolicLink(directory.resolve("link"), home.resolve("bin/novara"));
+  }
+
+  @Test
+  void buildsOnceForConcurrentCallsAndAgainAfterAChange() throws IOException {
+    try (var executor = Executors.newCachedThreadPool()) {
+      var calls =
+          Stream.generate(() -> CompletableFuture.supplyAsync(() -> runScript("status"), executor))
+              .limit(4)
+              .toList();
+      calls.forEach(call -> call.join().assertSuccess());
+    }
+    assertThat(directory.resolve("builds.txt")).content().hasLineCount(1);
+
+    writeFile(home.resolve("cli/src/main/A.java"), "changed");
+    runScript("status").assertSuccess();
+    assertThat(directory.resolve("builds.txt")).content().hasLineCount(2);
+  }
+
+  @Test
+  void aFailedBuildShowsItsOutputAndRunsNoOlderBuild() throws IOException {
+    runScript("status").assertSuccess();
+    writeFile(home.resolve("cli/src/main/A.java"), "broken");
+
+    CommandResult result = runScript("status");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.output()).isEmpty();
+    assertThat(result.errorOutput()).contains("compilation error");
+  }
+
+  @Test
+  void aDistributionRunsItsJarsWithTheOptionsOfTheRole() throws IOException {
+    Files.delete(home.resolve("pom.xml"));
+
+    assertThat(runScript("guard", "two words").assertSuccess().lines())
+        .containsExactly(
+            "@" + home + "/conf/jvm/common.options",
+            "@" + home + "/conf/jvm/guard.options",
+            "-Da=1",
+            "-Xlog:gc*",
+            "-Dnovara.home=" + home,
+            "-Dnovara.server.class.path=" + home + "/lib/*",
+            "-cp",
+            home + "/lib/*",
+            Main.class.getName(),
+            "guard",
+            "two words");
+    assertThat(directory.resolve("builds.txt")).doesNotExist();
+  }
+
+  @Test
+  void saysHowToGetAJdk() throws IOException {
+    Path script = home.resolve("bin/find-jdk.sh");
+    writeFile(
+        script,
+        Files.readString(script).replace("minimum_jdk_version=25", "minimum_jdk_version=999"));
+
+    runScript("demo").assertUserError("no JDK 999", "https://adoptium.net", "JAVA_HOME");
+  }
+
+  private CommandResult runScript(String... arguments) {
+    var builder =
+        new ProcessBuilder(Stream.concat(Stream.of("./link"), Stream.of(arguments)).toList());
+    builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
+    builder.environment().put("NOVARA_JAVA_OPTS", "-Da=1  -Xlog:gc*");
+    builder.environment().put("PATH", directory.resolve("tools") + ":" + System.getenv("PATH"));
+    return CommandResult.runProcess(builder.directory(directory.toFile()));
+  }
+
+  private static void writeFile(Path file, String text) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.setPosixFilePermissions(
+        Files.writeString(file, text), PosixFilePermissions.fromString("rwx------"));
+  }
+}

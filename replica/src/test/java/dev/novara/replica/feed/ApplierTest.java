@@ -1,0 +1,116 @@
+package dev.novara.replica.feed;
+
+import static dev.novara.replica.feed.Applier.APPLIED_STEP_COUNTER;
+import static dev.novara.replica.feed.Applier.SNAPSHOT_STEP_COUNTER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.net.Principal;
+import dev.novara.replica.storage.LogPrefix;
+import dev.novara.replica.storage.SnapshotWriter;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ApplierTest extends FeedFixture {
+  @Test
+  void replicasTakeSnapshotsAtDifferentFinalSteps() {
+    log.addRandomBlocks(100);
+    applyLog();
+    List<Long> steps =
+        replicas.stream().map(replica -> replica.getCounter(SNAPSHOT_STEP_COUNTER)).toList();
+    assertThat(steps)
+        .doesNotHaveDuplicates()
+        .isSubsetOf(log.blockLastSteps)
+        .allMatch(step -> step > log.getLastStep() - SNAPSHOT_INTERVAL_STEPS);
+  }
+
+  @Test
+  void restartsFromTheNewestIntactSnapshot() {
+    ScriptedReplica replica = replicas.getFirst();
+    for (int round = 0; round < 4; round++) {
+      log.addRandomBlocks(100);
+      applyLog();
+      long snapshotStep = replica.getCounter(SNAPSHOT_STEP_COUNTER);
+      replica.stop();
+      replica.disk.losePower();
+      boolean isDamaged = round % 2 == 1;
+      if (isDamaged) {
+        String name =
+            replica.disk.listFiles().stream()
+                .filter(file -> file.contains("snapshot"))
+                .toList()
+                .getLast();
+        replica.disk.flipBit(name, 8 * 200);
+      }
+      replica.start();
+      runCycles(5);
+      assertThat(replica.getCounter(APPLIED_STEP_COUNTER))
+          .isPositive()
+          .matches(step -> isDamaged ? step < snapshotStep : step == snapshotStep);
+      applyLog();
+      assertBookIsCorrect(replica);
+    }
+  }
+
+  @Test
+  void fullDiskSkipsASnapshotAndKeepsApplying() {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addRandomBlocks(60);
+    finalizeLog();
+    replica.disk.setFull(true);
+    runUntil(() -> replica.getCounter(APPLIED_STEP_COUNTER) == log.getLastStep());
+    assertThat(replica.getCounter(SNAPSHOT_STEP_COUNTER)).isZero();
+    replica.disk.setFull(false);
+    log.addRandomBlocks(60);
+    applyLog();
+    assertThat(replica.getCounter(SNAPSHOT_STEP_COUNTER)).isPositive();
+    assertBookIsCorrect(replica);
+  }
+
+  @Test
+  void reloadsAfterAPeerSnapshotReplacesTheLog() throws IOException {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addRandomBlocks(3);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(Principal.OPERATOR, 1, FeedFilter.ALL);
+    runUntilComplete(subscriber);
+    replica.isPaused = true;
+    log.addRandomBlocks(20);
+    applyLog();
+    var peerLog = replicas.get(1).directory.getLog();
+    var prefix = new LogPrefix(peerLog.getFlushedPosition(), peerLog.getEpochHistory());
+    try (SnapshotWriter writer = replica.directory.getSnapshots().beginSnapshot(prefix)) {
+      log.book.writeSnapshot(writer);
+      runUntil(writer::writeNextChunk);
+    }
+    replica.directory.getLog().restartAfter(prefix);
+    replica.isPaused = false;
+    log.addRandomBlocks(1);
+    applyLog();
+    assertBookIsCorrect(replica);
+    runUntilComplete(subscriber);
+    assertThat(subscriber.rows).isEqualTo(log.rows);
+  }
+
+  @Test
+  void resumesAfterADamagedBlockIsRepaired() {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addRandomBlocks(600);
+    finalizeLog();
+    runCycles(5);
+    String name =
+        replica.disk.listFiles().stream().filter(file -> file.endsWith(".segment")).toList().get(1);
+    replica.disk.flipBit(name, 8 * 10_000);
+    runUntil(replica.directory::discardDamagedBlocks);
+    runCycles(100);
+    assertThat(replica.getCounter(APPLIED_STEP_COUNTER)).isLessThan(log.getLastStep());
+    applyLog();
+    assertBookIsCorrect(replica);
+  }
+
+  private void assertBookIsCorrect(ScriptedReplica replica) {
+    assertThat(replica.feed.getApplier().getBook().computeStateHash())
+        .isEqualTo(log.book.computeStateHash());
+  }
+}

@@ -1,0 +1,80 @@
+package dev.novara.replica.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedListener;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.feed.FeedEvent;
+import dev.novara.protocol.feed.FeedStep;
+import dev.novara.replica.feed.GeneratedLog.EventRow;
+import dev.novara.replica.feed.GeneratedLog.Row;
+import dev.novara.replica.feed.GeneratedLog.StepRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records the callbacks of one client, and checks their order. */
+final class RecordingSubscriber implements FeedListener {
+  final List<Row> rows = new ArrayList<>();
+  FeedClient client;
+  boolean isPaused;
+  long progressStep;
+  long finalStep;
+  EpochHistory history = EpochHistory.EMPTY;
+  Runnable onRow = () -> {};
+
+  @Override
+  public void onStep(FeedStep step) {
+    addRow(
+        new StepRow(
+            step.getStep(),
+            step.getEpoch(),
+            step.getFirm(),
+            step.getType(),
+            step.getFlags(),
+            step.getClientOrderId(),
+            step.getTargetOrderId(),
+            step.getPrice(),
+            step.getQuantity(),
+            step.getResultCode(),
+            step.getResultDetail(),
+            step.getRemovedPrice()));
+  }
+
+  @Override
+  public void onEvent(FeedEvent event) {
+    addRow(
+        new EventRow(
+            event.getStep(),
+            event.getEpoch(),
+            event.getKind(),
+            event.getTakerFirm(),
+            event.getTakerOrderId(),
+            event.getMakerFirm(),
+            event.getMakerOrderId(),
+            event.getMakerSide(),
+            event.getPrice(),
+            event.getQuantity()));
+  }
+
+  @Override
+  public void onProgress(long step) {
+    assertThat(step).isGreaterThan(progressStep);
+    progressStep = step;
+  }
+
+  @Override
+  public void onFinality(long step, EpochHistory epochs) {
+    assertThat(step).isGreaterThanOrEqualTo(finalStep);
+    finalStep = step;
+    history = epochs;
+  }
+
+  private void addRow(Row row) {
+    if (row.step() <= progressStep) {
+      throw new AssertionError(row + " arrived after progress step " + progressStep);
+    }
+    rows.add(row);
+    onRow.run();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.novara.replica.feed;
+
+import dev.novara.protocol.certificate.VoteSigner;
+import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.runtime.Counters;
+import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.ReplicaIdentity;
+import dev.novara.replica.storage.StorageSettings;
+import dev.novara.simulator.disk.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.agrona.LangUtil;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A replica's real storage and feed, with a voter that the test controls. */
+final class ScriptedReplica implements VoterView {
+  final SimulatedDisk disk = new SimulatedDisk(1);
+  ReplicaState state = ReplicaState.SYNCED;
+  boolean hasSequencer = true;
+  boolean isLagging;
+  boolean isPaused;
+  boolean isReplayBlocked;
+  FeedSettings settings;
+  VoteSigner signer;
+  ReplicaDirectory directory;
+  FeedAgents feed;
+  Counters counters;
+
+  private final IntFunction<Network> networkFactory;
+  private final NanoClock clock;
+  private final ReplicaIdentity identity;
+  private final List<Agent> agents = new ArrayList<>();
+  private long finalStep;
+
+  ScriptedReplica(
+      int replicaIndex,
+      IntFunction<Network> networkFactory,
+      VoteSigner signer,
+      FeedSettings settings,
+      NanoClock clock) {
+    this.networkFactory = networkFactory;
+    this.signer = signer;
+    this.settings = settings;
+    this.clock = clock;
+    identity = new ReplicaIdentity(signer.getClusterId(), replicaIndex, GeneratedLog.VENUE);
+    ReplicaDirectory.format(disk, identity);
+    start();
+  }
+
+  void start() {
+    directory = ReplicaDirectory.open(disk, identity, StorageSettings.SMALL, clock);
+    counters = Counters.createInMemory();
+    finalStep = 0;
+    feed =
+        new FeedAgents(
+            settings,
+            GeneratedLog.VENUE,
+            identity.replicaIndex(),
+            directory,
+            this,
+            signer,
+            networkFactory.apply(identity.replicaIndex()),
+            clock,
+            counters);
+    agents.addAll(feed.getAgents());
+    agents.add(directory.getMaintenanceAgent());
+  }
+
+  void stop() {
+    if (!agents.isEmpty()) {
+      agents.clear();
+      feed.close();
+      directory.close();
+    }
+  }
+
+  boolean isRunning() {
+    return !agents.isEmpty() && !isPaused;
+  }
+
+  void flushBlocks(GeneratedLog source) {
+    BlockLog log = directory.getLog();
+    for (int index = (int) log.getFlushedBlockIndex(); index < source.blocks.size(); index++) {
+      byte[] block = source.blocks.get(index);
+      while (!log.append(new UnsafeBuffer(block), 0, block.length)) {
+        log.flush();
+      }
+    }
+    log.flush();
+  }
+
+  void finalizeBlocks(GeneratedLog source) {
+    flushBlocks(source);
+    directory.getLog().advanceFinalBlockIndex(source.blocks.size());
+    finalStep = source.getLastStep();
+  }
+
+  void runDutyCycle() {
+    try {
+      for (Agent agent : isPaused ? List.<Agent>of() : agents) {
+        if (!isReplayBlocked || !agent.roleName().equals("feed-replayer")) {
+          agent.doWork();
+        }
+      }
+    } catch (Exception exception) {
+      LangUtil.rethrowUnchecked(exception);
+    }
+  }
+
+  long getCounter(String name) {
+    return counters.getCounter(name).get();
+  }
+
+  @Override
+  public ReplicaState getState() {
+    return state;
+  }
+
+  @Override
+  public boolean isLagging() {
+    return isLagging;
+  }
+
+  @Override
+  public boolean hasSequencer() {
+    return hasSequencer;
+  }
+
+  @Override
+  public int getPromisedEpoch() {
+    return 9;
+  }
+
+  @Override
+  public long getFinalStep() {
+    return finalStep;
+  }
+}

@@ -1,0 +1,241 @@
+package dev.novara.replica.storage;
+
+import static dev.novara.replica.storage.Disk.PAGE_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.LogPosition;
+import dev.novara.replica.storage.RecoveryReport.Outcome;
+import dev.novara.simulator.disk.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DamageTest {
+  private final SimulatedDisk disk = BlockChain.createFormattedDisk(7);
+  private final BlockChain chain = new BlockChain(7);
+
+  @Test
+  void flippedBitIsHarmlessOrDetected() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 5);
+    directory.getLog().truncate(4);
+    chain.truncate(4);
+    chain.appendGroups(directory, 5);
+    directory.getMetadata().storePromise(8, 1);
+    directory.getMetadata().storePromise(9, 1);
+    directory.getLog().sealTail();
+    SimulatedDisk.Image image = disk.copyImage();
+    var outcomes = new HashSet<Outcome>();
+    var random = new SplittableRandom(1);
+
+    for (String name : disk.listFiles()) {
+      disk.restoreImage(image);
+      long sizeBytes = getSize(name);
+      // Every byte of the headers at the start of each page, and a sample of the rest.
+      for (long position = 0;
+          position < sizeBytes;
+          position +=
+              position % PAGE_BYTES < 80 ? 1 : Math.min(97, PAGE_BYTES - position % PAGE_BYTES)) {
+        disk.restoreImage(image);
+        disk.flipBit(name, position * 8 + random.nextInt(8));
+        ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+        List<LogPosition> positions = BlockChain.readPositions(recovered.getLog().newReader());
+        outcomes.add(recovered.getRecoveryReport().outcome());
+        assertThat(recovered.getMetadata().getPromisedEpoch()).isEqualTo(9);
+        assertThat(recovered.getMetadata().isEmpty())
+            .as("byte %d of %s", position, name)
+            .isEqualTo(!positions.equals(chain.getPositions()));
+      }
+    }
+    assertThat(outcomes)
+        .containsExactlyInAnyOrder(Outcome.INTACT, Outcome.TORN_TAIL, Outcome.DAMAGED);
+  }
+
+  @Test
+  void damageInLastGroupIsReportedAsTornTail() {
+    BlockLog log = BlockChain.openDirectory(disk).getLog();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.flush();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.flush();
+    disk.crashProcess();
+    disk.flipBit(listSegments().getFirst(), (2L * PAGE_BYTES + 100) * 8);
+
+    ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+
+    assertThat(recovered.getRecoveryReport().outcome()).isEqualTo(Outcome.TORN_TAIL);
+    assertThat(recovered.getMetadata().isEmpty()).isFalse();
+    assertThat(recovered.getLog().getFlushedBlockIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void missingSegmentSetsEmptyFlag() throws Exception {
+    chain.appendGroups(BlockChain.openDirectory(disk), 12);
+    SimulatedDisk.Image image = disk.copyImage();
+    List<String> names = listSegments();
+    // The last two files are the active segment, whose loss is a rollback, and the spare.
+    assertThat(names).hasSizeGreaterThan(3);
+    for (String name : names.subList(0, names.size() - 2)) {
+      disk.restoreImage(image);
+      disk.delete(name);
+      assertThat(BlockChain.openDirectory(disk).getMetadata().isEmpty()).as(name).isTrue();
+    }
+    disk.restoreImage(image);
+    names.forEach(disk::delete);
+    assertThat(BlockChain.openDirectory(disk).getRecoveryReport().outcome())
+        .isEqualTo(Outcome.DAMAGED);
+  }
+
+  @Test
+  void emptyFlagSurvivesCrashAtEveryOperationOfRecovery() throws Exception {
+    chain.appendGroups(BlockChain.openDirectory(disk), 12);
+    disk.flipBit(listSegments().getFirst(), (PAGE_BYTES + 100) * 8L);
+    SimulatedDisk.Image damaged = disk.copyImage();
+    disk.wipe();
+    for (SimulatedDisk.Image image : List.of(damaged, disk.copyImage())) {
+      for (int operation = 0; operation < 25; operation++) {
+        disk.restoreImage(image);
+        disk.crashAfter(operation);
+        assertThatThrownBy(() -> new BlockChain(1).appendGroups(BlockChain.openDirectory(disk), 30))
+            .isInstanceOf(SimulatedDisk.CrashError.class);
+        disk.losePower();
+        assertThat(BlockChain.openDirectory(disk).getMetadata().isEmpty()).isTrue();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100, PAGE_BYTES + 10})
+  void damageBeforeSnapshotIsFoundOnReadAndRepaired(int position) throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    disk.crashProcess();
+    ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+    BlockLog log = recovered.getLog();
+    disk.flipBit(listSegments().get(1), position * 8L);
+    assertThat(recovered.discardDamagedBlocks()).isFalse();
+
+    assertThatThrownBy(() -> BlockChain.readPositions(log.newReader()))
+        .isInstanceOf(LogDamageException.class);
+    disk.setFull(true);
+    assertThatThrownBy(recovered::discardDamagedBlocks).isInstanceOf(DiskFullException.class);
+    disk.setFull(false);
+    assertThat(recovered.discardDamagedBlocks()).isTrue();
+    assertThat(recovered.getMetadata().isEmpty()).isTrue();
+    assertThat(log.getFinalBlockIndex()).isEqualTo(log.getFlushedBlockIndex()).isLessThan(12);
+
+    for (long index = log.getFlushedBlockIndex() + 1; index <= chain.getBlockCount(); index++) {
+      BlockChain.appendBlock(log, chain.getBlock(index));
+    }
+    log.flush();
+    recovered.getMetadata().storeEmptyFlag(false);
+    disk.losePower();
+    assertThat(BlockChain.readPositions(ReplicaDirectory.readLog(disk)))
+        .isEqualTo(chain.getPositions());
+    assertThat(BlockChain.openDirectory(disk).getMetadata().isEmpty()).isFalse();
+  }
+
+  @Test
+  void recoveryDoesNotReadSegmentsThatSnapshotCovers() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount() - 1));
+    disk.flipBit(listSegments().getFirst(), (PAGE_BYTES + 100) * 8L);
+    SimulatedDisk.Image image = disk.copyImage();
+    disk.crashProcess();
+
+    ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+    assertThat(recovered.getRecoveryReport().outcome()).isEqualTo(Outcome.INTACT);
+    assertThat(recovered.getLog().getFinalBlockIndex()).isEqualTo(chain.getBlockCount() - 1);
+
+    disk.restoreImage(image);
+    var thorough = new StorageSettings(16 << 10, 8 << 10, 16 << 10, 1 << 20);
+    assertThat(
+            ReplicaDirectory.open(disk, BlockChain.IDENTITY, thorough, () -> 0)
+                .getRecoveryReport()
+                .outcome())
+        .isEqualTo(Outcome.DAMAGED);
+  }
+
+  @Test
+  void archivedLogWithoutSnapshotIsDamaged() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    assertThat(directory.archiveSegments(Long.MAX_VALUE)).isZero();
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    assertThat(directory.archiveSegments(Long.MAX_VALUE))
+        .isPositive()
+        .isEqualTo(disk.listArchivedFiles().size());
+    disk.crashProcess();
+    disk.flipBit("%019d.snapshot".formatted(chain.getBlockCount()), 300);
+
+    ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+
+    assertThat(recovered.getMetadata().isEmpty()).isTrue();
+    assertThat(recovered.getLog().getFlushedPosition()).isEqualTo(LogPosition.START);
+  }
+
+  @Test
+  void archivedLogIsDiscardedIfItsSnapshotIsDamagedAfterTheStart() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    assertThat(directory.archiveSegments(Long.MAX_VALUE)).isPositive();
+    directory.checkSnapshotCoverage();
+    assertThat(directory.discardDamagedBlocks()).isFalse();
+    disk.flipBit("%019d.snapshot".formatted(chain.getBlockCount()), 300);
+
+    directory.checkSnapshotCoverage();
+
+    assertThat(directory.discardDamagedBlocks()).isTrue();
+    assertThat(directory.getMetadata().isEmpty()).isTrue();
+    assertThat(directory.getLog().getFlushedPosition()).isEqualTo(LogPosition.START);
+  }
+
+  @Test
+  void offlineReaderSkipsOnlyTheDamagedGroup() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    directory.getLog().sealTail();
+    SimulatedDisk.Image image = disk.copyImage();
+    int damagedRunCount = 0;
+    for (int run = 0; run < 300; run++) {
+      disk.restoreImage(image);
+      disk.flipRandomBit();
+      var positions = new ArrayList<LogPosition>();
+      int errorCount = 0;
+      try (LogReader reader = ReplicaDirectory.readLog(disk)) {
+        for (boolean hasMore = true; hasMore; ) {
+          try {
+            BlockHeader block = reader.readFinalBlock();
+            hasMore = block != null && positions.add(block.getPosition());
+          } catch (LogDamageException exception) {
+            assertThat(++errorCount).isLessThan(3);
+            reader.skipDamage();
+          }
+        }
+      }
+      assertThat(chain.getPositions()).containsSubsequence(positions);
+      assertThat(positions.size()).isGreaterThanOrEqualTo(chain.getBlockCount() - 12);
+      damagedRunCount += Math.min(errorCount, 1);
+    }
+    assertThat(damagedRunCount).isGreaterThan(50);
+  }
+
+  private List<String> listSegments() {
+    return disk.listFiles().stream().filter(name -> name.endsWith(".segment")).toList();
+  }
+
+  private long getSize(String name) {
+    try (Disk.File file = disk.open(name, Disk.Mode.READ)) {
+      return file.getSize();
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.novara.simulator;
+
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.simulator.FinalLog.Step;
+import dev.novara.simulator.Violation.Kind;
+import java.util.BitSet;
+
+/** Demands progress of a cluster whose faults have ended, drains it and compares all histories. */
+final class FinalCheck {
+  private static final int OVERRIDE_DELAY_CHECKS = 10;
+
+  private final Cluster cluster;
+  private final FinalLog log;
+  private int waitingCount;
+
+  FinalCheck(Cluster cluster) {
+    this.cluster = cluster;
+    log = cluster.finalLog;
+  }
+
+  void run() {
+    Coverage coverage = cluster.environment.coverage();
+    try {
+      waitForNewFinalResults();
+      drain();
+    } finally {
+      // A broken promise explains a lack of progress better than the timeout does.
+      cluster.clients.forEach(client -> client.getLedger().checkReportedOutcomes(log));
+      cluster.feedObserver.checkSteps(log);
+    }
+    var claimedSteps = new BitSet();
+    cluster.clients.forEach(client -> client.getLedger().checkDrained(log, claimedSteps, coverage));
+    for (int step = claimedSteps.nextClearBit(1);
+        step <= log.getLastStep();
+        step = claimedSteps.nextClearBit(step + 1)) {
+      checkUnclaimedStep(log.getStep(step));
+    }
+    cluster.replicas.forEach(ReplicaService::checkDrained);
+    cluster.sequencers.forEach(sequencer -> sequencer.checkDrained(log));
+    coverage.add(Coverage.Event.FINAL_EPOCHS, log.getEpochCount());
+  }
+
+  /** Waits until every lane has had a request that was sent from now on applied and finalized. */
+  void waitForNewFinalResults() {
+    cluster.clients.forEach(client -> client.setOffering(true));
+    int[] requestCounts =
+        cluster.clients.stream().mapToInt(client -> client.getLedger().getRequestCount()).toArray();
+    for (int lane = 0; lane < requestCounts.length; lane++) {
+      Ledger ledger = cluster.clients.get(lane).getLedger();
+      int firstSequence = requestCounts[lane];
+      cluster.waitUntil(
+          "a new request of lane " + lane + " is final",
+          () -> {
+            actAsOperator();
+            return ledger.getLastFinalSequence() >= firstSequence;
+          });
+    }
+  }
+
+  private void drain() {
+    cluster.clients.forEach(client -> client.setOffering(false));
+    cluster.waitUntil(
+        "all processes have reached the end of the log",
+        () -> {
+          actAsOperator();
+          return isDrained();
+        });
+  }
+
+  private boolean isDrained() {
+    cluster.replicas.forEach(ReplicaService::recordFinalBlocks);
+    long lastStep = log.getLastStep();
+    return cluster.clients.stream().allMatch(client -> client.isDrained(lastStep))
+        && cluster.replicas.stream().allMatch(replica -> replica.isDrained(lastStep))
+        && cluster.sequencers.stream().allMatch(sequencer -> sequencer.isDrained(lastStep))
+        && cluster.feedObserver.getLastStep() == lastStep;
+  }
+
+  /**
+   * Moves the clients, and overrides the election rule if it makes the cluster wait. At most two
+   * replicas have lost data, so an election among all five loses nothing.
+   */
+  private void actAsOperator() {
+    cluster.moveClientsToActiveHost();
+    boolean isWaiting =
+        cluster.findActiveSequencer().isEmpty()
+            && cluster.services.stream().allMatch(Service::isRunning)
+            && countReplicas(ReplicaState.EMPTY)
+                    + Math.min(countReplicas(ReplicaState.RESTARTED), 1)
+                > 2;
+    waitingCount = isWaiting ? waitingCount + 1 : 0;
+    if (waitingCount == OVERRIDE_DELAY_CHECKS) {
+      cluster.environment.trace("the operator accepts data loss");
+      cluster.environment.coverage().increment(Coverage.Event.OPERATOR_OVERRIDES);
+      cluster.sequencers.getFirst().restartWithOverride();
+    }
+  }
+
+  private long countReplicas(ReplicaState state) {
+    return cluster.replicas.stream().filter(replica -> replica.hasState(state)).count();
+  }
+
+  /** Only the venue's own steps and the probes of moved clients belong to no request. */
+  private void checkUnclaimedStep(Step step) {
+    int type = StepBatch.unpackType(step.input().header());
+    if (type == OrderType.MALFORMED || type == OrderType.DISCONNECT_CANCEL) {
+      return;
+    }
+    boolean wasBusy =
+        cluster.clients.stream()
+            .anyMatch(client -> client.getLedger().wasAnsweredBusy(step.input()));
+    throw wasBusy
+        ? new Violation(Kind.BUSY_APPLIED, step + " is final, but its request was answered BUSY")
+        : new Violation(
+            Kind.DIVERGENCE, step + " is final, but no client has a final result for it");
+  }
+}

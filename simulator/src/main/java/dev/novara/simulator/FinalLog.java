@@ -1,0 +1,137 @@
+package dev.novara.simulator;
+
+import dev.novara.book.OrderBook;
+import dev.novara.book.StepListener;
+import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.block.BlockDecoder;
+import dev.novara.protocol.block.BlockHash;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.lane.EventWords;
+import dev.novara.simulator.Violation.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Every block that any replica has ever exposed as final, and the results of replaying them. */
+final class FinalLog implements AutoCloseable {
+  /** The four {@link StepBatch} words. */
+  record Input(long header, long clientOrderId, long targetOrderId, long priceQuantity) {}
+
+  /** A first response. All fields are 0 for BUSY. */
+  record Result(int epoch, long step, int code, long detail) {
+    static final Result BUSY = new Result(0, 0, 0, 0);
+  }
+
+  record Step(Input input, Result result) {}
+
+  /** The four {@link EventWords} words. */
+  record Event(long header, long step, long orderId, long priceQuantity) {}
+
+  private final VenueSettings venue;
+  private final OrderBook book;
+  private final BlockDecoder decoder = new BlockDecoder();
+  private final StepBatch batch;
+  private final List<BlockHash> blockHashes = new ArrayList<>(List.of(BlockHash.ZERO));
+  private final List<Step> steps = new ArrayList<>();
+  private final List<Event> events = new ArrayList<>();
+  private int epochCount;
+
+  FinalLog(VenueSettings venue, int maxBlockSteps) {
+    this.venue = venue;
+    book = new OrderBook(venue);
+    batch = new StepBatch(maxBlockSteps);
+  }
+
+  /** Checks {@code block} against the known one at its index, or appends it if it is the next. */
+  void recordBlock(BlockHeader block, String sourceName) {
+    int index = Math.toIntExact(block.getBlockIndex());
+    boolean isKnown = index < blockHashes.size();
+    if (!block.getPreviousHash().equals(blockHashes.get(index - 1))
+        || (isKnown && !block.getHash().equals(blockHashes.get(index)))) {
+      throw new Violation(
+          Kind.FINAL_CHANGED,
+          "%s exposes block %d of epoch %d as final, but another log was final up to that index"
+              .formatted(sourceName, index, block.getEpoch()));
+    }
+    if (isKnown) {
+      return;
+    }
+    if (block.getFirstStep() != getLastStep() + 1) {
+      throw new Violation(
+          Kind.DIVERGENCE,
+          "block %d starts at step %d, after step %d"
+              .formatted(index, block.getFirstStep(), getLastStep()));
+    }
+    blockHashes.add(block.getHash());
+    epochCount += block.isEpochStart() ? 1 : 0;
+    decoder.decodeSteps(block, batch);
+    book.applyAll(batch, new Recorder(block.getEpoch()));
+  }
+
+  long getLastBlockIndex() {
+    return blockHashes.size() - 1L;
+  }
+
+  long getLastStep() {
+    return steps.size();
+  }
+
+  int getEpochCount() {
+    return epochCount;
+  }
+
+  Step getStep(long step) {
+    return steps.get(Math.toIntExact(step - 1));
+  }
+
+  /** Returns whether the log gives {@code step} to {@code epoch}. */
+  boolean containsStep(int epoch, long step) {
+    return step >= 1 && step <= getLastStep() && getStep(step).result.epoch == epoch;
+  }
+
+  List<Event> getEvents(int lane) {
+    return events.stream()
+        .filter(event -> venue.getLane(EventWords.unpackFirm(event.header)) == lane)
+        .toList();
+  }
+
+  long computeStateHash() {
+    return book.computeStateHash();
+  }
+
+  @Override
+  public void close() {
+    book.close();
+  }
+
+  private final class Recorder implements StepListener {
+    private final int epoch;
+
+    Recorder(int epoch) {
+      this.epoch = epoch;
+    }
+
+    @Override
+    public void onStep(int index, int resultCode, long resultDetail) {
+      long[] words = batch.getWords();
+      int offset = index * StepBatch.WORDS_PER_STEP;
+      var input = new Input(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
+      steps.add(new Step(input, new Result(epoch, steps.size() + 1L, resultCode, resultDetail)));
+      onResume(index);
+    }
+
+    @Override
+    public void onResume(int index) {
+      EventBatch bookEvents = book.getEvents();
+      for (int eventIndex = 0; eventIndex < bookEvents.getCount(); eventIndex++) {
+        EventWords.split(
+            epoch,
+            bookEvents,
+            eventIndex,
+            (header, step, orderId, priceQuantity) ->
+                events.add(new Event(header, step, orderId, priceQuantity)));
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.novara.simulator;
+
+/** A machine: a network address, a monotonic clock with its own origin, and a power state. */
+final class Host {
+  private static final long MAX_CLOCK_OFFSET_NANOS = 1L << 50;
+
+  private final Environment environment;
+  private final int index;
+  private long clockOffsetNanos;
+  private boolean isPowered;
+  private boolean hasDiskFault;
+
+  Host(Environment environment, int index) {
+    this.environment = environment;
+    this.index = index;
+    setPowered(true);
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  long getNowNanos() {
+    return environment.scheduler().getNowNanos() + clockOffsetNanos;
+  }
+
+  boolean isPowered() {
+    return isPowered;
+  }
+
+  /** A host that boots gets a new clock origin, which may be earlier than its last. */
+  void setPowered(boolean shouldBePowered) {
+    if (shouldBePowered && !isPowered) {
+      clockOffsetNanos = environment.drawNanos(MAX_CLOCK_OFFSET_NANOS);
+    }
+    isPowered = shouldBePowered;
+  }
+
+  /** Returns whether an injected fault explains a process that halts on a disk error. */
+  boolean hasDiskFault() {
+    return hasDiskFault;
+  }
+
+  void setDiskFault(boolean isFaulty) {
+    hasDiskFault = isFaulty;
+  }
+}

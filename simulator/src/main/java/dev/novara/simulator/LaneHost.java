@@ -1,0 +1,81 @@
+package dev.novara.simulator;
+
+import dev.novara.protocol.lane.ControlBlock;
+import dev.novara.protocol.lane.EventFiles;
+import dev.novara.protocol.lane.EventSettings;
+import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SharedMemory;
+import java.lang.foreign.Arena;
+
+/** A sequencer host and its lane directory, which lives in memory and is lost with the power. */
+final class LaneHost {
+  private static final int ALIGNMENT_BYTES = 64;
+  private static final int EPOCH_CAPACITY = 1024;
+
+  private final Environment environment;
+  private final Arena arena;
+  private final Host host;
+  private final LaneSettings settings;
+  private final long[] laneAddresses;
+  private long controlAddress;
+  private EventFiles eventFiles;
+
+  LaneHost(Environment environment, Arena arena, Host host, int seatCount) {
+    this.environment = environment;
+    this.arena = arena;
+    this.host = host;
+    Profile profile = environment.profile();
+    settings =
+        new LaneSettings(
+            profile.venue(),
+            seatCount,
+            Profile.BOUND_NANOS,
+            Profile.FINALITY_BOUND_NANOS,
+            profile.requestRingCapacity());
+    laneAddresses = new long[profile.venue().laneCount()];
+    eventFiles = createDirectory();
+  }
+
+  Host getHost() {
+    return host;
+  }
+
+  LaneSettings getSettings() {
+    return settings;
+  }
+
+  void replaceDirectory() {
+    eventFiles = createDirectory();
+  }
+
+  ControlBlock mapControl(SimulatedProcess process) {
+    return new ControlBlock(process.getMemory(), controlAddress);
+  }
+
+  EventFiles mapEventFiles(SimulatedProcess process) {
+    return eventFiles.withMemory(process.getMemory());
+  }
+
+  long[] getLaneAddresses() {
+    return laneAddresses.clone();
+  }
+
+  private EventFiles createDirectory() {
+    controlAddress = arena.allocate(ControlBlock.SIZE_BYTES, ALIGNMENT_BYTES).address();
+    long generation = environment.random().nextLong();
+    ControlBlock.initialize(
+        SharedMemory.DIRECT, controlAddress, settings, generation, generation, host.getNowNanos());
+    for (int lane = 0; lane < laneAddresses.length; lane++) {
+      laneAddresses[lane] =
+          arena.allocate(LaneLayout.getSizeBytes(settings), ALIGNMENT_BYTES).address();
+    }
+    return EventFiles.allocate(
+        arena,
+        new EventSettings(
+            laneAddresses.length,
+            settings.seatCount(),
+            environment.profile().eventRingCapacity(),
+            EPOCH_CAPACITY));
+  }
+}

@@ -1,0 +1,57 @@
+package dev.novara.simulator;
+
+import static dev.novara.simulator.SimulatedProcess.WRITE_WEIGHT;
+
+import dev.novara.replica.storage.Disk;
+import dev.novara.replica.storage.ForwardingDisk;
+import java.util.function.LongSupplier;
+
+/** Makes flushes take time, and lets a process be suspended or killed before any disk change. */
+final class PreemptibleDisk extends ForwardingDisk {
+  private final SimulatedProcess process;
+  private final LongSupplier flushNanos;
+  private final Runnable flushListener;
+
+  PreemptibleDisk(
+      Disk delegate, SimulatedProcess process, LongSupplier flushNanos, Runnable flushListener) {
+    super(delegate);
+    this.process = process;
+    this.flushNanos = flushNanos;
+    this.flushListener = flushListener;
+  }
+
+  @Override
+  protected void beforeWrite(String name) {
+    process.reachPreemptionPoint(WRITE_WEIGHT);
+  }
+
+  @Override
+  protected void beforeFlush(String name) {
+    process.block(flushNanos.getAsLong());
+    flushListener.run();
+  }
+
+  @Override
+  public void rename(String sourceName, String targetName) {
+    process.reachPreemptionPoint(WRITE_WEIGHT);
+    super.rename(sourceName, targetName);
+  }
+
+  @Override
+  public void delete(String name) {
+    process.reachPreemptionPoint(WRITE_WEIGHT);
+    super.delete(name);
+  }
+
+  @Override
+  public void archive(String name) {
+    process.reachPreemptionPoint(WRITE_WEIGHT);
+    super.archive(name);
+  }
+
+  @Override
+  public void syncDirectory() {
+    process.block(flushNanos.getAsLong());
+    super.syncDirectory();
+  }
+}

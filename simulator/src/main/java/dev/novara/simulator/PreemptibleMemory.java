@@ -1,0 +1,45 @@
+package dev.novara.simulator;
+
+import static dev.novara.simulator.SimulatedProcess.READ_WEIGHT;
+import static dev.novara.simulator.SimulatedProcess.WRITE_WEIGHT;
+
+import dev.novara.protocol.lane.SharedMemory;
+
+/** Lets the scheduler suspend or kill a process before any of its shared-memory accesses. */
+final class PreemptibleMemory extends SharedMemory {
+  private final SimulatedProcess process;
+
+  PreemptibleMemory(SimulatedProcess process) {
+    this.process = process;
+  }
+
+  @Override
+  public long getLong(long address) {
+    process.reachPreemptionPoint(READ_WEIGHT);
+    return super.getLong(address);
+  }
+
+  @Override
+  public long getLongAcquire(long address) {
+    process.reachPreemptionPoint(READ_WEIGHT);
+    return super.getLongAcquire(address);
+  }
+
+  @Override
+  public void putLong(long address, long value) {
+    process.reachPreemptionPoint(WRITE_WEIGHT);
+    super.putLong(address, value);
+  }
+
+  @Override
+  public void putLongRelease(long address, long value) {
+    process.reachPreemptionPoint(WRITE_WEIGHT);
+    super.putLongRelease(address, value);
+  }
+
+  @Override
+  public long compareAndExchange(long address, long expected, long value) {
+    process.reachPreemptionPoint(WRITE_WEIGHT);
+    return super.compareAndExchange(address, expected, value);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.novara.simulator;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.sequencer.round.PipelineSettings;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topology, sizes and timing of one run. Buffers are tiny so that they wrap and fill. The
+ * response bound is 100 times that of production and the other timeouts are shorter, so that a run
+ * needs few duty cycles.
+ *
+ * @param sequencerHosts for each sequencer, the index of its lane host
+ * @param offerProbability the chance that a client offers a batch in one duty cycle
+ * @param maxPreemptionWeight the most access weight that a process uses between two preemptions
+ * @param pipelineSettings null if the sequencers have no pipeline
+ */
+record Profile(
+    VenueSettings venue,
+    List<Integer> sequencerHosts,
+    int guardsPerHost,
+    int requestRingCapacity,
+    int eventRingCapacity,
+    int openCapacity,
+    int pollLimit,
+    boolean cancelsOnDisconnect,
+    double offerProbability,
+    int maxBlockSteps,
+    int tailBytes,
+    int snapshotIntervalSteps,
+    int sendQueueBytes,
+    int windowBytes,
+    long maxLinkDelayNanos,
+    long maxFlushNanos,
+    long maxPreemptionWeight,
+    long maxPreemptionNanos,
+    @Nullable PipelineSettings pipelineSettings) {
+
+  static final long MILLISECOND = 1_000_000;
+  static final int BOUND_NANOS = 500_000;
+  static final int FINALITY_BOUND_NANOS = 5_000_000;
+  static final long ELECTION_TIMEOUT_NANOS = 3 * MILLISECOND;
+  static final long FEED_TIMEOUT_NANOS = 20 * MILLISECOND;
+  private static final long START_DELAY_NANOS = 5 * MILLISECOND;
+  private static final long SEAL_NANOS = 250_000;
+
+  private static final PipelineSettings CONSTANT_PIPELINE = new PipelineSettings(0, 0);
+  private static final PipelineSettings INTERMITTENT_PIPELINE = new PipelineSettings(1, 1);
+
+  static final List<Integer> TWO_HOSTS = List.of(0, 0, 1);
+
+  static Profile draw(SplittableRandom random) {
+    int laneCount = 1 + random.nextInt(3);
+    return new Profile(
+        new VenueSettings(laneCount, 2 * laneCount, choose(random, 32, 128)),
+        choose(
+            random,
+            TWO_HOSTS,
+            TWO_HOSTS,
+            List.of(0, 1),
+            List.of(0, 1, 2),
+            List.of(0, 0),
+            List.of(0, 0, 0),
+            List.of(0)),
+        choose(random, 1, 2),
+        choose(random, 4, 16, 64),
+        choose(random, 8, 64, 1024),
+        choose(random, 16, 128, 512),
+        choose(random, 2, 256, 256),
+        random.nextInt(4) == 0,
+        choose(random, 0.02, 0.1, 0.3),
+        choose(random, 4, 16),
+        choose(random, 8 << 10, 16 << 10, 64 << 10),
+        choose(random, 50, 200, 1_000_000),
+        choose(random, 8 << 10, 64 << 10),
+        choose(random, 1 << 10, 64 << 10),
+        choose(random, 20_000L, 100_000L, 400_000L),
+        choose(random, 20_000L, 200_000L, 800_000L),
+        choose(random, 1_000L, 8_000L, 8_000L, 1_000_000L),
+        choose(random, 50_000L, 400_000L),
+        random.nextBoolean() ? null : choose(random, CONSTANT_PIPELINE, INTERMITTENT_PIPELINE));
+  }
+
+  /** Returns the profile of the scripted scenarios: three lanes and little random delay. */
+  static Profile createSteady(
+      List<Integer> sequencerHosts, int snapshotIntervalSteps, boolean cancelsOnDisconnect) {
+    return new Profile(
+        new VenueSettings(3, 6, 128),
+        sequencerHosts,
+        2,
+        16,
+        256,
+        512,
+        256,
+        cancelsOnDisconnect,
+        0.1,
+        16,
+        16 << 10,
+        snapshotIntervalSteps,
+        64 << 10,
+        64 << 10,
+        50_000,
+        200_000,
+        20_000,
+        20_000,
+        null);
+  }
+
+  ConsensusSettings createConsensusSettings(List<InetSocketAddress> replicaAddresses) {
+    return new ConsensusSettings(
+        venue,
+        replicaAddresses,
+        sequencerHosts.size(),
+        ELECTION_TIMEOUT_NANOS,
+        START_DELAY_NANOS,
+        FINALITY_BOUND_NANOS,
+        SEAL_NANOS,
+        maxBlockSteps,
+        tailBytes);
+  }
+
+  int getLaneHostCount() {
+    return sequencerHosts.getLast() + 1;
+  }
+
+  @SafeVarargs
+  private static <T> T choose(SplittableRandom random, T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

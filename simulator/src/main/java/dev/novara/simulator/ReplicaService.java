@@ -1,0 +1,313 @@
+package dev.novara.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.certificate.VoteSigner;
+import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.Counters;
+import dev.novara.replica.ReplicaNode;
+import dev.novara.replica.feed.FeedAgents;
+import dev.novara.replica.feed.FeedSettings;
+import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.LogDamageException;
+import dev.novara.replica.storage.LogReader;
+import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.ReplicaIdentity;
+import dev.novara.replica.storage.StorageSettings;
+import dev.novara.simulator.Violation.Kind;
+import dev.novara.simulator.disk.SimulatedDisk;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import org.agrona.concurrent.Agent;
+import org.jspecify.annotations.Nullable;
+
+/** A production replica with its feed, on a simulated disk. */
+final class ReplicaService extends Service {
+  private static final long CLUSTER_ID = 1;
+  private static final Set<String> POLLING_AGENTS = Set.of("voter", "flush");
+
+  private record Instance(
+      ReplicaDirectory directory, ReplicaNode node, FeedAgents feed, LogReader reader) {}
+
+  private final Host host;
+  private final ConsensusSettings settings;
+  private final InetSocketAddress feedAddress;
+  private final FinalLog finalLog;
+  private final QuorumCheck quorumCheck;
+  private final ReplicaIdentity identity;
+  private final SimulatedDisk disk;
+  private @Nullable Instance instance;
+  private long recordedBlockIndex;
+  private long extraFlushNanos;
+  private int bootCount;
+
+  /** The first boot that follows the last loss of data, or 0 once such a boot has become synced. */
+  private int firstRepairingBoot;
+
+  private boolean mayBeRolledBack;
+  private boolean hasFlippedBit;
+  private boolean isFlushFailurePending;
+
+  ReplicaService(
+      Environment environment,
+      SimulatedNetwork network,
+      Host host,
+      ConsensusSettings settings,
+      InetSocketAddress feedAddress,
+      FinalLog finalLog,
+      QuorumCheck quorumCheck) {
+    super(environment, network, "replica" + host.getIndex());
+    this.host = host;
+    this.settings = settings;
+    this.feedAddress = feedAddress;
+    this.finalLog = finalLog;
+    this.quorumCheck = quorumCheck;
+    identity = new ReplicaIdentity(CLUSTER_ID, host.getIndex(), settings.venue());
+    disk = new SimulatedDisk(environment.random().nextLong());
+    ReplicaDirectory.format(disk, identity);
+  }
+
+  @Override
+  Host getHost() {
+    return host;
+  }
+
+  @Override
+  String describeState() {
+    Instance current = requireNonNull(instance);
+    BlockLog log = current.directory.getLog();
+    return "%s, promised epoch %d, flushed block %d, final block %d, applied step %d"
+        .formatted(
+            current.node.getVoterView().getState(),
+            getPromisedEpoch(),
+            log.getFlushedBlockIndex(),
+            log.getFinalBlockIndex(),
+            current.feed.getApplier().getAppliedStep());
+  }
+
+  @Override
+  void runMain(SimulatedProcess process) {
+    bootCount++;
+    process.addExitAction(disk::crashProcess);
+    var preemptibleDisk =
+        new PreemptibleDisk(disk, process, this::drawFlushNanos, this::injectFlushFailure);
+    ReplicaDirectory directory =
+        ReplicaDirectory.open(preemptibleDisk, identity, StorageSettings.SMALL, process);
+    int index = host.getIndex();
+    Counters counters = Counters.createInMemory();
+    Principal principal = Principal.ofReplica(index);
+    long bootId = environment.random().nextLong();
+    var node =
+        new ReplicaNode(
+            settings,
+            index,
+            bootId,
+            process,
+            createNetwork(process, principal),
+            directory,
+            counters,
+            createEventLog());
+    Network feedNetwork = createNetwork(process, principal);
+    feedNetwork.listen(feedAddress);
+    var feed =
+        new FeedAgents(
+            FeedSettings.createSmall(environment.profile().snapshotIntervalSteps()),
+            settings.venue(),
+            index,
+            directory,
+            node.getVoterView(),
+            new VoteSigner(CLUSTER_ID, index, new byte[32]),
+            feedNetwork,
+            process,
+            counters);
+    instance = new Instance(directory, node, feed, directory.getLog().newReader());
+    process.addExitAction(this::closeInstance);
+    node.getAgents().forEach(agent -> startAgent(process, agent));
+    feed.getAgents().forEach(agent -> startAgent(process, agent));
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  boolean hasState(ReplicaState state) {
+    return instance != null && instance.node.getVoterView().getState() == state;
+  }
+
+  int getPromisedEpoch() {
+    return requireNonNull(instance).node.getVoterView().getPromisedEpoch();
+  }
+
+  /** Returns the log of the running process. */
+  BlockLog getLog() {
+    return requireNonNull(instance).directory.getLog();
+  }
+
+  /** Returns the last final block that was seen on this replica. */
+  long getRecordedBlockIndex() {
+    return recordedBlockIndex;
+  }
+
+  /** Passes the newest final blocks to the final log. The hash chain covers the earlier ones. */
+  void recordFinalBlocks() {
+    if (instance == null) {
+      return;
+    }
+    if (bootCount >= firstRepairingBoot && hasState(ReplicaState.SYNCED)) {
+      firstRepairingBoot = 0;
+      mayBeRolledBack = false;
+    }
+    long finalIndex = getLog().getFinalBlockIndex();
+    LogReader reader = instance.reader;
+    if (finalIndex == 0
+        || finalIndex == recordedBlockIndex
+        || !reader.seekBlock(Math.min(finalIndex, finalLog.getLastBlockIndex() + 1))) {
+      return;
+    }
+    try {
+      for (BlockHeader block = reader.readFinalBlock();
+          block != null;
+          block = reader.readFinalBlock()) {
+        finalLog.recordBlock(block, getName());
+        recordedBlockIndex = block.getBlockIndex();
+      }
+    } catch (LogDamageException exception) {
+      if (!hasFlippedBit) {
+        throw exception;
+      }
+    }
+  }
+
+  void recordFlush() {
+    if (instance != null) {
+      quorumCheck.recordFlush(host.getIndex(), getLog().getFlushedPosition());
+    }
+  }
+
+  boolean isDrained(long lastStep) {
+    return instance != null
+        && hasState(ReplicaState.SYNCED)
+        && getLog().getFlushedPosition().lastStep() == lastStep
+        && getLog().getFinalBlockIndex() == finalLog.getLastBlockIndex()
+        && instance.feed.getApplier().getAppliedStep() == lastStep;
+  }
+
+  void checkDrained() {
+    if (requireNonNull(instance).feed.getApplier().getBook().computeStateHash()
+        != finalLog.computeStateHash()) {
+      throw new Violation(
+          Kind.DIVERGENCE, "the book of " + getName() + " differs from a replay of the final log");
+    }
+  }
+
+  /** A flipped bit can stay undetected, so its replica is suspect for the rest of the run. */
+  boolean isSuspect() {
+    return firstRepairingBoot > 0 || hasFlippedBit;
+  }
+
+  boolean mayBeRolledBack() {
+    return mayBeRolledBack;
+  }
+
+  void wipeDisk() {
+    kill();
+    disk.wipe();
+    recordDataLoss("is wiped", false);
+  }
+
+  void restoreImage(SimulatedDisk.Image image) {
+    kill();
+    disk.restoreImage(image);
+    recordDataLoss("is rolled back", true);
+  }
+
+  /** Damage in the last flush group passes for a torn write, which is a rollback. */
+  void flipRandomBit() {
+    hasFlippedBit = true;
+    recordDataLoss("has a flipped bit in " + disk.flipRandomBit(), true);
+  }
+
+  void flipBit(String fileName, long bitIndex) {
+    hasFlippedBit = true;
+    disk.flipBit(fileName, bitIndex);
+    recordDataLoss("has a flipped bit in " + fileName, true);
+  }
+
+  /** Fills the disk after {@code operationCount} more writes, flushes or directory changes. */
+  void fillDisk(int operationCount) {
+    host.setDiskFault(true);
+    disk.fillAfter(operationCount);
+  }
+
+  /** Frees the disk, and cancels a flush failure that has not occurred yet. */
+  void repairDisk() {
+    isFlushFailurePending = false;
+    disk.setFull(false);
+  }
+
+  void failNextFlush() {
+    host.setDiskFault(true);
+    isFlushFailurePending = true;
+  }
+
+  void setExtraFlushNanos(long durationNanos) {
+    extraFlushNanos = durationNanos;
+  }
+
+  /** Archives the segments up to {@code blockIndex} that a snapshot covers. */
+  boolean tryPruneLog(long blockIndex) {
+    SimulatedProcess process = getProcess();
+    // A suspended thread may hold a lock that archiving waits for.
+    return instance != null
+        && process != null
+        && !process.isSuspended()
+        && !host.hasDiskFault()
+        && instance.directory.archiveSegments(blockIndex) > 0;
+  }
+
+  private void recordDataLoss(String description, boolean isHidden) {
+    environment.trace("the disk of " + getName() + " " + description);
+    firstRepairingBoot = bootCount + 1;
+    mayBeRolledBack = isHidden;
+  }
+
+  private void injectFlushFailure() {
+    if (isFlushFailurePending) {
+      isFlushFailurePending = false;
+      disk.failNextFlush();
+    }
+  }
+
+  private long drawFlushNanos() {
+    recordFlush();
+    return environment.drawNanos(environment.profile().maxFlushNanos()) + extraFlushNanos;
+  }
+
+  private void startAgent(SimulatedProcess process, Agent agent) {
+    boolean isPolling = POLLING_AGENTS.contains(agent.roleName());
+    process.startDutyCycle(
+        () -> {
+          int workCount = SimulatedProcess.runAgent(agent);
+          if (workCount > 0) {
+            recordFlush();
+          }
+          return workCount;
+        },
+        isPolling ? SimulatedProcess.POLLING_NANOS : SimulatedProcess.SLEEPING_NANOS);
+  }
+
+  private void closeInstance() {
+    recordFlush();
+    Instance closed = requireNonNull(instance);
+    instance = null;
+    try {
+      closed.feed.close();
+    } catch (Scheduler.AbortError expected) {
+      // The memory is freed. A killed process cannot delete its unfinished snapshot.
+    }
+  }
+}

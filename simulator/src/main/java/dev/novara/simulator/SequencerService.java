@@ -1,0 +1,211 @@
+package dev.novara.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.novara.book.OrderBook;
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.Proposer;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.Counters;
+import dev.novara.sequencer.LaneSeat;
+import dev.novara.sequencer.SequencerNode;
+import dev.novara.sequencer.round.PipelineSettings;
+import dev.novara.sequencer.round.RoundCounters;
+import dev.novara.sequencer.round.RoundPipeline;
+import dev.novara.simulator.Violation.Kind;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A production sequencer. */
+final class SequencerService extends Service {
+  private record Instance(SequencerNode node, OrderBook book, Counters counters) {}
+
+  private final int index;
+  private final LaneHost laneHost;
+  private final int seat;
+  private final ConsensusSettings settings;
+  private final QuorumCheck quorumCheck;
+  private @Nullable Instance instance;
+  private boolean acceptsDataLoss;
+  private boolean isSuspecting;
+
+  SequencerService(
+      Environment environment,
+      SimulatedNetwork network,
+      int index,
+      LaneHost laneHost,
+      int seat,
+      ConsensusSettings settings,
+      QuorumCheck quorumCheck) {
+    super(environment, network, "sequencer" + index);
+    this.index = index;
+    this.laneHost = laneHost;
+    this.seat = seat;
+    this.settings = settings;
+    this.quorumCheck = quorumCheck;
+  }
+
+  @Override
+  Host getHost() {
+    return laneHost.getHost();
+  }
+
+  @Override
+  String describeState() {
+    Proposer proposer = getProposer();
+    return "%s of epoch %d on host %d, %d synced replicas, last step %d, final step %d, applied step %d"
+        .formatted(
+            proposer.getRole(),
+            proposer.getEpoch(),
+            getHost().getIndex(),
+            proposer.getSyncedReplicaCount(),
+            getLastStep(),
+            proposer.getLog().getFinalStep(),
+            requireNonNull(instance).book.getLastStep());
+  }
+
+  @Override
+  void runMain(SimulatedProcess process) {
+    var book = new OrderBook(settings.venue());
+    process.addExitAction(book::close);
+    Counters counters = Counters.createInMemory();
+    var lanes =
+        new LaneSeat(
+            laneHost.mapControl(process),
+            laneHost.getLaneAddresses(),
+            laneHost.mapEventFiles(process),
+            seat,
+            null);
+    var node =
+        new SequencerNode(
+            settings,
+            index,
+            process,
+            createNetwork(process, Principal.ofSequencer(index)),
+            book,
+            lanes,
+            counters,
+            createEventLog());
+    if (acceptsDataLoss) {
+      acceptsDataLoss = false;
+      node.getProposer().acceptDataLoss();
+    }
+    isSuspecting = false;
+    node.getReplicationAgent()
+        .setFailureDetector(
+            (_, _) -> {
+              boolean hasFailed = isSuspecting;
+              isSuspecting = false;
+              return hasFailed;
+            });
+    instance = new Instance(node, book, counters);
+    process.addExitAction(
+        () -> {
+          environment
+              .coverage()
+              .add(Coverage.Event.LOST_ROUNDS, getCounter(RoundCounters.LOST_ROUNDS));
+          environment.coverage().add(Coverage.Event.ELECTIONS, getProposer().getElectionCount());
+          instance = null;
+        });
+    PipelineSettings pipelineSettings = environment.profile().pipelineSettings();
+    if (pipelineSettings != null) {
+      startPipeline(process, node.getEngine().addPipeline(pipelineSettings, _ -> true));
+    }
+    process.startAgent(
+        node.getRoundAgent(),
+        () -> holdsEpoch() ? SimulatedProcess.SPINNING_NANOS : SimulatedProcess.POLLING_NANOS);
+    process.startAgent(node.getEncoderAgent(), SimulatedProcess.POLLING_NANOS);
+    process.startDutyCycle(
+        () -> {
+          int workCount = node.getReplicationAgent().doWork();
+          checkQuorumRules();
+          return workCount;
+        },
+        SimulatedProcess.POLLING_NANOS);
+    process.setSuspensionListener(this::checkQuorumRules);
+  }
+
+  private void startPipeline(SimulatedProcess process, RoundPipeline pipeline) {
+    LongSupplier idleNanos =
+        () -> holdsEpoch() ? SimulatedProcess.SPINNING_NANOS / 2 : SimulatedProcess.SLEEPING_NANOS;
+    process.startAgent(pipeline.getIngressAgent(), idleNanos);
+    process.startAgent(pipeline.getEgressAgent(), idleNanos);
+    process.addExitAction(
+        () ->
+            environment.coverage().add(Coverage.Event.PIPELINED_ROUNDS, pipeline.getRoundCount()));
+  }
+
+  private void checkQuorumRules() {
+    quorumCheck.checkProposer(getProposer(), getName());
+  }
+
+  LaneHost getLaneHost() {
+    return laneHost;
+  }
+
+  boolean isServing() {
+    return instance != null && getProposer().isServing();
+  }
+
+  /** Returns whether the sequencer stands for an epoch or has won it. */
+  boolean holdsEpoch() {
+    return instance != null && getProposer().getRole() != Proposer.Role.STANDBY;
+  }
+
+  boolean hasWonEpoch() {
+    return instance != null && getProposer().getRole() == Proposer.Role.ACTIVE;
+  }
+
+  /** Returns whether the book is in the middle of a long step. */
+  boolean hasPendingStep() {
+    return instance != null && instance.book.isPending();
+  }
+
+  int getEpoch() {
+    return getProposer().getEpoch();
+  }
+
+  long getLastStep() {
+    return getProposer().getLog().getTail().getLastStep();
+  }
+
+  long getCounter(String name, Object... labels) {
+    return requireNonNull(instance).counters.getCounter(name, labels).get();
+  }
+
+  /** Returns the proposer of the running process. */
+  Proposer getProposer() {
+    return requireNonNull(instance).node.getProposer();
+  }
+
+  /** Starts the next process with the operator's override of the election rule. */
+  void restartWithOverride() {
+    kill();
+    acceptsDataLoss = true;
+  }
+
+  /** Makes this standby's failure detector report, once, that the active sequencer has exited. */
+  void suspectActiveSequencer() {
+    isSuspecting = instance != null && !holdsEpoch();
+  }
+
+  void requestHandover() {
+    if (instance != null) {
+      instance.node.getReplicationAgent().requestHandover();
+    }
+  }
+
+  boolean isDrained(long lastStep) {
+    return instance != null
+        && getLastStep() == lastStep
+        && instance.book.getLastStep() == lastStep
+        && !instance.book.isPending();
+  }
+
+  void checkDrained(FinalLog log) {
+    if (requireNonNull(instance).book.computeStateHash() != log.computeStateHash()) {
+      throw new Violation(
+          Kind.DIVERGENCE, "the book of " + getName() + " differs from a replay of the final log");
+    }
+  }
+}

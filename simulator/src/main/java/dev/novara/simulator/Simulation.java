@@ -1,0 +1,88 @@
+package dev.novara.simulator;
+
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs seeds. A seed decides the topology, the load, the faults and every interleaving. */
+public final class Simulation {
+  private static final long FAULT_PHASE_NANOS = 120 * Profile.MILLISECOND;
+
+  /**
+   * The result of a range of seeds.
+   *
+   * @param violations the first broken promise of each failed seed, by seed
+   */
+  public record Report(long runCount, Coverage coverage, SortedMap<Long, Violation> violations) {}
+
+  private Simulation() {}
+
+  /**
+   * Runs one seed, and passes each fault and state change to {@code traceSink}.
+   *
+   * @throws Violation if a promise is broken
+   */
+  public static Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    var random = new SplittableRandom(seed);
+    var environment =
+        new Environment(new Scheduler(), random, Profile.draw(random), new Coverage(), traceSink);
+    environment.trace(environment.profile().toString());
+    try (var cluster = new Cluster(environment)) {
+      if (environment.drawChance(0.8)) {
+        cluster.waitUntil("a sequencer is active", () -> cluster.findActiveSequencer().isPresent());
+      }
+      new FaultInjector(cluster).run(FAULT_PHASE_NANOS);
+      environment.trace("all faults have ended");
+      new FinalCheck(cluster).run();
+    } catch (RuntimeException exception) {
+      throw new Violation(Violation.Kind.EXCEPTION, exception.toString(), exception);
+    }
+    environment
+        .coverage()
+        .add(
+            Coverage.Event.SIMULATED_MILLISECONDS,
+            environment.scheduler().getNowNanos() / Profile.MILLISECOND);
+    return environment.coverage();
+  }
+
+  /**
+   * Runs {@code runCount} consecutive seeds on all processors. It starts no further seed after
+   * {@code maxViolationCount} have failed, so the lowest failing seed is always reported.
+   *
+   * @param progressSink receives the count of finished runs, from any thread
+   */
+  public static Report runSeeds(
+      long firstSeed, long runCount, int maxViolationCount, LongConsumer progressSink) {
+    var violations = new ConcurrentSkipListMap<Long, Violation>();
+    var coverage = new Coverage();
+    var startedCount = new AtomicLong();
+    var finishedCount = new AtomicLong();
+    Runnable worker =
+        () -> {
+          long index;
+          while (violations.size() < maxViolationCount
+              && (index = startedCount.getAndIncrement()) < runCount) {
+            try {
+              coverage.addAll(runSeed(firstSeed + index, null));
+            } catch (Violation violation) {
+              violations.put(firstSeed + index, violation);
+            }
+            progressSink.accept(finishedCount.incrementAndGet());
+          }
+        };
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, Runtime.getRuntime().availableProcessors())
+          .mapToObj(_ -> CompletableFuture.runAsync(worker, executor))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    return new Report(finishedCount.get(), coverage, violations);
+  }
+}

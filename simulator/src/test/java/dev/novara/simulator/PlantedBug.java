@@ -1,0 +1,119 @@
+package dev.novara.simulator;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.function.Consumer;
+
+/** Protocol bugs, each an edit of the bytecode of one production method. */
+enum PlantedBug {
+  VOTE_BEFORE_FLUSH(
+      "consensus.Voter",
+      "getVotePosition",
+      replaceCall("getFlushedPosition", PlantedBug::loadTailPosition)),
+  COUNT_OLD_EPOCH_VOTES(
+      "consensus.Replicator",
+      "isCounted",
+      replaceField("epochStartIndex", code -> code.pop().lconst_0())),
+  ELECT_BY_LOG_LENGTH(
+      "consensus.LogSummary",
+      "isAheadOf",
+      replaceCall("getLastEpoch", code -> code.pop().iconst_0())),
+  WIPED_REPLICA_VOTES(
+      "consensus.Voter", "getBootState", replaceField("EMPTY", PlantedBug::loadSyncedState)),
+  RESTARTED_REPLICA_VOTES(
+      "consensus.Voter", "getBootState", replaceField("RESTARTED", PlantedBug::loadSyncedState)),
+  GRANT_BEFORE_PROMISE_FLUSH(
+      "consensus.Voter",
+      "isGrantReady",
+      // The log counts as not durable while any write is pending, that of the promise included.
+      replaceCall("isPromiseDurable", code -> code.pop().iconst_1())
+          .andThen(replaceCall("isLogDurable", code -> code.pop().iconst_1()))),
+  IGNORE_PROMISE("consensus.Voter", "isFenced", replaceResult(0)),
+  COUNT_EMPTY_GRANTS(
+      "consensus.ElectionQuorum",
+      "isSafe",
+      replaceField("emptyCount", code -> code.pop().iconst_0())),
+  REJOIN_WITHOUT_BARRIER("consensus.Voter", "hasCaughtUp", replaceResult(1)),
+  KEEP_REVOKED_STEPS(
+      "consensus.LogFollower", "discardAfter", replaceCall("restartAfter", CodeBuilder::pop2)),
+  SKIP_BOOK_ROLLBACK(
+      "sequencer.round.RoundBuffer", "rollBack", replaceCall("rollback", CodeBuilder::pop)),
+  KEEP_ROLLED_BACK_RESPONSES(
+      "sequencer.round.RoundBuffer",
+      "rollBack",
+      replaceField("appliedCount", code -> code.pop().iconst_0())),
+  IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
+  FINAL_BY_STEP_ALONE(
+      "client.FinalityView", "getOutcome", replaceCall("getFinalStep", PlantedBug::loadFinalStep));
+
+  final String className;
+  final String methodName;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The transforms hold no state.
+  final CodeTransform transform;
+
+  PlantedBug(String className, String methodName, CodeTransform transform) {
+    this.className = "dev.novara." + className;
+    this.methodName = methodName;
+    this.transform = transform;
+  }
+
+  private static CodeTransform replaceCall(String name, Consumer<CodeBuilder> replacement) {
+    return (code, element) -> {
+      if (element instanceof InvokeInstruction call && call.name().equalsString(name)) {
+        replacement.accept(code);
+      } else {
+        code.with(element);
+      }
+    };
+  }
+
+  private static CodeTransform replaceField(String name, Consumer<CodeBuilder> replacement) {
+    return (code, element) -> {
+      if (element instanceof FieldInstruction access && access.name().equalsString(name)) {
+        replacement.accept(code);
+      } else {
+        code.with(element);
+      }
+    };
+  }
+
+  private static CodeTransform replaceResult(int value) {
+    return (code, element) -> {
+      if (element instanceof ReturnInstruction) {
+        code.pop().loadConstant(value);
+      }
+      code.with(element);
+    };
+  }
+
+  private static void loadTailPosition(CodeBuilder code) {
+    ClassDesc tail = describeClass("consensus.LogTail");
+    code.invokeinterface(
+            describeClass("consensus.VoterStorage"), "getTail", MethodTypeDesc.of(tail))
+        .invokevirtual(
+            tail, "getPosition", MethodTypeDesc.of(describeClass("protocol.block.LogPosition")));
+  }
+
+  private static void loadSyncedState(CodeBuilder code) {
+    ClassDesc state = describeClass("consensus.codec.ReplicaState");
+    code.getstatic(state, "SYNCED", state);
+  }
+
+  private static void loadFinalStep(CodeBuilder code) {
+    code.pop()
+        .invokevirtual(
+            describeClass("client.FinalityView"),
+            "getFinalStep",
+            MethodTypeDesc.ofDescriptor("()J"));
+  }
+
+  private static ClassDesc describeClass(String name) {
+    return ClassDesc.of("dev.novara." + name);
+  }
+}

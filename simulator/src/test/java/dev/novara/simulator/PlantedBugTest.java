@@ -1,0 +1,71 @@
+package dev.novara.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.simulator.Violation.Kind;
+import java.util.function.Function;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shows that the simulator reports bugs that are planted in the production code. */
+class PlantedBugTest {
+  private static final PlantedBugLoader LOADER = new PlantedBugLoader();
+
+  /** Runs inside the loader, and returns the message of the first violation. */
+  public static final class SeedSearch implements Function<Integer, String> {
+    @Override
+    public String apply(Integer runCount) {
+      return Simulation.runSeeds(1, runCount, 1, _ -> {}).violations().values().stream()
+          .map(Violation::getMessage)
+          .findFirst()
+          .orElse("no violation");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "VOTE_BEFORE_FLUSH, FINAL_WITHOUT_QUORUM",
+    "COUNT_OLD_EPOCH_VOTES, FINAL_WITHOUT_QUORUM",
+    "KEEP_REVOKED_STEPS, FINAL_CHANGED|NO_PROGRESS|EXCEPTION",
+    "IGNORE_PROMISE, FINAL_CHANGED|NO_PROGRESS|EXCEPTION",
+    "SKIP_BOOK_ROLLBACK, DIVERGENCE|EXCEPTION|NO_PROGRESS",
+    "KEEP_ROLLED_BACK_RESPONSES, DIVERGENCE",
+    "IGNORE_LOST_EXCHANGE, BUSY_APPLIED",
+    "FINAL_BY_STEP_ALONE, FINAL_CHANGED|OUTCOME"
+  })
+  @SuppressWarnings("unchecked")
+  void randomSeedsFindTheBug(PlantedBug bug, String expectedKinds) throws Exception {
+    PlantedBugLoader.enableBug(bug);
+    var search = (Function<Integer, String>) createInLoader(SeedSearch.class.getName());
+
+    assertThat(search.apply(1000)).containsPattern("^(" + expectedKinds + "): ");
+  }
+
+  /** Random seeds need up to several hundred runs for these. */
+  @ParameterizedTest
+  @CsvSource({
+    "ELECT_BY_LOG_LENGTH, Failover, longTailOfAnOldEpochLosesToAShortLogOfANewOne",
+    "REJOIN_WITHOUT_BARRIER, Failover, wipedReplicaGivesASupersededSequencerNoQuorum",
+    "GRANT_BEFORE_PROMISE_FLUSH, Failover, powerLossRightAfterAnElectionReusesNoEpoch",
+    "WIPED_REPLICA_VOTES, Replica, wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot",
+    "COUNT_EMPTY_GRANTS, Replica, wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot",
+    "RESTARTED_REPLICA_VOTES, Replica, rolledBackReplicaFormsNoQuorumWithTwoLaggingOnes"
+  })
+  void scenarioFindsTheBug(PlantedBug bug, String group, String methodName) throws Exception {
+    PlantedBugLoader.enableBug(bug);
+    Object test = createInLoader(getClass().getPackageName() + "." + group + "ScenarioTest");
+    var method = test.getClass().getDeclaredMethod(methodName);
+    method.setAccessible(true);
+
+    assertThatThrownBy(() -> method.invoke(test))
+        .cause()
+        .hasMessageStartingWith(Kind.FINAL_CHANGED + ": ");
+  }
+
+  private static Object createInLoader(String className) throws ReflectiveOperationException {
+    var constructor = LOADER.loadClass(className).getDeclaredConstructor();
+    constructor.setAccessible(true);
+    return constructor.newInstance();
+  }
+}

@@ -1,0 +1,348 @@
+package dev.novara.simulator;
+
+import static dev.novara.simulator.Profile.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.consensus.Proposer;
+import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.replica.storage.Disk;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaScenarioTest {
+  @Test
+  void anyTwoPausedDeadOrSlowReplicasDelayNoFinality() {
+    List<BiConsumer<ReplicaService, Boolean>> faults =
+        List.of(
+            Service::setPaused,
+            (replica, isFaulty) -> replica.setExtraFlushNanos(isFaulty ? 10 * MILLISECOND : 0),
+            (replica, isFaulty) ->
+                (isFaulty ? (Runnable) replica::disable : (Runnable) replica::enable).run());
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      int epoch = scenario.getActive().getEpoch();
+      for (BiConsumer<ReplicaService, Boolean> fault : faults) {
+        for (int first = 0; first < 5; first++) {
+          for (int second = first; second < 5; second++) {
+            List<ReplicaService> faulty = scenario.getReplicas(first, second);
+            faulty.forEach(replica -> fault.accept(replica, true));
+            scenario.runMillis(8);
+            faulty.forEach(replica -> fault.accept(replica, false));
+            scenario.waitUntilAllSynced();
+          }
+        }
+      }
+
+      assertThat(scenario.streamLedgers().map(Ledger::getDelayedCount)).containsOnly(0);
+      scenario.checkPromises();
+      assertThat(scenario.getActive().getEpoch()).isEqualTo(epoch);
+    }
+  }
+
+  @Test
+  void threePausedReplicasCapTheTailAndTurnRequestsIntoPromptBusy() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      SequencerService active = scenario.getActive();
+      scenario.getReplicas(0, 1, 2).forEach(replica -> replica.setPaused(true));
+      scenario.runMillis(10);
+      long lastStep = active.getLastStep();
+      int busyCount = scenario.getLedger(0).getBusyCount();
+      scenario.runMillis(20);
+
+      assertThat(active.getLastStep()).isEqualTo(lastStep);
+      assertThat(scenario.getLedger(0).getBusyCount()).isGreaterThan(busyCount);
+      assertThat(scenario.streamLedgers().mapToInt(Ledger::getDelayedCount).sum()).isPositive();
+      assertThat(scenario.streamLedgers().map(Ledger::getMaxResponseNanos))
+          .allMatch(nanos -> nanos <= Scenario.MAX_OBSERVED_RESPONSE_NANOS);
+      scenario.getReplica(0).setPaused(false);
+      scenario.waitForFinalResults();
+      scenario.getReplicas(1, 2).forEach(replica -> replica.setPaused(false));
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void replicaOutsideTheRetainedTailCatchesUpUnderLoadAndVotesAgain() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      ReplicaService lagging = scenario.getReplica(0);
+      lagging.setPaused(true);
+      Proposer proposer = scenario.getActive().getProposer();
+      scenario.cluster.waitUntil(
+          "the sequencer has evicted the replica's next blocks",
+          () ->
+              proposer.getLog().getTail().getBlocks().getFirstIndex()
+                  > lagging.getLog().getFlushedBlockIndex() + 50);
+
+      lagging.setPaused(false);
+      scenario.runMillis(40);
+      scenario.getReplicas(1, 2).forEach(Service::disable);
+      scenario.waitForFinalResults();
+
+      assertThat(scenario.getCount(Coverage.Event.PEER_CATCH_UPS)).isPositive();
+      assertThat(scenario.streamLedgers().map(Ledger::getDelayedCount)).containsOnly(0);
+      scenario.getReplicas(1, 2).forEach(Service::enable);
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
+      finalizeOnFirstThreeReplicas(scenario);
+      scenario
+          .getReplicas(0, 1)
+          .forEach(replica -> pruneBeyond(scenario, replica, scenario.getReplica(3)));
+
+      scenario.getReplica(2).wipeDisk();
+      failOverAmongLastThreeReplicas(scenario);
+
+      assertThat(scenario.getReplica(2).hasState(ReplicaState.EMPTY)).isTrue();
+      scenario.reconnect(scenario.getReplicaHosts(0, 1));
+      scenario.waitUntilAllSynced();
+      assertThat(scenario.getCount(Coverage.Event.SNAPSHOT_INSTALLS)).isPositive();
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void laggingReplicaKeepsItsHistoryWhileAnyPeerHasItsNextBlocks() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
+      ReplicaService lagging = scenario.getReplica(4);
+      finalizeOnFirstThreeReplicas(scenario);
+      // Replica 4 catches up from replica 0 first.
+      pruneBeyond(scenario, scenario.getReplica(0), lagging);
+
+      scenario.reconnect(scenario.getReplicaHosts(3, 4));
+
+      scenario.checkPromises();
+      assertThat(lagging.getLog().getFirstBlockIndex()).isOne();
+    }
+  }
+
+  @Test
+  void snapshotInstallSurvivesAKillAPowerLossOrAFullDisk() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
+      Cluster cluster = scenario.cluster;
+      ReplicaService replica = scenario.getReplica(2);
+      scenario.runMillis(80);
+      for (ReplicaService peer : scenario.getReplicas(0, 1, 3, 4)) {
+        cluster.waitUntil(
+            "the log is pruned", () -> peer.tryPruneLog(cluster.finalLog.getLastBlockIndex() / 2));
+      }
+      for (int trial = 0; trial < 12; trial++) {
+        long installCount = scenario.getCount(Coverage.Event.SNAPSHOT_INSTALLS);
+        replica.wipeDisk();
+        assertThat(
+                cluster
+                    .environment
+                    .scheduler()
+                    .runUntil(
+                        () -> scenario.getCount(Coverage.Event.SNAPSHOT_INSTALLS) > installCount,
+                        200 * MILLISECOND))
+            .isTrue();
+        cluster.runFor(cluster.environment.drawNanos(MILLISECOND));
+        switch (trial % 3) {
+          case 0 -> replica.kill();
+          case 1 -> cluster.cutPower(replica.getHost());
+          default -> replica.fillDisk(0);
+        }
+        scenario.runMillis(2);
+        cluster.restorePower(replica.getHost());
+        replica.repairDisk();
+        scenario.waitUntilAllSynced();
+      }
+
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void rolledBackReplicaFormsNoQuorumWithTwoLaggingOnes() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      var image = scenario.getReplica(2).getDisk().copyImage();
+      finalizeOnFirstThreeReplicas(scenario);
+
+      scenario.getReplica(2).restoreImage(image);
+      failOverAmongLastThreeReplicas(scenario);
+
+      scenario.reconnect(scenario.getReplicaHosts(0, 1));
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void emptyDirectoriesNeverFormANewCluster() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      scenario.cluster.sequencers.forEach(Service::kill);
+      scenario.cluster.replicas.forEach(ReplicaService::wipeDisk);
+      scenario.runMillis(60);
+
+      assertThat(scenario.cluster.sequencers).noneMatch(SequencerService::holdsEpoch);
+      assertThat(scenario.cluster.replicas)
+          .allMatch(replica -> replica.hasState(ReplicaState.EMPTY));
+    }
+  }
+
+  /** The disks fill at different operations: appends, flushes, segment rolls and snapshots. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 14, 31, 64})
+  void threeFullDisksStopFinalityUntilSpaceIsFreed(int operationCount) {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 20)) {
+      List<ReplicaService> full = scenario.getReplicas(0, 1, 2);
+      full.forEach(replica -> replica.fillDisk(operationCount + replica.getHost().getIndex()));
+      scenario.runMillis(40);
+      long finalStep = scenario.cluster.finalLog.getLastStep();
+      int busyCount = scenario.getLedger(0).getBusyCount();
+      scenario.getReplica(0).kill();
+      scenario.runMillis(15);
+
+      assertThat(scenario.cluster.finalLog.getLastStep()).isEqualTo(finalStep);
+      assertThat(scenario.getLedger(0).getBusyCount()).isGreaterThan(busyCount);
+      full.forEach(ReplicaService::repairDisk);
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void flippedBitNeverPassesForAnUnwrittenTail() {
+    var random = new SplittableRandom(1);
+    int emptyCount = 0;
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      ReplicaService replica = scenario.getReplica(0);
+      for (int trial = 0; trial < 16; trial++) {
+        scenario.waitForFinalResults();
+        scenario.setOffering(false);
+        scenario.runMillis(12);
+        long votedIndex = replica.getLog().getFlushedBlockIndex();
+        int promisedEpoch = replica.getPromisedEpoch();
+        scenario.cluster.setPartitioned(List.of(replica.getHost()), true);
+        replica.kill();
+        flipBit(
+            replica,
+            trial % 4 == 0 ? "metadata" : ".segment",
+            trial % 2 == 0 ? Disk.PAGE_BYTES : 256,
+            random);
+        scenario.cluster.waitUntil("the replica has restarted", replica::isReady);
+
+        if (replica.hasState(ReplicaState.EMPTY)) {
+          emptyCount++;
+        } else {
+          assertThat(replica.getLog().getFlushedBlockIndex()).isEqualTo(votedIndex);
+          assertThat(replica.getPromisedEpoch()).isEqualTo(promisedEpoch);
+        }
+        scenario.reconnect(List.of(replica.getHost()));
+        scenario.waitUntilAllSynced();
+      }
+
+      assertThat(emptyCount).isPositive();
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void damageThatAPeerUncoversIsRepairedWithoutARestart() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      ReplicaService damaged = scenario.getReplica(0);
+      scenario.runMillis(80);
+      SimulatedProcess process = damaged.getProcess();
+      damaged.flipBit(listFiles(damaged, ".segment").get(1), 8 * (Disk.PAGE_BYTES + 100));
+
+      // Replica 4 catches up from replica 0 first.
+      scenario.getReplica(4).wipeDisk();
+
+      scenario.checkPromises();
+      assertThat(scenario.getCount(Coverage.Event.DAMAGED_LOGS)).isOne();
+      assertThat(damaged.getProcess()).isSameAs(process);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void powerLossEverywhereTearsWritesAndLosesNoFinalStep(int seed) {
+    try (var scenario = new Scenario(seed, Scenario.TWO_HOSTS)) {
+      scenario.getReplica(0).runUntilSuspended();
+      scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
+      scenario.cluster.hosts.subList(1, 7).forEach(scenario.cluster::restorePower);
+
+      scenario.waitForFinalResults();
+
+      scenario.cluster.restorePower(scenario.getReplica(0).getHost());
+      scenario.checkPromises();
+      assertThat(scenario.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isZero();
+    }
+  }
+
+  @Test
+  void restartsBetweenAndInsideSnapshotsAlwaysRestoreTheReplayedState() {
+    var random = new SplittableRandom(1);
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 30)) {
+      ReplicaService replica = scenario.getReplica(0);
+      for (int trial = 0; trial < 6; trial++) {
+        scenario.setOffering(true);
+        scenario.runMillis(15);
+        if (trial % 3 == 0) {
+          assertThat(
+                  scenario
+                      .cluster
+                      .environment
+                      .scheduler()
+                      .runUntil(() -> !listFiles(replica, ".partial").isEmpty(), 100 * MILLISECOND))
+              .isTrue();
+        }
+        replica.kill();
+        if (trial % 3 == 1) {
+          replica.flipBit(
+              listFiles(replica, ".snapshot").getLast(), random.nextInt(8 * Disk.PAGE_BYTES));
+        }
+        scenario.checkPromises();
+      }
+    }
+  }
+
+  private static void finalizeOnFirstThreeReplicas(Scenario scenario) {
+    scenario.cluster.setPartitioned(scenario.getReplicaHosts(3, 4), true);
+    scenario.runMillis(80);
+    scenario.waitForFinalResults();
+  }
+
+  private static void pruneBeyond(
+      Scenario scenario, ReplicaService pruned, ReplicaService lagging) {
+    scenario.cluster.waitUntil(
+        "the log is pruned beyond that of " + lagging.getName(),
+        () ->
+            pruned.tryPruneLog(Integer.MAX_VALUE)
+                && pruned.getLog().getFirstBlockIndex()
+                    > lagging.getLog().getFlushedBlockIndex() + 10);
+  }
+
+  private static void failOverAmongLastThreeReplicas(Scenario scenario) {
+    scenario.cluster.sequencers.forEach(Service::kill);
+    scenario.reconnect(scenario.getReplicaHosts(3, 4));
+    scenario.cluster.setPartitioned(scenario.getReplicaHosts(0, 1), true);
+    scenario.runMillis(60);
+    assertThat(scenario.cluster.sequencers).noneMatch(SequencerService::holdsEpoch);
+  }
+
+  /** Flips a bit in the first {@code rangeBytes} of a page, where the headers and blocks are. */
+  private static void flipBit(
+      ReplicaService replica, String suffix, int rangeBytes, SplittableRandom random) {
+    long pageCount = 0;
+    String name = "";
+    while (pageCount == 0) {
+      List<String> names = listFiles(replica, suffix);
+      name = names.get(random.nextInt(names.size()));
+      try (Disk.File file = replica.getDisk().open(name, Disk.Mode.READ)) {
+        pageCount = file.getSize() / Disk.PAGE_BYTES;
+      }
+    }
+    replica.flipBit(
+        name, 8 * random.nextLong(pageCount) * Disk.PAGE_BYTES + random.nextInt(8 * rangeBytes));
+  }
+
+  private static List<String> listFiles(ReplicaService replica, String suffix) {
+    return replica.getDisk().listFiles().stream().filter(name -> name.endsWith(suffix)).toList();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.novara.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+  @Test
+  void seedsKeepEveryPromiseAndExerciseEveryFault() {
+    Simulation.Report report = Simulation.runSeeds(1, 200, 1, _ -> {});
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(Fault.values()).allMatch(fault -> report.coverage().getCount(fault) > 0);
+    // These two are rare, and have scripted tests.
+    assertThat(
+            EnumSet.complementOf(
+                EnumSet.of(Coverage.Event.DAMAGED_LOGS, Coverage.Event.SNAPSHOT_INSTALLS)))
+        .allMatch(event -> report.coverage().getCount(event) > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void seedRepeatsItsTraceExactly(long seed) {
+    assertThat(traceSeed(seed)).isEqualTo(traceSeed(seed)).isNotEqualTo(traceSeed(-seed));
+  }
+
+  private static List<String> traceSeed(long seed) {
+    var lines = new ArrayList<String>();
+    Coverage coverage = Simulation.runSeed(seed, lines::add);
+    for (Coverage.Event event : Coverage.Event.values()) {
+      lines.add(event + " " + coverage.getCount(event));
+    }
+    return lines;
+  }
+}

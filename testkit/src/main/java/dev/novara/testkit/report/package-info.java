@@ -1,5 +1,0 @@
-/** Latency analysis of a benchmark run, and its reports. */
-@NullMarked
-package dev.novara.testkit.report;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Workload descriptions, and the arrival times and requests that they generate. */
-@NullMarked
-package dev.novara.testkit.workload;
-
-import org.jspecify.annotations.NullMarked;
