@@ -1,10 +1,13 @@
 package dev.novara.protocol;
 
+import java.util.Objects;
+
 /**
  * A reusable array of step inputs, four words each.
  *
  * <pre>
- * word 0  header: bits 0-15 firm, 16-19 type, 20-23 flags; readers ignore the higher bits
+ * word 0  header: bits 0-15 firm, 16-19 type, 20-23 flags. Bits 24-63 hold the round's timestamp
+ *         on the way to the block encoder; all other readers ignore them.
  * word 1  client order id
  * word 2  target order id
  * word 3  bits 0-31 price, 32-63 quantity
@@ -13,8 +16,19 @@ package dev.novara.protocol;
 public final class StepBatch {
   public static final int WORDS_PER_STEP = 4;
 
+  /** The time of a step that was logged in block format version 1. */
+  public static final long NO_TIME = 0;
+
+  /** The header's bits from this one up hold the round's timestamp. */
+  public static final int TIMESTAMP_SHIFT = 24;
+
+  /** A timestamp counts units of 256 ns, modulo 2^40. */
+  public static final int TIMESTAMP_UNIT_SHIFT = 8;
+
   private final long[] words;
   private int count;
+  private long[] timesMicros = new long[0];
+  private int timeCount;
 
   public StepBatch(int capacity) {
     words = new long[capacity * WORDS_PER_STEP];
@@ -22,6 +36,11 @@ public final class StepBatch {
 
   public static long packHeader(int firm, int type, int flags) {
     return firm | type << 16 | flags << 20;
+  }
+
+  /** Returns the header bits for a round that ran at {@code nanos} of the monotonic clock. */
+  public static long packTimestamp(long nanos) {
+    return nanos >> TIMESTAMP_UNIT_SHIFT << TIMESTAMP_SHIFT;
   }
 
   public static long packPriceQuantity(int price, int quantity) {
@@ -64,6 +83,26 @@ public final class StepBatch {
 
   public void setCount(int count) {
     this.count = count;
+  }
+
+  /**
+   * Returns the step's UTC time in microseconds since 1970, or {@link #NO_TIME}.
+   *
+   * @throws IndexOutOfBoundsException unless {@code BlockDecoder.decodeTimedSteps} filled the batch
+   */
+  public long getTimeMicros(int index) {
+    return timesMicros[Objects.checkIndex(index, timeCount)];
+  }
+
+  /**
+   * Gives the first {@code stepCount} steps a time, and returns the array for the caller to fill.
+   */
+  public long[] claimTimesMicros(int stepCount) {
+    if (timesMicros.length < stepCount) {
+      timesMicros = new long[getCapacity()];
+    }
+    timeCount = stepCount;
+    return timesMicros;
   }
 
   public int getFirm(int index) {

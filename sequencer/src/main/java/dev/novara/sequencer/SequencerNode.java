@@ -17,8 +17,10 @@ import dev.novara.sequencer.replication.RoundAgent;
 import dev.novara.sequencer.round.AdmissionGate;
 import dev.novara.sequencer.round.RoundEngine;
 import dev.novara.sequencer.round.StepQueue;
+import java.util.random.RandomGenerator;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 
 /** The three agents of a sequencer, wired to its lanes, its book and a network. */
@@ -36,6 +38,8 @@ public final class SequencerNode {
       ConsensusSettings settings,
       int sequencerIndex,
       NanoClock clock,
+      EpochMicroClock utcClock,
+      RandomGenerator saltSource,
       Network network,
       OrderBook book,
       LaneSeat lanes,
@@ -65,7 +69,8 @@ public final class SequencerNode {
             lanes.eventFiles().getFinalityRecord(lanes.seat()),
             settings.maxBlockSteps());
     var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat());
-    encoderAgent = new EncoderAgent(settings, stepQueue, eventPublisher, queues, clock);
+    encoderAgent =
+        new EncoderAgent(settings, stepQueue, eventPublisher, queues, clock, utcClock, saltSource);
     var endpoint = new ProposerEndpoint(settings, sequencerIndex, clock, network, queues, eventLog);
     proposer = endpoint.getProposer();
     var disconnectMonitor =

@@ -24,10 +24,12 @@ import dev.novara.sequencer.round.ResponderFiles;
 import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.sequencer.round.ScratchRound;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CompositeAgent;
+import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** A running sequencer, active or standby, with its lock, mappings, book and threads. */
@@ -80,7 +82,16 @@ public final class SequencerProcess implements AutoCloseable {
     }
     var node =
         new SequencerNode(
-            settings, index, SystemNanoClock.INSTANCE, network, book, lanes, counters, eventLog);
+            settings,
+            index,
+            SystemNanoClock.INSTANCE,
+            new SystemEpochMicroClock(),
+            new SecureRandom(),
+            network,
+            book,
+            lanes,
+            counters,
+            eventLog);
     node.getReplicationAgent()
         .setFailureDetector(
             resources.add(new LocalFailureDetector(config, settings, index, lanes.eventFiles())));

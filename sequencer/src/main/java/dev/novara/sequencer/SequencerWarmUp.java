@@ -12,8 +12,11 @@ import dev.novara.protocol.block.BlockValidator;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.sequencer.publish.EventPublisher;
+import dev.novara.sequencer.replication.StepClock;
 import dev.novara.sequencer.round.RoundWarmUp;
 import java.lang.foreign.Arena;
+import org.agrona.concurrent.SystemEpochMicroClock;
+import org.agrona.concurrent.SystemNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Compiles the path of a step on scratch objects: rounds, events, encoding and the standby. */
@@ -29,6 +32,8 @@ final class SequencerWarmUp {
   private final BlockDecoder decoder = new BlockDecoder();
   private final StepBatch blockSteps = new StepBatch(BlockHeader.MAX_STEPS);
   private final UnsafeBuffer block = new UnsafeBuffer(new byte[BlockHeader.MAX_BLOCK_BYTES]);
+  private final StepClock stepClock =
+      new StepClock(SystemNanoClock.INSTANCE, new SystemEpochMicroClock());
   private int blockCount;
 
   private SequencerWarmUp(OrderBook standbyBook, EventFiles files) {
@@ -59,7 +64,8 @@ final class SequencerWarmUp {
     blockSteps.setCount(blockSteps.getCount() + steps.getCount());
     if (blockSteps.getCount() >= BLOCK_STEP_COUNTS[blockCount % BLOCK_STEP_COUNTS.length]) {
       blockCount++;
-      int length = encoder.encodeSteps(blockSteps, 0, blockSteps.getCount(), block, 0);
+      stepClock.update();
+      int length = encoder.encodeSteps(blockSteps, 0, blockSteps.getCount(), stepClock, block, 0);
       decoder.decodeSteps(validator.validate(block, 0, length), blockSteps);
       standbyBook.applyAll(blockSteps);
       blockSteps.setCount(0);

@@ -36,6 +36,7 @@ final class FinalLog implements AutoCloseable {
   private final List<Step> steps = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private int epochCount;
+  private long lastTimeMicros = StepBatch.NO_TIME + 1;
 
   FinalLog(VenueSettings venue, int maxBlockSteps) {
     this.venue = venue;
@@ -65,8 +66,22 @@ final class FinalLog implements AutoCloseable {
     }
     blockHashes.add(block.getHash());
     epochCount += block.isEpochStart() ? 1 : 0;
-    decoder.decodeSteps(block, batch);
+    decoder.decodeTimedSteps(block, batch);
+    checkTimes(block);
     book.applyAll(batch, new Recorder(block.getEpoch()));
+  }
+
+  private void checkTimes(BlockHeader block) {
+    for (int index = 0; index < batch.getCount(); index++) {
+      if (batch.getTimeMicros(index) < lastTimeMicros) {
+        throw new Violation(
+            Kind.DIVERGENCE,
+            "step %d has the time %d, expected at least %d"
+                .formatted(
+                    block.getFirstStep() + index, batch.getTimeMicros(index), lastTimeMicros));
+      }
+      lastTimeMicros = batch.getTimeMicros(index);
+    }
   }
 
   long getLastBlockIndex() {

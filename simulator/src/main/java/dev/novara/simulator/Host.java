@@ -3,6 +3,8 @@ package dev.novara.simulator;
 /** A machine: a network address, a monotonic clock with its own origin, and a power state. */
 final class Host {
   private static final long MAX_CLOCK_OFFSET_NANOS = 1L << 50;
+  private static final long UTC_ORIGIN_MICROS = 1_800_000_000_000_000L;
+  private static final long UTC_STEP_INTERVAL_MICROS = 30_000;
 
   private final Environment environment;
   private final int index;
@@ -22,6 +24,12 @@ final class Host {
 
   long getNowNanos() {
     return environment.scheduler().getNowNanos() + clockOffsetNanos;
+  }
+
+  /** Returns a UTC clock that differs between hosts and boots, and steps back periodically. */
+  long getUtcMicros() {
+    long micros = environment.scheduler().getNowNanos() / 1000;
+    return UTC_ORIGIN_MICROS + micros + (getNowNanos() / 1000) % UTC_STEP_INTERVAL_MICROS;
   }
 
   boolean isPowered() {

@@ -13,6 +13,7 @@ import dev.novara.sequencer.round.PipelineSettings;
 import dev.novara.sequencer.round.RoundCounters;
 import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.simulator.Violation.Kind;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,8 @@ final class SequencerService extends Service {
             settings,
             index,
             process,
+            getHost()::getUtcMicros,
+            new SplittableRandom(index),
             createNetwork(process, Principal.ofSequencer(index)),
             book,
             lanes,

@@ -8,6 +8,7 @@ import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Prints the size and the speed of the block codec. docs/protocol/storage.md has the command. */
@@ -50,6 +51,9 @@ final class CodecBenchmark {
     long[] decodeNanos = new long[PASS_COUNT];
     long byteCount = 0;
     for (int pass = 0; pass < PASS_COUNT; pass++) {
+      long passMicros = encoder.getCursor().getLastTimeMicros();
+      LongUnaryOperator clock =
+          timestamp -> passMicros + (timestamp << StepBatch.TIMESTAMP_UNIT_SHIFT) / 1000;
       for (int from = 0; from < stepCount; from += blockSteps) {
         System.arraycopy(
             trace.getWords(),
@@ -58,7 +62,7 @@ final class CodecBenchmark {
             0,
             steps.getWords().length);
         long startNanos = System.nanoTime();
-        int length = encoder.encodeSteps(steps, 0, blockSteps, buffer, 0);
+        int length = encoder.encodeSteps(steps, 0, blockSteps, clock, buffer, 0);
         long encodedNanos = System.nanoTime();
         decoder.decodeSteps(validator.validate(buffer, 0, length), steps);
         decodeNanos[pass] += System.nanoTime() - encodedNanos;

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 public final class StepTrace {
   public static final int LANE_COUNT = 49;
   private static final int ROUND_REQUESTS = 40;
+  private static final int ROUND_NANOS = 2000;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final OrderFlow[] flows = new OrderFlow[LANE_COUNT];
@@ -67,7 +68,9 @@ public final class StepTrace {
   }
 
   private void runRounds(double[] laneShares, double busyShare) {
-    while (steps.getCount() < steps.getCapacity()) {
+    for (long nanos = ROUND_NANOS;
+        steps.getCount() < steps.getCapacity();
+        nanos += ROUND_NANOS + random.nextInt(1000)) {
       for (int lane = 0; lane < LANE_COUNT; lane++) {
         int count = 0;
         for (double time = random.nextExponential();
@@ -82,6 +85,7 @@ public final class StepTrace {
                 : Math.min(count, steps.getCapacity() - steps.getCount());
         for (int index = 0; index < appliedCount; index++) {
           applyRequest(lane, index);
+          requests.getWords()[index * StepBatch.WORDS_PER_STEP] |= StepBatch.packTimestamp(nanos);
         }
         System.arraycopy(
             requests.getWords(),

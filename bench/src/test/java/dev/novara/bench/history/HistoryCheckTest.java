@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -363,7 +364,7 @@ class HistoryCheckTest {
     var identity = new ReplicaIdentity(1, 0, VENUE);
     ReplicaDirectory.format(disk, identity);
     try (var replica = ReplicaDirectory.open(disk, identity, StorageSettings.SMALL, () -> 0)) {
-      var encoder = new BlockEncoder(1);
+      var encoder = new BlockEncoder(1, 1, new SplittableRandom(1));
       var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(1) + 64]);
       replica.getLog().append(buffer, 0, encoder.encodeEpochStart(EPOCH, VENUE, buffer, 0));
       for (Order order : orders) {

@@ -40,6 +40,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +51,7 @@ import org.agrona.IoUtil;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
 
 /**
@@ -161,7 +163,14 @@ final class ReplicationBenchmark {
             ClusterConfig.DEFAULT_BOUND_NANOS,
             ClusterConfig.DEFAULT_FINALITY_BOUND_NANOS);
     return List.of(
-        new EncoderAgent(settings, stepQueue, new EventPublisher(files, 0), queues, CLOCK),
+        new EncoderAgent(
+            settings,
+            stepQueue,
+            new EventPublisher(files, 0),
+            queues,
+            CLOCK,
+            new SystemEpochMicroClock(),
+            new SecureRandom()),
         new ReplicationAgent(
             settings,
             CLOCK,

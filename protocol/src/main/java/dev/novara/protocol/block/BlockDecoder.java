@@ -1,6 +1,7 @@
 package dev.novara.protocol.block;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
@@ -19,17 +20,14 @@ public final class BlockDecoder {
 
   /** As the other form, into a batch that grows as needed and is valid until the next call. */
   public StepBatch decodeSteps(BlockHeader block) {
-    if (block.getStepCount() > ownSteps.getCapacity()) {
-      ownSteps = new StepBatch(BitUtil.findNextPositivePowerOfTwo(block.getStepCount()));
-    }
-    decodeSteps(block, ownSteps);
+    decodeSteps(block, reserveOwnSteps(block));
     return ownSteps;
   }
 
   /**
    * Replaces the content of {@code steps} with the block's steps, of which there may be none.
    * Fields that a type does not use are 0. Every firm is below {@code Limits.MAX_FIRMS}, and every
-   * type and flag is a defined one.
+   * type is a defined one. The times are neither read nor checked.
    *
    * @throws MalformedDataException if the payload is invalid or exceeds the capacity of {@code
    *     steps}
@@ -37,6 +35,7 @@ public final class BlockDecoder {
   public void decodeSteps(BlockHeader block, StepBatch steps) {
     int stepCount = block.getStepCount();
     steps.setCount(0);
+    steps.claimTimesMicros(0);
     if (stepCount > steps.getCapacity()) {
       throw new MalformedDataException(
           "block has " + stepCount + " steps, but the capacity is " + steps.getCapacity());
@@ -47,23 +46,39 @@ public final class BlockDecoder {
     if (stepDecoder == null || stepCount > stepDecoder.getCapacity()) {
       stepDecoder = new StepDecoder(Math.min(steps.getCapacity(), BlockHeader.MAX_STEPS));
     }
-    stepDecoder.decode(
-        block.getBuffer(),
-        block.getOffset() + BlockHeader.BYTES,
-        block.getLength() - BlockHeader.BYTES,
-        stepCount,
-        steps.getWords());
+    stepDecoder.decode(block, steps.getWords());
     steps.setCount(stepCount);
+  }
+
+  /** As {@code decodeSteps}, and also provides {@link StepBatch#getTimeMicros}. */
+  public StepBatch decodeTimedSteps(BlockHeader block) {
+    decodeTimedSteps(block, reserveOwnSteps(block));
+    return ownSteps;
+  }
+
+  /** As {@code decodeSteps}, and also provides {@link StepBatch#getTimeMicros}. */
+  public void decodeTimedSteps(BlockHeader block, StepBatch steps) {
+    decodeSteps(block, steps);
+    if (steps.getCount() > 0) {
+      requireNonNull(stepDecoder).decodeTimes(block, steps.claimTimesMicros(steps.getCount()));
+    }
+  }
+
+  private StepBatch reserveOwnSteps(BlockHeader block) {
+    if (block.getStepCount() > ownSteps.getCapacity()) {
+      ownSteps = new StepBatch(BitUtil.findNextPositivePowerOfTwo(block.getStepCount()));
+    }
+    return ownSteps;
   }
 
   /** Returns the settings that an epoch-start block records. */
   public static VenueSettings decodeVenueSettings(BlockHeader block) {
-    int idBytes = block.getLength() - BlockHeader.BYTES - BlockEncoder.EPOCH_START_PAYLOAD_BYTES;
-    if (!block.isEpochStart() || (idBytes != 0 && idBytes != Integer.BYTES)) {
+    int bodyBytes = BlockEncoder.VENUE_SETTINGS_BYTES + (block.hasTimes() ? Integer.BYTES : 0);
+    if (!block.isEpochStart() || block.getLength() != block.getBodyOffset() + bodyBytes) {
       throw new MalformedDataException(
           "block " + block.getBlockIndex() + " holds no venue settings");
     }
-    int offset = block.getOffset() + BlockHeader.BYTES;
+    int offset = block.getOffset() + block.getBodyOffset();
     try {
       return new VenueSettings(
           block.getBuffer().getInt(offset, LITTLE_ENDIAN),

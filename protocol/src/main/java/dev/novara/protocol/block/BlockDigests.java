@@ -44,6 +44,18 @@ final class BlockDigests {
     computeHash(buffer, offset + LENGTH_OFFSET, offset + HASH_OFFSET, hash);
   }
 
+  /**
+   * Computes SHA-256 of {@code saltKey} and the header's fields up to the previous block's hash.
+   */
+  void computeSalt(byte[] saltKey, DirectBuffer buffer, int offset, byte[] hash) {
+    sha256.update(saltKey);
+    computeHash(
+        buffer,
+        offset + BlockHeader.VERSION_OFFSET,
+        offset + BlockHeader.PAYLOAD_HASH_OFFSET,
+        hash);
+  }
+
   private void computeHash(DirectBuffer buffer, int start, int end, byte[] hash) {
     for (int position = start; position < end; position += CHUNK_BYTES) {
       int length = Math.min(CHUNK_BYTES, end - position);

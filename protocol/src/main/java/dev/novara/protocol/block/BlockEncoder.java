@@ -6,6 +6,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
+import java.security.SecureRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.random.RandomGenerator;
 import org.agrona.MutableDirectBuffer;
 
 /**
@@ -14,7 +17,8 @@ import org.agrona.MutableDirectBuffer;
  * not use is dropped.
  */
 public final class BlockEncoder {
-  static final int EPOCH_START_PAYLOAD_BYTES = 12;
+  static final int VENUE_SETTINGS_BYTES = 12;
+  private static final int SALT_KEY_BYTES = 32;
 
   private final ChainCursor cursor = new ChainCursor();
   private final BlockHeader header = new BlockHeader();
@@ -22,17 +26,24 @@ public final class BlockEncoder {
   private final byte[] hash = new byte[BlockHash.BYTES];
   private final StepEncoder stepEncoder;
   private final int maxStepCount;
+  private final byte[] saltKey = new byte[SALT_KEY_BYTES];
 
   /** Creates an encoder for steps in no particular order of lanes. */
   public BlockEncoder(int maxStepCount) {
     this(maxStepCount, 1);
   }
 
+  /** Creates an encoder whose salts are unpredictable. */
+  public BlockEncoder(int maxStepCount, int laneCount) {
+    this(maxStepCount, laneCount, new SecureRandom());
+  }
+
   /**
    * Starts at {@link LogPosition#START}. Memory is in proportion to {@code maxStepCount}. Steps
-   * that are grouped by {@code firm % laneCount}, in ascending order, take fewer bytes.
+   * that are grouped by {@code firm % laneCount}, in ascending order, take fewer bytes. The key of
+   * the blocks' salts is drawn once from {@code saltSource}.
    */
-  public BlockEncoder(int maxStepCount, int laneCount) {
+  public BlockEncoder(int maxStepCount, int laneCount, RandomGenerator saltSource) {
     if (laneCount < 1 || laneCount > Limits.MAX_LANES) {
       throw new IllegalArgumentException(
           "laneCount must be from 1 to " + Limits.MAX_LANES + ", but is " + laneCount);
@@ -42,6 +53,7 @@ public final class BlockEncoder {
           "maxStepCount must be from 1 to " + BlockHeader.MAX_STEPS + ", but is " + maxStepCount);
     }
     this.maxStepCount = maxStepCount;
+    saltSource.nextBytes(saltKey);
     stepEncoder = new StepEncoder(maxStepCount, laneCount);
   }
 
@@ -64,18 +76,35 @@ public final class BlockEncoder {
           "epoch " + epoch + " must exceed the last epoch " + cursor.getEpoch());
     }
 
-    int payloadOffset = offset + BlockHeader.BYTES;
+    int payloadOffset = offset + BlockHeader.CONTENT_OFFSET;
     buffer.putInt(payloadOffset, venue.laneCount(), LITTLE_ENDIAN);
     buffer.putInt(payloadOffset + 4, venue.firmCount(), LITTLE_ENDIAN);
     buffer.putInt(payloadOffset + 8, venue.bookCapacity(), LITTLE_ENDIAN);
-    buffer.putInt(payloadOffset + EPOCH_START_PAYLOAD_BYTES, epochId, LITTLE_ENDIAN);
-    int payloadBytes = EPOCH_START_PAYLOAD_BYTES + (epochId == 0 ? 0 : Integer.BYTES);
-    return sealBlock(BlockHeader.KIND_EPOCH_START, epoch, 0, payloadBytes, buffer, offset);
+    buffer.putInt(payloadOffset + VENUE_SETTINGS_BYTES, epochId, LITTLE_ENDIAN);
+    writeHeaderFields(BlockHeader.KIND_EPOCH_START, epoch, 0, buffer, offset);
+    int length = BlockHeader.CONTENT_OFFSET + VENUE_SETTINGS_BYTES + Integer.BYTES;
+    return sealBlock(length, cursor.getLastTimeMicros(), buffer, offset);
   }
 
-  /** Encodes {@code stepCount} steps, possibly 0, and returns the block's length. */
+  /** As the other form, where every step has the time of the chain's last step. */
   public int encodeSteps(
       StepBatch steps, int fromIndex, int stepCount, MutableDirectBuffer buffer, int offset) {
+    return encodeSteps(steps, fromIndex, stepCount, _ -> StepBatch.NO_TIME, buffer, offset);
+  }
+
+  /**
+   * Encodes {@code stepCount} steps, possibly 0, and returns the block's length.
+   *
+   * @param timestampToMicros maps the 40-bit timestamp of a step's header to UTC microseconds. A
+   *     result below the previous step's time is raised to that time.
+   */
+  public int encodeSteps(
+      StepBatch steps,
+      int fromIndex,
+      int stepCount,
+      LongUnaryOperator timestampToMicros,
+      MutableDirectBuffer buffer,
+      int offset) {
     if (cursor.getEpoch() == 0) {
       throw new IllegalStateException("the first block must be an epoch-start block");
     }
@@ -83,24 +112,21 @@ public final class BlockEncoder {
       throw new IllegalArgumentException(
           "stepCount must be from 0 to " + maxStepCount + ", but is " + stepCount);
     }
-    int payloadBytes =
-        stepCount == 0
-            ? 0
-            : stepEncoder.encode(
-                steps.getWords(), fromIndex, stepCount, buffer, offset + BlockHeader.BYTES);
-    return sealBlock(
-        BlockHeader.KIND_STEPS, cursor.getEpoch(), stepCount, payloadBytes, buffer, offset);
+    writeHeaderFields(BlockHeader.KIND_STEPS, cursor.getEpoch(), stepCount, buffer, offset);
+    if (stepCount == 0) {
+      return sealBlock(BlockHeader.CONTENT_OFFSET, cursor.getLastTimeMicros(), buffer, offset);
+    }
+    digests.computeSalt(saltKey, buffer, offset, hash);
+    buffer.putBytes(offset + BlockHeader.CONTENT_OFFSET, hash, 0, BlockHeader.SALT_BYTES);
+    stepEncoder.encodeSteps(steps.getWords(), fromIndex, stepCount);
+    long lastTimeMicros = stepEncoder.encodeTimes(timestampToMicros, cursor.getLastTimeMicros());
+    int bodyOffset = BlockHeader.CONTENT_OFFSET + BlockHeader.SALT_BYTES;
+    int bodyBytes = stepEncoder.copyColumns(buffer, offset + bodyOffset);
+    return sealBlock(bodyOffset + bodyBytes, lastTimeMicros, buffer, offset);
   }
 
-  private int sealBlock(
-      int kind,
-      int epoch,
-      int stepCount,
-      int payloadBytes,
-      MutableDirectBuffer buffer,
-      int offset) {
-    int length = BlockHeader.BYTES + payloadBytes;
-    buffer.putInt(offset + BlockHeader.LENGTH_OFFSET, length, LITTLE_ENDIAN);
+  private void writeHeaderFields(
+      int kind, int epoch, int stepCount, MutableDirectBuffer buffer, int offset) {
     buffer.putByte(offset + BlockHeader.VERSION_OFFSET, (byte) BlockHeader.VERSION);
     buffer.putByte(offset + BlockHeader.KIND_OFFSET, (byte) kind);
     buffer.putShort(offset + BlockHeader.STEP_COUNT_OFFSET, (short) stepCount, LITTLE_ENDIAN);
@@ -114,6 +140,11 @@ public final class BlockEncoder {
           cursor.getHashWord(wordIndex),
           BIG_ENDIAN);
     }
+  }
+
+  private int sealBlock(int length, long lastTimeMicros, MutableDirectBuffer buffer, int offset) {
+    buffer.putInt(offset + BlockHeader.LENGTH_OFFSET, length, LITTLE_ENDIAN);
+    buffer.putLong(offset + BlockHeader.TIME_OFFSET, lastTimeMicros, LITTLE_ENDIAN);
     digests.computePayloadHash(buffer, offset, length, hash);
     buffer.putBytes(offset + BlockHeader.PAYLOAD_HASH_OFFSET, hash);
     digests.computeHeaderHash(buffer, offset, hash);

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.StepBatch;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -24,9 +25,19 @@ import org.agrona.concurrent.UnsafeBuffer;
  *  96  32   hash: SHA-256 of bytes [4, 96), so headers alone prove a chain
  * 128       payload
  * </pre>
+ *
+ * <p>The payload of version 2 is as follows. Version 1 has no time, salt or epoch id.
+ *
+ * <pre>
+ * 128  i64  time of the log's last step up to this block: UTC microseconds, or 0
+ * 136       in an epoch start: lanes, firms, book capacity and epoch id, an i32 each
+ * 136  16   in a block with steps: a secret salt, so that the hash reveals no step
+ * 152       the steps in {@link StepFormat}, then their times in {@link TimeEncoder}'s format
+ * </pre>
  */
 public final class BlockHeader {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
+  public static final int OLDEST_VERSION = 1;
   public static final int BYTES = 128;
   public static final int MAX_STEPS = 8192;
   public static final int MAX_BLOCK_BYTES = getMaxBlockBytes(MAX_STEPS);
@@ -49,12 +60,19 @@ public final class BlockHeader {
   public static final int PAYLOAD_HASH_OFFSET = 64;
   public static final int HASH_OFFSET = 96;
 
+  /** The end of the year 9999. */
+  public static final long MAX_TIME_MICROS = 253_402_300_799_999_999L;
+
+  static final int TIME_OFFSET = BYTES;
+  static final int CONTENT_OFFSET = TIME_OFFSET + Long.BYTES;
+  static final int SALT_BYTES = 16;
+
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
 
   /** Returns an upper bound of the length of a block with {@code stepCount} steps. */
   public static int getMaxBlockBytes(int stepCount) {
-    return BYTES + 256 + stepCount * 36;
+    return BYTES + 256 + stepCount * 40;
   }
 
   /** Points at a block without validating it. {@link BlockValidator} checks untrusted input. */
@@ -113,6 +131,23 @@ public final class BlockHeader {
     return getFirstStep() + getStepCount() - 1;
   }
 
+  /** Returns the time of {@link #getLastStep} in UTC microseconds, or {@code StepBatch.NO_TIME}. */
+  public long getLastTimeMicros() {
+    return hasTimes() ? buffer.getLong(offset + TIME_OFFSET, LITTLE_ENDIAN) : StepBatch.NO_TIME;
+  }
+
+  boolean hasTimes() {
+    return getVersion() > OLDEST_VERSION;
+  }
+
+  /** Returns the offset in the block of the venue settings or the step columns. */
+  int getBodyOffset() {
+    if (!hasTimes()) {
+      return BYTES;
+    }
+    return CONTENT_OFFSET + (getStepCount() > 0 ? SALT_BYTES : 0);
+  }
+
   /** Returns word 0 to 3 of {@link #getHash} without allocating. */
   public long getHashWord(int wordIndex) {
     return buffer.getLong(offset + HASH_OFFSET + wordIndex * Long.BYTES, BIG_ENDIAN);
@@ -133,7 +168,7 @@ public final class BlockHeader {
 
   /** Returns the history entry of an epoch-start block. */
   public EpochHistory.Entry getEpochEntry() {
-    int idOffset = BYTES + BlockEncoder.EPOCH_START_PAYLOAD_BYTES;
+    int idOffset = getBodyOffset() + BlockEncoder.VENUE_SETTINGS_BYTES;
     int id =
         getLength() >= idOffset + Integer.BYTES
             ? buffer.getInt(offset + idOffset, LITTLE_ENDIAN)
@@ -143,6 +178,7 @@ public final class BlockHeader {
 
   /** Returns the end of the log prefix that ends with this block. */
   public LogPosition getPosition() {
-    return new LogPosition(getBlockIndex(), getLastStep(), getEpoch(), getHash());
+    return new LogPosition(
+        getBlockIndex(), getLastStep(), getEpoch(), getHash(), getLastTimeMicros());
   }
 }

@@ -34,17 +34,22 @@ public final class BlockValidator {
     if (digests.computeChecksum(buffer, offset, length) != header.getChecksum()) {
       throw new MalformedDataException("block checksum does not match");
     }
-    if (header.getVersion() != BlockHeader.VERSION) {
+    if (header.getVersion() < BlockHeader.OLDEST_VERSION
+        || header.getVersion() > BlockHeader.VERSION) {
       throw new UnsupportedVersionException("block", header.getVersion(), BlockHeader.VERSION);
     }
     checkField("kind", header.getKind(), BlockHeader.KIND_STEPS, BlockHeader.KIND_EPOCH_START);
     checkField(
         "step count", header.getStepCount(), 0, header.isEpochStart() ? 0 : BlockHeader.MAX_STEPS);
     checkField(
-        "length", length, BlockHeader.BYTES, BlockHeader.getMaxBlockBytes(header.getStepCount()));
+        "length",
+        length,
+        header.getBodyOffset(),
+        BlockHeader.getMaxBlockBytes(header.getStepCount()));
     checkField("epoch", header.getEpoch(), 1, Integer.MAX_VALUE);
     checkField("index", header.getBlockIndex(), 1, MAX_POSITION);
     checkField("first step", header.getFirstStep(), 1, MAX_POSITION);
+    checkField("time", header.getLastTimeMicros(), 0, BlockHeader.MAX_TIME_MICROS);
     return header;
   }
 

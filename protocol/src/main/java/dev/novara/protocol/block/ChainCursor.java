@@ -5,11 +5,13 @@ public final class ChainCursor {
   private final long[] hashWords = new long[BlockHash.BYTES / Long.BYTES];
   private long blockIndex;
   private long lastStep;
+  private long lastTimeMicros;
   private int epoch;
 
   public void setPosition(LogPosition position) {
     blockIndex = position.blockIndex();
     lastStep = position.lastStep();
+    lastTimeMicros = position.lastTimeMicros();
     epoch = position.epoch();
     hashWords[0] = position.hash().word0();
     hashWords[1] = position.hash().word1();
@@ -17,7 +19,7 @@ public final class ChainCursor {
     hashWords[3] = position.hash().word3();
   }
 
-  /** Checks the index, first step, epoch and previous hash of {@code block}. */
+  /** Checks the index, first step, time, epoch and previous hash of {@code block}. */
   public boolean isFollowedBy(BlockHeader block) {
     for (int wordIndex = 0; wordIndex < hashWords.length; wordIndex++) {
       if (block.getPreviousHashWord(wordIndex) != hashWords[wordIndex]) {
@@ -26,6 +28,7 @@ public final class ChainCursor {
     }
     return block.getBlockIndex() == blockIndex + 1
         && block.getFirstStep() == lastStep + 1
+        && block.getLastTimeMicros() >= lastTimeMicros
         && (block.isEpochStart() ? block.getEpoch() > epoch : block.getEpoch() == epoch);
   }
 
@@ -33,6 +36,7 @@ public final class ChainCursor {
   public void advanceTo(BlockHeader block) {
     blockIndex = block.getBlockIndex();
     lastStep = block.getLastStep();
+    lastTimeMicros = block.getLastTimeMicros();
     epoch = block.getEpoch();
     for (int wordIndex = 0; wordIndex < hashWords.length; wordIndex++) {
       hashWords[wordIndex] = block.getHashWord(wordIndex);
@@ -45,6 +49,10 @@ public final class ChainCursor {
 
   public long getLastStep() {
     return lastStep;
+  }
+
+  public long getLastTimeMicros() {
+    return lastTimeMicros;
   }
 
   public int getEpoch() {
@@ -60,6 +68,7 @@ public final class ChainCursor {
         blockIndex,
         lastStep,
         epoch,
-        new BlockHash(hashWords[0], hashWords[1], hashWords[2], hashWords[3]));
+        new BlockHash(hashWords[0], hashWords[1], hashWords[2], hashWords[3]),
+        lastTimeMicros);
   }
 }

@@ -6,11 +6,11 @@ import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
-import org.agrona.DirectBuffer;
 
 /**
  * Joins the untrusted columns of {@link StepFormat} into steps. The loops over steps have no
@@ -21,12 +21,13 @@ final class StepDecoder {
   private static final int WORDS = StepBatch.WORDS_PER_STEP;
   private static final int FIRM_MASK = Limits.MAX_FIRMS - 1;
 
-  // A decoded operation has the type and the flags where a step's header has them, and these bits.
+  // A decoded operation has the type and the flags where a step's header has them, these bits, and
+  // CONTROL_ID_OFFSET for a control step.
   private static final int ID_GAP_BIT = 31;
   private static final int TARGET_BIT = 30;
   private static final int PRICE_BIT = 29;
   private static final int QUANTITY_BIT = 28;
-  private static final int HEADER_MASK = 0x3F << 16;
+  private static final int HEADER_MASK = 0xFF << 16;
 
   private final BitReader reader;
   private final ColumnDecoder columnDecoder;
@@ -34,10 +35,12 @@ final class StepDecoder {
   private final int[] operations;
   private final long[] values;
   private final long[] quantities;
-  private final long[] lastIds = new long[Limits.MAX_FIRMS];
+  private final long[] lastIds = new long[StepFormat.CONTROL_ID_OFFSET + Limits.MAX_FIRMS];
   private final IntUnaryOperator firmMapping = this::splitFirmSymbol;
-  private final IntUnaryOperator operationMapping = StepDecoder::expandOperation;
+  private final IntUnaryOperator operationMapping = this::expandOperation;
+  private final IntUnaryOperator version1OperationMapping = this::expandVersion1Operation;
   private int laneModulus;
+  private boolean hasControlStep;
 
   StepDecoder(int capacity) {
     reader =
@@ -55,15 +58,22 @@ final class StepDecoder {
   }
 
   /** Decodes at least one step. */
-  void decode(DirectBuffer buffer, int offset, int length, int stepCount, long[] words) {
+  void decode(BlockHeader block, long[] words) {
+    int stepCount = block.getStepCount();
+    int length = block.getLength() - block.getBodyOffset();
     Objects.checkIndex(stepCount - 1, Math.min(values.length, words.length / WORDS));
     Objects.checkIndex(length, BlockHeader.getMaxBlockBytes(values.length));
-    reader.load(buffer, offset, length);
+    reader.load(block.getBuffer(), block.getOffset() + block.getBodyOffset(), length);
     laneModulus = reader.readGamma(Limits.MAX_LANES);
     int referencePrice = (int) reader.readBits(Integer.SIZE);
     columnDecoder.readSymbolColumn(firms, stepCount, StepFormat.FIRM_SYMBOL_COUNT, firmMapping);
-    columnDecoder.readSymbolColumn(
-        operations, stepCount, StepFormat.OPERATION_SYMBOL_COUNT, operationMapping);
+    if (block.hasTimes()) {
+      columnDecoder.readSymbolColumn(
+          operations, stepCount, StepFormat.OPERATION_SYMBOL_COUNT, operationMapping);
+    } else {
+      columnDecoder.readSymbolColumn(
+          operations, stepCount, 2 << StepFormat.VERSION_1_ID_GAP_BIT, version1OperationMapping);
+    }
     joinIds(stepCount, words, readValues(values, stepCount));
     joinTargets(stepCount, words, readValues(values, stepCount));
     joinPricesAndQuantities(
@@ -72,6 +82,43 @@ final class StepDecoder {
         referencePrice,
         readValues(values, stepCount),
         readValues(quantities, stepCount));
+  }
+
+  /** Continues after {@link #decode} with the columns of {@link TimeEncoder}. */
+  void decodeTimes(BlockHeader block, long[] timesMicros) {
+    int endIndex = block.getStepCount();
+    int changeCount = block.hasTimes() ? reader.readGamma(endIndex) - 1 : 0;
+    long[] runLengths = values;
+    long[] increments = quantities;
+    if (changeCount > 0) {
+      columnDecoder.readValueColumn(runLengths, changeCount);
+      columnDecoder.readValueColumn(increments, changeCount);
+    }
+    checkEnd(block.getLength() - block.getBodyOffset());
+    long micros = block.getLastTimeMicros();
+    for (int run = 0; run < changeCount; run++) {
+      micros -= checkRunValue("time increment", increments[run], micros);
+    }
+    int index = 0;
+    for (int run = 0; run < changeCount; run++) {
+      int runEnd =
+          index + (int) checkRunValue("run length", runLengths[run], endIndex - 1L - index);
+      Arrays.fill(timesMicros, index, runEnd, micros);
+      index = runEnd;
+      micros += increments[run];
+    }
+    Arrays.fill(timesMicros, index, endIndex, micros);
+  }
+
+  private static long checkRunValue(String name, long value, long maximum) {
+    if (value < 1 || value > maximum) {
+      throw new MalformedDataException(
+          "block payload has the " + name + " " + value + ", expected 1 to " + maximum);
+    }
+    return value;
+  }
+
+  private void checkEnd(int length) {
     if (Math.ceilDiv(reader.getPosition(), Byte.SIZE) != length) {
       throw new MalformedDataException(
           "block payload has "
@@ -105,14 +152,19 @@ final class StepDecoder {
       lane += modulus & (lane >> 31);
       int firm = (firmEntry >>> 16) + lane;
       long gapMask = getMask(operation, ID_GAP_BIT);
-      long id = getLong(ids, firm & FIRM_MASK) + 1 + ((getLong(gaps, gapIndex) - 1) & gapMask);
-      putLong(ids, firm & FIRM_MASK, id);
+      long idIndex = (firm & FIRM_MASK) | (operation & StepFormat.CONTROL_ID_OFFSET);
+      long id = getLong(ids, idIndex) + 1 + ((getLong(gaps, gapIndex) - 1) & gapMask);
+      putLong(ids, idIndex, id);
       gapIndex -= gapMask;
       firmBits |= firm;
       putLong(words, (long) index * WORDS, firm | (operation & HEADER_MASK));
       putLong(words, (long) index * WORDS + 1, id);
     }
     Arrays.fill(ids, 0, (firmBits & FIRM_MASK) + 1, 0);
+    if (hasControlStep) {
+      Arrays.fill(ids, StepFormat.CONTROL_ID_OFFSET, ids.length, 0);
+      hasControlStep = false;
+    }
     if (firmBits > FIRM_MASK) {
       throw new MalformedDataException("block payload has a firm above " + FIRM_MASK);
     }
@@ -171,12 +223,25 @@ final class StepDecoder {
     return (symbol - laneDistance) << 8 | ((laneDistance - laneModulus) & 0xFF);
   }
 
-  private static int expandOperation(int symbol) {
-    if ((symbol & 0xF) > StepFormat.MAX_TYPE) {
+  private int expandVersion1Operation(int symbol) {
+    checkType(symbol, OrderType.DISCONNECT_CANCEL);
+    return expandOperation(
+        (symbol & 0x3F) | symbol >>> StepFormat.VERSION_1_ID_GAP_BIT << StepFormat.ID_GAP_BIT);
+  }
+
+  private static void checkType(int symbol, int maxType) {
+    if ((symbol & 0xF) > maxType) {
       throw new MalformedDataException("block payload has the undefined type " + (symbol & 0xF));
     }
+  }
+
+  private int expandOperation(int symbol) {
+    checkType(symbol, StepFormat.MAX_TYPE);
+    boolean isControl = (symbol & 0xF) == OrderType.CONTROL;
+    hasControlStep |= isControl;
     int operation =
         (symbol << 16 & HEADER_MASK)
+            | (isControl ? StepFormat.CONTROL_ID_OFFSET : 0)
             | symbol >>> StepFormat.ID_GAP_BIT << ID_GAP_BIT
             | (int) (StepFormat.TARGET_OPERATIONS >>> symbol & 1) << TARGET_BIT
             | (int) (StepFormat.PRICE_OPERATIONS >>> symbol & 1) << PRICE_BIT

@@ -6,42 +6,45 @@ import static dev.novara.protocol.runtime.UncheckedArrays.putInt;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.agrona.MutableDirectBuffer;
 
 /**
  * Splits steps into the columns of {@link StepFormat}. The loops over steps have no data-dependent
- * branch. Their unchecked indexes are masked, or at most the step index, which {@link #encode}
+ * branch. Their unchecked indexes are masked, or at most the step index, which {@link #encodeSteps}
  * checks.
  */
 final class StepEncoder {
   private static final int WORDS = StepBatch.WORDS_PER_STEP;
   private static final int SAMPLE_COUNT = 63;
   private static final int FIRM_MASK = Limits.MAX_FIRMS - 1;
-  private static final int VALID_HEADER_BITS =
-      (int) StepBatch.packHeader(FIRM_MASK, 0xF, OrderFlags.ALL);
+  private static final int VALID_HEADER_BITS = (int) StepBatch.packHeader(FIRM_MASK, 0xF, 0xF);
   private static final int HEADER_BITS = (int) StepBatch.packHeader(0xFFFF, 0xF, 0xF);
 
-  // Codes and low bits take at most 33 bytes a step, and each used symbol 4 bytes in a code table.
-  private static final int MAX_STEP_BYTES = 33;
+  // Codes and low bits take at most 37 bytes a step, and each used symbol 4 bytes in a code table.
+  private static final int MAX_STEP_BYTES = 37;
   private static final int MAX_TABLE_BYTES =
-      4 * (StepFormat.FIRM_SYMBOL_COUNT + 5 * ColumnFormat.VALUE_SYMBOL_COUNT);
+      4 * (StepFormat.FIRM_SYMBOL_COUNT + 8 * ColumnFormat.VALUE_SYMBOL_COUNT);
 
   private final BitWriter writer;
   private final ColumnEncoder columnEncoder;
+  private final TimeEncoder timeEncoder;
   private final int[] firmSymbols;
   private final int[] operations;
   private final long[] idGaps;
   private final long[] targetDistances;
   private final long[] priceDistances;
   private final long[] quantities;
-  private final long[] lastIds = new long[Limits.MAX_FIRMS];
+  private final long[] roundStarts;
+  private final long[] lastIds = new long[StepFormat.CONTROL_ID_OFFSET + Limits.MAX_FIRMS];
   private final int[] lanesByFirm = new int[Limits.MAX_FIRMS];
   private final int[] priceSamples = new int[SAMPLE_COUNT];
   private final int laneCount;
+  private int roundCount;
   private int targetCount;
   private int priceCount;
   private int quantityCount;
@@ -49,6 +52,8 @@ final class StepEncoder {
   StepEncoder(int capacity, int laneCount) {
     writer = new BitWriter(capacity * MAX_STEP_BYTES + MAX_TABLE_BYTES);
     columnEncoder = new ColumnEncoder(writer, capacity, StepFormat.FIRM_SYMBOL_COUNT);
+    timeEncoder = new TimeEncoder(capacity);
+    roundStarts = new long[capacity];
     firmSymbols = new int[capacity];
     operations = new int[capacity];
     idGaps = new long[capacity];
@@ -62,8 +67,8 @@ final class StepEncoder {
     }
   }
 
-  /** Encodes at least one step, and returns the payload's length. */
-  int encode(long[] words, int fromIndex, int stepCount, MutableDirectBuffer buffer, int offset) {
+  /** Starts a bit string with the columns of at least one step. */
+  void encodeSteps(long[] words, int fromIndex, int stepCount) {
     Objects.checkFromIndexSize(fromIndex, stepCount, words.length / WORDS);
     Objects.checkIndex(stepCount - 1, operations.length);
     int firstWord = fromIndex * WORDS;
@@ -72,6 +77,7 @@ final class StepEncoder {
     if (isGrouped) {
       replaceLanesByDistances(stepCount);
     }
+    roundCount = TimeEncoder.findRoundStarts(words, firstWord, stepCount, roundStarts);
     int referencePrice = estimateMedianPrice(words, firstWord, stepCount);
     splitValues(words, firstWord, stepCount, referencePrice);
     writer.reset();
@@ -83,6 +89,18 @@ final class StepEncoder {
     writeValues(targetDistances, targetCount);
     writeValues(priceDistances, priceCount);
     writeValues(quantities, quantityCount);
+  }
+
+  /** Appends the times of those steps, and returns the last one. */
+  long encodeTimes(LongUnaryOperator timestampToMicros, long previousTimeMicros) {
+    long lastTimeMicros =
+        timeEncoder.splitTimes(roundStarts, roundCount, timestampToMicros, previousTimeMicros);
+    timeEncoder.writeColumns(writer, columnEncoder);
+    return lastTimeMicros;
+  }
+
+  /** Copies the bit string, and returns its length in bytes. */
+  int copyColumns(MutableDirectBuffer buffer, int offset) {
     int length = Math.ceilDiv(writer.getPosition(), Byte.SIZE);
     buffer.putBytes(offset, writer.getBytes(), 0, length);
     return length;
@@ -106,13 +124,17 @@ final class StepEncoder {
       int header = (int) getLong(words, firstWord + (long) index * WORDS);
       long id = getLong(words, firstWord + (long) index * WORDS + 1);
       long firm = header & FIRM_MASK;
-      long gap = id - getLong(ids, firm);
+      long idIndex =
+          firm
+              | (StepFormat.CONTROL_OPERATIONS >>> (header >>> 16) & 1)
+                  * StepFormat.CONTROL_ID_OFFSET;
+      long gap = id - getLong(ids, idIndex);
       long hasGap = ((long) Long.numberOfTrailingZeros(gap - 1) >>> 6) ^ 1;
-      putLong(ids, firm, id);
+      putLong(ids, idIndex, id);
       putLong(gaps, gapCount, gap);
       gapCount += hasGap;
       putInt(firms, index, (int) firm);
-      putInt(symbols, index, (header >>> 16 & 0x3F) | (int) hasGap << StepFormat.ID_GAP_BIT);
+      putInt(symbols, index, (header >>> 16 & 0xFF) | (int) hasGap << StepFormat.ID_GAP_BIT);
       headerBits |= header;
     }
     Arrays.fill(ids, 0, (headerBits & FIRM_MASK) + 1, 0);
@@ -120,8 +142,11 @@ final class StepEncoder {
     for (int index = 0; index < stepCount; index++) {
       maxType = Math.max(maxType, getInt(symbols, index) & 0xF);
     }
+    if (maxType >= OrderType.CONTROL) {
+      Arrays.fill(ids, StepFormat.CONTROL_ID_OFFSET, ids.length, 0);
+    }
     if ((headerBits & HEADER_BITS & ~VALID_HEADER_BITS) != 0 || maxType > StepFormat.MAX_TYPE) {
-      throw new IllegalArgumentException("a step has an undefined firm, type or flag");
+      throw new IllegalArgumentException("a step has an undefined firm or type");
     }
     return (int) gapCount;
   }

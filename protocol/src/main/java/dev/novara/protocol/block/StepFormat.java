@@ -10,29 +10,43 @@ import dev.novara.protocol.OrderType;
  * gamma     lane modulus L; 1 if the steps are not grouped by lane
  * 32 bits   reference price
  * symbols   firm: (firm - firm % L) + (firm % L - previous firm % L) mod L
- * symbols   operation: type, flags << 4, and bit 6 if the id is not the firm's previous id + 1
+ * symbols   operation: type, flags << 4, and bit 8 if the id is not the firm's previous id + 1
  * 4 times   gamma(entry count + 1), then the value column unless it is empty:
- *           id - the firm's previous id in this block, or 0, for the operations with bit 6
+ *           id - the firm's previous id in this block, or 0, for the operations with bit 8
  *           id - target id
  *           price - reference price, wrapped to 32 bits; for a sell, its bitwise complement
  *           quantity
  * </pre>
+ *
+ * <p>A firm's control steps have a previous id of their own. Version 1 has no control steps and
+ * only two flags, and its bit 6 is what bit 8 is here.
  */
 public final class StepFormat {
   static final int FIRM_SYMBOL_COUNT = Limits.MAX_FIRMS + Limits.MAX_LANES;
-  static final int OPERATION_SYMBOL_COUNT = 128;
-  static final int ID_GAP_BIT = 6;
+  static final int OPERATION_SYMBOL_COUNT = 512;
+  static final int ID_GAP_BIT = 8;
+  static final int VERSION_1_ID_GAP_BIT = 6;
+
+  /** Added to a firm, it gives the index of the previous id of that firm's control steps. */
+  static final int CONTROL_ID_OFFSET = Limits.MAX_FIRMS;
+
+  static final long CONTROL_OPERATIONS = selectOperations(OrderType.CONTROL);
 
   // The operations that use each optional field, as bit sets by the operation's low six bits.
   static final long TARGET_OPERATIONS =
-      selectOperations(OrderType.CANCEL, OrderType.REDUCE, OrderType.REPLACE);
+      selectOperations(OrderType.CANCEL, OrderType.REDUCE, OrderType.REPLACE, OrderType.CONTROL);
   static final long PRICE_OPERATIONS =
       selectOperations(
-          OrderType.LIMIT, OrderType.IOC, OrderType.FOK, OrderType.POST_ONLY, OrderType.REPLACE);
+          OrderType.LIMIT,
+          OrderType.IOC,
+          OrderType.FOK,
+          OrderType.POST_ONLY,
+          OrderType.REPLACE,
+          OrderType.CONTROL);
   static final long QUANTITY_OPERATIONS =
       PRICE_OPERATIONS | selectOperations(OrderType.MARKET, OrderType.REDUCE, OrderType.MALFORMED);
 
-  static final int MAX_TYPE = OrderType.DISCONNECT_CANCEL;
+  static final int MAX_TYPE = OrderType.CONTROL;
 
   private StepFormat() {}
 

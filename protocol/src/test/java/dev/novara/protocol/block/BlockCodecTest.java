@@ -24,9 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BlockCodecTest {
   private static final VenueSettings VENUE = new VenueSettings(49, 300, 1000);
   private static final Set<Integer> TARGET_TYPES =
-      Set.of(OrderType.CANCEL, OrderType.REDUCE, OrderType.REPLACE);
+      Set.of(OrderType.CANCEL, OrderType.REDUCE, OrderType.REPLACE, OrderType.CONTROL);
   private static final Set<Integer> PRICE_TYPES =
-      Set.of(OrderType.LIMIT, OrderType.IOC, OrderType.FOK, OrderType.POST_ONLY, OrderType.REPLACE);
+      Set.of(
+          OrderType.LIMIT,
+          OrderType.IOC,
+          OrderType.FOK,
+          OrderType.POST_ONLY,
+          OrderType.REPLACE,
+          OrderType.CONTROL);
   private static final Set<Integer> NO_QUANTITY_TYPES =
       Set.of(OrderType.CANCEL, OrderType.MASS_CANCEL, OrderType.DISCONNECT_CANCEL);
 
@@ -81,15 +87,20 @@ class BlockCodecTest {
     var random = new SplittableRandom(1);
     for (int count : new int[] {1, 2, 5, 16, 31, 32, 64, 200, 1000, BlockHeader.MAX_STEPS}) {
       steps.setCount(0);
+      encoder.getCursor().setPosition(new LogPosition(1, 0, 1, BlockHash.ZERO, 0));
+      long timestamp = 0;
       for (int index = 0; index < count; index++) {
         steps.add(
             index * 2897 % Limits.MAX_FIRMS,
             OrderType.REPLACE,
-            index % 4,
+            index % 16,
             random.nextLong(),
             random.nextInt(),
             random.nextInt(),
             random.nextLong());
+        timestamp += random.nextLong(1, 1 + (1L << 39) / count);
+        steps.getWords()[index * StepBatch.WORDS_PER_STEP] |=
+            timestamp << StepBatch.TIMESTAMP_SHIFT;
       }
       assertThat(assertRoundTrip(0)).isLessThanOrEqualTo(BlockHeader.getMaxBlockBytes(count));
     }
@@ -110,7 +121,49 @@ class BlockCodecTest {
   @Test
   void loneStepMakesSmallBlock() {
     steps.add(299, OrderType.LIMIT, OrderFlags.SELL, 1_000_000, 100_000, 500, 0);
-    assertThat(assertRoundTrip(0)).isLessThanOrEqualTo(BlockHeader.BYTES + 32);
+    assertThat(assertRoundTrip(0)).isLessThanOrEqualTo(BlockHeader.BYTES + 56);
+  }
+
+  @Test
+  void controlStepLeavesTheIdsOfItsFirmAlone() {
+    for (int index = 0; index < 1000; index++) {
+      steps.add(7, OrderType.LIMIT, 0, (1L << 60) + index, 5, 1, 0);
+      steps.add(7, OrderType.CONTROL, 0, 0, 5, 1, 0);
+    }
+    assertThat(assertRoundTrip(0)).isLessThan(steps.getCount() * 3);
+  }
+
+  @Test
+  void timeNeverDecreasesAcrossEpochsAndEmptyBlocks() {
+    steps.add(0, OrderType.LIMIT, 0, 1, 1, 1, 0);
+    encoder.encodeSteps(steps, 0, 1, _ -> 5000, buffer, 0);
+    encoder.encodeSteps(steps, 0, 0, _ -> 1, buffer, 0);
+    int length = encoder.encodeEpochStart(2, VENUE, buffer, 0);
+    var successor = new BlockEncoder(1);
+    successor.getCursor().setPosition(validator.validate(buffer, 0, length).getPosition());
+    length = successor.encodeSteps(steps, 0, 1, _ -> 4000, buffer, 0);
+    assertThat(decoder.decodeTimedSteps(validator.validate(buffer, 0, length)).getTimeMicros(0))
+        .isEqualTo(5000);
+    assertThatThrownBy(
+            () ->
+                decoder
+                    .decodeSteps(validator.validate(buffer, 0, buffer.capacity()))
+                    .getTimeMicros(0))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void knownStepAndPredecessorDoNotDetermineTheHash() {
+    steps.add(3, OrderType.LIMIT, 0, 1, 100, 1, 0);
+    var guesser = new BlockEncoder(1, VENUE.laneCount());
+    guesser.getCursor().setPosition(encoder.getCursor().getPosition());
+    encoder.encodeSteps(steps, 0, 1, buffer, 0);
+    long firstSaltWord = buffer.getLong(BlockHeader.CONTENT_OFFSET);
+    guesser.encodeSteps(steps, 0, 1, buffer, 0);
+    assertThat(guesser.getCursor().getPosition().hash())
+        .isNotEqualTo(encoder.getCursor().getPosition().hash());
+    encoder.encodeSteps(steps, 0, 1, buffer, 0);
+    assertThat(buffer.getLong(BlockHeader.CONTENT_OFFSET)).isNotEqualTo(firstSaltWord);
   }
 
   @Test
@@ -122,9 +175,9 @@ class BlockCodecTest {
     cursor.advanceTo(start);
 
     BlockHeader empty = validator.validate(buffer, 0, encoder.encodeSteps(steps, 0, 0, buffer, 0));
-    assertThat(empty.getPosition()).isEqualTo(new LogPosition(2, 0, 1, empty.getHash()));
+    assertThat(empty.getPosition()).isEqualTo(new LogPosition(2, 0, 1, empty.getHash(), 0));
     assertThat(cursor.isFollowedBy(empty)).isTrue();
-    cursor.setPosition(new LogPosition(1, 0, 1, BlockHash.ZERO));
+    cursor.setPosition(new LogPosition(1, 0, 1, BlockHash.ZERO, 0));
     assertThat(cursor.isFollowedBy(empty)).isFalse();
   }
 
@@ -146,18 +199,18 @@ class BlockCodecTest {
   @Test
   void refusesUnknownVersionNamingBoth() {
     int length = encoder.encodeSteps(steps, 0, 0, buffer, 0);
-    buffer.putByte(BlockHeader.VERSION_OFFSET, (byte) 2);
+    buffer.putByte(BlockHeader.VERSION_OFFSET, (byte) 3);
     buffer.putInt(
         BlockHeader.CHECKSUM_OFFSET,
         new BlockDigests().computeChecksum(buffer, 0, length),
         LITTLE_ENDIAN);
     assertThatThrownBy(() -> validator.validate(buffer, 0, length))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll("version 2", "version 1");
+        .hasMessageContainingAll("version 3", "version 2");
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {Limits.MAX_FIRMS, 11 << 16, 4 << 20})
+  @ValueSource(longs = {Limits.MAX_FIRMS, 12 << 16})
   void encoderRefusesUndefinedHeaderAndStaysUsable(long header) {
     steps.add(0, OrderType.LIMIT, 0, 5, 1, 1, 0);
     steps.getWords()[0] = header;
@@ -189,6 +242,8 @@ class BlockCodecTest {
     boolean isGrouped = random.nextBoolean();
     long[] ids = new long[Limits.MAX_FIRMS];
     int firm = 0;
+    int roundSteps = 1 << random.nextInt(7);
+    long timestamp = 1L << 35;
     steps.setCount(0);
     for (int index = 0; index < count; index++) {
       firm =
@@ -198,13 +253,14 @@ class BlockCodecTest {
       ids[firm] += random.nextBoolean() ? 1 : drawValue(random, maxBits);
       steps.add(
           firm,
-          random.nextInt(11),
-          random.nextInt(4),
+          random.nextInt(12),
+          random.nextInt(16),
           ids[firm],
           (int) drawValue(random, maxBits),
           (int) drawValue(random, maxBits),
           ids[firm] - drawValue(random, maxBits));
-      steps.getWords()[index * StepBatch.WORDS_PER_STEP] |= random.nextLong() << 24;
+      timestamp += random.nextInt(roundSteps) == 0 ? drawValue(random, 20) + 1000 : 0;
+      steps.getWords()[index * StepBatch.WORDS_PER_STEP] |= timestamp << StepBatch.TIMESTAMP_SHIFT;
     }
   }
 
@@ -214,11 +270,15 @@ class BlockCodecTest {
 
   private int assertRoundTrip(int fromIndex) {
     int count = steps.getCount() - fromIndex;
-    int length = encoder.encodeSteps(steps, fromIndex, count, buffer, 0);
+    long expectedMicros = encoder.getCursor().getLastTimeMicros();
+    int length = encoder.encodeSteps(steps, fromIndex, count, timestamp -> timestamp, buffer, 0);
     BlockHeader block = validator.validate(buffer, 0, length);
-    decoder.decodeSteps(block, decoded);
+    decoder.decodeTimedSteps(block, decoded);
     var expected = new StepBatch(count);
     for (int index = fromIndex; index < steps.getCount(); index++) {
+      long header = steps.getWords()[index * StepBatch.WORDS_PER_STEP];
+      expectedMicros = Math.max(expectedMicros, header >>> StepBatch.TIMESTAMP_SHIFT);
+      assertThat(decoded.getTimeMicros(index - fromIndex)).isEqualTo(expectedMicros);
       int type = steps.getType(index);
       expected.add(
           steps.getFirm(index),

@@ -79,7 +79,7 @@ final class DirectoryInspector implements StoredLog.Visitor {
       throw new MalformedDataException(
           isLinked ? "its hash does not match" : "it does not follow the previous block");
     }
-    decoder.decodeSteps(block, steps);
+    decoder.decodeTimedSteps(block, steps);
     if (block.isEpochStart()) {
       epochs.add(block.getEpochEntry());
     }

@@ -47,6 +47,7 @@ final class FlushGroup {
       prefixChecksum = RecordFrame.computeChecksum(buffer.getBytes(), prefixOffset, prefixBytes);
     }
     new GroupHeader(
+            RecordFrame.VERSION,
             segment.sequence(),
             segment.previousSequence(),
             segment.salt(),

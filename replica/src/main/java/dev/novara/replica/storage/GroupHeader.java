@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 record GroupHeader(
+    int version,
     long sequence,
     long previousSequence,
     long salt,
@@ -50,6 +51,7 @@ record GroupHeader(
     }
     var header =
         new GroupHeader(
+            RecordFrame.getVersion(buffer, offset),
             buffer.getLong(offset + 8, LITTLE_ENDIAN),
             buffer.getLong(offset + 16, LITTLE_ENDIAN),
             buffer.getLong(offset + 24, LITTLE_ENDIAN),

@@ -22,13 +22,15 @@ public record LogPrefix(LogPosition position, EpochHistory history) {
     }
   }
 
-  static LogPrefix decode(DirectBuffer buffer, int offset, int length) {
-    if (length < LogPosition.BYTES) {
+  static LogPrefix decode(DirectBuffer buffer, int offset, int length, int version) {
+    boolean hasTime = version > RecordFrame.OLDEST_VERSION;
+    int positionBytes = hasTime ? LogPosition.BYTES : LogPosition.UNTIMED_BYTES;
+    if (length < positionBytes) {
       throw new MalformedDataException("log position does not fit in " + length + " bytes");
     }
     return new LogPrefix(
-        LogPosition.decode(buffer, offset),
-        EpochHistory.decode(buffer, offset + LogPosition.BYTES, length - LogPosition.BYTES));
+        hasTime ? LogPosition.decode(buffer, offset) : LogPosition.decodeUntimed(buffer, offset),
+        EpochHistory.decode(buffer, offset + positionBytes, length - positionBytes));
   }
 
   void encode(MutableDirectBuffer buffer, int offset) {

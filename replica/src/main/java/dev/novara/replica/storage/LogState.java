@@ -12,7 +12,7 @@ import java.util.List;
 record LogState(List<Segment> segments, LogPosition flushed, long endPosition) {
   /** The end of a log that no writer in this process tracks. */
   static final LogPosition UNKNOWN_END =
-      new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE, 0, BlockHash.ZERO);
+      new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE, 0, BlockHash.ZERO, 0);
 
   long getFirstBlockIndex() {
     return segments.isEmpty() ? 1 : segments.getFirst().base().blockIndex() + 1;

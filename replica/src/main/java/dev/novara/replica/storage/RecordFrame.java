@@ -20,7 +20,8 @@ import org.agrona.MutableDirectBuffer;
  * </pre>
  */
 final class RecordFrame {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+  static final int OLDEST_VERSION = 1;
   static final int BYTES = 8;
 
   /** The code is the stored type. */
@@ -58,11 +59,15 @@ final class RecordFrame {
             != computeChecksum(buffer, offset + 4, length - 4)) {
       return false;
     }
-    int version = Byte.toUnsignedInt(buffer.getByte(offset + 7));
-    if (version != VERSION) {
+    int version = getVersion(buffer, offset);
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new UnsupportedVersionException(type.description, version, VERSION);
     }
     return length == expectedLength;
+  }
+
+  static int getVersion(DirectBuffer buffer, int offset) {
+    return Byte.toUnsignedInt(buffer.getByte(offset + 7));
   }
 
   static int computeChecksum(DirectBuffer buffer, int offset, int length) {

@@ -57,7 +57,8 @@ final class SegmentReader implements AutoCloseable {
       return null;
     }
     try {
-      LogPrefix prefix = LogPrefix.decode(window.getBytes(), offset, group.prefixBytes());
+      LogPrefix prefix =
+          LogPrefix.decode(window.getBytes(), offset, group.prefixBytes(), group.version());
       return new Head(
           new Segment(sequence, group.previousSequence(), group.salt(), prefix.position(), -1),
           prefix);

@@ -27,7 +27,8 @@ public final class SnapshotFile implements AutoCloseable {
           LogPrefix.decode(
               window.getBytes(),
               loadRange(SnapshotHeader.BYTES, header.prefixBytes()),
-              header.prefixBytes());
+              header.prefixBytes(),
+              header.version());
       checkIdentity(clusterId, blockIndex);
     } catch (RuntimeException exception) {
       close();

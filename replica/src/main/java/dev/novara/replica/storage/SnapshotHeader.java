@@ -18,7 +18,8 @@ import org.agrona.MutableDirectBuffer;
  * 28  u32  CRC32C of the body
  * </pre>
  */
-record SnapshotHeader(long clusterId, long contentBytes, int prefixBytes, int bodyChecksum) {
+record SnapshotHeader(
+    int version, long clusterId, long contentBytes, int prefixBytes, int bodyChecksum) {
   static final int BYTES = 32;
 
   /** Above any book within {@code Limits.MAX_BOOK_CAPACITY}. */
@@ -30,6 +31,7 @@ record SnapshotHeader(long clusterId, long contentBytes, int prefixBytes, int bo
     }
     var header =
         new SnapshotHeader(
+            RecordFrame.getVersion(buffer, offset),
             buffer.getLong(offset + 8, LITTLE_ENDIAN),
             buffer.getLong(offset + 16, LITTLE_ENDIAN),
             buffer.getInt(offset + 24, LITTLE_ENDIAN),

@@ -68,6 +68,7 @@ public final class SnapshotWriter extends OutputStream {
     if (!isContentComplete) {
       int prefixBytes = prefix.getEncodedLength();
       new SnapshotHeader(
+              RecordFrame.VERSION,
               store.getClusterId(),
               sizeBytes - SnapshotHeader.BYTES - prefixBytes,
               prefixBytes,

@@ -30,7 +30,7 @@ public final class BlockFuzzer {
 
   private BlockFuzzer() {}
 
-  /** Returns the blocks of the stored fixture. */
+  /** Returns the blocks of the stored fixture, and blocks of the current version. */
   public static List<byte[]> createSeeds() {
     var seeds = new ArrayList<byte[]>();
     try (LogReader reader =
@@ -41,6 +41,19 @@ public final class BlockFuzzer {
         seeds.add(new byte[block.getLength()]);
         block.getBuffer().getBytes(block.getOffset(), seeds.getLast());
       }
+    }
+    var trace = new StepBatch(300);
+    for (int index = 0; index < trace.getCapacity(); index++) {
+      trace.add(index % 9, index % 12, index % 16, index / 7, index * 31 % 50, index % 5, index);
+      trace.getWords()[index * StepBatch.WORDS_PER_STEP] |=
+          (long) (index * index / 900) << StepBatch.TIMESTAMP_SHIFT;
+    }
+    for (int stepCount : new int[] {1, 60, 300}) {
+      seeds.add(
+          new byte
+              [ENCODER.encodeSteps(
+                  trace, 0, stepCount, timestamp -> timestamp + 100L * stepCount, BUFFER, 0)]);
+      BUFFER.getBytes(0, seeds.getLast());
     }
     return seeds;
   }
@@ -62,7 +75,7 @@ public final class BlockFuzzer {
         BlockDecoder.decodeVenueSettings(block);
       }
       // A decoder of the least capacity has the least room for an access out of bounds.
-      new BlockDecoder().decodeSteps(block, new StepBatch(block.getStepCount()));
+      new BlockDecoder().decodeTimedSteps(block, new StepBatch(block.getStepCount()));
       DECODER.decodeSteps(block, STEPS);
     } catch (MalformedDataException | UnsupportedVersionException exception) {
       return false;

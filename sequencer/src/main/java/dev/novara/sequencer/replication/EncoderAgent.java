@@ -9,7 +9,9 @@ import dev.novara.protocol.block.LogPosition;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.StepQueue;
+import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -26,6 +28,7 @@ public final class EncoderAgent implements Agent {
   private final EventPublisher eventPublisher;
   private final PipelineQueues queues;
   private final NanoClock clock;
+  private final StepClock stepClock;
   private final BlockEncoder encoder;
   private final StepBatch steps;
   private final EventBatch events;
@@ -46,13 +49,16 @@ public final class EncoderAgent implements Agent {
       StepQueue stepQueue,
       EventPublisher eventPublisher,
       PipelineQueues queues,
-      NanoClock clock) {
+      NanoClock clock,
+      EpochMicroClock utcClock,
+      RandomGenerator saltSource) {
     this.stepQueue = stepQueue;
     this.eventPublisher = eventPublisher;
     this.queues = queues;
     this.clock = clock;
+    stepClock = new StepClock(clock, utcClock);
     sealNanos = settings.sealNanos();
-    encoder = new BlockEncoder(settings.maxBlockSteps(), settings.venue().laneCount());
+    encoder = new BlockEncoder(settings.maxBlockSteps(), settings.venue().laneCount(), saltSource);
     steps = new StepBatch(settings.maxBlockSteps());
     events = new EventBatch(settings.maxBlockSteps());
     block = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(settings.maxBlockSteps())]);
@@ -119,7 +125,8 @@ public final class EncoderAgent implements Agent {
 
   private int sealBlock(long nowNanos) {
     servedRequestCount = queues.getWord(Word.BLOCK_REQUEST_COUNT);
-    unsentBytes = encoder.encodeSteps(steps, 0, steps.getCount(), block, 0);
+    stepClock.update();
+    unsentBytes = encoder.encodeSteps(steps, 0, steps.getCount(), stepClock, block, 0);
     steps.setCount(0);
     nextSealNanos = nowNanos + sealNanos;
     return sendBlock();
