@@ -95,8 +95,8 @@ static struct lane open_lane(const char *directory, uint64_t firm) {
   lane.control = map_file(directory, "control", 0, O_RDONLY);
   lane.finality = map_file(directory, "finality", 0, O_RDONLY);
   if (load_word(lane.control, 0) != CONTROL_SIGNATURE ||
-      load_word(lane.finality, 0) != FINALITY_MAGIC || load_word(lane.finality, 8) != 1) {
-    exit_with_error("format version 1 is required of", directory);
+      load_word(lane.finality, 0) != FINALITY_MAGIC || load_word(lane.finality, 8) != 2) {
+    exit_with_error("another format version is required of", directory);
   }
   lane.index = firm % load_word(lane.control, 24);
   lane.seat_count = load_word(lane.control, 48);
@@ -173,7 +173,7 @@ static enum outcome read_outcome(const struct lane *lane, const struct response 
     uint64_t epoch_count = load_word(record, 8);
     bool is_in_history = false;
     for (uint64_t index = 0; index < epoch_count; index++) {
-      uint64_t epoch = load_word(record, 256 + 16 * index);
+      uint64_t epoch = (uint32_t)load_word(record, 256 + 16 * index);
       if (epoch > response->epoch) {
         return is_in_history && response->step < load_word(record, 264 + 16 * index) ? FINAL
                                                                                      : REVOKED;

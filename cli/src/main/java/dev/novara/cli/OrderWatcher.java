@@ -91,6 +91,10 @@ final class OrderWatcher implements LaneListener {
     }
   }
 
+  /** Only the events of this request are printed. */
+  @Override
+  public void onEventGap(long firstStep, long lastStep) {}
+
   @Override
   public void onFinalityDelayed(Response response) {
     output.println("FINALITY_DELAYED");

@@ -3,7 +3,9 @@ package dev.novara.client;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.UnsupportedVersionException;
+import dev.novara.protocol.runtime.MappedFile;
 import java.lang.invoke.VarHandle;
+import java.nio.file.Path;
 import org.agrona.UnsafeApi;
 
 /**
@@ -15,12 +17,12 @@ import org.agrona.UnsafeApi;
  * offset 64   commit count; end of the published requests; end of the received responses;
  *             ends of the reported outcomes of results and of events
  * offset 128  two blocks of cursors; the commit count's lowest bit selects the valid one
- * offset 384  unused
- * offset 448  open results, open events, then unanswered requests
+ * offset 384  first and last step of the unreported gap before the first position, or 0
+ * offset 448  open results, open events, unanswered requests, then the {@link KnownHistory}
  * </pre>
  */
 final class ClientState {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   /** "NOVASTAT" in little-endian byte order. */
   private static final long MAGIC = 0x54415453_41564F4EL;
@@ -37,6 +39,7 @@ final class ClientState {
   private static final int EVENT_OUTCOME_END_OFFSET = 96;
   private static final int CURSORS_OFFSET = 128;
   private static final int CURSOR_BLOCK_BYTES = 128;
+  private static final int START_GAP_OFFSET = 384;
   private static final int QUEUES_OFFSET = 448;
 
   /** A saved request is its {@link StepBatch} words, then its enqueue time. */
@@ -46,6 +49,7 @@ final class ClientState {
 
   final OpenQueue results;
   final OpenQueue events;
+  final KnownHistory history;
   final int requestCapacity;
   private final long address;
   private final long requestsAddress;
@@ -67,7 +71,9 @@ final class ClientState {
   /** Events from {@code events.deliveredEnd} to it are stored, and not yet delivered. */
   long receivedEventEnd;
 
-  /** The next event to receive: its epoch (0 if unknown), its step, and its index in that step. */
+  /**
+   * The next event to receive: its epoch and its step (0 if unknown), and its index in that step.
+   */
   int eventEpoch;
 
   long eventStep;
@@ -106,16 +112,90 @@ final class ClientState {
         new OpenQueue(
             eventsAddress, capacity, OrderEvent.ENTRY_BYTES, address + EVENT_OUTCOME_END_OFFSET);
     requestsAddress = eventsAddress + (long) capacity * OrderEvent.ENTRY_BYTES;
+    history = new KnownHistory(address + sizeBytes - KnownHistory.SIZE_BYTES);
     commitCount = getWord(COMMIT_COUNT_OFFSET);
     publishedEnd = getWord(PUBLISHED_END_OFFSET);
-    receivedEnd = getWord(RECEIVED_END_OFFSET);
     loadCursors();
+    // An interrupted resumeAt has moved only answeredEnd.
+    receivedEnd = Math.max(getWord(RECEIVED_END_OFFSET), answeredEnd);
   }
 
   static long getSizeBytes(int requestCapacity, int openCapacity) {
     return QUEUES_OFFSET
         + (long) openCapacity * (Response.ENTRY_BYTES + OrderEvent.ENTRY_BYTES)
-        + (long) requestCapacity * REQUEST_BYTES;
+        + (long) requestCapacity * REQUEST_BYTES
+        + KnownHistory.SIZE_BYTES;
+  }
+
+  /** Replaces a state file of version 1, which lacks the history, with one of this version. */
+  static void upgradeFile(Path path) {
+    try (MappedFile oldFile = MappedFile.open(path, false)) {
+      if (oldFile.getSizeBytes() >= QUEUES_OFFSET
+          && UnsafeApi.getLong(oldFile.getAddress()) == MAGIC
+          && UnsafeApi.getLong(oldFile.getAddress() + VERSION_OFFSET) == 1) {
+        MappedFile.create(
+            path,
+            oldFile.getSizeBytes() + KnownHistory.SIZE_BYTES,
+            newFile -> {
+              newFile.getSegment().copyFrom(oldFile.getSegment());
+              UnsafeApi.putLong(newFile.getAddress() + VERSION_OFFSET, FORMAT_VERSION);
+            });
+      }
+    }
+  }
+
+  /** Drops all that is open, and moves the event position to {@code point}. */
+  void resumeAt(ResumePoint point) {
+    long boundId = getWord(CLUSTER_ID_OFFSET);
+    if (boundId != 0 && point.clusterId != 0 && point.clusterId != boundId) {
+      throw new NovaraException(
+          "the resume point belongs to cluster %x, not to %x".formatted(point.clusterId, boundId));
+    }
+    bindCluster(point.clusterId);
+    if (point.history.length > 0) {
+      history.load(point.history);
+    }
+    history.truncate(point.getStep() - 1);
+    results.dropEntriesBelow(results.deliveredEnd);
+    events.dropEntriesBelow(receivedEventEnd);
+    answeredEnd = publishedEnd;
+    answeredEpoch = 0;
+    answeredStep = 0;
+    eventEpoch = 0;
+    eventStep = point.getStep();
+    eventIndex = 0;
+    if (commitCount > 0) {
+      commit();
+    }
+    storeReceivedEnd(publishedEnd);
+    storeStartGap(0, 0);
+  }
+
+  /** Returns the first step that may have a result or an event without a reported outcome. */
+  ResumePoint getResumePoint() {
+    long step =
+        eventEpoch == 0 ? eventStep : Math.min(eventStep, history.getFinalStep(eventEpoch) + 1);
+    if (results.head != results.deliveredEnd) {
+      step = Math.min(step, results.getStep(results.head));
+    }
+    if (events.head != receivedEventEnd) {
+      step = Math.min(step, events.getStep(events.head));
+    }
+    return new ResumePoint(Math.max(1, step), getWord(CLUSTER_ID_OFFSET), history.encode());
+  }
+
+  long getStartGapFirstStep() {
+    return getWord(START_GAP_OFFSET);
+  }
+
+  long getStartGapLastStep() {
+    return getWord(START_GAP_OFFSET + Long.BYTES);
+  }
+
+  /** A {@code firstStep} of 0 means that there is no gap. */
+  void storeStartGap(long firstStep, long lastStep) {
+    UnsafeApi.putLong(address + START_GAP_OFFSET, firstStep);
+    UnsafeApi.putLongRelease(null, address + START_GAP_OFFSET + Long.BYTES, lastStep);
   }
 
   /** Adopts the first cluster id other than 0, and refuses any other. */

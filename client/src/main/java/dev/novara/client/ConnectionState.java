@@ -5,10 +5,11 @@ public enum ConnectionState {
   /** A sequencer runs on this lane directory. If it is a standby, requests are answered BUSY. */
   CONNECTED,
   /**
-   * No sequencer runs on this lane directory, or none has published a final epoch. Keep polling.
+   * No sequencer runs on this lane directory, or none has learned the final step since this client
+   * was opened. Keep polling.
    */
   DISCONNECTED,
-  /** Requests that were sent on another lane directory are being resolved. Keep polling. */
+  /** Requests of an earlier client are being resolved or replayed. Keep polling. */
   RECOVERING,
   /** The lane directory was deleted and created again. Close this client and open a new one. */
   DIRECTORY_REPLACED

@@ -16,6 +16,7 @@ final class EventReceiver {
   private final ResponseBarrier barrier;
   private final RingEventSource ringSource;
   private final @Nullable FeedEventSource feedSource;
+  private final StartPosition startPosition;
   private final long[] words = new long[EventWords.WORD_COUNT];
   private boolean isRecovering;
 
@@ -29,6 +30,7 @@ final class EventReceiver {
     this.finality = finality;
     barrier = new ResponseBarrier(state);
     ringSource = new RingEventSource(files, lane);
+    startPosition = new StartPosition(state, finality, ringSource);
     feedSource = feed == null ? null : new FeedEventSource(feed, finality);
   }
 
@@ -65,14 +67,8 @@ final class EventReceiver {
     return !ringSource.isDrained() || finality.hasRecordAdvanced();
   }
 
-  /** Gives a new state its position, after the current final step. Returns true if it did. */
-  boolean initializePosition() {
-    if (state.eventEpoch != 0 || finality.getLastEpoch() == 0) {
-      return false;
-    }
-    state.eventEpoch = finality.getLastEpoch();
-    state.eventStep = finality.getFinalStep() + 1;
-    return true;
+  StartPosition getStartPosition() {
+    return startPosition;
   }
 
   /**
@@ -84,11 +80,8 @@ final class EventReceiver {
     if (feedSource != null) {
       feedSource.pollFeed();
     }
-    if (isCaughtUp()) {
+    if (isCaughtUp() || state.eventEpoch == 0) {
       return false;
-    }
-    if (state.eventEpoch == 0) {
-      return initializePosition();
     }
     long step = state.eventStep;
     long index = state.eventIndex;

@@ -8,7 +8,7 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * The most advanced final step and final epoch history among the seats and the feed. All of them
- * are prefixes of one history, so a decision never changes.
+ * are checked to be prefixes of one history, so a decision never changes.
  */
 final class FinalityView {
   /** What became of a result or an event. */
@@ -21,17 +21,22 @@ final class FinalityView {
   private static final int INITIAL_EPOCH_CAPACITY = 256;
 
   private final FinalityRecord[] records;
+  private final int[] verifiedCounts;
+  private final KnownHistory knownHistory;
   private final IntArrayList epochs = new IntArrayList(INITIAL_EPOCH_CAPACITY, -1);
   private final LongArrayList firstSteps = new LongArrayList(INITIAL_EPOCH_CAPACITY, -1);
+  private EpochHistory feedHistory = EpochHistory.EMPTY;
+  private boolean isCurrent;
   private int lastEpoch;
   private long finalStep;
 
-  FinalityView(EventFiles files) {
+  FinalityView(EventFiles files, KnownHistory knownHistory) {
+    this.knownHistory = knownHistory;
     records = new FinalityRecord[files.getSettings().seatCount()];
     for (int seat = 0; seat < records.length; seat++) {
       records[seat] = files.getFinalityRecord(seat);
     }
-    readRecords();
+    verifiedCounts = new int[records.length];
   }
 
   /** Returns true if {@link #readRecords} would change this view. */
@@ -46,22 +51,46 @@ final class FinalityView {
 
   /** Reads every seat's record. */
   void readRecords() {
-    for (FinalityRecord record : records) {
+    for (int seat = 0; seat < records.length; seat++) {
+      FinalityRecord record = records[seat];
       long step = record.getFinalStep();
-      for (int index = epochs.size(), count = record.getEpochCount(); index < count; index++) {
-        addEpoch(record.getEpoch(index), record.getFirstStep(index));
+      for (int count = record.getEpochCount();
+          verifiedCounts[seat] < count;
+          verifiedCounts[seat]++) {
+        int index = verifiedCounts[seat];
+        addEpoch(index, record.getEpochWord(index), record.getFirstStep(index));
       }
-      finalStep = Math.max(finalStep, step);
+      advanceFinalStep(step);
     }
+  }
+
+  /** Reads the records until a seat vouches for its own within the last {@code timeoutNanos}. */
+  void updateIsCurrent(long nowNanos, long timeoutNanos) {
+    for (int seat = 0; seat < records.length && !isCurrent; seat++) {
+      boolean isSeatCurrent = isRecent(records[seat].getCurrentNanos(), nowNanos, timeoutNanos);
+      readRecords();
+      isCurrent = isSeatCurrent && epochs.size() >= Math.max(1, knownHistory.getEpochCount());
+    }
+  }
+
+  /**
+   * Returns true once this view has held the position of the running venue. Until then it can be
+   * any earlier position, also one before the start of a history that replaced the client's.
+   */
+  boolean isCurrent() {
+    return isCurrent;
   }
 
   /** Adds what a replica reports. */
   void addFinality(long step, EpochHistory history) {
-    for (int index = epochs.size(); index < history.entries().size(); index++) {
-      EpochHistory.Entry entry = history.entries().get(index);
-      addEpoch(entry.epoch(), entry.firstStep());
+    if (!history.equals(feedHistory)) {
+      for (int index = 0; index < history.entries().size(); index++) {
+        EpochHistory.Entry entry = history.entries().get(index);
+        addEpoch(index, FinalityRecord.packEpoch(entry), entry.firstStep());
+      }
     }
-    finalStep = Math.max(finalStep, step);
+    feedHistory = history;
+    advanceFinalStep(step);
   }
 
   /** Returns the last epoch whose start is final, or 0. */
@@ -81,6 +110,15 @@ final class FinalityView {
     int nextIndex = findNextIndex(epoch);
     boolean isInHistory = nextIndex > 0 && epochs.getInt(nextIndex - 1) == epoch;
     return isInHistory ? firstSteps.getLong(nextIndex) - 1 : 0;
+  }
+
+  /** Returns the last epoch that begins at or before {@code step}. There must be an epoch. */
+  int findEpoch(long step) {
+    int index = epochs.size() - 1;
+    while (index > 0 && firstSteps.getLong(index) > step) {
+      index--;
+    }
+    return epochs.getInt(index);
   }
 
   /** Returns the epoch that follows {@code epoch}, which must be below the last epoch. */
@@ -112,19 +150,32 @@ final class FinalityView {
   /** Returns true if some sequencer's heartbeat is at most {@code timeoutNanos} old. */
   boolean hasHeartbeat(long nowNanos, long timeoutNanos) {
     for (FinalityRecord record : records) {
-      long heartbeatNanos = record.getHeartbeatNanos();
-      if (heartbeatNanos != 0 && nowNanos - heartbeatNanos <= timeoutNanos) {
+      if (isRecent(record.getHeartbeatNanos(), nowNanos, timeoutNanos)) {
         return true;
       }
     }
     return false;
   }
 
-  private void addEpoch(int epoch, long firstStep) {
-    epochs.addInt(epoch);
-    firstSteps.addLong(firstStep);
-    lastEpoch = epoch;
-    finalStep = Math.max(finalStep, firstStep - 1);
+  private static boolean isRecent(long timeNanos, long nowNanos, long timeoutNanos) {
+    return timeNanos != 0 && nowNanos - timeNanos <= timeoutNanos;
+  }
+
+  private void addEpoch(int index, long epochWord, long firstStep) {
+    knownHistory.verifyEpoch(index, epochWord, firstStep);
+    if (index == epochs.size()) {
+      lastEpoch = (int) epochWord;
+      epochs.addInt(lastEpoch);
+      firstSteps.addLong(firstStep);
+      advanceFinalStep(firstStep - 1);
+    }
+  }
+
+  private void advanceFinalStep(long step) {
+    if (step > finalStep) {
+      finalStep = step;
+      knownHistory.advanceFinalStep(step);
+    }
   }
 
   /** Searches from the end, because open results belong to recent epochs. */

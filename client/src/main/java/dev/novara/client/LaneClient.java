@@ -1,5 +1,6 @@
 package dev.novara.client;
 
+import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneDirectory;
@@ -47,6 +48,7 @@ public final class LaneClient implements AutoCloseable {
   private final @Nullable LaneFiles files;
   private final @Nullable ReplicaFeed feed;
   private @Nullable RequestRecovery recovery;
+  private @Nullable HistoryDivergedException divergence;
   private long lastOfferNanos;
   private long committedCallbackCount;
 
@@ -83,7 +85,7 @@ public final class LaneClient implements AutoCloseable {
             lane,
             settings.ringCapacity(),
             options.openCapacity);
-    finality = new FinalityView(memory.eventFiles());
+    finality = new FinalityView(memory.eventFiles(), state.history);
     receiver = new EventReceiver(state, finality, memory.eventFiles(), lane, feed);
     dispatcher = new CallbackDispatcher(state, finality, settings.finalityBoundNanos(), listener);
     session =
@@ -94,14 +96,20 @@ public final class LaneClient implements AutoCloseable {
             files == null ? () -> false : files::isDirectoryReplaced,
             nowNanos);
     state.bindCluster(finality.readClusterId());
+    if (options.resumePoint != null) {
+      if (feed == null) {
+        throw new NovaraException("a resume step needs a feed: call setFeed");
+      }
+      state.resumeAt(options.resumePoint);
+    }
+    finality.readRecords();
     attachment = new LaneAttachment(state, memory, nowNanos);
     channel = attachment.getChannel();
     sender = new RequestSender(state, channel, settings.ringCapacity());
-    if (attachment.needsRecovery()) {
-      startRecovery(lane, nowNanos);
+    if (attachment.needsRecovery() || options.resumePoint != null) {
+      startRecovery(lane, options.resumePoint, nowNanos);
     }
     session.registerFirms(settings.venue(), lane, options, nowNanos);
-    receiver.initializePosition();
     exchangeHeartbeats(nowNanos);
   }
 
@@ -120,6 +128,7 @@ public final class LaneClient implements AutoCloseable {
   /**
    * Opens {@code lane} of {@code laneDirectory}. Firm {@code f} belongs to lane {@code f % lanes}.
    *
+   * @throws HistoryDivergedException if the venue has lost steps that the state knows to be final
    * @throws NovaraException if the lane does not exist or has a client, or a file is not usable
    */
   public static LaneClient open(
@@ -195,6 +204,8 @@ public final class LaneClient implements AutoCloseable {
    * from a callback is passed on, and the next poll repeats that callback.
    *
    * @param limit the most callbacks of each kind
+   * @throws HistoryDivergedException if the venue has lost steps that this client knew to be final;
+   *     the client then refuses requests, and can only be closed
    */
   public int poll(long nowNanos, int limit) {
     if (isPolling || isClosed) {
@@ -213,6 +224,10 @@ public final class LaneClient implements AutoCloseable {
         return 0;
       }
       return responseCount + processInput(nowNanos, limit);
+    } catch (HistoryDivergedException exception) {
+      divergence = exception;
+      sender.updateSequenceLimit(false);
+      throw exception;
     } finally {
       isPolling = false;
     }
@@ -220,7 +235,9 @@ public final class LaneClient implements AutoCloseable {
 
   public ConnectionState getConnectionState() {
     ConnectionState sessionState = session.getConnectionState();
-    if (isClosed || (sessionState == ConnectionState.CONNECTED && state.eventEpoch == 0)) {
+    if (isClosed
+        || divergence != null
+        || (sessionState == ConnectionState.CONNECTED && state.eventEpoch == 0)) {
       return ConnectionState.DISCONNECTED;
     }
     return sessionState == ConnectionState.CONNECTED && recovery != null
@@ -265,6 +282,15 @@ public final class LaneClient implements AutoCloseable {
     return Math.max(0, Math.min(state.eventStep - 1, finality.getFinalStep(state.eventEpoch)));
   }
 
+  /**
+   * Returns where a client with {@link LaneClientOptions#setResumePoint} misses nothing: every
+   * earlier step has had all its outcomes. Some of that step and of later ones may have had theirs
+   * too, and are then repeated. It allocates.
+   */
+  public ResumePoint getResumePoint() {
+    return state.getResumePoint();
+  }
+
   /** Stores the state, and releases the lane. Open results are reported to the next client. */
   @Override
   public void close() {
@@ -278,7 +304,7 @@ public final class LaneClient implements AutoCloseable {
     }
   }
 
-  private void startRecovery(int lane, long nowNanos) {
+  private void startRecovery(int lane, @Nullable ResumePoint resumePoint, long nowNanos) {
     if (feed == null) {
       throw new NovaraException(
           "the state file has %d unanswered requests that this lane cannot answer: configure a feed"
@@ -288,16 +314,23 @@ public final class LaneClient implements AutoCloseable {
     recovery =
         new RequestRecovery(
             state, finality, channel, dispatcher, lane, retryIntervalNanos, nowNanos);
+    if (resumePoint != null) {
+      recovery.startReplay(resumePoint.getStep(), listener);
+    }
     receiver.setRecovery(recovery);
   }
 
   /** Does all of a poll but the lane's first responses, and returns the count of callbacks. */
   private int processInput(long nowNanos, int limit) {
     isIdle = false;
+    if (divergence != null) {
+      throw divergence;
+    }
     long initialCallbackCount = dispatcher.getCallbackCount();
     if (session.getNextHeartbeatNanos() - nowNanos <= 0) {
       exchangeHeartbeats(nowNanos);
     }
+    receiver.getStartPosition().reportGap(listener);
     if (recovery != null && recovery.poll(nowNanos)) {
       recovery = null;
       receiver.setRecovery(null);
@@ -326,6 +359,8 @@ public final class LaneClient implements AutoCloseable {
 
   private void exchangeHeartbeats(long nowNanos) {
     state.bindCluster(finality.readClusterId());
+    finality.updateIsCurrent(nowNanos, session.getHeartbeatTimeoutNanos());
+    receiver.getStartPosition().initialize();
     session.exchangeHeartbeats(nowNanos, state.eventStep);
     receiver.setSeatsStale(
         session.getConnectionState() != ConnectionState.CONNECTED

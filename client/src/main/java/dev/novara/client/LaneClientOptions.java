@@ -12,6 +12,7 @@ public final class LaneClientOptions {
 
   @Nullable Path stateFile;
   @Nullable ReplicaFeed feed;
+  @Nullable ResumePoint resumePoint;
   int openCapacity = DEFAULT_OPEN_CAPACITY;
   long disconnectTimeoutNanos;
   int[] disconnectFirms = {};
@@ -28,6 +29,22 @@ public final class LaneClientOptions {
   /** Sets the source of events that no ring holds. The client closes it. */
   public LaneClientOptions setFeed(ReplicaFeed feed) {
     this.feed = feed;
+    return this;
+  }
+
+  /**
+   * Makes the client deliver the lane's final requests and events from {@code step} on, whatever
+   * its state file says. It needs a feed. The open results of the state file are dropped, since
+   * those that became final are replayed. The client is {@link ConnectionState#RECOVERING} until no
+   * request of an earlier client can still become final.
+   */
+  public LaneClientOptions setResumeStep(long step) {
+    return setResumePoint(ResumePoint.ofStep(step));
+  }
+
+  /** Like {@link #setResumeStep}, and checks the venue's history against that of {@code point}. */
+  public LaneClientOptions setResumePoint(ResumePoint point) {
+    resumePoint = point;
     return this;
   }
 

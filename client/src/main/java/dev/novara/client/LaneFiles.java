@@ -38,6 +38,7 @@ final class LaneFiles implements AutoCloseable {
         long stateBytes = LaneMemory.getStateBytes(control.getSettings(), options);
         MappedFile.create(statePath, stateBytes, _ -> {});
       }
+      ClientState.upgradeFile(statePath);
       MappedFile stateFile = register(MappedFile.open(statePath, true));
       memory =
           new LaneMemory(

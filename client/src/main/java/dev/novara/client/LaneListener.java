@@ -1,5 +1,7 @@
 package dev.novara.client;
 
+import dev.novara.protocol.feed.FeedStep;
+
 /**
  * Receives a lane's callbacks, inside {@link LaneClient#poll}. A callback may offer requests, and
  * must not poll or close the client.
@@ -41,12 +43,19 @@ public interface LaneListener {
   default void onEventRevoked(OrderEvent event) {}
 
   /**
-   * Events of the final steps {@code firstStep} to {@code lastStep} may be missing. It is called
-   * only if no feed is configured; the default throws, so that fills are never lost silently.
+   * Events of the final steps {@code firstStep} to {@code lastStep} may be missing. It is called if
+   * no ring holds them and no feed is configured; the default then throws, so that fills are never
+   * lost silently. It is also called once if the client started with neither a state file nor a
+   * resume step, and its lane may have had events before; the default then logs a warning.
    */
   default void onEventGap(long firstStep, long lastStep) {
-    throw new IllegalStateException(
-        "events of steps %d to %d are missing: configure a feed, or override onEventGap"
-            .formatted(firstStep, lastStep));
+    throw new EventGapException(firstStep, lastStep);
   }
+
+  /**
+   * A final request that an earlier client of this lane sent, from the {@linkplain
+   * LaneClientOptions#setResumeStep resume step} on. It comes in step order, before the events of
+   * its step, and no other callback concerns it.
+   */
+  default void onReplayedStep(FeedStep step) {}
 }

@@ -55,6 +55,10 @@ final class LaneSession {
     return finalityBoundNanos / 10;
   }
 
+  long getHeartbeatTimeoutNanos() {
+    return finalityBoundNanos * 100;
+  }
+
   /** Returns the age of an open result from which the seats' finality counts as stale. */
   long getStaleFinalityNanos() {
     return finalityBoundNanos * 10;
@@ -73,7 +77,8 @@ final class LaneSession {
     nextHeartbeatNanos = nowNanos + getHeartbeatIntervalNanos();
     record.publishHeartbeat(nowNanos);
     record.publishEventStep(eventStep);
-    if (finality.hasHeartbeat(nowNanos, finalityBoundNanos * 100)) {
+
+    if (finality.isCurrent() && finality.hasHeartbeat(nowNanos, getHeartbeatTimeoutNanos())) {
       connectionState = ConnectionState.CONNECTED;
     } else if (connectionState != ConnectionState.DIRECTORY_REPLACED) {
       connectionState = ConnectionState.DISCONNECTED;

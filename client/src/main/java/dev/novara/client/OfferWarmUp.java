@@ -57,7 +57,7 @@ final class OfferWarmUp {
     EventFiles files = EventFiles.allocate(arena, new EventSettings(1, 1, 8, 8));
     FinalityRecord record = files.getFinalityRecord(0);
     record.appendEpoch(0, 1, 1);
-    record.publishHeartbeat(nowNanos);
+    record.publishHeartbeat(nowNanos, true);
     long laneAddress = arena.allocate(LaneLayout.getSizeBytes(settings), ALIGNMENT_BYTES).address();
     MemorySegment state =
         arena.allocate(LaneMemory.getStateBytes(settings, options), ALIGNMENT_BYTES);

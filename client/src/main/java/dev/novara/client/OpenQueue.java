@@ -47,6 +47,13 @@ final class OpenQueue {
     VarHandle.storeStoreFence();
   }
 
+  /** Makes {@code end} the head of an empty queue. */
+  void dropEntriesBelow(long end) {
+    head = end;
+    delayedEnd = end;
+    deliveredEnd = end;
+  }
+
   int getCapacity() {
     return capacity;
   }

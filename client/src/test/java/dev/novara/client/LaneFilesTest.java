@@ -89,7 +89,7 @@ final class LaneFilesTest {
         .hasMessageContaining("does not match");
     writeWord(stateFile, 8, 7);
     assertThatThrownBy(() -> LaneClient.open(directory, 0, NO_LISTENER, options))
-        .hasMessageContainingAll("version 7", "version 1");
+        .hasMessageContainingAll("version 7", "version 2");
   }
 
   @Test
@@ -113,7 +113,7 @@ final class LaneFilesTest {
   @Test
   void refusesEventFilesOfAnotherVersion() throws IOException {
     writeWord(directory.resolve("finality"), 8, 7);
-    assertThatThrownBy(() -> openLane(0)).hasMessageContainingAll("version 7", "version 1");
+    assertThatThrownBy(() -> openLane(0)).hasMessageContainingAll("version 7", "version 2");
   }
 
   /** The state holds two open results and an open fill; the event files end their epoch. */
@@ -124,6 +124,8 @@ final class LaneFilesTest {
         Files.copy(input, directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
       }
     }
+    // Version 2 of the event files only adds fields that may be 0.
+    writeWord(directory.resolve("finality"), 8, 2);
     List<String> lines = new ArrayList<>();
     var listener =
         new LaneListener() {

@@ -56,6 +56,8 @@ final class ScriptedVenue implements AutoCloseable {
   private int activeHost;
   private int activeSeat;
   private boolean isLogging = true;
+  private int directoryCount;
+  private int restoreCount;
 
   private final class Host {
     final ControlBlock control;
@@ -64,12 +66,13 @@ final class ScriptedVenue implements AutoCloseable {
     final Guard guard;
     final FinalityPublisher[] publishers = new FinalityPublisher[SEAT_COUNT];
     boolean isRunning = true;
+    boolean isCurrent;
 
-    Host(int index, int eventCapacity) {
+    Host(int eventCapacity) {
       long address = arena.allocate(ControlBlock.SIZE_BYTES, 64).address();
       control =
           ControlBlock.initialize(
-              SharedMemory.DIRECT, address, SETTINGS, index + 1, 0, clock.nanoTime());
+              SharedMemory.DIRECT, address, SETTINGS, ++directoryCount, 0, clock.nanoTime());
       for (int lane = 0; lane < LANE_COUNT; lane++) {
         laneAddresses[lane] = arena.allocate(LaneLayout.getSizeBytes(SETTINGS), 64).address();
       }
@@ -86,7 +89,7 @@ final class ScriptedVenue implements AutoCloseable {
   ScriptedVenue(int eventCapacity) {
     clock.update(1_000_000_000);
     for (int host = 0; host < HOST_COUNT; host++) {
-      hosts[host] = new Host(host, eventCapacity);
+      hosts[host] = new Host(eventCapacity);
     }
     failOver(0, 0, 0);
     publishFinality();
@@ -124,7 +127,9 @@ final class ScriptedVenue implements AutoCloseable {
     book.reset();
     book.applyAll(log.getSteps());
     int epoch = history.getLastEpoch() + 1;
-    history = history.withEpoch(epoch, lastSurvivingStep + 1, epoch);
+    history =
+        history.withEntry(
+            new EpochHistory.Entry(epoch, lastSurvivingStep + 1, epoch, restoreCount));
     finalStep = lastSurvivingStep;
     activeHost = host;
     activeSeat = seat;
@@ -141,6 +146,28 @@ final class ScriptedVenue implements AutoCloseable {
     monitor =
         new DisconnectMonitor(target.files, SETTINGS, engine::requestDisconnectCancel, counters);
     engine.activate(epoch);
+  }
+
+  /**
+   * Replaces the lane directories, and starts an epoch after {@code lastStep}. None is published.
+   */
+  void reboot(long lastStep) {
+    for (int host = 0; host < HOST_COUNT; host++) {
+      hosts[host] = new Host(hosts[host].files.getSettings().ringCapacity());
+    }
+    failOver(0, 0, lastStep);
+  }
+
+  /** Reboots from a backup with {@code backupHistory} that ends at {@code lastStep}. */
+  void restoreBackup(EpochHistory backupHistory, long lastStep) {
+    history = backupHistory;
+    restoreCount++;
+    reboot(lastStep);
+  }
+
+  /** Publishes an earlier position on host 0, as a sequencer does while it catches up. */
+  void publishEarlierPosition(long step, EpochHistory earlierHistory) {
+    hosts[0].publishers[0].publish(step, earlierHistory);
   }
 
   /** Stops recording steps, so that the venue allocates nothing. */
@@ -170,7 +197,7 @@ final class ScriptedVenue implements AutoCloseable {
     for (Host host : hosts) {
       if (host.isRunning) {
         host.guard.doWork();
-        host.publishers[0].publishHeartbeat(clock.nanoTime());
+        host.publishers[0].publishHeartbeat(clock.nanoTime(), host.isCurrent);
       }
     }
   }
@@ -190,6 +217,7 @@ final class ScriptedVenue implements AutoCloseable {
   void publishFinality(int host, int seat) {
     if (hosts[host].isRunning) {
       hosts[host].publishers[seat].publish(finalStep, history);
+      hosts[host].isCurrent = true;
     }
   }
 

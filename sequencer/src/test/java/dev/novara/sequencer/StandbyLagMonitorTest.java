@@ -46,7 +46,7 @@ class StandbyLagMonitorTest {
   private boolean checkWithLag(int seat, long lagSteps) {
     nowNanos += StandbyLagMonitor.CHECK_INTERVAL_NANOS;
     files.getFinalityRecord(0).publishFinalStep(FINAL_STEP);
-    files.getFinalityRecord(seat).publishHeartbeat(nowNanos);
+    files.getFinalityRecord(seat).publishHeartbeat(nowNanos, true);
     files.getFinalityRecord(seat).publishAppliedStep(FINAL_STEP - lagSteps);
     return monitor.isLagging(nowNanos);
   }

@@ -124,6 +124,10 @@ final class Ledger implements LaneListener {
     callbackHook.run();
   }
 
+  /** A client that starts late has sent nothing before, and {@link #checkEvents} finds any loss. */
+  @Override
+  public void onEventGap(long firstStep, long lastStep) {}
+
   @Override
   public void onEventFinal(OrderEvent event) {
     eventOutcomes.add(event.getSequence(), new Outcome<>(copyEvent(event), true));

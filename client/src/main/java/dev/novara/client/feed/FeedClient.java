@@ -129,6 +129,7 @@ public final class FeedClient implements AutoCloseable {
    * Delivers what has arrived, waiting up to {@code waitNanos}, and returns a work count.
    *
    * @throws FeedException if every replica refused with a permanent error, as for a pruned step
+   * @throws HistoryDivergedException if the venue has lost steps that this client knew to be final
    */
   public int poll(long waitNanos) {
     if (isSubscribed && connection == null && clock.nanoTime() - connectNanos >= 0) {
@@ -199,6 +200,9 @@ public final class FeedClient implements AutoCloseable {
         return;
       }
       decoder.acceptMessage(type, buffer, offset, length);
+    } catch (HistoryDivergedException exception) {
+      unsubscribe();
+      throw exception;
     } catch (NovaraException exception) {
       switchReplica(String.valueOf(exception.getMessage()), true);
       return;

@@ -30,6 +30,7 @@ final class SubscriptionDecoder {
   private final List<EpochHistory.Entry> receivedEpochs = new ArrayList<>();
   private EpochHistory history = EpochHistory.EMPTY;
   private long finalStep = -1;
+  private long highestFinalStep;
   private FeedFilter filter = FeedFilter.FINALITY_ONLY;
   private int requestId;
   private long nextStep = 1;
@@ -99,6 +100,7 @@ final class SubscriptionDecoder {
   void deliverFinality(long replicaFinalStep) {
     if (replicaFinalStep > finalStep && receivedEpochs.size() == history.entries().size()) {
       finalStep = replicaFinalStep;
+      highestFinalStep = Math.max(highestFinalStep, finalStep);
       listener.onFinality(finalStep, history);
     }
   }
@@ -134,12 +136,21 @@ final class SubscriptionDecoder {
     if (receivedEpochs.size() == MAX_EPOCH_COUNT) {
       throw new MalformedDataException("epoch history exceeds " + MAX_EPOCH_COUNT + " entries");
     }
-    receivedEpochs.add(
+    var entry =
         new EpochHistory.Entry(
             buffer.getInt(offset + FeedMessages.EPOCH_NUMBER_OFFSET, LITTLE_ENDIAN),
             buffer.getLong(offset + STEP_OFFSET, LITTLE_ENDIAN),
             buffer.getLong(offset + FeedMessages.EPOCH_BLOCK_OFFSET, LITTLE_ENDIAN),
-            buffer.getInt(offset + FeedMessages.EPOCH_ID_OFFSET, LITTLE_ENDIAN)));
+            buffer.getInt(offset + FeedMessages.EPOCH_ID_OFFSET, LITTLE_ENDIAN));
+    int index = receivedEpochs.size();
+    if (index < history.entries().size() && !entry.equals(history.entries().get(index))) {
+      long firstStep = Math.min(entry.firstStep(), history.entries().get(index).firstStep());
+      throw new HistoryDivergedException(firstStep - 1, highestFinalStep);
+    }
+    if (index >= history.entries().size() && entry.firstStep() <= highestFinalStep) {
+      throw new HistoryDivergedException(entry.firstStep() - 1, highestFinalStep);
+    }
+    receivedEpochs.add(entry);
   }
 
   private void validateRecords(DirectBuffer buffer, int offset, int length) {

@@ -20,7 +20,7 @@ import java.util.List;
  * </pre>
  */
 public final class EventFiles implements AutoCloseable {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** "NOVAEVNT" in little-endian byte order. */
   private static final long MAGIC = 0x544E5645_41564F4EL;

@@ -1,5 +1,7 @@
 package dev.novara.protocol.lane;
 
+import dev.novara.protocol.EpochHistory;
+
 /**
  * The final step and the final epoch history, as one seat knows them.
  *
@@ -12,8 +14,9 @@ package dev.novara.protocol.lane;
  * offset 8    epoch count
  * offset 16   cluster id, or 0 before the first start
  * offset 128  heartbeat: the writer's clock in ns, or 0 before its first start
+ * offset 136  the last heartbeat at which the record held the running venue's position, or 0
  * offset 192  the last step that the seat applied as a standby
- * offset 256  per epoch: the epoch, its first step
+ * offset 256  per epoch: its {@link #packEpoch} word, its first step
  * </pre>
  */
 public final class FinalityRecord {
@@ -21,6 +24,7 @@ public final class FinalityRecord {
   private static final int EPOCH_COUNT_OFFSET = 8;
   private static final int CLUSTER_ID_OFFSET = 16;
   private static final int HEARTBEAT_OFFSET = 128;
+  private static final int CURRENT_OFFSET = 136;
   private static final int APPLIED_STEP_OFFSET = 192;
   private static final int EPOCHS_OFFSET = 256;
   private static final int EPOCH_BYTES = 16;
@@ -39,6 +43,11 @@ public final class FinalityRecord {
     return EPOCHS_OFFSET + (long) epochCapacity * EPOCH_BYTES;
   }
 
+  /** Returns a word with the epoch in bits 0-31 and its id in bits 32-63. */
+  public static long packEpoch(EpochHistory.Entry entry) {
+    return (long) entry.id() << 32 | entry.epoch();
+  }
+
   public int getEpochCapacity() {
     return epochCapacity;
   }
@@ -53,7 +62,11 @@ public final class FinalityRecord {
   }
 
   public int getEpoch(int index) {
-    return (int) memory.getLong(getEpochAddress(index));
+    return (int) getEpochWord(index);
+  }
+
+  public long getEpochWord(int index) {
+    return memory.getLong(getEpochAddress(index));
   }
 
   public long getFirstStep(int index) {
@@ -68,13 +81,18 @@ public final class FinalityRecord {
     return memory.getLongAcquire(address + HEARTBEAT_OFFSET);
   }
 
+  /** Returns when the record was last current, or 0. Call it before {@link #getFinalStep}. */
+  public long getCurrentNanos() {
+    return memory.getLongAcquire(address + CURRENT_OFFSET);
+  }
+
   public long getAppliedStep() {
     return memory.getLongAcquire(address + APPLIED_STEP_OFFSET);
   }
 
   /** Appends an epoch whose start is final. {@code index} is the current epoch count. */
-  public void appendEpoch(int index, int epoch, long firstStep) {
-    memory.putLong(getEpochAddress(index), epoch);
+  public void appendEpoch(int index, long epochWord, long firstStep) {
+    memory.putLong(getEpochAddress(index), epochWord);
     memory.putLong(getEpochAddress(index) + Long.BYTES, firstStep);
     memory.putLongRelease(address + EPOCH_COUNT_OFFSET, index + 1L);
   }
@@ -88,7 +106,11 @@ public final class FinalityRecord {
     memory.putLongRelease(address + CLUSTER_ID_OFFSET, clusterId);
   }
 
-  public void publishHeartbeat(long nowNanos) {
+  /** {@code isCurrent} says that the published position is that of the running venue. */
+  public void publishHeartbeat(long nowNanos, boolean isCurrent) {
+    if (isCurrent) {
+      memory.putLongRelease(address + CURRENT_OFFSET, nowNanos);
+    }
     memory.putLongRelease(address + HEARTBEAT_OFFSET, nowNanos);
   }
 

@@ -64,16 +64,21 @@ public final class FinalityPublisher {
     }
   }
 
-  /** Shows clients that this sequencer runs. Call it on every duty cycle. */
-  public void publishHeartbeat(long nowNanos) {
+  /**
+   * Shows clients that this sequencer runs. Call it on every duty cycle, after {@link #publish}.
+   *
+   * @param isCurrent whether the published position is that of the running venue; a new client
+   *     starts only at such a position
+   */
+  public void publishHeartbeat(long nowNanos, boolean isCurrent) {
     if (heartbeatNanos == 0 || nowNanos - heartbeatNanos >= HEARTBEAT_INTERVAL_NANOS) {
       heartbeatNanos = nowNanos;
-      record.publishHeartbeat(nowNanos);
+      record.publishHeartbeat(nowNanos, isCurrent);
     }
   }
 
   private void verifyEpoch(int index, EpochHistory.Entry entry) {
-    if (record.getEpoch(index) != entry.epoch()
+    if (record.getEpochWord(index) != FinalityRecord.packEpoch(entry)
         || record.getFirstStep(index) != entry.firstStep()) {
       throw createConflict(
           "epoch %d from step %d".formatted(record.getEpoch(index), record.getFirstStep(index)),
@@ -89,13 +94,13 @@ public final class FinalityPublisher {
       throw new NovaraException(
           "the finality record is full: the log has more than " + epochCount + " epochs");
     }
-    record.appendEpoch(epochCount++, entry.epoch(), entry.firstStep());
+    record.appendEpoch(epochCount++, FinalityRecord.packEpoch(entry), entry.firstStep());
   }
 
   private static NovaraException createConflict(String published, EpochHistory.Entry entry) {
     return new NovaraException(
-        ("the lane directory announced %s as final, but the log has epoch %d from step %d:"
-                + " it belongs to another log, so stop its processes and delete it")
+        ("the lane directory announced %s as final, but the log has another epoch %d from step %d:"
+                + " after a restore or a data loss, stop the directory's processes and delete it")
             .formatted(published, entry.epoch(), entry.firstStep()));
   }
 }

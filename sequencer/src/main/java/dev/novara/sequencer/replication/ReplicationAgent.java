@@ -107,7 +107,7 @@ public final class ReplicationAgent implements Agent {
     detectFailure(nowNanos);
     workCount += endpoint.doWork(nowNanos);
     finalityPublisher.publish(log.getFinalStep(), log.getFinalHistory());
-    finalityPublisher.publishHeartbeat(nowNanos);
+    finalityPublisher.publishHeartbeat(nowNanos, proposer.isFinalPositionCurrent());
     moveGate(nowNanos);
     int activeEpoch = (int) queues.getWord(Word.ACTIVE_EPOCH);
     workCount += disconnectMonitor.poll(nowNanos, activeEpoch, log.getFinalStep());

@@ -64,6 +64,9 @@ final class FinalityPublisherTest {
     assertThatThrownBy(
             () -> new FinalityPublisher(files, 0).publish(30, HISTORY.withEpoch(6, 20, 11)))
         .hasMessageContaining("announced step 20 in an earlier epoch as final");
+    EpochHistory restored = FIRST_EPOCH.withEntry(new EpochHistory.Entry(4, 8, 5, 77));
+    assertThatThrownBy(() -> new FinalityPublisher(files, 0).publish(9, restored))
+        .hasMessageContaining("the log has another epoch 4 from step 8");
   }
 
   @Test

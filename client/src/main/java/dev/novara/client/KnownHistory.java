@@ -1,0 +1,136 @@
+package dev.novara.client;
+
+import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.protocol.lane.FinalityRecord;
+import java.nio.ByteBuffer;
+import org.agrona.UnsafeApi;
+
+/**
+ * The final history that this client and its predecessors on the state file were told. Every source
+ * of finality must agree with it.
+ *
+ * <pre>
+ * offset 0   epoch count
+ * offset 8   final step
+ * offset 16  a ring of the newest epochs: the {@link FinalityRecord#packEpoch} word, the first step
+ * </pre>
+ */
+final class KnownHistory {
+  private static final int EPOCH_CAPACITY = 4096;
+  private static final int FINAL_STEP_OFFSET = 8;
+  private static final int EPOCHS_OFFSET = 16;
+  private static final int EPOCH_BYTES = 16;
+  static final int SIZE_BYTES = EPOCHS_OFFSET + EPOCH_CAPACITY * EPOCH_BYTES;
+
+  private final long address;
+
+  KnownHistory(long address) {
+    this.address = address;
+  }
+
+  /** Returns whether {@code bytes} can be a result of {@link #encode}. */
+  static boolean isEncoding(ByteBuffer bytes) {
+    if (bytes.remaining() < EPOCHS_OFFSET) {
+      return false;
+    }
+    long epochCount = bytes.getLong(bytes.position());
+    return epochCount >= 0 && bytes.remaining() == getEncodedLength(epochCount);
+  }
+
+  /** Compares entry {@code index} of a source's history with this one, or appends it. */
+  void verifyEpoch(int index, long epochWord, long firstStep) {
+    long entry = getEntryAddress(index);
+    if (index >= getEpochCount()) {
+      if (firstStep <= getFinalStep()) {
+        throw new HistoryDivergedException(firstStep - 1, getFinalStep());
+      }
+      UnsafeApi.putLong(entry, epochWord);
+      UnsafeApi.putLong(entry + Long.BYTES, firstStep);
+      UnsafeApi.putLongRelease(null, address, index + 1L);
+      advanceFinalStep(firstStep - 1);
+    } else if (index >= getOldestIndex()
+        && (UnsafeApi.getLong(entry) != epochWord || getFirstStep(index) != firstStep)) {
+      // The histories may differ before the oldest entry too.
+      boolean isPrefixVerified = index == 0 || index > getOldestIndex();
+      throw new HistoryDivergedException(
+          isPrefixVerified ? Math.min(firstStep, getFirstStep(index)) - 1 : 0, getFinalStep());
+    }
+  }
+
+  /** Every epoch that begins at or before {@code step} must have been verified. */
+  void advanceFinalStep(long step) {
+    if (step > getFinalStep()) {
+      UnsafeApi.putLongRelease(null, address + FINAL_STEP_OFFSET, step);
+    }
+  }
+
+  long getEpochCount() {
+    return UnsafeApi.getLong(address);
+  }
+
+  /** Returns the last step that is known to be final before any epoch above {@code epoch}. */
+  long getFinalStep(int epoch) {
+    long step = getFinalStep();
+    for (long index = getEpochCount() - 1;
+        index >= getOldestIndex() && (int) UnsafeApi.getLong(getEntryAddress(index)) > epoch;
+        index--) {
+      step = getFirstStep(index) - 1;
+    }
+    return step;
+  }
+
+  /** Forgets the steps after {@code lastStep}, and the epochs that begin after it. */
+  void truncate(long lastStep) {
+    UnsafeApi.putLongRelease(null, address + FINAL_STEP_OFFSET, Math.min(getFinalStep(), lastStep));
+    long count = getEpochCount();
+    while (count > getOldestIndex() && getFirstStep(count - 1) > lastStep) {
+      count--;
+    }
+    if (count < getEpochCount() && getOldestIndex() > 0) {
+      // A lower count would bring overwritten entries back into the ring.
+      UnsafeApi.putLongRelease(null, address + FINAL_STEP_OFFSET, 0);
+      count = 0;
+    }
+    UnsafeApi.putLongRelease(null, address, count);
+  }
+
+  /** Returns the words that are in use, big-endian. */
+  byte[] encode() {
+    ByteBuffer bytes = ByteBuffer.allocate(getEncodedLength(getEpochCount()));
+    while (bytes.hasRemaining()) {
+      bytes.putLong(UnsafeApi.getLong(address + bytes.position()));
+    }
+    return bytes.array();
+  }
+
+  /** Replaces this history with a result of {@link #encode}. A crash leaves a prefix of one. */
+  void load(byte[] encoding) {
+    ByteBuffer bytes = ByteBuffer.wrap(encoding);
+    truncate(0);
+    for (int offset = EPOCHS_OFFSET; offset < encoding.length; offset += Long.BYTES) {
+      UnsafeApi.putLong(address + offset, bytes.getLong(offset));
+    }
+    UnsafeApi.putLongRelease(null, address, bytes.getLong(0));
+    advanceFinalStep(bytes.getLong(FINAL_STEP_OFFSET));
+  }
+
+  private static int getEncodedLength(long epochCount) {
+    return EPOCHS_OFFSET + (int) Math.min(epochCount, EPOCH_CAPACITY) * EPOCH_BYTES;
+  }
+
+  private long getFinalStep() {
+    return UnsafeApi.getLong(address + FINAL_STEP_OFFSET);
+  }
+
+  private long getOldestIndex() {
+    return Math.max(0, getEpochCount() - EPOCH_CAPACITY);
+  }
+
+  private long getFirstStep(long index) {
+    return UnsafeApi.getLong(getEntryAddress(index) + Long.BYTES);
+  }
+
+  private long getEntryAddress(long index) {
+    return address + EPOCHS_OFFSET + (index & (EPOCH_CAPACITY - 1)) * EPOCH_BYTES;
+  }
+}

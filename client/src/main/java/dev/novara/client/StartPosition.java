@@ -1,0 +1,78 @@
+package dev.novara.client;
+
+import dev.novara.protocol.lane.EventWords;
+import java.lang.System.Logger.Level;
+
+/**
+ * Decides where the events of a state without a position begin: at the step that the firm named, or
+ * else at the present. It then reports the earlier events that the firm does not get.
+ */
+final class StartPosition {
+  private final ClientState state;
+  private final FinalityView finality;
+  private final RingEventSource ringSource;
+
+  StartPosition(ClientState state, FinalityView finality, RingEventSource ringSource) {
+    this.state = state;
+    this.finality = finality;
+    this.ringSource = ringSource;
+  }
+
+  /** Gives the state its position if it has none and one is known. */
+  void initialize() {
+    long finalStep = finality.getFinalStep();
+    if (state.eventEpoch != 0 || !finality.isCurrent() || state.eventStep > finalStep + 1) {
+      return;
+    }
+    if (state.eventStep == 0) {
+      state.storeStartGap(findFirstPossibleEventStep(), finalStep);
+      state.eventStep = finalStep + 1;
+    }
+    state.eventEpoch = finality.findEpoch(state.eventStep);
+  }
+
+  /** Reports the gap before the start, if there is one that was not reported. */
+  void reportGap(LaneListener listener) {
+    long firstStep = state.getStartGapFirstStep();
+    if (firstStep == 0 || state.eventEpoch == 0) {
+      return;
+    }
+    long lastStep = state.getStartGapLastStep();
+    try {
+      listener.onEventGap(firstStep, lastStep);
+    } catch (EventGapException _) {
+      // A program that only sends orders starts without a state file on purpose.
+      System.getLogger(LaneClient.class.getName())
+          .log(
+              Level.WARNING,
+              ("this client has no state file from an earlier run, so it does not receive the"
+                      + " events of steps %d to %d: name a step with setResumeStep, or override"
+                      + " onEventGap")
+                  .formatted(firstStep, lastStep));
+    }
+    state.storeStartGap(0, 0);
+  }
+
+  /** Returns the first final step that the rings do not prove to be without an event, or 0. */
+  private long findFirstPossibleEventStep() {
+    long[] words = new long[EventWords.WORD_COUNT];
+    long step = 1;
+    while (step <= finality.getFinalStep()) {
+      int epoch = finality.findEpoch(step);
+      long lastStep = finality.getFinalStep(epoch);
+      boolean hasEntry = ringSource.attach(epoch, step, 0) && ringSource.peekEvent(words);
+      boolean isRetained = ringSource.isAttached();
+      ringSource.detach();
+      if (!isRetained) {
+        return step;
+      }
+      if (hasEntry
+          && EventWords.unpackEpoch(words[EventWords.HEADER]) == epoch
+          && words[EventWords.STEP] <= lastStep) {
+        return words[EventWords.STEP];
+      }
+      step = lastStep + 1;
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,310 @@
+package dev.novara.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.feed.FeedStep;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Where a client starts after a lost state file, a named step or a restore. It is firm 0's. */
+final class ClientStartTest implements LaneListener {
+  private static final int SETTLE_TICKS = 60;
+
+  private final ScriptedVenue venue = new ScriptedVenue(64);
+  private final OrderRequest request = new OrderRequest();
+  private final List<String> lines = new ArrayList<>();
+  private MemorySegment state = venue.allocateState(createOptions());
+  private LaneClient client = openClient(createOptions());
+  private long lastId;
+
+  @AfterEach
+  void closeVenue() {
+    venue.close();
+  }
+
+  @Test
+  void newClientGetsNoOldEventWhileTheSequencerCatchesUp() {
+    restOrder();
+    fillOrder();
+    EpochHistory firstEpoch = venue.getHistory();
+    venue.reboot(2);
+    loseState();
+    client = openClient(createOptions().setFeed(createFeed()));
+    for (long step = 0; step <= 2; step++) {
+      venue.publishEarlierPosition(step, firstEpoch);
+      pollClient();
+      assertThat(client.getConnectionState()).isEqualTo(ConnectionState.DISCONNECTED);
+    }
+    settle();
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+    assertThat(lines).containsExactly("GAP 1-2");
+
+    fillOrder();
+    settle();
+    assertThat(lines).containsExactly("GAP 1-2", "FILL at 3");
+  }
+
+  @Test
+  void newClientIsToldOfTheGapOnlyIfItsLaneMayHaveHadEvents() {
+    restOrder();
+    venue.failOver(0, 1, 1);
+    restOrder();
+    loseState();
+    client = openClient(createOptions());
+    settle();
+    assertThat(lines).isEmpty();
+
+    fillOrder();
+    restOrder();
+    loseState();
+    // The first client ends before its first poll.
+    openClient(createOptions());
+    client = openClient(createOptions());
+    settle();
+    client = openClient(createOptions());
+    settle();
+    assertThat(lines).containsExactly("GAP 3-4");
+  }
+
+  @Test
+  void listenerWithoutAGapCallbackStartsAfterAReboot() {
+    restOrder();
+    fillOrder();
+    venue.reboot(2);
+    loseState();
+    client = venue.openClient(0, 0, state, _ -> lines.add("response"), createOptions());
+    settle();
+    restOrder();
+    assertThat(lines).containsExactly("response");
+  }
+
+  @Test
+  void resumesFromANamedStepWithoutAStateFile() {
+    restOrder();
+    fillOrder();
+    restOrder();
+    fillOrder();
+    venue.reboot(4);
+    loseState();
+    resumeClient(ResumePoint.ofStep(3));
+    assertThat(lines).containsExactly("REPLAYED 3", "FILL at 4");
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+  }
+
+  @Test
+  void resumeReplacesWhatTheStateFileHasOpenAndWaitsForRequestsInFlight() {
+    restOrder();
+    fillOrder();
+    settle();
+    ResumePoint point = client.getResumePoint();
+    assertThat(point.getStep()).isEqualTo(3);
+    client.offer(createOrder());
+    pollClient();
+    assertThat(client.getResumePoint().getStep()).isEqualTo(3);
+    client.offer(createOrder());
+    lines.clear();
+
+    client = openClient(createOptions().setFeed(createFeed()).setResumePoint(point.withStep(2)));
+    pollClient();
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.RECOVERING);
+    settle();
+    restOrder();
+    assertThat(lines).containsExactlyInAnyOrder("FILL at 2", "REPLAYED 3", "REPLAYED 4", "FINAL 6");
+    assertThat(client.getNextSequence()).isEqualTo(4);
+  }
+
+  @Test
+  void refusesAResumeStepBeyondTheLogOrWithoutAFeed() {
+    restOrder();
+    assertThatThrownBy(() -> openClient(createOptions().setResumeStep(1)))
+        .hasMessageContaining("needs a feed");
+    assertThatThrownBy(() -> createOptions().setResumeStep(0)).hasMessageContaining("but is 0");
+    assertThatThrownBy(() -> resumeClient(ResumePoint.ofStep(3)))
+        .hasMessage("cannot resume from step 3, because the venue's log ended at step 1");
+  }
+
+  @Test
+  void namesTheLastCommonStepOfABackupWithinTheLastEpoch() {
+    restOrder();
+    restOrder();
+    restOrder();
+    venue.restoreBackup(venue.getHistory(), 2);
+    client = openClient(createOptions());
+    assertThat(client.offer(createOrder())).isEqualTo(OfferResult.DISCONNECTED);
+    assertDivergence(this::settle, 2);
+    assertDivergence(client::poll, 2);
+    assertThat(client.offer(createOrder())).isEqualTo(OfferResult.DISCONNECTED);
+    assertDivergence(() -> openClient(createOptions()), 2);
+  }
+
+  @Test
+  void noticesARestoreThatReusesTheEpochAndItsFirstStep() {
+    restOrder();
+    EpochHistory backup = venue.getHistory();
+    venue.failOver(0, 1, 1);
+    fillOrder();
+    venue.failOver(0, 0, 2);
+    fillOrder();
+    settle();
+    ResumePoint point = ResumePoint.decode(client.getResumePoint().encode());
+    venue.restoreBackup(backup, 1);
+    for (int count = 0; count < 4; count++) {
+      fillOrder();
+    }
+    assertDivergence(() -> openClient(createOptions()), 1);
+    MemorySegment oldState = state;
+    loseState();
+    assertDivergence(() -> resumeClient(point), 1);
+
+    state = oldState;
+    resumeClient(point.withStep(2));
+    assertThat(lines).containsExactly("FILL at 2", "FILL at 3", "FILL at 4", "FILL at 5");
+  }
+
+  @Test
+  void lastCommonStepExcludesRevokedStepsThatABackupHolds() {
+    restOrder();
+    EpochHistory backup = venue.getHistory();
+    client.offer(createOrder());
+    pollClient();
+    venue.failOver(0, 1, 1);
+    restOrder();
+    restOrder();
+    venue.restoreBackup(backup, 2);
+    venue.publishFinality();
+    assertDivergence(() -> openClient(createOptions()), 1);
+  }
+
+  @Test
+  void runningClientLearnsOfARestoreFromTheFeed() {
+    client = openClient(createOptions().setFeed(createFeed()));
+    restOrder();
+    restOrder();
+    venue.restoreBackup(venue.getHistory(), 1);
+    venue.clock.advance(2_000_000_000);
+    assertDivergence(this::settle, 1);
+  }
+
+  @Test
+  void continuesAfterARestoreThatLostNothing() {
+    restOrder();
+    venue.restoreBackup(venue.getHistory(), 1);
+    client = openClient(createOptions());
+    fillOrder();
+    settle();
+    assertThat(lines).containsExactly("FINAL 1", "FILL at 2");
+  }
+
+  @Test
+  void refusesADamagedResumePoint() {
+    byte[] bytes = client.getResumePoint().encode();
+    for (int length : new int[] {0, 16, 18, bytes.length - 1, bytes.length + 16}) {
+      assertThatThrownBy(() -> ResumePoint.decode(Arrays.copyOf(bytes, length)))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Override
+  public void onResponse(Response response) {}
+
+  @Override
+  public void onFinal(Response response) {
+    lines.add("FINAL " + response.getStep());
+  }
+
+  @Override
+  public void onEventFinal(OrderEvent event) {
+    lines.add("FILL at " + event.getStep());
+  }
+
+  @Override
+  public void onEventGap(long firstStep, long lastStep) {
+    lines.add("GAP " + firstStep + "-" + lastStep);
+  }
+
+  @Override
+  public void onReplayedStep(FeedStep step) {
+    lines.add("REPLAYED " + step.getStep());
+  }
+
+  private static void assertDivergence(ThrowingCallable action, long expectedStep) {
+    assertThatThrownBy(action)
+        .hasMessageContaining("the last common step is " + expectedStep)
+        .isInstanceOfSatisfying(
+            HistoryDivergedException.class,
+            exception -> assertThat(exception.getLastCommonStep()).isEqualTo(expectedStep));
+  }
+
+  private static LaneClientOptions createOptions() {
+    return new LaneClientOptions().setOpenCapacity(16);
+  }
+
+  private ScriptedFeed createFeed() {
+    return new ScriptedFeed(venue, 0, () -> 3);
+  }
+
+  private LaneClient openClient(LaneClientOptions options) {
+    return venue.openClient(0, 0, state, this, options);
+  }
+
+  private void resumeClient(ResumePoint point) {
+    client = openClient(createOptions().setFeed(createFeed()).setResumePoint(point));
+    settle();
+  }
+
+  private void loseState() {
+    state = venue.allocateState(createOptions());
+    lines.clear();
+  }
+
+  private OrderRequest createOrder() {
+    return request.setOrder(0, ++lastId, RequestType.LIMIT, Side.SELL, 100, 10);
+  }
+
+  private void restOrder() {
+    settle();
+    assertThat(client.offer(createOrder())).isEqualTo(OfferResult.ENQUEUED);
+    settle();
+  }
+
+  /** Makes a fill by firm 1 final, without a poll of the client. */
+  private void fillOrder() {
+    venue.finalizeAll();
+    runTicks();
+    LaneClient taker =
+        venue.openClient(0, 1, venue.allocateState(createOptions()), _ -> {}, createOptions());
+    assertThat(taker.offer(request.setOrder(1, ++lastId, RequestType.MARKET, Side.BUY, 0, 1)))
+        .isEqualTo(OfferResult.ENQUEUED);
+    runTicks();
+    venue.finalizeAll();
+  }
+
+  private void runTicks() {
+    venue.tick();
+    venue.tick();
+  }
+
+  private void pollClient() {
+    for (int count = 0; count < SETTLE_TICKS / 5; count++) {
+      runTicks();
+      client.poll();
+    }
+  }
+
+  private void settle() {
+    for (int count = 0; count < SETTLE_TICKS; count++) {
+      venue.finalizeAll();
+      venue.tick();
+      client.poll();
+    }
+  }
+}
