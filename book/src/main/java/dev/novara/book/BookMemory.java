@@ -3,6 +3,7 @@ package dev.novara.book;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.runtime.Libc;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
@@ -62,7 +63,8 @@ final class BookMemory implements AutoCloseable {
   static final int UNLINK_QUEUE = PENDING_TOTALS + PriceTrie.PENDING_BYTES;
   static final int STEP_RECORDS = UNLINK_QUEUE + UnlinkQueue.REGION_BYTES;
   static final int FIRM_RECORDS = STEP_RECORDS + StepRecords.REGION_BYTES;
-  static final int FIRST_REGION = FIRM_RECORDS + OrderStore.FIRM_REGION_BYTES;
+  static final int FIRM_ORDER_COUNTS = FIRM_RECORDS + OrderStore.FIRM_REGION_BYTES;
+  static final int FIRST_REGION = FIRM_ORDER_COUNTS + Limits.MAX_FIRMS * Integer.BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int HUGE_PAGE_BYTES = 2 << 20;

@@ -4,6 +4,7 @@ import static dev.novara.book.BookMemory.NULL;
 import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
+import dev.novara.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,10 +41,12 @@ final class BookQueries {
     return openOrders;
   }
 
-  static long computeStateHash(long base, int firmCount, long lastStep) {
+  static long computeStateHash(long base, VenueControls controls, long lastStep) {
     long hash = mixHash(0, lastStep);
-    for (int firm = 0; firm < firmCount; firm++) {
-      hash = mixHash(hash, OrderStore.getLastId(base, firm));
+    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+      if (controls.hasFirm(firm)) {
+        hash = mixHash(hash, OrderStore.getLastId(base, firm));
+      }
     }
     for (int side = BUY; side <= SELL; side++) {
       long order = BookState.findFirstOrder(base, side);

@@ -4,6 +4,7 @@ import static dev.novara.book.BookMemory.NULL;
 import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import java.io.BufferedInputStream;
@@ -14,6 +15,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.stream.IntStream;
 
 /**
  * The stored form of a book, big-endian. Equal logical states give equal bytes. It has no checksum,
@@ -21,21 +23,23 @@ import java.io.OutputStream;
  *
  * <pre>
  * header     int magic "NVBK", int version, int lanes, int firms, int book capacity,
- *            long last step, long order count
+ *            long last step, int order count
+ * controls   as {@link VenueControls#write} describes; absent in version 1
  * each order bids, then asks, in priority order:
  *            short firm, byte side, long id, int price, int quantity
- * each firm  long last id, then the ids of its orders ascending, then long 0
+ * each firm  by ascending number: long last id, the ids of its orders ascending, long 0
  * </pre>
  */
 final class BookSnapshot {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private static final int MAGIC = 0x4E56424B;
   private static final int BUFFER_BYTES = 1 << 14;
 
   private BookSnapshot() {}
 
-  static void write(long base, VenueSettings settings, long lastStep, OutputStream stream)
+  static void write(
+      long base, VenueSettings settings, VenueControls controls, long lastStep, OutputStream stream)
       throws IOException {
     var output = new DataOutputStream(new BufferedOutputStream(stream, BUFFER_BYTES));
     output.writeInt(MAGIC);
@@ -45,6 +49,7 @@ final class BookSnapshot {
     output.writeInt(settings.bookCapacity());
     output.writeLong(lastStep);
     output.writeInt(OrderStore.getOrderCount(base));
+    controls.write(output);
     for (int side = BUY; side <= SELL; side++) {
       long order = BookState.findFirstOrder(base, side);
       for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
@@ -55,7 +60,7 @@ final class BookSnapshot {
         output.writeInt(OrderStore.getQuantity(base, order));
       }
     }
-    for (int firm = 0; firm < settings.firmCount(); firm++) {
+    for (int firm : listFirms(controls)) {
       output.writeLong(OrderStore.getLastId(base, firm));
       long sentinel = OrderStore.getFirmSentinel(firm);
       long order = OrderStore.getNextOfFirm(base, sentinel, sentinel);
@@ -68,19 +73,23 @@ final class BookSnapshot {
   }
 
   /** Loads the snapshot into the empty book at {@code base}, and returns its last step. */
-  static long read(long base, VenueSettings settings, InputStream stream) throws IOException {
+  static long read(long base, VenueSettings settings, VenueControls controls, InputStream stream)
+      throws IOException {
     var input = new DataInputStream(new BufferedInputStream(stream, BUFFER_BYTES));
     try {
-      readFormat(input, settings);
+      int version = readFormat(input, settings);
       long lastStep = input.readLong();
       int orderCount = input.readInt();
       require(lastStep >= 0, "the last step is negative");
       require(orderCount >= 0 && orderCount <= settings.bookCapacity(), "invalid order count");
+      if (version > 1) {
+        controls.read(input);
+      }
       for (int index = 0; index < orderCount; index++) {
-        readOrder(input, base, settings.firmCount());
+        readOrder(input, base, controls);
       }
       long listedCount = 0;
-      for (int firm = 0; firm < settings.firmCount(); firm++) {
+      for (int firm : listFirms(controls)) {
         listedCount += readFirm(input, base, firm);
       }
       require(listedCount == orderCount, "the firms' id lists omit an order");
@@ -90,21 +99,30 @@ final class BookSnapshot {
     }
   }
 
-  private static void readFormat(DataInputStream input, VenueSettings settings) throws IOException {
+  private static int[] listFirms(VenueControls controls) {
+    return IntStream.range(0, Limits.MAX_FIRMS).filter(controls::hasFirm).toArray();
+  }
+
+  /** Returns the version. */
+  private static int readFormat(DataInputStream input, VenueSettings settings) throws IOException {
     require(input.readInt() == MAGIC, "wrong magic number");
     int version = input.readInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new NovaraException(
-          "book snapshot has version " + version + ", but this release reads version " + VERSION);
+          "book snapshot has version "
+              + version
+              + ", but this release reads up to version "
+              + VERSION);
     }
     var storedSettings = new VenueSettings(input.readInt(), input.readInt(), input.readInt());
     if (!storedSettings.equals(settings)) {
       throw new NovaraException(
           "book snapshot has " + storedSettings + ", but the book has " + settings);
     }
+    return version;
   }
 
-  private static void readOrder(DataInputStream input, long base, int firmCount)
+  private static void readOrder(DataInputStream input, long base, VenueControls controls)
       throws IOException {
     int firm = input.readUnsignedShort();
     int side = input.readUnsignedByte();
@@ -112,7 +130,7 @@ final class BookSnapshot {
     int price = input.readInt();
     int quantity = input.readInt();
     require(
-        firm < firmCount && side <= SELL && id > 0 && price > 0 && quantity > 0,
+        controls.hasFirm(firm) && side <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
     require(BookState.tryAddOrder(base, firm, id, side, price, quantity), "a bid crosses an ask");
     BookState.commit(base);

@@ -26,6 +26,7 @@ final class Matcher {
   private final long base;
   private final FillCheck fillCheck;
   private final EventBatch events;
+  private final VenueControls controls;
 
   private Phase phase = Phase.IDLE;
   private long step;
@@ -38,7 +39,8 @@ final class Matcher {
   private int remainingQuantity;
   private int tradedQuantity;
 
-  Matcher(long base, EventBatch events) {
+  Matcher(long base, EventBatch events, VenueControls controls) {
+    this.controls = controls;
     this.base = base;
     this.events = events;
     fillCheck = new FillCheck(base);
@@ -58,7 +60,7 @@ final class Matcher {
     side = flags & OrderFlags.SELL;
     preventsSelfTrade = (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0;
     restsRemainder = type == OrderType.LIMIT || type == OrderType.POST_ONLY;
-    limitPrice = type != OrderType.MARKET ? price : side == OrderFlags.BUY ? Integer.MAX_VALUE : 1;
+    limitPrice = price;
     remainingQuantity = quantity;
     long level = BookState.findCrossedLevel(base, side, limitPrice);
     if (level == NULL) {
@@ -139,6 +141,7 @@ final class Matcher {
       } else {
         int quantity = BookState.takeQuantity(base, maker, remainingQuantity);
         addMakerEvent(EventBatch.TRADE, maker, quantity);
+        controls.recordTrade(OrderStore.getPrice(base, maker));
         tradedQuantity += quantity;
         remainingQuantity -= quantity;
         if (remainingQuantity == 0) {

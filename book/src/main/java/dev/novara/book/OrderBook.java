@@ -1,6 +1,7 @@
 package dev.novara.book;
 
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
@@ -34,7 +35,7 @@ public final class OrderBook implements AutoCloseable {
   private static final StepListener NO_LISTENER = (index, resultCode, resultDetail) -> {};
 
   private final VenueSettings settings;
-  private final int firmCount;
+  private final VenueControls controls;
   private final BookState state;
   private final long base;
   private final EventBatch events;
@@ -61,12 +62,12 @@ public final class OrderBook implements AutoCloseable {
 
   OrderBook(VenueSettings settings, long hashSeed) {
     this.settings = settings;
-    firmCount = settings.firmCount();
+    controls = new VenueControls(settings);
     state = new BookState(settings, hashSeed);
     base = state.getBaseAddress();
     events = new EventBatch(getMaxEventsPerRound(settings));
-    matcher = new Matcher(base, events);
-    rules = new StepRules(base, matcher);
+    matcher = new Matcher(base, events, controls);
+    rules = new StepRules(base, matcher, controls);
     prefetcher = new Prefetcher(base);
     resultRecord = StepRecords.getRecord(base, 0);
   }
@@ -82,9 +83,14 @@ public final class OrderBook implements AutoCloseable {
     return settings;
   }
 
+  public VenueControls getControls() {
+    return controls;
+  }
+
   /**
    * Applies step {@code getLastStep() + 1} and returns its {@link ResultCode}. The arguments are
-   * the four words of a {@link StepBatch} entry with a valid type, flags and firm.
+   * the four words of a {@link StepBatch} entry with a valid type, flags and firm. A round that may
+   * be rolled back has at most one control step.
    *
    * <p>After PENDING the caller either rolls back, or commits and calls {@link #resume} until it
    * returns true.
@@ -183,6 +189,7 @@ public final class OrderBook implements AutoCloseable {
   /** Makes the steps since the last commit permanent. */
   public void commit() {
     BookState.commit(base);
+    controls.commit();
     committedStep += appliedCount;
     appliedCount = 0;
     stagedCount = 0;
@@ -209,6 +216,7 @@ public final class OrderBook implements AutoCloseable {
     }
     events.setCount(eventCount);
     matcher.abort();
+    controls.rollback();
     BookState.rollback(base, appliedCount);
     appliedCount = 0;
   }
@@ -242,7 +250,7 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns the firm's last applied client order id, or 0. */
   public long getLastOrderId(int firm) {
-    return OrderStore.getLastId(base, Objects.checkIndex(firm, firmCount));
+    return controls.hasFirm(firm) ? OrderStore.getLastId(base, firm) : 0;
   }
 
   /** Returns the best {@code maxLevelCount} levels of {@code side}, best first. */
@@ -261,12 +269,12 @@ public final class OrderBook implements AutoCloseable {
    */
   public List<RestingOrder> getOpenOrders(int firm, long afterOrderId, int maxCount) {
     return BookQueries.getOpenOrders(
-        base, Objects.checkIndex(firm, firmCount), afterOrderId, maxCount);
+        base, Objects.checkIndex(firm, Limits.MAX_FIRMS), afterOrderId, maxCount);
   }
 
-  /** Returns a non-cryptographic hash of the last step, the last ids and the orders by priority. */
+  /** Returns a non-cryptographic hash of the last step, ids, controls and orders by priority. */
   public long computeStateHash() {
-    return BookQueries.computeStateHash(base, firmCount, getLastStep());
+    return BookQueries.computeStateHash(base, controls, getLastStep()) ^ controls.computeHash();
   }
 
   /** Writes the state, which must have no unfinished long order. It leaves the stream open. */
@@ -275,7 +283,7 @@ public final class OrderBook implements AutoCloseable {
       throw new IllegalStateException(
           "cannot write a snapshot while step " + getLastStep() + " is pending");
     }
-    BookSnapshot.write(base, settings, getLastStep(), output);
+    BookSnapshot.write(base, settings, controls, getLastStep(), output);
   }
 
   /**
@@ -285,7 +293,7 @@ public final class OrderBook implements AutoCloseable {
   public void readSnapshot(InputStream input) throws IOException {
     reset();
     try {
-      committedStep = BookSnapshot.read(base, settings, input);
+      committedStep = BookSnapshot.read(base, settings, controls, input);
     } catch (IOException | RuntimeException exception) {
       reset();
       throw exception;
@@ -296,6 +304,7 @@ public final class OrderBook implements AutoCloseable {
   /** Empties the book and sets the last step to 0. */
   public void reset() {
     state.reset();
+    controls.reset();
     matcher.abort();
     events.setCount(0);
     committedStep = 0;
@@ -327,10 +336,10 @@ public final class OrderBook implements AutoCloseable {
 
   private void hashSteps(long first, int count) {
     long end = StepRecords.getRecord(base, appliedCount + count);
-    long record = Prefetcher.hashIds(base, first, end, firmCount);
+    long record = Prefetcher.hashIds(base, first, end, Limits.MAX_FIRMS);
     if (record != end) {
       int firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
-      throw new IllegalStateException("firm " + firm + " is not below firmCount " + firmCount);
+      throw new IllegalStateException("firm " + firm + " is not below " + Limits.MAX_FIRMS);
     }
     stagedCount += count;
   }
@@ -338,7 +347,7 @@ public final class OrderBook implements AutoCloseable {
   /** Returns true if the round still has fewer than {@code roundStepCount} steps. */
   private boolean applyPassiveSteps(int roundStepCount) {
     int count = Math.min(roundStepCount - appliedCount, PassiveSteps.getMaxStepCount(base));
-    if (count > 0) {
+    if (count > 0 && controls.isInitial()) {
       long first = StepRecords.getRecord(base, appliedCount);
       long end = StepRecords.getRecord(base, appliedCount + count);
       appliedCount = StepRecords.getIndex(base, PassiveSteps.applySteps(base, first, end));

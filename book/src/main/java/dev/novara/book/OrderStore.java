@@ -77,7 +77,9 @@ final class OrderStore {
     clearRemovedList(base);
     putReference(base, FREE_ORDER, orderRegion);
     BookMemory.linkRecords(base, orderRegion, recordCount, ORDER_BYTES, CHAIN);
-    for (int firm = 0; firm < firmCount; firm++) {
+    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+      // No id exceeds this one, so PassiveSteps applies no step of a firm that does not exist.
+      setLastId(base, firm, firm < firmCount ? 0 : Long.MAX_VALUE);
       long sentinel = getFirmSentinel(firm);
       putReference(base, sentinel + FIRM_PREVIOUS, sentinel);
       putReference(base, sentinel + FIRM_NEXT, sentinel);
@@ -86,6 +88,10 @@ final class OrderStore {
 
   static int getOrderCount(long base) {
     return getInt(base + ORDER_COUNT);
+  }
+
+  static int getFirmOrderCount(long base, long firm) {
+    return getInt(base + BookMemory.FIRM_ORDER_COUNTS + firm * Integer.BYTES);
   }
 
   static long getLastId(long base, long firm) {
@@ -181,7 +187,7 @@ final class OrderStore {
     addToChain(base, order, bucket);
     append(base, order, getFirmSentinel(owner & FIRM_MASK), FIRM_PREVIOUS, FIRM_NEXT);
     append(base, order, level, PREVIOUS, NEXT);
-    addToOrderCount(base, 1);
+    addToOrderCount(base, order, 1);
     return order;
   }
 
@@ -272,14 +278,14 @@ final class OrderStore {
 
   private static void addToIndexes(long base, long order) {
     addToChain(base, order, getBucketOf(base, order));
-    addToOrderCount(base, 1);
+    addToOrderCount(base, order, 1);
     PriceTrie.addQuantity(base, getLevel(base, order), getQuantity(base, order));
   }
 
   /** Removes the order from its hash chain and the order count. */
   private static void removeFromIndexes(long base, long order, long link) {
     putReference(base, link, getReference(base, order + CHAIN));
-    addToOrderCount(base, -1);
+    addToOrderCount(base, order, -1);
   }
 
   private static boolean isTombstone(long base, long order) {
@@ -298,7 +304,11 @@ final class OrderStore {
     return next;
   }
 
-  private static void addToOrderCount(long base, int delta) {
+  private static void addToOrderCount(long base, long order, int delta) {
+    long firm = getFirm(base, order);
+    putInt(
+        base + BookMemory.FIRM_ORDER_COUNTS + firm * Integer.BYTES,
+        getFirmOrderCount(base, firm) + delta);
     putInt(base + ORDER_COUNT, getOrderCount(base) + delta);
   }
 

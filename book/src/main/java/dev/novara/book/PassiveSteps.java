@@ -2,6 +2,7 @@ package dev.novara.book;
 
 import static dev.novara.book.BookMemory.NULL;
 
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
@@ -13,7 +14,8 @@ import dev.novara.protocol.StepBatch;
  * journal/book-loop.md.
  */
 final class PassiveSteps {
-  private static final int TYPE_MASK = (int) StepBatch.packHeader(0, 0xF, 0);
+  private static final int TYPE_MASK =
+      (int) StepBatch.packHeader(0, 0xF, OrderFlags.REPLACE_OPTIONS);
   private static final int LIMIT_TYPE = (int) StepBatch.packHeader(0, OrderType.LIMIT, 0);
   private static final int CANCEL_TYPE = (int) StepBatch.packHeader(0, OrderType.CANCEL, 0);
   private static final int REPLACE_TYPE = (int) StepBatch.packHeader(0, OrderType.REPLACE, 0);

@@ -4,6 +4,8 @@ import static dev.novara.book.BookMemory.NULL;
 import static dev.novara.protocol.OrderFlags.SELF_TRADE_PREVENTION;
 import static dev.novara.protocol.OrderFlags.SELL;
 
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
@@ -12,8 +14,10 @@ import dev.novara.protocol.StepBatch;
 final class StepRules {
   private final long base;
   private final Matcher matcher;
+  private final VenueControls controls;
 
-  StepRules(long base, Matcher matcher) {
+  StepRules(long base, Matcher matcher, VenueControls controls) {
+    this.controls = controls;
     this.base = base;
     this.matcher = matcher;
   }
@@ -29,7 +33,11 @@ final class StepRules {
     StepRecords.setDetail(record, 0);
     long undoEnd = UndoLog.getEnd(base);
     int resultCode;
-    if (type == OrderType.DISCONNECT_CANCEL) {
+    if (type == OrderType.CONTROL) {
+      resultCode = applyControl(record, step, firm);
+    } else if (!controls.hasFirm(firm)) {
+      resultCode = ResultCode.INVALID_FIRM;
+    } else if (type == OrderType.DISCONNECT_CANCEL) {
       resultCode = matcher.startMassCancel(step, firm, 0);
     } else if (type == OrderType.MALFORMED) {
       resultCode = StepRecords.getQuantity(record);
@@ -44,6 +52,22 @@ final class StepRules {
     }
     StepRecords.setResult(record, resultCode, -undoEnd);
     return resultCode;
+  }
+
+  private int applyControl(long record, long step, int firm) {
+    int kindCode = StepRecords.getPrice(record);
+    boolean existed = controls.hasFirm(firm);
+    int resultCode =
+        controls.applyControl(
+            step, firm, kindCode, StepRecords.getQuantity(record), StepRecords.getTargetId(record));
+    ControlKind kind = ControlKind.findByCode(kindCode);
+    if (kind == null || resultCode != ResultCode.ACCEPTED) {
+      return resultCode;
+    }
+    if (kind == ControlKind.RESET_IDS || (kind == ControlKind.ADD_FIRM && !existed)) {
+      OrderStore.setLastId(base, firm, 0);
+    }
+    return kind.cancelsOrders() ? matcher.startMassCancel(step, firm, 0) : resultCode;
   }
 
   private int applyRequest(long record, long step, int firm, int type, int flags) {
@@ -65,13 +89,40 @@ final class StepRules {
     if (type == OrderType.REDUCE) {
       return reduceTarget(record, firm, quantity);
     }
+    int side = flags & SELL;
     if (type == OrderType.REPLACE) {
-      if (reduceTarget(record, firm, Integer.MAX_VALUE) == ResultCode.UNKNOWN_ORDER) {
+      long target = OrderStore.findOrder(base, firm, StepRecords.getTargetId(record));
+      if (target == NULL) {
         return ResultCode.UNKNOWN_ORDER;
       }
+      side = OrderStore.getSide(base, target);
+      quantity = OrderFlags.getOrderQuantity(flags, quantity, OrderStore.getQuantity(base, target));
+    }
+    long oppositeLevel = BookState.findBestLevel(base, side ^ SELL);
+    int oppositePrice = oppositeLevel == NULL ? 0 : PriceTrie.getPrice(base, oppositeLevel);
+    int rejection =
+        controls.checkOrder(
+            firm,
+            type,
+            side,
+            price,
+            quantity,
+            oppositePrice,
+            OrderStore.getFirmOrderCount(base, firm),
+            OrderStore.getOrderCount(base));
+    if (rejection != 0) {
+      return rejection;
+    }
+    if (type == OrderType.MARKET) {
+      price = controls.getMarketLimitPrice(side, oppositePrice);
+    } else if (type == OrderType.REPLACE) {
+      if ((flags & OrderFlags.POST_ONLY) != 0
+          && BookState.findCrossedLevel(base, side, price) != NULL) {
+        return ResultCode.WOULD_CROSS;
+      }
+      reduceTarget(record, firm, Integer.MAX_VALUE);
       type = OrderType.LIMIT;
-      flags =
-          (flags & SELF_TRADE_PREVENTION) | OrderStore.getSide(base, StepRecords.getTarget(record));
+      flags = (flags & SELF_TRADE_PREVENTION) | side;
     }
     if (type == OrderType.LIMIT
         && BookState.getFreeOrderCount(base) > 0

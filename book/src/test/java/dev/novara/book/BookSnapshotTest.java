@@ -6,9 +6,11 @@ import static dev.novara.protocol.OrderFlags.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -31,6 +33,21 @@ class BookSnapshotTest {
               """
                   .replaceAll("\\s", ""));
 
+  /** Firm 7 is added and has a quantity limit of 50, and the venue is halted. */
+  private static final byte[] VERSION_2_FIXTURE =
+      HexFormat.of()
+          .parseHex(
+              """
+              4e56424b 00000002 00000001 00000002 0000000a 0000000000000004 00000001
+              00000038 0000000000000001 00000039 0000000000000033 00008000 0000000000000001
+              ffffffff 00000000
+              0007 01 0000000000000005 7fffffff 00000008
+              0000000000000000 0000000000000000
+              0000000000000000 0000000000000000
+              0000000000000005 0000000000000005 0000000000000000
+              """
+                  .replaceAll("\\s", ""));
+
   private final OrderBook book = new OrderBook(new VenueSettings(1, 2, 10));
 
   @AfterEach
@@ -40,11 +57,41 @@ class BookSnapshotTest {
 
   @Test
   void writesTheStoredFixture() throws IOException {
+    Step.createControl(ControlKind.ADD_FIRM, 7, 0, 0).applyTo(book);
+    Step.createControl(ControlKind.SET_FIRM_LIMIT, 7, VenueLimit.MAX_QUANTITY.getCode(), 50)
+        .applyTo(book);
+    Step.createLimit(7, 5, SELL, Integer.MAX_VALUE, 8).applyTo(book);
+    Step.createControl(ControlKind.HALT, 0, 0, 0).applyTo(book);
+    assertThat(writeSnapshot(book)).isEqualTo(VERSION_2_FIXTURE);
+  }
+
+  @Test
+  void version1GivesTheStateOfItsSteps() throws IOException {
     Step.createLimit(1, 5, BUY, 98, 6).applyTo(book);
     Step.createLimit(1, 9, BUY, 99, 7).applyTo(book);
     Step.createLimit(0, 5, SELL, Integer.MAX_VALUE, 8).applyTo(book);
     Step.createCancel(0, 6, 1).applyTo(book);
-    assertThat(writeSnapshot(book)).isEqualTo(VERSION_1_FIXTURE);
+    byte[] expected = writeSnapshot(book);
+    readSnapshot(VERSION_2_FIXTURE);
+    readSnapshot(VERSION_1_FIXTURE);
+    assertThat(writeSnapshot(book)).isEqualTo(expected);
+  }
+
+  @Test
+  void flippedBitInVersion2IsRefusedOrChangesTheState() throws IOException {
+    readSnapshot(VERSION_2_FIXTURE);
+    long originalHash = book.computeStateHash();
+    for (int bit = 0; bit < VERSION_2_FIXTURE.length * Byte.SIZE; bit++) {
+      byte[] bytes = VERSION_2_FIXTURE.clone();
+      bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      try {
+        readSnapshot(bytes);
+        assertThat(writeSnapshot(book)).isEqualTo(bytes);
+      } catch (NovaraException exception) {
+        assertThat(book.getControls().isInitial()).isTrue();
+      }
+      assertThat(book.computeStateHash()).isNotEqualTo(originalHash);
+    }
   }
 
   @Test
@@ -61,9 +108,9 @@ class BookSnapshotTest {
 
   @Test
   void refusesAnotherVersionOrCapacityByName() {
-    assertThatThrownBy(() -> readSnapshot(copyWithByte(7, 2)))
+    assertThatThrownBy(() -> readSnapshot(copyWithByte(7, 3)))
         .isInstanceOf(NovaraException.class)
-        .hasMessageContainingAll("version 2", "version 1");
+        .hasMessageContainingAll("version 3", "version 2");
     assertThatThrownBy(() -> readSnapshot(copyWithByte(19, 11)))
         .isInstanceOf(NovaraException.class)
         .hasMessageContainingAll("bookCapacity=11", "bookCapacity=10");

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -55,6 +59,28 @@ class OrderBookPropertyTest {
   }
 
   @Example
+  void randomStepsReachEveryRejectionOfTheBook() {
+    Set<Integer> codes = new HashSet<>();
+    for (int seed = 0; seed < 30; seed++) {
+      var reference = new ReferenceBook(60);
+      var generator = new RandomSteps(new SplittableRandom(seed), reference);
+      for (int index = 0; index < STEP_COUNT; index++) {
+        codes.add(reference.apply(generator.createStep()).code());
+      }
+    }
+    assertThat(codes)
+        .contains(
+            ResultCode.WOULD_CROSS,
+            ResultCode.BOOK_FULL,
+            ResultCode.HALTED,
+            ResultCode.FIRM_SUSPENDED,
+            ResultCode.QUANTITY_LIMIT,
+            ResultCode.NOTIONAL_LIMIT,
+            ResultCode.RESTING_ORDER_LIMIT,
+            ResultCode.PRICE_BAND);
+  }
+
+  @Example
   void comparisonDetectsSkippedRollback() {
     ReferenceBook faultyReference =
         new ReferenceBook(400) {
@@ -67,7 +93,8 @@ class OrderBookPropertyTest {
 
   private static void compareWithReference(long seed, int capacity, ReferenceBook reference)
       throws IOException {
-    var settings = new VenueSettings(2, RandomSteps.FIRM_COUNT, capacity);
+    var settings =
+        new VenueSettings(ReferenceControls.LANE_COUNT, RandomSteps.FIRM_COUNT, capacity);
     var random = new SplittableRandom(seed);
     var generator = new RandomSteps(random, reference);
     List<Step> steps = new ArrayList<>();
@@ -76,12 +103,24 @@ class OrderBookPropertyTest {
       int roundLength = ROUND_LENGTHS[random.nextInt(ROUND_LENGTHS.length)];
       for (int index = 0; index < STEP_COUNT; index++) {
         Step step = generator.createStep();
+        boolean isControl = step.type() == OrderType.CONTROL;
+        if (isControl) {
+          book.commit();
+          reference.commit();
+        }
         StepResult expected = reference.apply(step);
+        if (expected.code() == ResultCode.PRICE_BAND && step.type() != OrderType.MARKET) {
+          VenueControls controls = book.getControls();
+          assertThat(step.price() < controls.getMinPrice() || step.price() > controls.getMaxPrice())
+              .as("%s is outside the range that is never rejected", step)
+              .isTrue();
+        }
         StepResult firstResponse = StepResult.startStep(book, step);
         steps.add(step);
         firstResponses.add(firstResponse);
         boolean endsRound =
             book.isPending()
+                || isControl
                 || random.nextInt(roundLength) == 0
                 || index % OrderBook.MAX_STEPS_PER_ROUND == 0;
         if (endsRound && random.nextInt(3) == 0) {
@@ -113,10 +152,28 @@ class OrderBookPropertyTest {
     assertThat(book.getRestingOrderCount()).isEqualTo(reference.getOrders().size());
     assertThat(book.getDepth(BUY, Integer.MAX_VALUE)).isEqualTo(reference.getDepth(BUY));
     assertThat(book.getDepth(SELL, Integer.MAX_VALUE)).isEqualTo(reference.getDepth(SELL));
-    for (int firm = 0; firm < RandomSteps.FIRM_COUNT; firm++) {
+    VenueControls controls = book.getControls();
+    ReferenceControls expected = reference.getControls();
+    assertThat(controls.getFirmCount()).isEqualTo(expected.firms.size());
+    long lastKeyStep = 0;
+    for (int lane = 0; lane < ReferenceControls.LANE_COUNT; lane++) {
+      assertThat(controls.getLaneKeyStep(lane))
+          .isEqualTo(expected.laneKeySteps.getOrDefault(lane, 0L));
+      lastKeyStep = Math.max(lastKeyStep, controls.getLaneKeyStep(lane));
+    }
+    for (int firm : expected.firms) {
+      assertThat(controls.getLane(firm)).isEqualTo(firm % ReferenceControls.LANE_COUNT);
+      assertThat(controls.getMaxRequestRate(firm))
+          .isEqualTo(expected.getMaximum(firm, VenueLimit.MAX_REQUEST_RATE));
+      assertThat(controls.getDisconnectTimeoutNanos(firm))
+          .isEqualTo(expected.disconnectTimeouts.getOrDefault(firm, 0L));
+      assertThat(controls.getFirmKeyStep(firm))
+          .isEqualTo(expected.firmKeySteps.getOrDefault(firm, 0L));
+      lastKeyStep = Math.max(lastKeyStep, controls.getFirmKeyStep(firm));
       assertThat(book.getLastOrderId(firm)).isEqualTo(reference.getLastId(firm));
       assertThat(book.getOpenOrders(firm)).isEqualTo(reference.getOpenOrders(firm));
     }
+    assertThat(controls.getLastKeyStep()).isEqualTo(lastKeyStep);
   }
 
   /**

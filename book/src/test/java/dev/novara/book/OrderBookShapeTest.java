@@ -200,7 +200,7 @@ class OrderBookShapeTest {
   void largestBooksFitTheirMemoryLimits() {
     assertThat(computeSizeBytes(10_000_000)).isLessThan(1050 << 20);
     assertThat(computeSizeBytes(Limits.MAX_BOOK_CAPACITY)).isLessThan(1700 << 20);
-    assertThat(computeSizeBytes(100)).isLessThan(400 << 10);
+    assertThat(computeSizeBytes(100)).isLessThan(416 << 10);
   }
 
   private static int computeSizeBytes(int capacity) {

@@ -134,8 +134,8 @@ class OrderBookTest {
   @Test
   void overlongRoundAndUnknownFirmAreRefused() {
     assertThatIllegalStateException()
-        .isThrownBy(() -> Step.createCancel(BookDriver.FIRM_COUNT, 1, 1).applyTo(book))
-        .withMessageContaining("firmCount");
+        .isThrownBy(() -> Step.createCancel(Limits.MAX_FIRMS, 1, 1).applyTo(book))
+        .withMessageContaining("firm " + Limits.MAX_FIRMS);
     for (int id = 1; id <= OrderBook.MAX_STEPS_PER_ROUND; id++) {
       Step.createCancel(0, id, 1).applyTo(book);
     }
@@ -147,7 +147,7 @@ class OrderBookTest {
   @Test
   void stageRefusesAnUnknownFirmAndChangesNothing() {
     long hash = book.computeStateHash();
-    for (int firm : new int[] {BookDriver.FIRM_COUNT, 0xFFFF}) {
+    for (int firm : new int[] {Limits.MAX_FIRMS, 0xFFFF}) {
       var steps = new StepBatch(1);
       steps.add(firm, OrderType.LIMIT, BUY, 1, 100, 1, 0);
       assertThatIllegalStateException()

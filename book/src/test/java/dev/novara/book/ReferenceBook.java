@@ -5,7 +5,9 @@ import static dev.novara.protocol.OrderFlags.SELF_TRADE_PREVENTION;
 import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.book.StepResult.Event;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ class ReferenceBook {
   private List<RestingOrder> committedOrders = List.of();
   private Map<Integer, Long> committedLastIds = Map.of();
   private long committedStep;
+  private ReferenceControls controls = new ReferenceControls();
+  private ReferenceControls committedControls = controls.copy();
 
   ReferenceBook(int capacity) {
     this.capacity = capacity;
@@ -33,12 +37,18 @@ class ReferenceBook {
     committedOrders = List.copyOf(orders);
     committedLastIds = Map.copyOf(lastIds);
     committedStep = lastStep;
+    committedControls = controls.copy();
   }
 
   void rollback() {
     orders = new ArrayList<>(committedOrders);
     lastIds = new HashMap<>(committedLastIds);
     lastStep = committedStep;
+    controls = committedControls.copy();
+  }
+
+  ReferenceControls getControls() {
+    return controls;
   }
 
   List<RestingOrder> getOrders() {
@@ -83,6 +93,12 @@ class ReferenceBook {
     if (type == OrderType.MALFORMED) {
       return createResult(step.quantity(), 0);
     }
+    if (type == OrderType.CONTROL) {
+      return applyControl(step);
+    }
+    if (!controls.firms.contains(step.firm())) {
+      return createResult(ResultCode.INVALID_FIRM, 0);
+    }
     if (type == OrderType.DISCONNECT_CANCEL) {
       return cancelAll(step.firm(), 0);
     }
@@ -101,10 +117,20 @@ class ReferenceBook {
       return createResult(ResultCode.INVALID_QUANTITY, 0);
     }
     if (!List.of(OrderType.CANCEL, OrderType.REDUCE, OrderType.REPLACE).contains(type)) {
-      return match(step, step.flags() & SELL);
+      int rejection = checkOrder(step, step.flags() & SELL);
+      return rejection != 0 ? createResult(rejection, 0) : match(step, step.flags() & SELL);
     }
     for (RestingOrder target : getOpenOrders(step.firm())) {
       if (target.clientOrderId() == step.targetId()) {
+        if (type == OrderType.REPLACE) {
+          if ((step.flags() & OrderFlags.KEEP_QUANTITY) != 0) {
+            step = step.withQuantity(Math.min(step.quantity(), target.quantity()));
+          }
+          int rejection = checkOrder(step, target.side());
+          if (rejection != 0) {
+            return createResult(rejection, 0);
+          }
+        }
         int limit = type == OrderType.REDUCE ? step.quantity() : Integer.MAX_VALUE;
         long removed = takeQuantity(target, limit).quantity();
         StepResult result =
@@ -118,12 +144,35 @@ class ReferenceBook {
     return createResult(ResultCode.UNKNOWN_ORDER, 0);
   }
 
+  private StepResult applyControl(Step step) {
+    int code = controls.applyControl(step, lastStep);
+    ControlKind kind = code == ResultCode.ACCEPTED ? ControlKind.findByCode(step.price()) : null;
+    if (kind == ControlKind.RESET_IDS) {
+      lastIds.remove(step.firm());
+    }
+    return kind != null && kind.cancelsOrders() ? cancelAll(step.firm(), 0) : createResult(code, 0);
+  }
+
+  private int checkOrder(Step step, int side) {
+    List<RestingOrder> makers = getCrossedOrders(side, side == BUY ? Integer.MAX_VALUE : 1);
+    int rejection = controls.checkOrder(step, side, makers, orders, capacity);
+    boolean isPostOnly =
+        step.type() == OrderType.POST_ONLY || (step.flags() & OrderFlags.POST_ONLY) != 0;
+    return rejection == 0 && isPostOnly && !getCrossedOrders(side, step.price()).isEmpty()
+        ? ResultCode.WOULD_CROSS
+        : rejection;
+  }
+
   private StepResult match(Step step, int side) {
     int type = step.type();
     int price = type != OrderType.MARKET ? step.price() : side == BUY ? Integer.MAX_VALUE : 1;
     List<RestingOrder> makers = getCrossedOrders(side, price);
-    if (type == OrderType.POST_ONLY && !makers.isEmpty()) {
-      return createResult(ResultCode.WOULD_CROSS, 0);
+    if (type == OrderType.MARKET && !makers.isEmpty()) {
+      int bestPrice = makers.getFirst().price();
+      makers =
+          makers.stream()
+              .filter(maker -> controls.mayMarketOrderTrade(side, maker.price(), bestPrice))
+              .toList();
     }
     if (type == OrderType.FOK && getTradableQuantity(step, makers) < step.quantity()) {
       return createResult(ResultCode.ACCEPTED, 0);
@@ -135,7 +184,10 @@ class ReferenceBook {
       RestingOrder taken = takeQuantity(maker, isPrevented ? Integer.MAX_VALUE : remaining);
       int kind = isPrevented ? EventBatch.CANCEL : EventBatch.TRADE;
       events.add(new Event(kind, lastStep, step.firm(), step.id(), taken));
-      remaining -= isPrevented ? 0 : taken.quantity();
+      if (!isPrevented) {
+        remaining -= taken.quantity();
+        controls.recordTrade(taken.price());
+      }
       if (remaining == 0) {
         return new StepResult(ResultCode.FILLED, step.quantity(), 0, events);
       }

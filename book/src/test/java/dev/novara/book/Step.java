@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 
@@ -11,6 +12,14 @@ record Step(int firm, int type, int flags, long id, int price, int quantity, lon
 
   static Step createCancel(int firm, long id, long targetId) {
     return new Step(firm, OrderType.CANCEL, 0, id, 0, 0, targetId);
+  }
+
+  static Step createControl(ControlKind kind, int firm, int operand, long value) {
+    return new Step(firm, OrderType.CONTROL, 0, 0, kind.getCode(), operand, value);
+  }
+
+  Step withQuantity(int newQuantity) {
+    return new Step(firm, type, flags, id, price, newQuantity, targetId);
   }
 
   int applyTo(OrderBook book) {

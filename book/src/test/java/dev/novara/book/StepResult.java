@@ -1,6 +1,7 @@
 package dev.novara.book;
 
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.ResultCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,13 +63,15 @@ record StepResult(int code, long detail, int removedPrice, List<Event> events) {
     }
     int traded = completion.maker().price();
     int resting = completion.maker().quantity();
-    if (resting != 0 && traded + resting != step.quantity()) {
+    int quantity =
+        OrderFlags.getOrderQuantity(step.flags(), step.quantity(), (int) (detail >>> 32));
+    if (resting != 0 && traded + resting != quantity) {
       throw new AssertionError(completion + " does not add up to the quantity of " + step);
     }
     int finalCode =
         resting > 0
             ? ResultCode.RESTING
-            : traded > 0 && traded == step.quantity() ? ResultCode.FILLED : ResultCode.ACCEPTED;
+            : traded > 0 && traded == quantity ? ResultCode.FILLED : ResultCode.ACCEPTED;
     return new StepResult(finalCode, detail >>> 32 << 32 | traded, removedPrice, allEvents);
   }
 }

@@ -148,7 +148,8 @@ class RoundPipelineTest {
   void stopsForADisconnectCancelAndStartsAgain() {
     client.send(OrderType.LIMIT, OrderFlags.SELL, 100, 5, 0);
     runCycles(1);
-    sequencer.engine.requestDisconnectCancel(1);
+    sequencer.engine.requestVenueStep(
+        StepBatch.packHeader(1, OrderType.DISCONNECT_CANCEL, 0), 0, 0, 0);
     runCycles(5);
 
     assertThat(book.getRestingOrderCount()).isZero();

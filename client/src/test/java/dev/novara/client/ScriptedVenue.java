@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.ControlBlock;
@@ -144,7 +145,13 @@ final class ScriptedVenue implements AutoCloseable {
     publisher = new EventPublisher(target.files, seat);
     publisher.startEpoch(epoch, lastSurvivingStep + 1);
     monitor =
-        new DisconnectMonitor(target.files, SETTINGS, engine::requestDisconnectCancel, counters);
+        new DisconnectMonitor(
+            target.files,
+            SETTINGS,
+            firm ->
+                engine.requestVenueStep(
+                    StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0), 0, 0, 0),
+            counters);
     engine.activate(epoch);
   }
 

@@ -26,7 +26,11 @@ public enum ControlKind {
   /** Sets a {@link VenueLimit} of the venue, or its default for all firms, in the same way. */
   SET_VENUE_LIMIT(9),
   /** Sets the firm's disconnect timeout to the target field, in ns. 0 ends the registration. */
-  SET_CANCEL_ON_DISCONNECT(10);
+  SET_CANCEL_ON_DISCONNECT(10),
+  /** Revokes the firm's key. The book only stores the step's number. */
+  REVOKE_FIRM_KEY(11),
+  /** Revokes the key of the lane in the quantity field, in the same way. */
+  REVOKE_LANE_KEY(12);
 
   private static final ControlKind[] VALUES = values();
 
@@ -47,7 +51,12 @@ public enum ControlKind {
 
   /** Returns whether the step's firm field names a firm. */
   public boolean hasFirm() {
-    return this != HALT && this != RESUME && this != SET_VENUE_LIMIT;
+    return !isPublic() && this != REVOKE_LANE_KEY;
+  }
+
+  /** Returns whether the step concerns all firms, so that each may see it. */
+  public boolean isPublic() {
+    return this == HALT || this == RESUME || this == SET_VENUE_LIMIT;
   }
 
   /** Returns whether the step removes the firm's resting orders, as a mass cancel does. */

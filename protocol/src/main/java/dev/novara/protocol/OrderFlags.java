@@ -21,4 +21,11 @@ public final class OrderFlags {
   public static final int REPLACE_OPTIONS = POST_ONLY | KEEP_QUANTITY;
 
   private OrderFlags() {}
+
+  /** Returns the quantity of the order that a request with {@code flags} creates. */
+  public static int getOrderQuantity(int flags, int requestedQuantity, int removedQuantity) {
+    return (flags & KEEP_QUANTITY) == 0
+        ? requestedQuantity
+        : Math.min(requestedQuantity, removedQuantity);
+  }
 }

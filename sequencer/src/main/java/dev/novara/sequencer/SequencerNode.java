@@ -5,6 +5,8 @@ import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.ProposerEndpoint;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.publish.DisconnectMonitor;
@@ -77,7 +79,9 @@ public final class SequencerNode {
         new DisconnectMonitor(
             lanes.eventFiles(),
             lanes.control().getSettings(),
-            engine::requestDisconnectCancel,
+            firm ->
+                engine.requestVenueStep(
+                    StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0), 0, 0, 0),
             counters);
     replicationAgent =
         new ReplicationAgent(

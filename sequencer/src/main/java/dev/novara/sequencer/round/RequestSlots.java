@@ -4,6 +4,7 @@ import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.book.VenueControls;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -62,13 +63,13 @@ final class RequestSlots {
       long[] requests,
       long end,
       long[] words,
-      byte[] firmLanes,
+      VenueControls controls,
       long cutoffNanos,
       long commitNanos) {
     requireNonNull(memory);
     requireNonNull(requests);
     requireNonNull(words);
-    requireNonNull(firmLanes);
+    requireNonNull(controls);
     long target = 0;
     for (long offset = 0; offset != end; offset += WORDS) {
       long slot = getSlot(requests, offset);
@@ -89,7 +90,7 @@ final class RequestSlots {
       putLong(words, target + 1, clientOrderId);
       putLong(words, target + 2, memory.getLong(slot + LaneLayout.TARGET_ORDER_ID_OFFSET));
       putLong(words, target + 3, memory.getLong(slot + LaneLayout.PRICE_QUANTITY_OFFSET));
-      int code = validateRequest(header, clientOrderId, firmLanes, LaneSweeper.getLaneIndex(key));
+      int code = validateRequest(header, clientOrderId, controls, LaneSweeper.getLaneIndex(key));
       if (code != 0) {
         putLong(words, target, StepBatch.packHeader(0, OrderType.MALFORMED, 0));
         putLong(words, target + 1, 0);
@@ -138,18 +139,20 @@ final class RequestSlots {
   }
 
   /** Returns 0, or the code of the rejection. */
-  private static int validateRequest(long header, long clientOrderId, byte[] firmLanes, long lane) {
+  private static int validateRequest(
+      long header, long clientOrderId, VenueControls controls, long lane) {
     int type = StepBatch.unpackType(header);
     if (type < OrderType.LIMIT || type > OrderType.MASS_CANCEL) {
       return ResultCode.INVALID_TYPE;
     }
-    if ((StepBatch.unpackFlags(header) & ~OrderFlags.ALL) != 0) {
+    int validFlags = OrderFlags.ALL | (type == OrderType.REPLACE ? OrderFlags.REPLACE_OPTIONS : 0);
+    if ((StepBatch.unpackFlags(header) & ~validFlags) != 0) {
       return ResultCode.INVALID_FLAGS;
     }
     if (clientOrderId < 1) {
       return ResultCode.INVALID_ID;
     }
     int firm = StepBatch.unpackFirm(header);
-    return firm < firmLanes.length && firmLanes[firm] == lane ? 0 : ResultCode.INVALID_FIRM;
+    return controls.getLane(firm) == lane ? 0 : ResultCode.INVALID_FIRM;
   }
 }

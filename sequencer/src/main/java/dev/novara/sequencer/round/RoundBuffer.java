@@ -6,7 +6,6 @@ import dev.novara.book.OrderBook;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
-import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.Objects;
@@ -26,8 +25,6 @@ final class RoundBuffer {
 
   private final StepBatch warmUpSteps = new StepBatch(3);
 
-  private final byte[] firmLanes;
-
   private final long[] appliedCounts;
   private int requestCount;
   private int appliedCount;
@@ -44,11 +41,6 @@ final class RoundBuffer {
     words = new long[capacity * WORDS_PER_STEP];
     requests = new long[capacity * RequestSlots.WORDS];
     results = new long[capacity * OrderBook.WORDS_PER_RESULT];
-    VenueSettings venue = book.getSettings();
-    firmLanes = new byte[venue.firmCount()];
-    for (int firm = 0; firm < firmLanes.length; firm++) {
-      firmLanes[firm] = (byte) venue.getLane(firm);
-    }
   }
 
   /** Selects at most {@code limit} swept requests. It leaves the previous round's words intact. */
@@ -67,7 +59,7 @@ final class RoundBuffer {
     prefetchSink = RequestSlots.loadSlots(memory, requests, end);
     end =
         RequestSlots.copyRequests(
-            memory, requests, end, words, firmLanes, cutoffNanos, commitNanos);
+            memory, requests, end, words, book.getControls(), cutoffNanos, commitNanos);
     requestCount = (int) end / RequestSlots.WORDS;
     appliedCount = 0;
     return selectedCount - requestCount;
@@ -126,14 +118,11 @@ final class RoundBuffer {
   }
 
   /** Makes a step that the venue issues the round's only step, and applies it. */
-  void applyVenueStep(long header) {
-    words[0] = header;
-    words[1] = 0;
-    words[2] = 0;
-    words[3] = 0;
+  void applyVenueStep(long[] stepWords) {
+    System.arraycopy(stepWords, 0, words, 0, WORDS_PER_STEP);
     requestCount = 0;
     appliedCount = 0;
-    book.apply(header, 0, 0, 0);
+    book.apply(words[0], words[1], words[2], words[3]);
   }
 
   /** Undoes a lost round. Its responses must be gone before the next commit reuses their steps. */

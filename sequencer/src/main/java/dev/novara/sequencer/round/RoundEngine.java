@@ -1,13 +1,11 @@
 package dev.novara.sequencer.round;
 
 import dev.novara.book.OrderBook;
-import dev.novara.protocol.OrderType;
-import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RoundCounters.BusyCause;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -15,12 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the active sequencer's rounds: sweep the lanes, admit what fits, match it, and commit with
- * one compare-and-set or roll back. Only {@link #requestDisconnectCancel} may be called from a
- * thread other than the round thread.
+ * one compare-and-set or roll back. Only {@link #requestVenueStep} may be called from a thread
+ * other than the round thread.
  */
 public final class RoundEngine implements Agent {
-  private static final int NO_FIRM = -1;
-
   /** A round that plans to end at its deadline loses too often to one slow cache miss. */
   private static final int RESPONSE_RESERVE_NANOS = 200;
 
@@ -44,7 +40,9 @@ public final class RoundEngine implements Agent {
   private final RoundComponents components;
   private final int boundNanos;
   private final int maxRoundSteps;
-  private final AtomicInteger disconnectedFirm = new AtomicInteger(NO_FIRM);
+
+  /** The words of the open request of {@link #requestVenueStep}. */
+  private final AtomicReference<long @Nullable []> venueStep = new AtomicReference<>();
 
   private @Nullable RoundPipeline pipeline;
   private boolean isOwner;
@@ -123,7 +121,7 @@ public final class RoundEngine implements Agent {
       return false;
     }
     book.getEvents().setCount(0);
-    disconnectedFirm.set(NO_FIRM);
+    venueStep.set(null);
     sweeper.skipToTails();
     isOwner = seatWriter.tryTakeLanes();
     return isOwner;
@@ -147,11 +145,15 @@ public final class RoundEngine implements Agent {
   }
 
   /**
-   * Asks for a step that cancels all orders of {@code firm}. Returns false while an earlier request
-   * is open. An accepted request is applied unless the epoch ends first.
+   * Asks for a step of the venue, which precedes all later requests of the lanes and is alone in
+   * its round. Returns false while an earlier request is open. An accepted request is applied
+   * unless the epoch ends first.
    */
-  public boolean requestDisconnectCancel(int firm) {
-    return disconnectedFirm.compareAndSet(NO_FIRM, firm);
+  public boolean requestVenueStep(
+      long header, long clientOrderId, long targetId, long priceQuantity) {
+    return venueStep.get() == null
+        && venueStep.compareAndSet(
+            null, new long[] {header, clientOrderId, targetId, priceQuantity});
   }
 
   /** Sets what the idle engine runs to keep its code cached. Call it before the thread starts. */
@@ -191,8 +193,9 @@ public final class RoundEngine implements Agent {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       counters.publishNext(sweeper, components.appliedCounts());
     }
-    if (disconnectedFirm.get() != NO_FIRM && getStepAllowance() > 0) {
-      cancelDisconnectedFirm();
+    long[] stepWords = venueStep.get();
+    if (stepWords != null && getStepAllowance() > 0) {
+      runVenueRound(stepWords);
       return 1;
     }
     int pendingCount = sweeper.readTails() ? sweeper.findOpenLanes(decision.getCutoffNanos()) : 0;
@@ -227,7 +230,7 @@ public final class RoundEngine implements Agent {
   }
 
   private int continuePipeline(RoundPipeline runningPipeline) {
-    if (!isOwner || disconnectedFirm.get() != NO_FIRM) {
+    if (!isOwner || venueStep.get() != null) {
       runningPipeline.requestStop();
     }
     int workCount = runningPipeline.continueRounds();
@@ -254,7 +257,7 @@ public final class RoundEngine implements Agent {
   }
 
   private void runRound(long previousSweepNanos, long startNanos, int pendingCount) {
-    int allowance = getStepAllowance();
+    int allowance = venueStep.get() == null ? getStepAllowance() : 0;
     if (allowance <= 0) {
       queueCommittedSteps();
       counters.addBusy(BusyCause.FINALITY, pendingCount);
@@ -391,13 +394,12 @@ public final class RoundEngine implements Agent {
     return 1;
   }
 
-  private void cancelDisconnectedFirm() {
+  private void runVenueRound(long[] stepWords) {
     queueCommittedSteps();
-    buffer.applyVenueStep(
-        StepBatch.packHeader(disconnectedFirm.get(), OrderType.DISCONNECT_CANCEL, 0));
+    buffer.applyVenueStep(stepWords);
     if (commit(Long.MIN_VALUE, 1)) {
       queueCommittedSteps();
-      disconnectedFirm.set(NO_FIRM);
+      venueStep.set(null);
     }
   }
 

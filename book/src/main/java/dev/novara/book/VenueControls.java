@@ -1,0 +1,500 @@
+package dev.novara.book;
+
+import static dev.novara.protocol.OrderFlags.BUY;
+import static dev.novara.protocol.OrderFlags.SELL;
+
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.VenueSettings;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * The state that control steps set, and the checks that it imposes on orders. The rules are in
+ * {@code docs/matching.md}. Applying a control and checking an order take constant time and
+ * allocate nothing.
+ *
+ * <p>The book's thread changes it. Any thread may call the public getters, except those of prices;
+ * it can then see a control that is not committed yet.
+ *
+ * <p>The state is a table of words that start as 0. Snapshots store their indexes:
+ *
+ * <pre>
+ * 8 * firm + 0     1 if a control added the firm    32768 + 0      1 during a halt
+ *          + 1-4   VenueLimit by code, plus 1             + 1-8    VenueLimit by code, plus 1
+ *          + 5     1 if suspended                   32784 + lane   step that revoked its key
+ *          + 6     disconnect timeout in ns
+ *          + 7     step that revoked its key
+ * </pre>
+ */
+public final class VenueControls {
+  /** What {@link #getLane} returns for a firm that does not exist. */
+  public static final int NO_LANE = -1;
+
+  private static final int FIRM_WORDS = 8;
+  private static final int ADDED = 0;
+  private static final int SUSPENDED = 5;
+  private static final int DISCONNECT_TIMEOUT = 6;
+  private static final int KEY_STEP = 7;
+  private static final int VENUE = Limits.MAX_FIRMS * FIRM_WORDS;
+  private static final int HALTED = VENUE;
+  private static final int LANE_KEY_STEPS = VENUE + 16;
+  private static final int STORED_WORDS = LANE_KEY_STEPS + Limits.MAX_LANES;
+
+  // These two follow from the stored words.
+  private static final int ADDED_FIRM_COUNT = STORED_WORDS;
+  private static final int LAST_KEY_STEP = STORED_WORDS + 1;
+
+  private static final int MAX_CHANGES_PER_CONTROL = 2;
+  private static final int BASIS_POINTS = 10_000;
+
+  private final VenueSettings settings;
+  private final AtomicLongArray words = new AtomicLongArray(LAST_KEY_STEP + 1);
+
+  private final int[] undoIndexes = new int[MAX_CHANGES_PER_CONTROL];
+  private final long[] undoValues = new long[MAX_CHANGES_PER_CONTROL];
+  private int undoCount;
+  private int uncommittedControlCount;
+  private int nonZeroWordCount;
+  private long appliedOutcome;
+  private volatile long committedOutcome;
+
+  /** The price of the last trade since {@link VenueLimit#PRICE_BAND_BPS} was set, or 0. */
+  private int lastTradePrice;
+
+  private int committedTradePrice;
+
+  VenueControls(VenueSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Returns false for any number that is not a firm of the cluster file or an added firm. */
+  public boolean hasFirm(int firm) {
+    return firm >= 0
+        && (firm < settings.firmCount()
+            || (firm < Limits.MAX_FIRMS && words.get(firm * FIRM_WORDS + ADDED) != 0));
+  }
+
+  /** Returns the firm's lane, or {@link #NO_LANE}. */
+  public int getLane(int firm) {
+    return hasFirm(firm) ? settings.getLane(firm) : NO_LANE;
+  }
+
+  /** Returns the count of firms, whose numbers can have gaps. */
+  public int getFirmCount() {
+    return settings.firmCount() + (int) words.get(ADDED_FIRM_COUNT);
+  }
+
+  public boolean isHalted() {
+    return words.get(HALTED) != 0;
+  }
+
+  public boolean isSuspended(int firm) {
+    return words.get(firm * FIRM_WORDS + SUSPENDED) != 0;
+  }
+
+  /** Returns whether a halt or a suspension rejects the firm's orders and replaces. */
+  public boolean isBlocked(int firm) {
+    return isHalted() || isSuspended(firm);
+  }
+
+  /** Returns the venue's value as it was set, or {@link VenueLimit#UNSET}. */
+  public long getVenueLimit(VenueLimit limit) {
+    return words.get(VENUE + limit.getCode()) - 1;
+  }
+
+  /** Returns the firm's own value as it was set, or {@link VenueLimit#UNSET}. */
+  public long getFirmLimit(int firm, VenueLimit limit) {
+    return limit.isPerFirm()
+        ? words.get(firm * FIRM_WORDS + limit.getCode()) - 1
+        : VenueLimit.UNSET;
+  }
+
+  /** Returns {@link Integer#MAX_VALUE} if there is no limit. */
+  public int getMaxQuantity(int firm) {
+    return (int) getEffectiveMaximum(firm, VenueLimit.MAX_QUANTITY);
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if there is no limit. */
+  public long getMaxNotional(int firm) {
+    return getEffectiveMaximum(firm, VenueLimit.MAX_NOTIONAL);
+  }
+
+  /** Returns {@link Integer#MAX_VALUE} if there is no limit. */
+  public int getMaxRestingOrders(int firm) {
+    return (int) getEffectiveMaximum(firm, VenueLimit.MAX_RESTING_ORDERS);
+  }
+
+  /** Returns requests per second, or {@link Integer#MAX_VALUE}. The sequencer enforces it. */
+  public int getMaxRequestRate(int firm) {
+    return (int) getEffectiveMaximum(firm, VenueLimit.MAX_REQUEST_RATE);
+  }
+
+  /**
+   * No price from this to {@link #getMaxPrice} is rejected. Both change only in control steps and
+   * in {@link #recordTrade}. The range is empty while a band has had no trade.
+   */
+  public int getMinPrice() {
+    return Math.max(getPriceLimit(SELL), getCertainBandEdge(SELL));
+  }
+
+  public int getMaxPrice() {
+    return Math.min(getPriceLimit(BUY), getCertainBandEdge(BUY));
+  }
+
+  /** Returns the count of resting orders below which no order is rejected with BOOK_FULL. */
+  public int getUnreservedCapacity() {
+    long reservedForOthers = (long) getFirmReserve() * (getFirmCount() - 1);
+    return settings.bookCapacity() - (int) Math.min(getReservedCapacity(), reservedForOthers);
+  }
+
+  /** Returns 0 unless the firm is registered for cancel on disconnect. */
+  public long getDisconnectTimeoutNanos(int firm) {
+    return words.get(firm * FIRM_WORDS + DISCONNECT_TIMEOUT);
+  }
+
+  /** Returns the step that last revoked the firm's key, or 0. */
+  public long getFirmKeyStep(int firm) {
+    return words.get(firm * FIRM_WORDS + KEY_STEP);
+  }
+
+  /** Returns the step that last revoked the lane's key, or 0. */
+  public long getLaneKeyStep(int lane) {
+    return words.get(LANE_KEY_STEPS + lane);
+  }
+
+  /** Returns the last step that revoked any key, or 0. */
+  public long getLastKeyStep() {
+    return words.get(LAST_KEY_STEP);
+  }
+
+  /** Returns the last control step that this instance committed. Snapshots do not store it. */
+  public long getCommittedControlStep() {
+    return committedOutcome >>> Byte.SIZE;
+  }
+
+  /** Returns ACCEPTED or the rejection of {@link #getCommittedControlStep}. */
+  public int getCommittedControlResult() {
+    return (int) committedOutcome & 0xFF;
+  }
+
+  /** Returns whether every word has its initial value, so that {@link #checkOrder} passes all. */
+  boolean isInitial() {
+    return nonZeroWordCount == 0;
+  }
+
+  /**
+   * Applies the control step number {@code step}, and returns ACCEPTED or a rejection. After
+   * ACCEPTED the book does its part: {@link ControlKind#cancelsOrders}, and the reset of the id.
+   */
+  int applyControl(long step, int firm, int kindCode, int operand, long value) {
+    undoCount = 0;
+    uncommittedControlCount++;
+    ControlKind kind = ControlKind.findByCode(kindCode);
+    int resultCode;
+    if (kind == null) {
+      resultCode = ResultCode.INVALID_TYPE;
+    } else if (kind.hasFirm() && kind != ControlKind.ADD_FIRM && !hasFirm(firm)) {
+      resultCode = ResultCode.INVALID_FIRM;
+    } else {
+      resultCode = changeState(step, firm, kind, operand, value);
+    }
+    appliedOutcome = step << Byte.SIZE | resultCode;
+    return resultCode;
+  }
+
+  /**
+   * Returns 0, or the rejection of a new order or a replace whose price and quantity are positive.
+   *
+   * @param price is ignored for a market order
+   * @param oppositePrice the best price of the other side, or 0 if that side is empty
+   */
+  int checkOrder(
+      int firm,
+      int type,
+      int side,
+      int price,
+      int quantity,
+      int oppositePrice,
+      int firmOrderCount,
+      int bookOrderCount) {
+    if (isBlocked(firm)) {
+      return isHalted() ? ResultCode.HALTED : ResultCode.FIRM_SUSPENDED;
+    }
+    if (quantity > getMaxQuantity(firm)) {
+      return ResultCode.QUANTITY_LIMIT;
+    }
+    boolean isMarket = type == OrderType.MARKET;
+    if ((long) (isMarket ? oppositePrice : price) * quantity > getMaxNotional(firm)) {
+      return ResultCode.NOTIONAL_LIMIT;
+    }
+    if (isMarket
+        ? oppositePrice != 0
+            && isBeyond(side, oppositePrice, getMarketLimitPrice(side, oppositePrice))
+        : isOutsideBand(side, price, oppositePrice)) {
+      return ResultCode.PRICE_BAND;
+    }
+    if (type != OrderType.LIMIT && type != OrderType.POST_ONLY) {
+      return 0;
+    }
+    // An order that would trade is checked too: its remainder could take its maker's capacity.
+    if (firmOrderCount >= getMaxRestingOrders(firm)) {
+      return ResultCode.RESTING_ORDER_LIMIT;
+    }
+    return getReservedCapacity() > 0
+            && bookOrderCount >= getUnreservedCapacity()
+            && firmOrderCount >= getFirmReserve()
+        ? ResultCode.BOOK_FULL
+        : 0;
+  }
+
+  /** Returns the worst price at which a market order may trade. */
+  int getMarketLimitPrice(int side, int oppositePrice) {
+    int edge = getBandEdge(side, lastTradePrice != 0 ? lastTradePrice : oppositePrice);
+    return isBeyond(side, edge, getPriceLimit(side)) ? getPriceLimit(side) : edge;
+  }
+
+  /** The book calls it for the last trade of each step at least. */
+  void recordTrade(int price) {
+    if (getVenueLimit(VenueLimit.PRICE_BAND_BPS) > 0) {
+      lastTradePrice = price;
+    }
+  }
+
+  void commit() {
+    committedTradePrice = lastTradePrice;
+    if (uncommittedControlCount > 0) {
+      uncommittedControlCount = 0;
+      undoCount = 0;
+      committedOutcome = appliedOutcome;
+    }
+  }
+
+  /** Reverts the trades and the one control since the last commit. */
+  void rollback() {
+    if (uncommittedControlCount > 1) {
+      throw new IllegalStateException(
+          "cannot roll back a round of " + uncommittedControlCount + " control steps");
+    }
+    for (; undoCount > 0; undoCount--) {
+      storeWord(undoIndexes[undoCount - 1], undoValues[undoCount - 1]);
+    }
+    uncommittedControlCount = 0;
+    lastTradePrice = committedTradePrice;
+  }
+
+  void reset() {
+    for (int index = 0; nonZeroWordCount > 0; index++) {
+      storeWord(index, 0);
+    }
+    undoCount = 0;
+    uncommittedControlCount = 0;
+    committedOutcome = 0;
+    lastTradePrice = 0;
+    committedTradePrice = 0;
+  }
+
+  /** Returns 0 for the initial state. */
+  long computeHash() {
+    long hash = lastTradePrice;
+    for (int index = findNextWord(0); index < STORED_WORDS; index = findNextWord(index + 1)) {
+      hash = ((hash ^ hash >>> 29) + index + 1) * 0x9E3779B97F4A7C15L + words.get(index);
+    }
+    return hash;
+  }
+
+  /**
+   * Writes an int index and a long value for each word that is not 0, by ascending index, then the
+   * int -1 and the int last trade price.
+   */
+  void write(DataOutput output) throws IOException {
+    for (int index = findNextWord(0); index < STORED_WORDS; index = findNextWord(index + 1)) {
+      output.writeInt(index);
+      output.writeLong(words.get(index));
+    }
+    output.writeInt(-1);
+    output.writeInt(lastTradePrice);
+  }
+
+  /** Reads what {@link #write} wrote. The state must be the initial one. */
+  void read(DataInput input) throws IOException {
+    int previousIndex = -1;
+    for (int index = input.readInt(); index != -1; index = input.readInt()) {
+      long value = input.readLong();
+      if (index <= previousIndex || !isValidWord(index, value)) {
+        throw new NovaraException(
+            "invalid book snapshot: control word " + index + " has the value " + value);
+      }
+      storeWord(index, value);
+      if (index < VENUE && index % FIRM_WORDS == ADDED) {
+        storeWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
+      } else if (index < VENUE ? index % FIRM_WORDS == KEY_STEP : index >= LANE_KEY_STEPS) {
+        storeWord(LAST_KEY_STEP, Math.max(getLastKeyStep(), value));
+      }
+      previousIndex = index;
+    }
+    int price = input.readInt();
+    recordTrade(Math.max(price, 0));
+    if (lastTradePrice != price) {
+      throw new NovaraException("invalid book snapshot: the last trade price is " + price);
+    }
+    commit();
+  }
+
+  private int changeState(long step, int firm, ControlKind kind, int operand, long value) {
+    int firmIndex = firm * FIRM_WORDS;
+    return switch (kind) {
+      case HALT -> setWord(HALTED, 1);
+      case RESUME -> setWord(HALTED, 0);
+      case ADD_FIRM -> addFirm(firm);
+      case SUSPEND_FIRM -> setWord(firmIndex + SUSPENDED, 1);
+      case RESUME_FIRM -> setWord(firmIndex + SUSPENDED, 0);
+      case CANCEL_ALL, RESET_IDS -> ResultCode.ACCEPTED;
+      case SET_FIRM_LIMIT -> setLimit(firmIndex, operand, value);
+      case SET_VENUE_LIMIT -> setLimit(VENUE, operand, value);
+      case SET_CANCEL_ON_DISCONNECT ->
+          value < 0 ? ResultCode.INVALID_QUANTITY : setWord(firmIndex + DISCONNECT_TIMEOUT, value);
+      case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, step);
+      case REVOKE_LANE_KEY ->
+          operand < 0 || operand >= settings.laneCount()
+              ? ResultCode.INVALID_QUANTITY
+              : revokeKey(LANE_KEY_STEPS + operand, step);
+    };
+  }
+
+  /** Accepts an existing firm, so that a command can be repeated after a failover. */
+  private int addFirm(int firm) {
+    if (hasFirm(firm)) {
+      return ResultCode.ACCEPTED;
+    }
+    setWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
+    return setWord(firm * FIRM_WORDS + ADDED, 1);
+  }
+
+  private int setLimit(int firstIndex, int limitCode, long value) {
+    if (!isValidLimit(firstIndex, limitCode, value)) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    if (limitCode == VenueLimit.PRICE_BAND_BPS.getCode()) {
+      lastTradePrice = 0;
+    }
+    return setWord(firstIndex + limitCode, value + 1);
+  }
+
+  private int revokeKey(int index, long step) {
+    setWord(LAST_KEY_STEP, step);
+    return setWord(index, step);
+  }
+
+  /** Changes a word with undo, and returns ACCEPTED. */
+  private int setWord(int index, long value) {
+    undoIndexes[undoCount] = index;
+    undoValues[undoCount++] = words.get(index);
+    storeWord(index, value);
+    return ResultCode.ACCEPTED;
+  }
+
+  private void storeWord(int index, long value) {
+    nonZeroWordCount += (value != 0 ? 1 : 0) - (words.get(index) != 0 ? 1 : 0);
+    words.setRelease(index, value);
+  }
+
+  /** Returns the first index from {@code index} on whose word is not 0, or STORED_WORDS. */
+  private int findNextWord(int index) {
+    while (index < STORED_WORDS && words.getPlain(index) == 0) {
+      index++;
+    }
+    return index;
+  }
+
+  private static boolean isValidLimit(int firstIndex, int limitCode, long value) {
+    VenueLimit limit = VenueLimit.findByCode(limitCode);
+    return limit != null
+        && (firstIndex == VENUE || limit.isPerFirm())
+        && value >= VenueLimit.UNSET
+        && value <= limit.getMaxValue();
+  }
+
+  private boolean isValidWord(int index, long value) {
+    if (value == 0) {
+      return false;
+    }
+    if (index >= LANE_KEY_STEPS) {
+      return index - LANE_KEY_STEPS < settings.laneCount() && value > 0;
+    }
+    if (index >= VENUE) {
+      return index == HALTED ? value == 1 : isValidLimit(VENUE, index - VENUE, value - 1);
+    }
+    int field = index % FIRM_WORDS;
+    boolean exists = hasFirm(index / FIRM_WORDS);
+    return switch (field) {
+      case ADDED -> !exists && value == 1;
+      case SUSPENDED -> exists && value == 1;
+      case DISCONNECT_TIMEOUT, KEY_STEP -> exists && value > 0;
+      default -> exists && isValidLimit(index - field, field, value - 1);
+    };
+  }
+
+  private long getEffectiveMaximum(int firm, VenueLimit limit) {
+    long firmValue = getFirmLimit(firm, limit);
+    long value = firmValue == VenueLimit.UNSET ? getVenueLimit(limit) : firmValue;
+    return value > VenueLimit.NONE ? value : limit.getMaxValue();
+  }
+
+  private int getReservedCapacity() {
+    long percent = Math.max(getVenueLimit(VenueLimit.BOOK_RESERVE_PERCENT), 0);
+    return (int) Math.ceilDiv(settings.bookCapacity() * percent, 100);
+  }
+
+  /** Returns the count of resting orders that a firm may have however many the others have. */
+  private int getFirmReserve() {
+    return Math.max(getReservedCapacity() / getFirmCount(), 1);
+  }
+
+  /** The band follows the other side's best price, so that an old trade cannot block the venue. */
+  private boolean isOutsideBand(int side, int price, int oppositePrice) {
+    return price < getPriceLimit(SELL)
+        || price > getPriceLimit(BUY)
+        || (isBeyond(side, price, getBandEdge(side, oppositePrice))
+            && isBeyond(side, price, getCertainBandEdge(side)));
+  }
+
+  /** Returns MAX_PRICE for a buy and MIN_PRICE for a sell. */
+  private int getPriceLimit(int side) {
+    long value = getVenueLimit(side == BUY ? VenueLimit.MAX_PRICE : VenueLimit.MIN_PRICE);
+    return value > VenueLimit.NONE ? (int) value : getExtremePrice(side);
+  }
+
+  /** Returns the most aggressive price that the band admits whatever the other side's price is. */
+  private int getCertainBandEdge(int side) {
+    if (lastTradePrice == 0 && getVenueLimit(VenueLimit.PRICE_BAND_BPS) > 0) {
+      return getExtremePrice(side ^ SELL);
+    }
+    return getBandEdge(side, lastTradePrice);
+  }
+
+  /** Returns the most aggressive price within the band around {@code price}, which can be 0. */
+  private int getBandEdge(int side, int price) {
+    long widthBps = getVenueLimit(VenueLimit.PRICE_BAND_BPS);
+    if (widthBps <= VenueLimit.NONE || price == 0) {
+      return getExtremePrice(side);
+    }
+    long width = Math.ceilDiv(price * widthBps, BASIS_POINTS);
+    return Math.clamp(side == BUY ? price + width : price - width, 1, Integer.MAX_VALUE);
+  }
+
+  private static int getExtremePrice(int side) {
+    return side == BUY ? Integer.MAX_VALUE : 1;
+  }
+
+  /** Returns whether {@code price} is more aggressive than {@code limitPrice} on {@code side}. */
+  private static boolean isBeyond(int side, int price, int limitPrice) {
+    return side == BUY ? price > limitPrice : price < limitPrice;
+  }
+}

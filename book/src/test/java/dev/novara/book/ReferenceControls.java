@@ -1,0 +1,170 @@
+package dev.novara.book;
+
+import static dev.novara.protocol.OrderFlags.BUY;
+
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.VenueLimit;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The control rules of {@code docs/matching.md} on sets and maps. */
+final class ReferenceControls {
+  static final int LANE_COUNT = 2;
+
+  private static final int VENUE = -1;
+
+  private record LimitKey(int firm, VenueLimit limit) {}
+
+  final Set<Integer> firms = new HashSet<>();
+  final Map<Integer, Long> disconnectTimeouts = new HashMap<>();
+  final Map<Integer, Long> firmKeySteps = new HashMap<>();
+  final Map<Integer, Long> laneKeySteps = new HashMap<>();
+  private final Set<Integer> suspendedFirms = new HashSet<>();
+  private final Map<LimitKey, Long> limits = new HashMap<>();
+  private boolean isHalted;
+  private int lastTradePrice;
+
+  ReferenceControls() {
+    IntStream.range(0, RandomSteps.FIRM_COUNT).forEach(firms::add);
+  }
+
+  ReferenceControls copy() {
+    var copy = new ReferenceControls();
+    copy.firms.addAll(firms);
+    copy.disconnectTimeouts.putAll(disconnectTimeouts);
+    copy.firmKeySteps.putAll(firmKeySteps);
+    copy.laneKeySteps.putAll(laneKeySteps);
+    copy.suspendedFirms.addAll(suspendedFirms);
+    copy.limits.putAll(limits);
+    copy.isHalted = isHalted;
+    copy.lastTradePrice = lastTradePrice;
+    return copy;
+  }
+
+  int applyControl(Step step, long stepNumber) {
+    ControlKind kind = ControlKind.findByCode(step.price());
+    if (kind == null) {
+      return ResultCode.INVALID_TYPE;
+    }
+    if (kind.hasFirm() && kind != ControlKind.ADD_FIRM && !firms.contains(step.firm())) {
+      return ResultCode.INVALID_FIRM;
+    }
+    if (!hasValidOperands(kind, step)) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    switch (kind) {
+      case HALT, RESUME -> isHalted = kind == ControlKind.HALT;
+      case ADD_FIRM -> firms.add(step.firm());
+      case SUSPEND_FIRM -> suspendedFirms.add(step.firm());
+      case RESUME_FIRM -> suspendedFirms.remove(step.firm());
+      case CANCEL_ALL, RESET_IDS -> {}
+      case SET_FIRM_LIMIT -> setLimit(step.firm(), step);
+      case SET_VENUE_LIMIT -> setLimit(VENUE, step);
+      case SET_CANCEL_ON_DISCONNECT -> disconnectTimeouts.put(step.firm(), step.targetId());
+      case REVOKE_FIRM_KEY -> firmKeySteps.put(step.firm(), stepNumber);
+      case REVOKE_LANE_KEY -> laneKeySteps.put(step.quantity(), stepNumber);
+    }
+    return ResultCode.ACCEPTED;
+  }
+
+  void recordTrade(int price) {
+    lastTradePrice = price;
+  }
+
+  /** Returns 0 or the rejection. {@code makers} are all orders of the other side, best first. */
+  int checkOrder(
+      Step step, int side, List<RestingOrder> makers, List<RestingOrder> orders, int capacity) {
+    int firm = step.firm();
+    boolean isMarket = step.type() == OrderType.MARKET;
+    long bestPrice = makers.isEmpty() ? 0 : makers.getFirst().price();
+    if (isHalted) {
+      return ResultCode.HALTED;
+    }
+    if (suspendedFirms.contains(firm)) {
+      return ResultCode.FIRM_SUSPENDED;
+    }
+    if (step.quantity() > getMaximum(firm, VenueLimit.MAX_QUANTITY)) {
+      return ResultCode.QUANTITY_LIMIT;
+    }
+    if ((isMarket ? bestPrice : step.price()) * step.quantity()
+        > getMaximum(firm, VenueLimit.MAX_NOTIONAL)) {
+      return ResultCode.NOTIONAL_LIMIT;
+    }
+    if (isMarket
+        ? bestPrice != 0 && !mayMarketOrderTrade(side, bestPrice, bestPrice)
+        : !isValidPrice(side, step.price(), bestPrice)) {
+      return ResultCode.PRICE_BAND;
+    }
+    if (step.type() != OrderType.LIMIT && step.type() != OrderType.POST_ONLY) {
+      return 0;
+    }
+    long ownCount = orders.stream().filter(order -> order.firm() == firm).count();
+    if (ownCount >= getMaximum(firm, VenueLimit.MAX_RESTING_ORDERS)) {
+      return ResultCode.RESTING_ORDER_LIMIT;
+    }
+    long reserve = (capacity * getValue(VENUE, VenueLimit.BOOK_RESERVE_PERCENT) + 99) / 100;
+    long share = Math.max(1, reserve / firms.size());
+    long othersReserve = Math.min(reserve, share * (firms.size() - 1));
+    boolean isFull = reserve > 0 && ownCount >= share && capacity - orders.size() <= othersReserve;
+    return isFull ? ResultCode.BOOK_FULL : 0;
+  }
+
+  boolean mayMarketOrderTrade(int side, long price, long bestPrice) {
+    return isInBand(side, price, lastTradePrice == 0 ? bestPrice : lastTradePrice)
+        && (side == BUY
+            ? price <= getMaximum(VENUE, VenueLimit.MAX_PRICE)
+            : price >= getValue(VENUE, VenueLimit.MIN_PRICE));
+  }
+
+  long getMaximum(int firm, VenueLimit limit) {
+    return getValue(firm, limit) == 0 ? limit.getMaxValue() : getValue(firm, limit);
+  }
+
+  private boolean isValidPrice(int side, long price, long bestPrice) {
+    return price >= getValue(VENUE, VenueLimit.MIN_PRICE)
+        && price <= getMaximum(VENUE, VenueLimit.MAX_PRICE)
+        && (bestPrice == 0
+            || isInBand(side, price, bestPrice)
+            || (lastTradePrice != 0 && isInBand(side, price, lastTradePrice)));
+  }
+
+  private boolean isInBand(int side, long price, long centerPrice) {
+    long widthBps = getValue(VENUE, VenueLimit.PRICE_BAND_BPS);
+    long distance = side == BUY ? price - centerPrice : centerPrice - price;
+    return widthBps == 0 || (distance - 1) * 10_000 < centerPrice * widthBps;
+  }
+
+  private long getValue(int firm, VenueLimit limit) {
+    return limits.getOrDefault(
+        new LimitKey(firm, limit), limits.getOrDefault(new LimitKey(VENUE, limit), 0L));
+  }
+
+  private void setLimit(int firm, Step step) {
+    var key = new LimitKey(firm, VenueLimit.findByCode(step.quantity()));
+    limits.put(key, step.targetId());
+    limits.remove(key, VenueLimit.UNSET);
+    if (key.limit() == VenueLimit.PRICE_BAND_BPS) {
+      lastTradePrice = 0;
+    }
+  }
+
+  private static boolean hasValidOperands(ControlKind kind, Step step) {
+    VenueLimit limit = VenueLimit.findByCode(step.quantity());
+    return switch (kind) {
+      case SET_FIRM_LIMIT, SET_VENUE_LIMIT ->
+          limit != null
+              && (limit.isPerFirm() || kind == ControlKind.SET_VENUE_LIMIT)
+              && step.targetId() >= -1
+              && step.targetId() <= limit.getMaxValue();
+      case SET_CANCEL_ON_DISCONNECT -> step.targetId() >= 0;
+      case REVOKE_LANE_KEY -> step.quantity() >= 0 && step.quantity() < LANE_COUNT;
+      default -> true;
+    };
+  }
+}
