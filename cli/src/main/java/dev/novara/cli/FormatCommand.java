@@ -3,6 +3,7 @@ package dev.novara.cli;
 import dev.novara.cli.config.Members;
 import dev.novara.cli.config.Role;
 import dev.novara.cli.launch.ClusterFormatter;
+import dev.novara.cli.launch.TestingMarker;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
@@ -39,18 +40,29 @@ final class FormatCommand implements Callable<Integer> {
               + " It is refused if a running replica has taken part in an election.")
   private List<Integer> replicaIndexes = new ArrayList<>();
 
+  @Option(
+      names = "--testing",
+      description =
+          "Marks the new keys as those of a test cluster, on which 'bench --config' may trade.")
+  private boolean isForTesting;
+
   @Override
   public Integer call() {
     ClusterConfig config = configOption.readConfig();
     if (!createsKeys && replicaIndexes.isEmpty()) {
       ClusterFormatter.formatCluster(config);
+      markIfForTesting(config);
       System.out.println(
           "Created the keys in " + config.keyDirectory() + " and five replica directories.");
       return 0;
     }
+    if (isForTesting && !createsKeys) {
+      throw new NovaraException("--testing marks new keys, so with --replica it needs --keys");
+    }
     replicaIndexes.forEach(index -> Members.getMember(config, Role.REPLICA, index));
     if (createsKeys) {
       ClusterFormatter.createKeys(config);
+      markIfForTesting(config);
       System.out.println("Created the keys in " + config.keyDirectory() + ".");
     }
     for (int index : replicaIndexes) {
@@ -60,6 +72,12 @@ final class FormatCommand implements Callable<Integer> {
       System.out.println("Created " + config.replicas().get(index).directory() + ".");
     }
     return 0;
+  }
+
+  private void markIfForTesting(ClusterConfig config) {
+    if (isForTesting) {
+      TestingMarker.create(config);
+    }
   }
 
   /** A formatted replica votes at once, which is safe only if it has never made a promise. */

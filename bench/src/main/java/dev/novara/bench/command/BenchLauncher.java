@@ -136,6 +136,9 @@ final class BenchLauncher {
                 () ->
                     new NovaraException(
                         "no sequencer of " + configFile + " is running on this host"));
+    if (!options.isTradingAllowed) {
+      LiveVenueCheck.checkCluster(configFile, config);
+    }
     if (countersByName.values().stream()
         .noneMatch(counters -> counters.getValue(CounterNames.ACTIVE) == 1)) {
       progress.accept(

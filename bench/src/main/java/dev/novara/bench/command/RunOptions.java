@@ -28,6 +28,12 @@ final class RunOptions {
   @Nullable Path configFile;
 
   @Option(
+      names = "--allow-trading",
+      description =
+          "With --config, trade even on a cluster that has traded or was not created for testing.")
+  boolean isTradingAllowed;
+
+  @Option(
       names = "--fault",
       paramLabel = "SPEC",
       description = "ACTION:TARGET@START_MS[+DURATION_MS], as in kill:sequencer@2000. Repeatable.")

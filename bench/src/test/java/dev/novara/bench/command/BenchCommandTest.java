@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.novara.cli.CommandResult;
+import dev.novara.cli.config.ClusterFile;
+import dev.novara.cli.config.ClusterFileWriter;
 import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Role;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.LocalCluster;
 import dev.novara.cli.launch.LocalClusterOptions;
+import dev.novara.cli.launch.TestingMarker;
+import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
 import java.io.IOException;
@@ -113,9 +117,13 @@ class BenchCommandTest {
       String configOption = "--config=" + cluster.getConfigFile();
       assertThat(runBenchmark(configOption).get("final_depth").asInt()).isBetween(1500, 2500);
 
+      long finalStep = getFinalStep(cluster);
+      runCommand(configOption).assertUserError("has traded", "--allow-trading");
+      assertThat(getFinalStep(cluster)).isEqualTo(finalStep);
+
       // Without all five logs on this host, the check reads the feed.
       cluster.kill(new Member(Role.REPLICA, 4));
-      JsonNode report = runBenchmark(configOption);
+      JsonNode report = runBenchmark(configOption, "--allow-trading");
 
       assertThat(report.get("notes").toString()).contains("through its feed");
       assertThat(report.get("rejected_share").asDouble()).isLessThan(0.1);
@@ -124,10 +132,40 @@ class BenchCommandTest {
   }
 
   @Test
+  void aClusterThatWasNotCreatedForTestingIsRefused() throws IOException {
+    Path venueFile = createClusterFile("venue");
+    CommandResult.runNovara("format", "--config", venueFile).assertSuccess();
+    try (LocalCluster cluster = LocalCluster.start(venueFile, directory.resolve("logs"))) {
+      runCommand("--config=" + venueFile)
+          .assertUserError("not created for testing", "--allow-trading");
+      assertThat(getFinalStep(cluster)).isZero();
+    }
+
+    Path testFile = createClusterFile("test");
+    CommandResult.runNovara("format", "--config", testFile, "--testing").assertSuccess();
+    assertThat(TestingMarker.exists(ClusterFile.read(testFile))).isTrue();
+  }
+
+  @Test
   void aRunThatCannotWorkIsRefusedBeforeAnyProcessStarts() {
     runCommand("--fault=kill:replica0@300").assertUserError("starts after the phases");
     runCommand("--json=" + directory.resolve("absent/report.json")).assertUserError("cannot write");
     runCommand("--rate-scale=0").assertUserError("--rate-scale must be above 0");
+  }
+
+  private Path createClusterFile(String name) throws IOException {
+    Path file = Files.createDirectory(directory.resolve(name)).resolve("cluster.toml");
+    var options =
+        new LocalClusterOptions(new VenueSettings(4, 10, 10_000), CpuLayout.createSleeping());
+    ClusterFileWriter.write(
+        file, options.createConfig(file.resolveSibling("data"), file.resolveSibling("memory")));
+    return file;
+  }
+
+  private static long getFinalStep(LocalCluster cluster) {
+    try (FeedQueries queries = ReplicaProbe.createQueries(cluster.getConfig())) {
+      return queries.getFinalStep();
+    }
   }
 
   private JsonNode runBenchmark(String... options) throws IOException {

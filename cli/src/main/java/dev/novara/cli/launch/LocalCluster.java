@@ -82,6 +82,7 @@ public final class LocalCluster implements AutoCloseable {
               options.getLayout().spareCpus(),
               options.getServerCommands());
       ClusterFormatter.formatCluster(cluster.config);
+      TestingMarker.create(cluster.config);
       cluster.startAll();
       return cluster;
     } catch (RuntimeException exception) {
