@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="1" byteOrder="littleEndian">
+                   id="1" version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -28,10 +28,14 @@
     </enum>
   </types>
 
-  <!-- Replica to sequencer -->
+  <!-- In both directions -->
   <sbe:message name="HistoryUpdate" id="1">
-    <data name="history" id="1" type="varBytes"/>
+    <field name="keptCount" id="1" type="int32"/>
+    <field name="last" id="2" type="Flag"/>
+    <data name="entries" id="3" type="varBytes"/>
   </sbe:message>
+
+  <!-- Replica to sequencer -->
   <sbe:message name="ReplicaStatus" id="2">
     <field name="bootId" id="1" type="int64"/>
     <field name="lastBlockIndex" id="2" type="int64"/>
@@ -77,7 +81,6 @@
   </sbe:message>
   <sbe:message name="Join" id="12">
     <field name="epoch" id="1" type="int32"/>
-    <data name="history" id="2" type="varBytes"/>
   </sbe:message>
   <sbe:message name="Append" id="13">
     <field name="finalBlockIndex" id="1" type="int64"/>
@@ -111,8 +114,7 @@
   <sbe:message name="SnapshotChunk" id="23">
     <field name="requestId" id="1" type="int64"/>
     <field name="last" id="2" type="Flag"/>
-    <data name="prefix" id="3" type="varBytes"/>
-    <data name="content" id="4" type="varBytes"/>
+    <data name="bytes" id="3" type="varBytes"/>
   </sbe:message>
 
   <!-- Operator to replica, and from there to the active sequencer -->

@@ -4,7 +4,6 @@ import dev.novara.consensus.codec.FetchMode;
 import dev.novara.consensus.codec.FetchResponseDecoder;
 import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
-import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;
@@ -129,9 +128,7 @@ final class LogFetcher {
       listener.onFetchEnded(0, nowNanos);
       return;
     }
-    reader.beginData();
-    LogPosition position = reader.readPosition();
-    EpochHistory history = reader.readHistory();
+
     reader.beginData();
     snapshotChunks.add(reader.readBytes());
     if (snapshotChunk.lastRaw() == Flag.FALSE.value()) {
@@ -140,7 +137,7 @@ final class LogFetcher {
       writer.sendTo(connection);
       return;
     }
-    var snapshot = new BookSnapshot(position, history, List.copyOf(snapshotChunks));
+    BookSnapshot snapshot = BookSnapshot.decode(snapshotChunks);
     cancel();
     listener.onFetchEnded(listener.onFetchedSnapshot(snapshot) ? LogPosition.BYTES : 0, nowNanos);
   }

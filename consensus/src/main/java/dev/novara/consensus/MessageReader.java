@@ -9,7 +9,7 @@ import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
-import dev.novara.protocol.block.LogPosition;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
@@ -63,14 +63,8 @@ public final class MessageReader {
     return dataEnd - position;
   }
 
-  LogPosition readPosition() {
-    checkAvailable(position, LogPosition.BYTES, dataEnd);
-    position += LogPosition.BYTES;
-    return LogPosition.decode(frame, position - LogPosition.BYTES);
-  }
-
-  EpochHistory readHistory() {
-    return EpochHistory.decode(frame, position, getRemainingDataBytes());
+  List<EpochHistory.Entry> readHistoryEntries() {
+    return EpochHistory.decodeEntries(frame, position, getRemainingDataBytes());
   }
 
   byte[] readBytes() {

@@ -22,8 +22,8 @@ import dev.novara.consensus.codec.SnapshotRequestEncoder;
 import dev.novara.consensus.codec.VoteEncoder;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.block.BlockHeader;
-import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -72,10 +72,10 @@ public final class MessageWriter {
     return value ? Flag.TRUE : Flag.FALSE;
   }
 
-  void writeHistoryUpdate(EpochHistory history) {
-    begin(historyUpdate);
+  void writeHistoryUpdate(int keptCount, List<EpochHistory.Entry> entries, boolean isLast) {
+    begin(historyUpdate).keptCount(keptCount).last(toFlag(isLast));
     beginData();
-    addHistory(history);
+    extendData(EpochHistory.encodeEntries(entries, buffer, length));
   }
 
   ReplicaStatusEncoder beginReplicaStatus() {
@@ -102,10 +102,8 @@ public final class MessageWriter {
     return begin(confirmRequest);
   }
 
-  void writeJoin(int epoch, EpochHistory history) {
-    begin(join).epoch(epoch);
-    beginData();
-    addHistory(history);
+  JoinEncoder beginJoin() {
+    return begin(join);
   }
 
   /** Begins a message whose data is the blocks that are added next. */
@@ -137,14 +135,11 @@ public final class MessageWriter {
     return begin(snapshotRequest);
   }
 
-  /** Begins a message whose content is the bytes that are added next. */
-  public void beginSnapshotChunk(
-      long requestId, boolean isLast, LogPosition position, EpochHistory history) {
+  /**
+   * Begins a message whose data is the bytes that are added next. See {@link BookSnapshot#decode}.
+   */
+  public void beginSnapshotChunk(long requestId, boolean isLast) {
     begin(snapshotChunk).requestId(requestId).last(toFlag(isLast));
-    beginData();
-    position.encode(buffer, length);
-    extendData(LogPosition.BYTES);
-    addHistory(history);
     beginData();
   }
 
@@ -200,10 +195,6 @@ public final class MessageWriter {
     length += LENGTH_BYTES;
     dataOffset = length;
     extendData(0);
-  }
-
-  private void addHistory(EpochHistory history) {
-    extendData(history.encode(buffer, length));
   }
 
   private void extendData(int byteCount) {

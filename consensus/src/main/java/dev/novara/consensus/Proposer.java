@@ -148,6 +148,10 @@ public final class Proposer {
 
   private void runStandby() {
     follower.doWork(cycleNanos);
+    for (ReplicaSession session : sessions) {
+      // After an election, only the new entries then remain to be sent.
+      session.sendHistory(tail.getHistory(), writer);
+    }
     boolean isLagging = log.getFinalStep() - tail.getLastStep() > settings.getMaxUnfinalizedSteps();
     if (candidacy.isElectionDue(cycleNanos, isLagging, acceptsDataLoss)
         && !isRetired

@@ -1,7 +1,6 @@
 package dev.novara.consensus;
 
 import dev.novara.consensus.codec.Flag;
-import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.protocol.EpochHistory;
@@ -17,10 +16,12 @@ public final class ReplicaSession {
   private final ConsensusSettings settings;
   private final int replicaIndex;
   private final Network network;
-  private final HistoryUpdateDecoder historyUpdate = new HistoryUpdateDecoder();
+
   private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
 
   private @Nullable Connection connection;
+  private @Nullable HistorySender historySender;
+  private HistoryReceiver historyReceiver = new HistoryReceiver();
   private boolean hasStatus;
   private long heardNanos;
   private long connectNanos;
@@ -51,6 +52,8 @@ public final class ReplicaSession {
         connection =
             network.connect(
                 settings.replicaAddresses().get(replicaIndex), Principal.ofReplica(replicaIndex));
+        historySender = new HistorySender(connection, settings.getBatchBytes());
+        historyReceiver = new HistoryReceiver();
       }
     } else if (nowNanos - heardNanos > settings.getConnectionTimeoutNanos()) {
       disconnect(nowNanos);
@@ -83,9 +86,12 @@ public final class ReplicaSession {
   }
 
   void onHistoryUpdate(MessageReader reader) {
-    reader.readFields(historyUpdate);
-    reader.beginData();
-    history = reader.readHistory();
+    historyReceiver.onHistoryUpdate(reader);
+  }
+
+  /** Returns true once the replica has been sent all of {@code ownHistory} on this connection. */
+  boolean sendHistory(EpochHistory ownHistory, MessageWriter writer) {
+    return hasStatus && historySender != null && historySender.sendHistory(ownHistory, writer);
   }
 
   void onStatus(MessageReader reader) {
@@ -105,6 +111,7 @@ public final class ReplicaSession {
                   venue.bookCapacity()));
     }
     hasStatus = true;
+    history = historyReceiver.getHistory();
     retryDelayNanos = settings.getHeartbeatIntervalNanos();
     state = MessageReader.toReplicaState(status.stateRaw());
     promisedEpoch = status.promisedEpoch();

@@ -176,9 +176,9 @@ final class Replicator {
     for (int index = 0; index < streams.length; index++) {
       Stream stream = getCurrentStream(index);
       Connection connection = sessions[index].getConnection();
-      if (stream == null && connection != null) {
+      if (stream == null && connection != null && sessions[index].sendHistory(history, writer)) {
         streams[index] = createStream(sessions[index], connection);
-        writer.writeJoin(epoch, history);
+        writer.beginJoin().epoch(epoch);
         writer.sendTo(connection);
         messageCount++;
       } else if (stream != null && stream.hasVoted()) {

@@ -8,17 +8,31 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a replica's status and epoch history to its subscribers: at once when they could change an
  * election, and otherwise periodically.
  */
 final class StatusPublisher {
+  private static final class Subscriber {
+    final Connection connection;
+    final HistorySender historySender;
+
+    /** Whether it has yet to be sent the current history and status. */
+    boolean isOutdated = true;
+
+    Subscriber(Connection connection, int batchBytes) {
+      this.connection = connection;
+      historySender = new HistorySender(connection, batchBytes);
+    }
+  }
+
   private final ConsensusSettings settings;
   private final Voter voter;
   private final VoterStorage storage;
   private final MessageWriter writer;
-  private final List<Connection> subscribers = new ArrayList<>();
+  private final List<Subscriber> subscribers = new ArrayList<>();
 
   private EpochHistory sentHistory = EpochHistory.EMPTY;
   private ReplicaState sentState = ReplicaState.NULL_VAL;
@@ -36,39 +50,51 @@ final class StatusPublisher {
   }
 
   void addSubscriber(Connection connection) {
-    subscribers.add(connection);
-    writer.writeHistoryUpdate(sentHistory);
-    writer.sendTo(connection);
-    sentState = ReplicaState.NULL_VAL;
+    subscribers.add(new Subscriber(connection, settings.getBatchBytes()));
   }
 
   void removeSubscriber(Connection connection) {
-    subscribers.remove(connection);
+    subscribers.removeIf(subscriber -> subscriber.connection == connection);
+  }
+
+  /** Returns whether {@code connection} has been sent the current history and status. */
+  boolean isCurrent(@Nullable Connection connection) {
+    for (int index = 0; index < subscribers.size(); index++) {
+      if (subscribers.get(index).connection == connection) {
+        return !subscribers.get(index).isOutdated;
+      }
+    }
+    return false;
   }
 
   @SuppressWarnings("ReferenceEquality") // The history is immutable, and equals is linear.
   void doWork(long nowNanos) {
     EpochHistory history = storage.getTail().getHistory();
-    boolean isHistoryChanged = history != sentHistory;
-    if (isHistoryChanged) {
-      sentHistory = history;
-      writer.writeHistoryUpdate(history);
-      sendToSubscribers();
-    }
+
     int finalEpoch = history.getEpochOfBlock(voter.getFinalBlockIndex());
-    if (isHistoryChanged
+    if (history != sentHistory
         || voter.getState() != sentState
         || voter.getPromisedEpoch() != sentPromisedEpoch
         || voter.isPreVoteGiven() != sentPreVote
         || finalEpoch != sentFinalEpoch
         || nowNanos - sentNanos >= settings.getStatusIntervalNanos()) {
+      sentHistory = history;
       sentState = voter.getState();
       sentPromisedEpoch = voter.getPromisedEpoch();
       sentPreVote = voter.isPreVoteGiven();
       sentFinalEpoch = finalEpoch;
       sentNanos = nowNanos;
-      writeStatus();
-      sendToSubscribers();
+      for (int index = 0; index < subscribers.size(); index++) {
+        subscribers.get(index).isOutdated = true;
+      }
+    }
+    for (int index = 0; index < subscribers.size(); index++) {
+      Subscriber subscriber = subscribers.get(index);
+      if (subscriber.isOutdated && subscriber.historySender.sendHistory(history, writer)) {
+        subscriber.isOutdated = false;
+        writeStatus();
+        writer.sendTo(subscriber.connection);
+      }
     }
   }
 
@@ -87,11 +113,5 @@ final class StatusPublisher {
         .state(sentState)
         .preVote(toFlag(sentPreVote))
         .diskFull(toFlag(storage.isDiskFull()));
-  }
-
-  private void sendToSubscribers() {
-    for (int index = 0; index < subscribers.size(); index++) {
-      writer.sendTo(subscribers.get(index));
-    }
   }
 }

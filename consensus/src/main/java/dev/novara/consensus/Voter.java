@@ -360,6 +360,11 @@ public final class Voter {
     return phase == Phase.JOINED ? catchUpBytesPerSecond : 0;
   }
 
+  /** Returns the connection of the sequencer that holds the promise, or null. */
+  @Nullable Connection getSequencerConnection() {
+    return sequencer;
+  }
+
   long getBootId() {
     return bootId;
   }

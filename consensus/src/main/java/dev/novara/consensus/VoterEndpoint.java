@@ -9,6 +9,7 @@ import dev.novara.consensus.codec.FetchResponseDecoder;
 import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.HandoverRequestDecoder;
 import dev.novara.consensus.codec.HeartbeatDecoder;
+import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.JoinDecoder;
 import dev.novara.consensus.codec.ResignDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
@@ -19,7 +20,9 @@ import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal.Role;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
@@ -32,6 +35,7 @@ public final class VoterEndpoint implements Network.Handler {
   private final StatusPublisher statusPublisher;
   private final PeerCatchUp catchUp;
   private final List<Connection> connections = new ArrayList<>();
+  private final Map<Connection, HistoryReceiver> sequencerHistories = new HashMap<>();
   private final MessageReader reader = new MessageReader();
   private final ElectionRequestDecoder electionRequest = new ElectionRequestDecoder();
   private final ConfirmRequestDecoder confirmRequest = new ConfirmRequestDecoder();
@@ -80,7 +84,7 @@ public final class VoterEndpoint implements Network.Handler {
     long nowNanos = clock.nanoTime();
     voter.doWork(nowNanos);
     statusPublisher.doWork(nowNanos);
-    if (voter.isGrantReady()) {
+    if (voter.isGrantReady() && statusPublisher.isCurrent(voter.getSequencerConnection())) {
       voter.sendGrant();
     }
     catchUp.doWork(nowNanos);
@@ -133,6 +137,7 @@ public final class VoterEndpoint implements Network.Handler {
   @Override
   public void onClosed(Connection connection, boolean isRefused) {
     connections.remove(connection);
+    sequencerHistories.remove(connection);
     statusPublisher.removeSubscriber(connection);
     voter.onClosed(connection);
     catchUp.onClosed(connection, clock.nanoTime());
@@ -157,15 +162,22 @@ public final class VoterEndpoint implements Network.Handler {
       }
       case ConfirmRequestDecoder.TEMPLATE_ID ->
           voter.onConfirmRequest(connection, reader.readFields(confirmRequest).epoch());
-      case JoinDecoder.TEMPLATE_ID -> {
-        reader.readFields(join);
-        reader.beginData();
-        voter.onJoin(connection, join.epoch(), reader.readHistory(), clock.nanoTime());
-      }
+      case HistoryUpdateDecoder.TEMPLATE_ID ->
+          getHistoryReceiver(connection).onHistoryUpdate(reader);
+      case JoinDecoder.TEMPLATE_ID ->
+          voter.onJoin(
+              connection,
+              reader.readFields(join).epoch(),
+              getHistoryReceiver(connection).getHistory(),
+              clock.nanoTime());
       case ResignDecoder.TEMPLATE_ID ->
           voter.onResign(connection, reader.readFields(resign).epoch());
       default -> onFetchMessage(connection, templateId);
     }
+  }
+
+  private HistoryReceiver getHistoryReceiver(Connection connection) {
+    return sequencerHistories.computeIfAbsent(connection, _ -> new HistoryReceiver());
   }
 
   private void onPeerMessage(Connection connection, int templateId) {

@@ -3,32 +3,35 @@ package dev.novara.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.consensus.codec.JoinDecoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.UnsupportedVersionException;
+import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class MessageTest {
-  // Frames of version 1. They never change.
+  // Frames of version 2. They never change.
   private static final String VOTE_FRAME =
-      "2500050001000100"
+      "2500050001000200"
           + "0700000000000000"
           + "6400000000000000"
           + "feffffffffffffff"
           + "0900000000000000"
           + "03000000"
           + "02";
-  private static final String JOIN_FRAME =
-      "04000c0001000100"
-          + "03000000"
+  private static final String HISTORY_FRAME =
+      "0500010001000200"
+          + "00000000"
+          + "01"
           + "18000000"
           + "01000000"
           + "03000000"
@@ -56,33 +59,55 @@ class MessageTest {
   }
 
   @Test
-  void aJoinKeepsItsLayout() {
-    writer.writeJoin(3, HISTORY);
+  void aHistoryUpdateKeepsItsLayout() {
+    writer.writeHistoryUpdate(0, HISTORY.entries(), true);
 
-    assertThat(captureFrame()).isEqualTo(JOIN_FRAME);
-    assertThat(readJoin(JOIN_FRAME)).isEqualTo(HISTORY);
+    assertThat(captureFrame()).isEqualTo(HISTORY_FRAME);
+    assertThat(readHistory(HISTORY_FRAME)).isEqualTo(HISTORY);
   }
 
   @Test
   void everyTruncationOfAFrameIsRefused() {
-    for (int length = 0; length < JOIN_FRAME.length(); length += 2) {
-      String frame = JOIN_FRAME.substring(0, length);
-      assertThatThrownBy(() -> readJoin(frame)).isInstanceOf(MalformedDataException.class);
+    for (int length = 0; length < HISTORY_FRAME.length(); length += 2) {
+      String frame = HISTORY_FRAME.substring(0, length);
+      assertThatThrownBy(() -> readHistory(frame)).isInstanceOf(MalformedDataException.class);
     }
   }
 
   @Test
+  void aHistoryUpdateCannotKeepEntriesThatWereNotSent() {
+    writer.writeHistoryUpdate(1, HISTORY.entries(), true);
+
+    assertThatThrownBy(() -> readHistory(captureFrame()))
+        .hasMessage("history update keeps 1 of 0 epochs");
+  }
+
+  @Test
+  void aSnapshotPrefixMaySpanChunks() {
+    byte[] prefix = BookSnapshot.encodePrefix(LogPosition.START, HISTORY);
+    byte[] head = Arrays.copyOf(prefix, 3);
+    byte[] content = {7};
+
+    BookSnapshot snapshot =
+        BookSnapshot.decode(List.of(head, Arrays.copyOfRange(prefix, 3, prefix.length), content));
+
+    assertThat(snapshot).isEqualTo(new BookSnapshot(LogPosition.START, HISTORY, List.of(content)));
+    assertThatThrownBy(() -> BookSnapshot.decode(List.of(head, content)))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
   void anotherVersionIsRefusedByName() {
-    assertThatThrownBy(() -> wrapFrame("04000c0001000200"))
+    assertThatThrownBy(() -> wrapFrame("04000c0001000100"))
         .isInstanceOf(UnsupportedVersionException.class)
         .hasMessageContainingAll("version 2", "version 1");
   }
 
-  private EpochHistory readJoin(String frame) {
+  private EpochHistory readHistory(String frame) {
     wrapFrame(frame);
-    reader.readFields(new JoinDecoder());
-    reader.beginData();
-    return reader.readHistory();
+    var receiver = new HistoryReceiver();
+    receiver.onHistoryUpdate(reader);
+    return receiver.getHistory();
   }
 
   private int wrapFrame(String frame) {

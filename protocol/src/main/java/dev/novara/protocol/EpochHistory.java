@@ -26,27 +26,23 @@ public record EpochHistory(List<Entry> entries) {
   public record Entry(int epoch, long firstStep, long firstBlockIndex, int id) {}
 
   public EpochHistory {
-    entries = List.copyOf(entries);
-    Entry previous = new Entry(0, 1, 0, 0);
-    for (Entry entry : entries) {
-      if (entry.epoch <= previous.epoch
-          || entry.firstStep < previous.firstStep
-          || entry.firstBlockIndex <= previous.firstBlockIndex) {
-        throw new MalformedDataException("epoch history " + entry + " cannot follow " + previous);
-      }
-      previous = entry;
-    }
+    entries = EpochEntryList.copyOf(entries);
   }
 
   /** Decodes untrusted input from at most {@code length} bytes. */
   public static EpochHistory decode(DirectBuffer buffer, int offset, int length) {
+    return new EpochHistory(decodeEntries(buffer, offset, length));
+  }
+
+  /** Decodes any run of entries from at most {@code length} bytes of untrusted input. */
+  public static List<Entry> decodeEntries(DirectBuffer buffer, int offset, int length) {
     int countWord = length < Integer.BYTES ? -1 : buffer.getInt(offset, LITTLE_ENDIAN);
     boolean hasIds = (countWord & HAS_IDS_FLAG) != 0;
     int count = countWord & ~HAS_IDS_FLAG;
     if (count > (length - Integer.BYTES) / getEntryBytes(hasIds)) {
       throw new MalformedDataException("epoch history does not fit in " + length + " bytes");
     }
-    var entries = new ArrayList<Entry>(count);
+    List<Entry> entries = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       int position = offset + Integer.BYTES + index * getEntryBytes(hasIds);
       entries.add(
@@ -56,12 +52,17 @@ public record EpochHistory(List<Entry> entries) {
               buffer.getLong(position + 12, LITTLE_ENDIAN),
               hasIds ? buffer.getInt(position + ENTRY_BYTES, LITTLE_ENDIAN) : 0));
     }
-    return new EpochHistory(entries);
+    return entries;
   }
 
   /** Returns the encoded length. */
   public int encode(MutableDirectBuffer buffer, int offset) {
-    boolean hasIds = hasIds();
+    return encodeEntries(entries, buffer, offset);
+  }
+
+  /** Encodes any run of entries, and returns the encoded length. */
+  public static int encodeEntries(List<Entry> entries, MutableDirectBuffer buffer, int offset) {
+    boolean hasIds = hasIds(entries);
     buffer.putInt(offset, entries.size() | (hasIds ? HAS_IDS_FLAG : 0), LITTLE_ENDIAN);
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
@@ -73,11 +74,15 @@ public record EpochHistory(List<Entry> entries) {
         buffer.putInt(position + ENTRY_BYTES, entry.id, LITTLE_ENDIAN);
       }
     }
-    return getEncodedLength();
+    return getEncodedLength(entries);
   }
 
   public int getEncodedLength() {
-    return Integer.BYTES + entries.size() * getEntryBytes(hasIds());
+    return getEncodedLength(entries);
+  }
+
+  private static int getEncodedLength(List<Entry> entries) {
+    return Integer.BYTES + entries.size() * getEntryBytes(hasIds(entries));
   }
 
   /** Returns 0 for an empty history. */
@@ -91,28 +96,28 @@ public record EpochHistory(List<Entry> entries) {
   }
 
   public EpochHistory withEntry(Entry entry) {
-    var extended = new ArrayList<>(entries);
-    extended.add(entry);
-    return new EpochHistory(extended);
+    return new EpochHistory(getList().append(entry));
+  }
+
+  /** Returns the history of the first {@code count} entries. */
+  public EpochHistory getFirstEntries(int count) {
+    return count == entries.size() ? this : new EpochHistory(getList().getFirstEntries(count));
+  }
+
+  /** Returns the count of leading entries that both histories have. */
+  public int countCommonEntries(EpochHistory other) {
+    return getList().countCommonEntries(other.getList());
   }
 
   /** Returns the history of the log prefix that ends at {@code lastBlockIndex}. */
   public EpochHistory getPrefix(long lastBlockIndex) {
-    int count = entries.size();
-    while (count > 0 && entries.get(count - 1).firstBlockIndex > lastBlockIndex) {
-      count--;
-    }
-    return count == entries.size() ? this : new EpochHistory(entries.subList(0, count));
+    return getFirstEntries(countEntriesThrough(lastBlockIndex));
   }
 
   /** Returns the epoch that owns {@code blockIndex}, or 0. The last epoch has no end. */
   public int getEpochOfBlock(long blockIndex) {
-    for (int index = entries.size() - 1; index >= 0; index--) {
-      if (entries.get(index).firstBlockIndex <= blockIndex) {
-        return entries.get(index).epoch;
-      }
-    }
-    return 0;
+    int count = countEntriesThrough(blockIndex);
+    return count == 0 ? 0 : entries.get(count - 1).epoch;
   }
 
   /**
@@ -121,12 +126,7 @@ public record EpochHistory(List<Entry> entries) {
    */
   public long findLastCommonBlock(
       long lastBlockIndex, EpochHistory other, long otherLastBlockIndex) {
-    int count = 0;
-    while (count < entries.size()
-        && count < other.entries.size()
-        && entries.get(count).equals(other.entries.get(count))) {
-      count++;
-    }
+    int count = countCommonEntries(other);
     if (count == 0) {
       return 0;
     }
@@ -134,7 +134,7 @@ public record EpochHistory(List<Entry> entries) {
         getEndOfEntries(count, lastBlockIndex), other.getEndOfEntries(count, otherLastBlockIndex));
   }
 
-  private boolean hasIds() {
+  private static boolean hasIds(List<Entry> entries) {
     return entries.stream().anyMatch(entry -> entry.id != 0);
   }
 
@@ -146,5 +146,24 @@ public record EpochHistory(List<Entry> entries) {
     return count == entries.size()
         ? lastBlockIndex
         : Math.min(lastBlockIndex, entries.get(count).firstBlockIndex - 1);
+  }
+
+  /** Returns the count of epochs that start at or before {@code blockIndex}. */
+  private int countEntriesThrough(long blockIndex) {
+    int low = 0;
+    int high = entries.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (entries.get(middle).firstBlockIndex <= blockIndex) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private EpochEntryList getList() {
+    return EpochEntryList.copyOf(entries);
   }
 }

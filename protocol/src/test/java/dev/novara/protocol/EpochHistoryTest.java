@@ -48,4 +48,18 @@ final class EpochHistoryTest {
     var buffer = new UnsafeBuffer(new byte[original.getEncodedLength()]);
     assertThat(EpochHistory.decode(buffer, 0, original.encode(buffer, 0))).isEqualTo(original);
   }
+
+  @Test
+  void extendingAPrefixChangesNoOtherHistory() {
+    EpochHistory longer = HISTORY.withEpoch(5, 60, 20).withEpoch(6, 60, 21);
+    EpochHistory branch = longer.getPrefix(20).withEpoch(9, 70, 30);
+
+    assertThat(longer.entries())
+        .extracting(EpochHistory.Entry::epoch)
+        .containsExactly(1, 3, 4, 5, 6);
+    assertThat(branch.entries())
+        .extracting(EpochHistory.Entry::epoch)
+        .containsExactly(1, 3, 4, 5, 9);
+    assertThat(branch.countCommonEntries(longer)).isEqualTo(4);
+  }
 }

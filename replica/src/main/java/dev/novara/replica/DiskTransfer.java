@@ -1,5 +1,6 @@
 package dev.novara.replica;
 
+import dev.novara.consensus.BookSnapshot;
 import dev.novara.consensus.MessageWriter;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.LogDamageException;
@@ -20,6 +21,8 @@ final class DiskTransfer implements AutoCloseable {
   private @Nullable LogReader reader;
   private int readerRewriteCount;
   private @Nullable SnapshotFile snapshot;
+  private UnsafeBuffer prefix = new UnsafeBuffer(new byte[0]);
+  private int prefixPosition;
   private long snapshotPosition;
   private UnsafeBuffer chunk = new UnsafeBuffer(new byte[0]);
 
@@ -47,12 +50,27 @@ final class DiskTransfer implements AutoCloseable {
     if (snapshot != null && snapshot.getPrefix().position().blockIndex() < firstBlockIndex) {
       closeSnapshot();
     }
-    return snapshot != null;
+    if (snapshot == null) {
+      return false;
+    }
+    LogPrefix snapshotPrefix = snapshot.getPrefix();
+    prefix =
+        new UnsafeBuffer(
+            BookSnapshot.encodePrefix(snapshotPrefix.position(), snapshotPrefix.history()));
+    prefixPosition = 0;
+    return true;
   }
 
   void readSnapshotChunk(long requestId) {
     if (snapshot == null) {
       response.beginFetchResponse(requestId);
+      return;
+    }
+    if (prefixPosition < prefix.capacity()) {
+      int byteCount = Math.min(batchBytes, prefix.capacity() - prefixPosition);
+      response.beginSnapshotChunk(requestId, false);
+      response.addBytes(prefix, prefixPosition, byteCount);
+      prefixPosition += byteCount;
       return;
     }
     if (chunk.capacity() == 0) {
@@ -61,8 +79,7 @@ final class DiskTransfer implements AutoCloseable {
     int byteCount = snapshot.read(snapshotPosition, chunk, 0, batchBytes);
     snapshotPosition += byteCount;
     boolean isLast = snapshotPosition == snapshot.getSizeBytes();
-    LogPrefix prefix = snapshot.getPrefix();
-    response.beginSnapshotChunk(requestId, isLast, prefix.position(), prefix.history());
+    response.beginSnapshotChunk(requestId, isLast);
     response.addBytes(chunk, 0, byteCount);
     if (isLast) {
       closeSnapshot();

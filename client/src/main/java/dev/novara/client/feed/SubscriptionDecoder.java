@@ -21,8 +21,6 @@ import org.agrona.DirectBuffer;
  * the next replica continues. Each message is validated before any of it is delivered.
  */
 final class SubscriptionDecoder {
-  /** Bounds the memory that a faulty replica can make a client allocate. */
-  private static final int MAX_EPOCH_COUNT = 1 << 20;
 
   private final FeedListener listener;
   private final FeedStep step = new FeedStep();
@@ -133,9 +131,7 @@ final class SubscriptionDecoder {
 
   private void acceptEpoch(DirectBuffer buffer, int offset, int length) {
     FeedMessages.checkLength(length == FeedMessages.EPOCH_BYTES, length);
-    if (receivedEpochs.size() == MAX_EPOCH_COUNT) {
-      throw new MalformedDataException("epoch history exceeds " + MAX_EPOCH_COUNT + " entries");
-    }
+
     var entry =
         new EpochHistory.Entry(
             buffer.getInt(offset + FeedMessages.EPOCH_NUMBER_OFFSET, LITTLE_ENDIAN),

@@ -39,7 +39,7 @@ final class MemoryNetwork implements Network {
     @Override
     public boolean send(DirectBuffer buffer, int offset, int length) {
       End receiver = remote;
-      if (receiver == null) {
+      if (receiver == null || length > MAX_FRAME_BYTES) {
         return false;
       }
       var frame = new UnsafeBuffer(new byte[length]);

@@ -132,11 +132,12 @@ final class MemoryStorage implements VoterStorage, FetchHandler {
       boolean isFinalOnly,
       boolean isSnapshotPreferred) {
     writer.beginFetchResponse(requestId);
-    blocks.stream()
-        .limit(isFinalOnly ? finalBlockIndex : blocks.size())
-        .skip(firstBlockIndex - 1)
-        .limit(FETCH_BLOCK_COUNT)
-        .forEach(writer::addBlock);
+    long lastIndex =
+        Math.min(
+            isFinalOnly ? finalBlockIndex : blocks.size(), firstBlockIndex - 1 + FETCH_BLOCK_COUNT);
+    for (long index = firstBlockIndex; index <= lastIndex; index++) {
+      writer.addBlock(blocks.get((int) index - 1));
+    }
     writer.sendTo(connection);
   }
 

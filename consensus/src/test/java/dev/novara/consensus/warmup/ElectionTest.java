@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.Proposer.Role;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.block.BlockEncoder;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.net.Network;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest {
@@ -239,6 +244,39 @@ class ElectionTest {
     assertThat(cluster.getFlushedPosition(0).lastStep()).isEqualTo(5);
     assertThat(cluster.messages).anyMatch(message -> message.startsWith("not voting in epoch 2"));
     assertThat(forced.isServing()).isTrue();
+  }
+
+  @Test
+  void electionsWorkWithAHistoryThatExceedsAFrame() {
+    int epochCount = 70_000;
+    var storage = new MemoryStorage(MemoryCluster.TAIL_BYTES, false);
+    var encoder = new BlockEncoder(1);
+    var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(0)]);
+    for (int epoch = 1; epoch <= epochCount; epoch++) {
+      encoder.encodeEpochStart(epoch, cluster.settings.venue(), buffer, 0);
+      storage.append(new BlockHeader().wrap(buffer, 0));
+    }
+    storage.flush();
+    assertThat(storage.getTail().getHistory().getEncodedLength())
+        .isGreaterThan(Network.MAX_FRAME_BYTES);
+    cluster.killSequencer(0);
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      cluster.killReplica(index);
+      cluster.startReplica(index, storage.copyDurableState(MemoryCluster.TAIL_BYTES));
+    }
+
+    Proposer first = cluster.startSequencer(0);
+    Proposer second = cluster.startSequencer(1);
+    cluster.runTimeouts(400);
+    cluster.addSteps(0, 5);
+    cluster.runUntil(() -> cluster.getFinalStep(1) == 5);
+    assertThat(first.isServing()).isTrue();
+    cluster.killSequencer(0);
+    cluster.runTimeouts(400);
+    cluster.addSteps(1, 2);
+    cluster.runUntil(() -> cluster.getFinalStep(1) == 7);
+
+    assertThat(getFirstSteps(second)).hasSize(epochCount + 2).endsWith(1L, 1L, 6L);
   }
 
   @Test

@@ -37,7 +37,7 @@ record GroupHeader(
     int prefixChecksum) {
   static final int BYTES = 68;
 
-  /** Bounds both the blocks and the prefix of a group. */
+  /** Bounds the blocks of a group. The prefix grows with the count of epochs. */
   static final int MAX_PART_BYTES = 16 << 20;
 
   /** Returns null unless the page at {@code offset} starts the group at {@code position}. */
@@ -67,7 +67,7 @@ record GroupHeader(
             && header.previousSequence >= 0
             && header.previousSequence < sequence
             && Integer.compareUnsigned(header.blockBytes, MAX_PART_BYTES) <= 0
-            && Integer.compareUnsigned(header.prefixBytes, MAX_PART_BYTES) <= 0;
+            && header.prefixBytes >= 0;
     return isValid ? header : null;
   }
 

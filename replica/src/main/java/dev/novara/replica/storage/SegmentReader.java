@@ -5,6 +5,7 @@ import static dev.novara.replica.storage.Disk.PAGE_BYTES;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,9 @@ final class SegmentReader implements AutoCloseable {
     openFile(fileSequence);
     GroupHeader group = readGroupHeader(0);
     int offset =
-        group == null ? -1 : window.load(group.getBlocksEndPosition(), group.prefixBytes());
+        group == null || group.prefixBytes() > Objects.requireNonNull(file).getSize()
+            ? -1
+            : window.load(group.getBlocksEndPosition(), group.prefixBytes());
     if (group == null
         || offset < 0
         || RecordFrame.computeChecksum(window.getBytes(), offset, group.prefixBytes())

@@ -23,6 +23,10 @@ public final class SnapshotFile implements AutoCloseable {
         new FileWindow(disk, (buffer, position, length) -> buffer.read(file, position, length));
     try {
       header = SnapshotHeader.decode(window.getBytes(), loadRange(0, SnapshotHeader.BYTES));
+      if (header.prefixBytes() > file.getSize()) {
+        throw new MalformedDataException(
+            "snapshot ends before byte " + header.getContentPosition());
+      }
       prefix =
           LogPrefix.decode(
               window.getBytes(),

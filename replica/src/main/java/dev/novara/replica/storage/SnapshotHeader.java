@@ -37,7 +37,7 @@ record SnapshotHeader(
             buffer.getInt(offset + 24, LITTLE_ENDIAN),
             buffer.getInt(offset + 28, LITTLE_ENDIAN));
     if (Long.compareUnsigned(header.contentBytes, MAX_CONTENT_BYTES) > 0
-        || Integer.compareUnsigned(header.prefixBytes, GroupHeader.MAX_PART_BYTES) > 0) {
+        || header.prefixBytes < 0) {
       throw new MalformedDataException("snapshot has invalid sizes: " + header);
     }
     return header;

@@ -2,6 +2,9 @@ package dev.novara.replica.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.block.BlockHash;
+import dev.novara.protocol.block.LogPosition;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -87,5 +90,26 @@ class SnapshotStoreTest {
       assertThat(writer.writeNextChunk()).isFalse();
     }
     assertThat(disk.listFiles()).isEqualTo(names);
+  }
+
+  @Test
+  void aLogAndASnapshotHoldAMillionEpochs() {
+    int epochCount = 1_100_000;
+    EpochHistory history = EpochHistory.EMPTY;
+    for (int epoch = 1; epoch <= epochCount; epoch++) {
+      history = history.withEpoch(epoch, 1, epoch);
+    }
+    var prefix =
+        new LogPrefix(new LogPosition(epochCount, 0, epochCount, BlockHash.ZERO, 0), history);
+    BlockChain.writeSnapshot(store, prefix);
+    directory.getLog().restartAfter(prefix);
+    directory.close();
+
+    try (ReplicaDirectory reopened = BlockChain.openDirectory(disk)) {
+      assertThat(reopened.getLog().getEpochHistory().countCommonEntries(history))
+          .isEqualTo(epochCount);
+      assertThat(reopened.getSnapshots().loadNewestAtOrBefore(0, _ -> {}).position())
+          .isEqualTo(prefix.position());
+    }
   }
 }
