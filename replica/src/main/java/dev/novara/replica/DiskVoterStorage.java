@@ -103,8 +103,14 @@ final class DiskVoterStorage implements VoterStorage {
     try {
       return log.append(block.getBuffer(), block.getOffset(), block.getLength());
     } catch (MalformedDataException exception) {
-      // The tail has checked the block, so the flush thread is about to report discarded blocks.
-      return false;
+      if (isRewritingLog || flushAgent.isDiscarding()) {
+        // The log has a new end, from which a later refresh reloads the tail.
+        return false;
+      }
+      throw new IllegalStateException(
+          "block %d was damaged in memory: %s"
+              .formatted(submittedBlockIndex + 1, exception.getMessage()),
+          exception);
     }
   }
 

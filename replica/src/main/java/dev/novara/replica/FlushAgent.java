@@ -39,6 +39,7 @@ final class FlushAgent implements Agent {
   private volatile @Nullable Task task;
   private volatile long appendedBlockIndex;
   private volatile boolean isDamageReported;
+  private volatile boolean isDiscarding;
   private volatile boolean isDiskFull;
   private long writeNanos;
   private boolean isTailSealed = true;
@@ -83,9 +84,15 @@ final class FlushAgent implements Agent {
     return isDamageReported;
   }
 
+  /** Returns whether the log may have lost damaged blocks that are not acknowledged yet. */
+  boolean isDiscarding() {
+    return isDiscarding;
+  }
+
   /** Drops the waiting task, which was decided on the log before the damage. */
   void acknowledgeDamage() {
     task = null;
+    isDiscarding = false;
     isDamageReported = false;
   }
 
@@ -115,9 +122,16 @@ final class FlushAgent implements Agent {
   }
 
   private int flushLog(long nowNanos) {
+    if (log.isRollRequested()) {
+      log.rollIfRequested();
+      isTailSealed = false;
+      progressListener.run();
+    }
     if (appendedBlockIndex <= log.getFlushedBlockIndex() && !isDiskFull) {
-      if (!isTailSealed && nowNanos - writeNanos > 2 * settings.electionTimeoutNanos()) {
+      if ((!isTailSealed || log.hasUnrecordedFinality())
+          && nowNanos - writeNanos > 2 * settings.electionTimeoutNanos()) {
         log.sealTail();
+        writeNanos = nowNanos;
         isTailSealed = true;
       }
       return 0;
@@ -150,7 +164,9 @@ final class FlushAgent implements Agent {
   }
 
   private int discardDamagedBlocks() {
+    isDiscarding = true;
     if (!directory.discardDamagedBlocks()) {
+      isDiscarding = false;
       return 0;
     }
     eventLog.log(

@@ -99,6 +99,11 @@ public final class Applier implements Agent, AutoCloseable {
     return appliedStep.get();
   }
 
+  /** Asks for a snapshot of at least the blocks that are final now. Any thread may call it. */
+  public void requestSnapshot() {
+    snapshots.requestSnapshot();
+  }
+
   /** Frees the book and the ring. The feed server must have stopped. */
   @Override
   public void close() {

@@ -4,6 +4,7 @@ package dev.novara.replica.feed;
  * Sizes and intervals of a replica's applier and feed.
  *
  * @param snapshotIntervalSteps steps between two snapshots
+ * @param snapshotIntervalNanos the longest time for which applied blocks are in no snapshot
  * @param snapshotChunkIntervalNanos the pause after each chunk of a snapshot is written
  * @param liveRingCapacity recent records that need no replay; a power of two, 64 or more
  * @param minDeferredSteps the fewest steps of a block whose records wait for a subscriber
@@ -14,6 +15,7 @@ package dev.novara.replica.feed;
  */
 public record FeedSettings(
     long snapshotIntervalSteps,
+    long snapshotIntervalNanos,
     long snapshotChunkIntervalNanos,
     int liveRingCapacity,
     int minDeferredSteps,
@@ -26,11 +28,20 @@ public record FeedSettings(
 
   public static FeedSettings createDefault(long snapshotIntervalSteps) {
     return new FeedSettings(
-        snapshotIntervalSteps, 5_000_000, 1 << 20, 64, 1 << 18, 2, 2_000_000_000, 100_000_000);
+        snapshotIntervalSteps,
+        60_000_000_000L,
+        5_000_000,
+        1 << 20,
+        64,
+        1 << 18,
+        2,
+        2_000_000_000,
+        100_000_000);
   }
 
   /** Returns settings that allocate little, for tests and simulation. */
   public static FeedSettings createSmall(long snapshotIntervalSteps) {
-    return new FeedSettings(snapshotIntervalSteps, 100_000, 256, 3, 256, 1, 20_000_000, 2_000_000);
+    return new FeedSettings(
+        snapshotIntervalSteps, 60_000_000_000L, 100_000, 256, 3, 256, 1, 20_000_000, 2_000_000);
   }
 }

@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.DiskFullException;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.ReplicaDirectory;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the book to memory at a block boundary, then writes the copy in paced chunks while the
  * book moves on. The replicas take turns, so that a quorum never writes snapshots at the same time.
+ * A snapshot by time or on request first closes the active segment, so that it covers that segment.
  */
 final class SnapshotTaker implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(SnapshotTaker.class.getName());
@@ -27,7 +29,11 @@ final class SnapshotTaker implements AutoCloseable {
   private @Nullable SnapshotWriter writer;
   private LogPosition writerPosition = LogPosition.START;
   private long dueStep;
+  private long dueNanos;
+  private long requiredBlockIndex;
   private long nextChunkNanos;
+  private boolean isAwaitingRoll;
+  private volatile boolean isRequested;
   private volatile LogPosition newestPosition = LogPosition.START;
 
   SnapshotTaker(
@@ -36,6 +42,13 @@ final class SnapshotTaker implements AutoCloseable {
     this.directory = directory;
     this.clock = clock;
     offsetSteps = settings.snapshotIntervalSteps() / Limits.REPLICA_COUNT * replicaIndex;
+    long offsetNanos = settings.snapshotIntervalNanos() / Limits.REPLICA_COUNT * replicaIndex;
+    dueNanos = clock.nanoTime() + settings.snapshotIntervalNanos() - offsetNanos;
+  }
+
+  /** Asks for a snapshot of at least the blocks that are final now. Any thread may call it. */
+  void requestSnapshot() {
+    isRequested = true;
   }
 
   /** Returns the position of the newest durable snapshot. Any thread may call it. */
@@ -55,7 +68,7 @@ final class SnapshotTaker implements AutoCloseable {
       if (writer != null) {
         return writeChunk(writer);
       }
-      if (follower.getBlockLastStep() < dueStep) {
+      if (follower.getBlockLastStep() < dueStep && !isDueAfterRoll(follower)) {
         return 0;
       }
       writerPosition = follower.getPosition();
@@ -64,7 +77,13 @@ final class SnapshotTaker implements AutoCloseable {
         // Damage cut the log back to before this epoch, and the repair is not complete.
         return 0;
       }
+      isAwaitingRoll &=
+          writerPosition.blockIndex()
+              < Math.min(requiredBlockIndex, directory.getLog().getFinalBlockIndex());
       scheduleAfter(writerPosition.lastStep());
+      if (writerPosition.blockIndex() == newestPosition.blockIndex()) {
+        return 0;
+      }
       writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
       follower.getBook().writeSnapshot(writer);
       nextChunkNanos = clock.nanoTime();
@@ -84,6 +103,29 @@ final class SnapshotTaker implements AutoCloseable {
       writer.close();
       writer = null;
     }
+  }
+
+  private boolean isDueAfterRoll(BookFollower follower) {
+    BlockLog log = directory.getLog();
+    long overdueNanos = clock.nanoTime() - dueNanos;
+    if (isRequested || overdueNanos >= 0) {
+      // Whole intervals keep the replicas' turns apart.
+      long intervalNanos = settings.snapshotIntervalNanos();
+      dueNanos += overdueNanos < 0 ? 0 : (overdueNanos / intervalNanos + 1) * intervalNanos;
+      boolean hasNewSteps = follower.getBlockLastStep() > newestPosition.lastStep();
+      if (isRequested || hasNewSteps) {
+        isRequested = false;
+        isAwaitingRoll = true;
+        requiredBlockIndex = log.getFinalBlockIndex();
+        log.requestRoll();
+      }
+    }
+    if (!isAwaitingRoll || log.isRollRequested()) {
+      return false;
+    }
+    long boundary =
+        Math.max(requiredBlockIndex, log.findSegmentBoundary(log.getFlushedBlockIndex()));
+    return follower.getPosition().blockIndex() >= Math.min(boundary, log.getFinalBlockIndex());
   }
 
   private int writeChunk(SnapshotWriter activeWriter) {

@@ -42,13 +42,16 @@ public final class BlockLog {
   private @Nullable DiskFailureException failure;
   private boolean isDiscardUnreported;
 
+  private volatile boolean isRollRequested;
+
   /** Continues after the recovered prefix in a new segment, which the first flush writes. */
   BlockLog(Disk disk, LogRecovery recovery, StorageSettings settings, NanoClock clock) {
     this.disk = disk;
     SegmentChain chain = recovery.chain();
     view = new LogView(new LogState(chain.segments(), recovery.end().position(), Long.MAX_VALUE));
     cache = new GroupCache(disk, settings.cacheBytes());
-    maintenance = new SegmentMaintenance(disk, clock, chain.lastSequence());
+    var compactor = new SegmentCompactor(disk, view, cache, settings.maxGroupBytes());
+    maintenance = new SegmentMaintenance(disk, clock, chain.lastSequence(), compactor);
     writer = new SegmentWriter(view, cache, maintenance, clock, settings.segmentBytes());
     openGroup = new FlushGroup(disk, settings.maxGroupBytes());
     sealedGroup = new FlushGroup(disk, settings.maxGroupBytes());
@@ -129,6 +132,41 @@ public final class BlockLog {
     }
   }
 
+  /** Asks the flushing thread to close the active segment, so that it can be archived. */
+  public void requestRoll() {
+    isRollRequested = true;
+  }
+
+  public boolean isRollRequested() {
+    return isRollRequested;
+  }
+
+  /** Serves {@link #requestRoll}. The flushing thread calls it in each duty cycle. */
+  public void rollIfRequested() {
+    if (isRollRequested) {
+      synchronized (flushLock) {
+        flush();
+        if (writer.scheduleRoll(getFlushedBlockIndex())) {
+          sealTail();
+        }
+        isRollRequested = false;
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@link #sealTail} would store a higher final index. For the flushing thread.
+   */
+  public boolean hasUnrecordedFinality() {
+    return getFinalBlockIndex() > writer.getRecordedFinalBlockIndex();
+  }
+
+  /** Returns the last block of the closed segments that end at or before {@code blockIndex}. */
+  public long findSegmentBoundary(long blockIndex) {
+    LogState state = view.getState();
+    return state.segments().get(countArchivable(state, blockIndex)).base().blockIndex();
+  }
+
   /**
    * Flushes, then durably discards the blocks after {@code lastBlockIndex}.
    *
@@ -194,7 +232,8 @@ public final class BlockLog {
   }
 
   /**
-   * Raises the final index, which is not stored, to {@code blockIndex} or the last flushed block.
+   * Raises the final index to {@code blockIndex} or the last flushed block. Later groups store it
+   * for offline readers, but a start does not load it.
    */
   public void advanceFinalBlockIndex(long blockIndex) {
     synchronized (appendLock) {
@@ -278,7 +317,7 @@ public final class BlockLog {
 
   void closeFiles() {
     writer.closeFile();
-    maintenance.closeSpare();
+    maintenance.closeFiles();
   }
 
   private static int countArchivable(LogState state, long blockIndex) {

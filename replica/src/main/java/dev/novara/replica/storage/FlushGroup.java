@@ -1,5 +1,7 @@
 package dev.novara.replica.storage;
 
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.block.LogPosition;
 import org.agrona.DirectBuffer;
 
 /** The blocks of one flush, in the buffer that is written. */
@@ -21,6 +23,11 @@ final class FlushGroup {
     return blockBytes == 0;
   }
 
+  /** Returns whether another small block might not fit. */
+  boolean isFull() {
+    return !hasRoomFor(Disk.PAGE_BYTES / 8);
+  }
+
   /** An empty group has room for any block. */
   boolean hasRoomFor(int length) {
     return isEmpty() || length <= maxBlockBytes - blockBytes;
@@ -32,19 +39,33 @@ final class FlushGroup {
     blockBytes += length;
   }
 
+  /** Returns the buffer to the disk. */
+  void releaseBuffer() {
+    buffer.close();
+  }
+
   void clear() {
     blockBytes = 0;
   }
 
   /** Writes the group, which follows {@code start}, and returns its padded size. */
-  int write(Disk.File file, Segment segment, long position, LogPrefix start) {
+  int write(
+      Disk.File file,
+      Segment segment,
+      long position,
+      LogPosition start,
+      EpochHistory history,
+      long finalBlockIndex) {
     int prefixOffset = GroupHeader.BYTES + blockBytes;
-    int prefixBytes = position == 0 ? start.getEncodedLength() : 0;
-    int prefixChecksum = 0;
+    int prefixBytes = 0;
+    long unfinalizedCount = Math.max(0, start.blockIndex() - finalBlockIndex);
+    int lastField = unfinalizedCount > Integer.MAX_VALUE ? -1 : (int) unfinalizedCount;
     if (position == 0) {
+      var prefix = new LogPrefix(start, history);
+      prefixBytes = prefix.getEncodedLength();
       buffer.ensureCapacity(prefixOffset + prefixBytes);
-      start.encode(buffer.getBytes(), prefixOffset);
-      prefixChecksum = RecordFrame.computeChecksum(buffer.getBytes(), prefixOffset, prefixBytes);
+      prefix.encode(buffer.getBytes(), prefixOffset);
+      lastField = RecordFrame.computeChecksum(buffer.getBytes(), prefixOffset, prefixBytes);
     }
     new GroupHeader(
             RecordFrame.VERSION,
@@ -52,11 +73,11 @@ final class FlushGroup {
             segment.previousSequence(),
             segment.salt(),
             position,
-            start.position().blockIndex() + 1,
-            start.position().lastStep() + 1,
+            start.blockIndex() + 1,
+            start.lastStep() + 1,
             blockBytes,
             prefixBytes,
-            prefixChecksum)
+            lastField)
         .encode(buffer.getBytes());
     return buffer.write(file, position, prefixOffset + prefixBytes);
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * 48  i64  first step
  * 56  u32  block bytes
  * 60  u32  prefix bytes
- * 64  u32  CRC32C of the prefix
+ * 64  u32  in the first group: CRC32C of the prefix. In a later group of version 2: how many of the
+ *          blocks before it were not known to be final.
  * </pre>
  */
 record GroupHeader(
@@ -34,7 +35,7 @@ record GroupHeader(
     long firstStep,
     int blockBytes,
     int prefixBytes,
-    int prefixChecksum) {
+    int prefixChecksumOrUnfinalizedCount) {
   static final int BYTES = 68;
 
   /** Bounds the blocks of a group. The prefix grows with the count of epochs. */
@@ -80,8 +81,15 @@ record GroupHeader(
     buffer.putLong(48, firstStep, LITTLE_ENDIAN);
     buffer.putInt(56, blockBytes, LITTLE_ENDIAN);
     buffer.putInt(60, prefixBytes, LITTLE_ENDIAN);
-    buffer.putInt(64, prefixChecksum, LITTLE_ENDIAN);
+    buffer.putInt(64, prefixChecksumOrUnfinalizedCount, LITTLE_ENDIAN);
     RecordFrame.seal(buffer, RecordFrame.Type.GROUP, BYTES);
+  }
+
+  /** Returns the last block that the writer knew to be final, or 0 if the group does not say. */
+  long getFinalBlockIndex() {
+    int count = prefixChecksumOrUnfinalizedCount;
+    boolean isRecorded = version > RecordFrame.OLDEST_VERSION && position > 0 && count >= 0;
+    return isRecorded ? firstBlockIndex - 1 - count : 0;
   }
 
   long getBlocksEndPosition() {

@@ -143,6 +143,13 @@ public final class LogReader implements AutoCloseable {
         segmentReader.discardBuffer();
         block = segmentReader.readBlock();
       }
+      if (block == null && segmentReader.usesCache()) {
+        // After a compaction, the file's groups are at other positions than the cached ones.
+        segmentReader.openSegment(current.withoutCache());
+        segmentReader.setReadLimit(state.getReadLimit(current));
+        segmentReader.seekGroup(group -> group.firstBlockIndex() <= nextBlockIndex);
+        continue;
+      }
       if (block == null) {
         long blockIndex =
             Math.clamp(

@@ -170,13 +170,17 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   /**
    * Archives the segments that end at or before both {@code blockIndex} and the newest intact
-   * snapshot, and returns their count. Any thread may call it.
+   * snapshot, with the oldest snapshot from which they can be replayed, and returns their count.
+   * Any thread may call it.
    */
   public int archiveSegments(long blockIndex) {
     long snapshotBlockIndex = snapshots.findNewestPrefix().position().blockIndex();
     disk.syncDirectory();
-    return log.archiveSegments(
-        Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex()));
+    log.getMaintenance().completeCompaction();
+    long limit = Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex());
+    long boundary = log.findSegmentBoundary(limit);
+    snapshots.archiveOldestSnapshot(log.getFirstBlockIndex() - 1, boundary);
+    return log.archiveSegments(boundary);
   }
 
   /** Writes nothing. No other thread may still use the directory. */

@@ -10,6 +10,10 @@ import dev.novara.protocol.block.LogPosition;
  */
 record Segment(
     long sequence, long previousSequence, long salt, LogPosition base, long cacheAddress) {
+  Segment withoutCache() {
+    return new Segment(sequence, previousSequence, salt, base, -1);
+  }
+
   String getFileName() {
     return FileNames.formatSegmentName(sequence);
   }

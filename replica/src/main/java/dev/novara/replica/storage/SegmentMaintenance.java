@@ -11,8 +11,8 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps file creation and removal off the flush path. The next segment file is created empty:
- * filling it with zeros delays the flushes that run meanwhile (journal/disk-writes.md).
+ * Keeps file creation, compaction and removal off the flush path. The next segment file is created
+ * empty: filling it with zeros delays the flushes that run meanwhile (journal/disk-writes.md).
  */
 final class SegmentMaintenance implements Agent {
   /** An open, empty and durably linked file for a new segment. */
@@ -21,19 +21,21 @@ final class SegmentMaintenance implements Agent {
   private static final long INTERVAL_NANOS = 10_000_000;
   private static final long DISK_FULL_INTERVAL_NANOS = 1_000_000_000;
 
+  /** Bounds the delay of a prune: about a gigabyte of sparse segments. */
+  private static final int MAX_SYNCHRONOUS_PARTS = 1000;
+
   private final Disk disk;
-
   private final NanoClock clock;
-
+  private final SegmentCompactor compactor;
   private final AtomicLong lastSequence;
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
   private final Queue<Runnable> cleanupTasks = new ConcurrentLinkedQueue<>();
   private final ReentrantLock cleanupLock = new ReentrantLock();
   private long nextWorkNanos;
 
-  SegmentMaintenance(Disk disk, NanoClock clock, long lastSequence) {
+  SegmentMaintenance(Disk disk, NanoClock clock, long lastSequence, SegmentCompactor compactor) {
     this.disk = disk;
-
+    this.compactor = compactor;
     this.clock = clock;
     this.lastSequence = new AtomicLong(lastSequence);
 
@@ -49,7 +51,7 @@ final class SegmentMaintenance implements Agent {
     nextWorkNanos = nowNanos + INTERVAL_NANOS;
 
     try {
-      return tryCleanupTask() || prepareSpare() ? 1 : 0;
+      return tryCleanupTask() || prepareSpare() || tryCompactPart() ? 1 : 0;
     } catch (DiskFullException exception) {
       // The log reports a full disk when it needs the space itself.
       nextWorkNanos = nowNanos + DISK_FULL_INTERVAL_NANOS;
@@ -112,7 +114,23 @@ final class SegmentMaintenance implements Agent {
     }
   }
 
-  void closeSpare() {
+  /** Compacts the waiting segments in the calling thread, as far as the disk has space. */
+  void completeCompaction() {
+    cleanupLock.lock();
+    try {
+      int partCount = 0;
+      while (partCount < MAX_SYNCHRONOUS_PARTS && compactor.compactPart()) {
+        partCount++;
+      }
+    } catch (DiskFullException exception) {
+      // Archiving is how an operator frees space, so it proceeds with the padded files.
+    } finally {
+      cleanupLock.unlock();
+    }
+  }
+
+  void closeFiles() {
+    compactor.close();
     Spare taken = spare.getAndSet(null);
     if (taken != null) {
       taken.file.close();
@@ -142,6 +160,17 @@ final class SegmentMaintenance implements Agent {
         cleanupTasks.remove();
       }
       return task != null;
+    } finally {
+      cleanupLock.unlock();
+    }
+  }
+
+  private boolean tryCompactPart() {
+    if (!cleanupLock.tryLock()) {
+      return false;
+    }
+    try {
+      return compactor.compactPart();
     } finally {
       cleanupLock.unlock();
     }

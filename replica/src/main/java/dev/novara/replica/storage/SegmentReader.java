@@ -56,7 +56,7 @@ final class SegmentReader implements AutoCloseable {
     if (group == null
         || offset < 0
         || RecordFrame.computeChecksum(window.getBytes(), offset, group.prefixBytes())
-            != group.prefixChecksum()) {
+            != group.prefixChecksumOrUnfinalizedCount()) {
       return null;
     }
     try {
@@ -68,6 +68,11 @@ final class SegmentReader implements AutoCloseable {
     } catch (MalformedDataException exception) {
       return null;
     }
+  }
+
+  /** Returns whether the open segment's bytes may have come from the cache. */
+  boolean usesCache() {
+    return cache != null && segment != null && segment.cacheAddress() >= 0;
   }
 
   void setReadLimit(long limit) {
@@ -113,20 +118,26 @@ final class SegmentReader implements AutoCloseable {
     }
   }
 
-  /** Moves, by binary search on the file, to the last group that {@code isCandidate} accepts. */
-  void seekGroup(Predicate<GroupHeader> isCandidate) {
+  /**
+   * Moves, by binary search on the file, to the last group that {@code isCandidate} accepts, and
+   * returns it. Returns null if that is the first group.
+   */
+  @Nullable GroupHeader seekGroup(Predicate<GroupHeader> isCandidate) {
+    GroupHeader found = null;
     long low = 0;
     long high = readLimit == Long.MAX_VALUE ? getFile().getSize() : readLimit;
     while (high - low >= 2 * PAGE_BYTES) {
       long middle = (low + high) / 2 / PAGE_BYTES * PAGE_BYTES;
       GroupHeader group = findGroup(middle, Math.min(high, middle + MAX_PROBE_BYTES));
       if (group != null && isCandidate.test(group)) {
+        found = group;
         low = group.position();
         moveToGroup(low, group.firstBlockIndex());
       } else {
         high = middle;
       }
     }
+    return found;
   }
 
   /**

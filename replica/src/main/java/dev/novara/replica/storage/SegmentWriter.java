@@ -28,6 +28,8 @@ final class SegmentWriter {
   private @Nullable Segment segment;
   private @Nullable Restart restart;
   private long position;
+  private long recordedFinalBlockIndex;
+  private boolean isRollDue;
 
   SegmentWriter(
       LogView view,
@@ -47,8 +49,18 @@ final class SegmentWriter {
    * deleted.
    */
   void scheduleRestart(long previousSequence, boolean isArchiving) {
-
     restart = new Restart(previousSequence, isArchiving);
+  }
+
+  /** Makes the next group start a segment, if the active one has a block after its base. */
+  boolean scheduleRoll(long lastBlockIndex) {
+    isRollDue |= segment != null && segment.base().blockIndex() < lastBlockIndex;
+    return isRollDue;
+  }
+
+  /** Returns the final block index that this process has stored last. */
+  long getRecordedFinalBlockIndex() {
+    return recordedFinalBlockIndex;
   }
 
   /** Makes {@code group} durable. Its blocks lead from {@code start} to {@code end}. */
@@ -56,8 +68,14 @@ final class SegmentWriter {
     rollIfNeeded(start.position());
     Segment active = Objects.requireNonNull(segment);
     Disk.File activeFile = Objects.requireNonNull(file);
-    int length = group.write(activeFile, active, position, start);
+    long finalBlockIndex = view.getFinalBlockIndex().get();
+    int length =
+        group.write(
+            activeFile, active, position, start.position(), start.history(), finalBlockIndex);
     activeFile.flush();
+    if (position > 0) {
+      recordedFinalBlockIndex = finalBlockIndex;
+    }
     cache.add(group.getBytes(), length);
     boolean isFirstGroup = position == 0;
     position += length;
@@ -91,13 +109,15 @@ final class SegmentWriter {
   }
 
   private void rollIfNeeded(LogPosition base) {
-    if (segment != null && (position == 0 || (restart == null && position < segmentBytes))) {
+    boolean isForced = restart != null || isRollDue;
+    if (segment != null && (position == 0 || (!isForced && position < segmentBytes))) {
+      isRollDue = false;
       return;
     }
     long activeSequence = segment == null ? 0 : segment.sequence();
     SegmentMaintenance.Spare spare = maintenance.takeSpare(activeSequence);
     // Without a spare, growing the segment is cheaper than a directory sync.
-    if (spare == null && (restart != null || position >= 2L * segmentBytes)) {
+    if (spare == null && (isForced || position >= 2L * segmentBytes)) {
       spare = maintenance.createSpare();
     }
     if (spare != null) {
@@ -112,6 +132,7 @@ final class SegmentWriter {
               base,
               cache.getEndAddress());
       position = 0;
+      isRollDue = false;
     }
   }
 

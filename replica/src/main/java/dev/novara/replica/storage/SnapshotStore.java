@@ -128,6 +128,17 @@ public final class SnapshotStore {
     }
   }
 
+  /**
+   * Archives the oldest snapshot from {@code fromBlockIndex} and before {@code toBlockIndex}.
+   * Blocks from the log's start need none.
+   */
+  void archiveOldestSnapshot(long fromBlockIndex, long toBlockIndex) {
+    listSnapshots().reversed().stream()
+        .filter(index -> fromBlockIndex > 0 && index >= fromBlockIndex && index < toBlockIndex)
+        .findFirst()
+        .ifPresent(index -> disk.archive(formatName(index)));
+  }
+
   void setFirstBlockIndexSupplier(LongSupplier supplier) {
     firstBlockIndexSupplier = supplier;
   }

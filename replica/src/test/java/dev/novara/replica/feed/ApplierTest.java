@@ -26,6 +26,24 @@ class ApplierTest extends FeedFixture {
   }
 
   @Test
+  void snapshotByTimeOrOnRequestMakesEveryBlockPrunable() {
+    ScriptedReplica replica = replicas.getFirst();
+    List<Runnable> triggers =
+        List.of(
+            () -> clock.advance(replica.settings.snapshotIntervalNanos()),
+            replica.feed.getApplier()::requestSnapshot);
+    for (Runnable trigger : triggers) {
+      log.addRestingOrders(1, 3);
+      applyLog();
+      assertThat(replica.getCounter(SNAPSHOT_STEP_COUNTER)).isLessThan(log.getLastStep());
+      trigger.run();
+      runUntil(() -> replica.getCounter(SNAPSHOT_STEP_COUNTER) == log.getLastStep());
+      assertThat(replica.directory.archiveSegments(Long.MAX_VALUE)).isEqualTo(1);
+      assertThat(replica.directory.getLog().getFirstBlockIndex()).isEqualTo(log.blocks.size() + 1);
+    }
+  }
+
+  @Test
   void restartsFromTheNewestIntactSnapshot() {
     ScriptedReplica replica = replicas.getFirst();
     for (int round = 0; round < 4; round++) {

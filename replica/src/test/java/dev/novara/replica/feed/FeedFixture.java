@@ -46,7 +46,7 @@ abstract class FeedFixture {
       new ArrayList<>(
           Collections.nCopies(
               Limits.REPLICA_COUNT, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
-  private final CachedNanoClock clock = new CachedNanoClock();
+  final CachedNanoClock clock = new CachedNanoClock();
   private final List<RecordingSubscriber> subscribers = new ArrayList<>();
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(log));
 

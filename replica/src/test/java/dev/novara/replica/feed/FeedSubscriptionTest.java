@@ -260,7 +260,15 @@ class FeedSubscriptionTest extends FeedFixture {
     replica.stop();
     replica.settings =
         new FeedSettings(
-            SNAPSHOT_INTERVAL_STEPS, 100_000, capacity, 3, 256, 1, 20_000_000, 2_000_000);
+            SNAPSHOT_INTERVAL_STEPS,
+            60_000_000_000L,
+            100_000,
+            capacity,
+            3,
+            256,
+            1,
+            20_000_000,
+            2_000_000);
     replica.start();
     return replica;
   }

@@ -102,6 +102,9 @@ final class ScriptedReplica implements VoterView {
 
   void runDutyCycle() {
     try {
+      if (isRunning()) {
+        directory.getLog().rollIfRequested();
+      }
       for (Agent agent : isPaused ? List.<Agent>of() : agents) {
         if (!isReplayBlocked || !agent.roleName().equals("feed-replayer")) {
           agent.doWork();

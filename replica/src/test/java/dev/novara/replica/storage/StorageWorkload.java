@@ -59,14 +59,18 @@ final class StorageWorkload {
 
   void runOperations(int operationCount) throws Exception {
     for (int count = 0; count < operationCount; count++) {
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(21)) {
         case 0, 1 -> truncateLog();
         case 2 -> storePromise();
         case 3, 4 -> writeSnapshot(random.nextLong(attemptedSnapshotIndex, durableBlockIndex + 1));
         case 5 -> archiveSegments();
         case 6 -> skipToSnapshot();
         case 7 -> runUntilSpaceSuffices(directory.getLog()::sealTail);
-        case 8, 9, 10, 11 -> directory.getMaintenanceAgent().doWork();
+        case 8 -> {
+          directory.getLog().requestRoll();
+          runUntilSpaceSuffices(directory.getLog()::rollIfRequested);
+        }
+        case 9, 10, 11, 12 -> directory.getMaintenanceAgent().doWork();
         default -> appendGroup();
       }
     }
@@ -130,6 +134,7 @@ final class StorageWorkload {
       return;
     }
     attemptedSnapshotIndex = blockIndex;
+    directory.getLog().advanceFinalBlockIndex(blockIndex);
     LogPrefix prefix = chain.getPrefix(blockIndex);
     SnapshotWriter writer = directory.getSnapshots().beginSnapshot(prefix);
     byte[] content = BlockChain.createContent(prefix);
