@@ -84,6 +84,14 @@
         <configuration>
           <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- A test that ignores the interrupt of its timeout, or a jqwik property, ends with its JVM. -->
+          <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = 5 m
+              junit.jupiter.execution.timeout.threaddump.enabled = true
+            </configurationParameters>
+          </properties>
           <systemPropertyVariables>
             <novara.home>${maven.multiModuleProjectDirectory}</novara.home>
           </systemPropertyVariables>
@@ -105,6 +113,25 @@
   </build>
 
   <profiles>
+    <!-- Builds the archive, with sources and Javadoc for firms. -->
+    <profile>
+      <id>archive</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code, and NullAway on the main sources. -->
     <profile>
       <id>lint</id>

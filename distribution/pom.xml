@@ -88,6 +88,25 @@
         <distribution.format>tar.gz</distribution.format>
         <distribution.name>novara-${project.version}</distribution.name>
       </properties>
+      <build>
+        <plugins>
+          <!-- ArchiveTest needs the archive, so the tests run after the package phase. -->
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-test</id>
+                <phase>integration-test</phase>
+                <configuration>
+                  <systemPropertyVariables>
+                    <novara.archive>${project.build.directory}/${distribution.name}.tar.gz</novara.archive>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
   </profiles>
 </project>

@@ -51,6 +51,8 @@
         <include>bin/find-jdk.sh</include>
         <include>conf/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>consensus/src/main/sbe/*.xml</include>
         <include>workloads/**</include>
         <include>examples/**</include>
         <include>*.md</include>
@@ -60,5 +62,58 @@
       </excludes>
       <fileMode>0644</fileMode>
     </fileSet>
+    <!-- The client and its dependencies, in the layout of a Maven repository. -->
+    <fileSet>
+      <directory>${project.basedir}/../runtime/target</directory>
+      <outputDirectory>maven/dev/novara/novara-runtime/${project.version}</outputDirectory>
+      <includes>
+        <include>novara-runtime-${project.version}*.jar</include>
+      </includes>
+      <excludes>
+        <exclude>*-tests.jar</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../protocol/target</directory>
+      <outputDirectory>maven/dev/novara/novara-protocol/${project.version}</outputDirectory>
+      <includes>
+        <include>novara-protocol-${project.version}*.jar</include>
+      </includes>
+      <excludes>
+        <exclude>*-tests.jar</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../client/target</directory>
+      <outputDirectory>maven/dev/novara/novara-client/${project.version}</outputDirectory>
+      <includes>
+        <include>novara-client-${project.version}*.jar</include>
+      </includes>
+      <excludes>
+        <exclude>*-tests.jar</exclude>
+      </excludes>
+    </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>${project.basedir}/../pom.xml</source>
+      <outputDirectory>maven/dev/novara/novara-parent/${project.version}</outputDirectory>
+      <destName>novara-parent-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../runtime/pom.xml</source>
+      <outputDirectory>maven/dev/novara/novara-runtime/${project.version}</outputDirectory>
+      <destName>novara-runtime-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../protocol/pom.xml</source>
+      <outputDirectory>maven/dev/novara/novara-protocol/${project.version}</outputDirectory>
+      <destName>novara-protocol-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../client/pom.xml</source>
+      <outputDirectory>maven/dev/novara/novara-client/${project.version}</outputDirectory>
+      <destName>novara-client-${project.version}.pom</destName>
+    </file>
+  </files>
 </assembly>

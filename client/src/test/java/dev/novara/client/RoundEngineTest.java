@@ -1,8 +1,8 @@
 package dev.novara.client;
 
+import static dev.novara.protocol.runtime.AllocationAssertions.assertSteadyStateAllocatesNothing;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
 import dev.novara.book.OrderBook;
 import dev.novara.client.LaneFixture.Answer;
 import dev.novara.protocol.EventBatch;
@@ -17,11 +17,9 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import java.lang.foreign.ValueLayout;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -348,26 +346,19 @@ class RoundEngineTest {
     var steps = new StepBatch(64);
     var events = new EventBatch(64);
     RequestChannel.ResponseHandler handler = (_, _, _, _, _) -> {};
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long[] allocatedBytes = new long[20];
-    // Class loading, linking and requests for compilation allocate in some early passes.
-    for (int pass = 0; pass < allocatedBytes.length; pass++) {
-      long startBytes = threads.getCurrentThreadAllocatedBytes();
-      for (int round = 0; round < 2000; round++) {
-        client.send(OrderType.LIMIT, round % 2, 100, 1, 0);
-        lanes.clock.advance(round % 100 == 0 ? LaneFixture.BOUND_NANOS : 500);
-        lanes.guard.doWork();
-        sequencer.engine.doWork();
-        client.channel.poll(lanes.clock.nanoTime(), handler, 64);
-        steps.setCount(0);
-        events.setCount(0);
-        sequencer.queue.drain(steps, events);
-      }
-      allocatedBytes[pass] = threads.getCurrentThreadAllocatedBytes() - startBytes;
-    }
-
-    assertThat(LongStream.of(allocatedBytes).filter(byteCount -> byteCount == 0))
-        .hasSizeGreaterThanOrEqualTo(allocatedBytes.length / 4);
+    assertSteadyStateAllocatesNothing(
+        () -> {
+          for (int round = 0; round < 2000; round++) {
+            client.send(OrderType.LIMIT, round % 2, 100, 1, 0);
+            lanes.clock.advance(round % 100 == 0 ? LaneFixture.BOUND_NANOS : 500);
+            lanes.guard.doWork();
+            sequencer.engine.doWork();
+            client.channel.poll(lanes.clock.nanoTime(), handler, 64);
+            steps.setCount(0);
+            events.setCount(0);
+            sequencer.queue.drain(steps, events);
+          }
+        });
     assertThat(book.getLastStep()).isGreaterThan(35_000);
   }
 

@@ -1,21 +1,36 @@
 package dev.novara.distribution;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.lang.CompositeArchRule;
+import dev.novara.cli.launch.JvmRole;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("dev.novara");
+
+  private static final Pattern MODULE_ROW =
+      Pattern.compile("(?m)^\\| `(\\w+)` \\|[^|]*\\|([^|]*)\\|$");
 
   private static final String[] SERVING_PACKAGES = {
     "dev.novara.protocol..", "dev.novara.book..", "dev.novara.consensus..",
@@ -23,28 +38,18 @@ class ArchitectureTest {
   };
 
   @Test
-  void modulesDependOnlyOnLowerModules() {
-    var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module :
-        new String[] {"protocol", "book", "consensus", "client", "sequencer", "replica", "cli"}) {
-      architecture = architecture.layer(module).definedBy("dev.novara." + module + "..");
-    }
-    architecture
-        .whereLayer("protocol")
-        .mayNotAccessAnyLayer()
-        .whereLayer("book")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("consensus")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("client")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("sequencer")
-        .mayOnlyAccessLayers("protocol", "book", "consensus")
-        .whereLayer("replica")
-        .mayOnlyAccessLayers("protocol", "book", "consensus")
-        .whereLayer("cli")
-        .mayNotBeAccessedByAnyLayer()
-        .check(CLASSES);
+  void modulesDependOnlyOnWhatTheTableOfTheArchitecturePageAllows() throws IOException {
+    Map<String, Set<String>> table = readModuleTable();
+    assertThat(CLASSES.stream().map(ArchitectureTest::getModule).distinct())
+        .containsExactlyInAnyOrderElementsOf(table.keySet());
+    createModuleRule(table).check(CLASSES);
+  }
+
+  @Test
+  void moduleRuleDetectsAViolation() throws IOException {
+    Map<String, Set<String>> table = readModuleTable();
+    table.get("sequencer").remove("book");
+    assertThat(createModuleRule(table).evaluate(CLASSES).hasViolation()).isTrue();
   }
 
   @Test
@@ -97,6 +102,54 @@ class ArchitectureTest {
     JavaClasses classes = new ClassFileImporter().importClasses(WallClockReader.class);
     assertThat(createWallClockRule("dev.novara.distribution").evaluate(classes).hasViolation())
         .isTrue();
+  }
+
+  /** Returns each module that has classes, with itself and its transitive dependencies. */
+  private static Map<String, Set<String>> readModuleTable() throws IOException {
+    String page = Files.readString(JvmRole.getHomeDirectory().resolve("docs/architecture.md"));
+    Matcher row = MODULE_ROW.matcher(page.split("## Modules", -1)[1].split("\n## ", -1)[0]);
+    Map<String, Set<String>> table = new HashMap<>();
+    while (row.find()) {
+      Set<String> modules = new HashSet<>(Set.of(row.group(1)));
+      table.forEach(
+          (module, dependencies) -> {
+            if (row.group(2).contains("`" + module + "`")) {
+              modules.addAll(dependencies);
+            }
+          });
+      table.put(row.group(1), modules);
+    }
+    table.remove("distribution");
+    return table;
+  }
+
+  private static ArchRule createModuleRule(Map<String, Set<String>> table) {
+    return CompositeArchRule.of(
+        table.entrySet().stream()
+            .map(
+                entry ->
+                    noClasses()
+                        .that(
+                            describe(
+                                "are in " + entry.getKey(),
+                                (JavaClass type) -> getModule(type).equals(entry.getKey())))
+                        .should()
+                        .dependOnClassesThat(
+                            describe(
+                                "are not in " + entry.getValue(),
+                                type ->
+                                    type.getName().startsWith("dev.novara.")
+                                        && !entry.getValue().contains(getModule(type)))))
+            .toList());
+  }
+
+  /** The module is the parent of the {@code target} directory; a package can span two modules. */
+  private static String getModule(JavaClass type) {
+    return type.getSource()
+        .orElseThrow()
+        .getUri()
+        .toString()
+        .replaceFirst(".*/([^/]+)/target/.*", "$1");
   }
 
   private static ArchRule createWallClockRule(String... packages) {
