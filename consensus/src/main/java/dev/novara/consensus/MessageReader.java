@@ -73,12 +73,18 @@ public final class MessageReader {
     return bytes;
   }
 
-  /** Returns the next validated block, or null at the end of the field. */
+  /**
+   * Returns the next block, whose checksum and hashes are valid, or null at the end of the field.
+   */
   @Nullable BlockHeader readBlock() {
     if (position == dataEnd) {
       return null;
     }
     BlockHeader block = validator.validate(frame, position, getRemainingDataBytes());
+    if (!validator.isHashValid(block)) {
+      throw new MalformedDataException(
+          "the hashes of block " + block.getBlockIndex() + " do not match its content");
+    }
     position += block.getLength();
     return block;
   }

@@ -5,6 +5,7 @@ import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Creates the keys and replica directories of a new cluster. It never overwrites a file. */
@@ -50,7 +52,9 @@ public final class ClusterFormatter {
       }
     }
     KeyDirectory.create(
-        config.keyDirectory(), config.sequencers().size(), config.venue().laneCount());
+            config.keyDirectory(), config.sequencers().size(), config.venue().laneCount())
+        .issueKeys(
+            IntStream.range(0, config.venue().firmCount()).mapToObj(Principal::ofFirm).toList(), 0);
   }
 
   /** Creates one replica directory, under the cluster id in the existing keys. */

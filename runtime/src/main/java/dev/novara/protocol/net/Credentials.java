@@ -1,8 +1,10 @@
 package dev.novara.protocol.net;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.novara.protocol.net.Principal.Role;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -12,16 +14,18 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
   private final Principal self;
   private final byte[] clusterId;
-  private final Map<Principal, byte[]> pairKeys = new HashMap<>();
+  private final long keyStep;
+  private final Map<Principal, byte[]> pairKeys;
   private final SecureRandom random = new SecureRandom();
 
-  Credentials(Principal self, byte[] clusterId, Map<Principal, byte[]> secrets) {
+  Credentials(Principal self, byte[] clusterId, long keyStep, Map<Principal, byte[]> pairKeys) {
     this.self = self;
     this.clusterId = clusterId;
-    // HKDF-Extract (RFC 5869) with the cluster id as the salt.
-    secrets.forEach((peer, secret) -> pairKeys.put(peer, createMac(clusterId).doFinal(secret)));
-    // Seeds the generator now, outside the first handshake.
-    generateNonce();
+    this.keyStep = keyStep;
+    this.pairKeys = Map.copyOf(pairKeys);
+    // Seeds the generator and loads the algorithms now, outside the first handshake.
+    byte[] scratchKey = createMac(clusterId).doFinal(generateNonce());
+    new FrameCipher(scratchKey, scratchKey).computeNextTag(scratchKey);
   }
 
   public Principal getSelf() {
@@ -32,8 +36,29 @@ public final class Credentials {
     return clusterId;
   }
 
-  byte @Nullable [] getPairKey(Principal peer) {
-    return pairKeys.get(peer);
+  /** Returns the step that revoked this key's predecessor, or 0 for a first key. */
+  public long getKeyStep() {
+    return keyStep;
+  }
+
+  /**
+   * Returns the pair key with {@code peer}, or null if there is none. A replica derives the key
+   * that the operator issued to a participant, so it needs no file that lists such keys.
+   */
+  byte @Nullable [] getPairKey(Principal peer, long peerKeyStep) {
+    if (peerKeyStep == 0 && peer.role() != Role.FIRM) {
+      return pairKeys.get(peer);
+    }
+    return self.role() == Role.REPLICA && peer.role().isParticipant()
+        ? deriveIssuedKey(Principal.OPERATOR, peer, peerKeyStep)
+        : null;
+  }
+
+  /** The operator and a replica each pass the other as {@code peer}, and get the same key. */
+  byte @Nullable [] deriveIssuedKey(Principal peer, Principal holder, long holderKeyStep) {
+    byte[] pairKey = pairKeys.get(peer);
+    String label = "issued key of " + holder.getName() + " at step " + holderKeyStep;
+    return pairKey == null ? null : createMac(pairKey).doFinal(label.getBytes(US_ASCII));
   }
 
   byte[] generateNonce() {

@@ -1,5 +1,6 @@
 package dev.novara.protocol.net;
 
+import static dev.novara.protocol.net.FrameWriter.OVERHEAD_BYTES;
 import static dev.novara.protocol.net.FrameWriter.PREFIX_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -10,18 +11,21 @@ import java.nio.channels.ReadableByteChannel;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Splits a byte stream into frames, which stay in the receive buffer. */
+/** Splits a byte stream into frames, and decrypts and authenticates each in the receive buffer. */
 final class FrameReader {
   private final int maxFrameBytes;
   private final ByteBuffer bytes;
   private final UnsafeBuffer buffer;
+  private final Sha256 sha256 = new Sha256();
+  private final byte[] digest = new byte[Sha256.BYTES];
+  private final byte[] ciphertext = new byte[FrameCipher.CHUNK_BYTES];
   private int start;
   private int end;
   private int frameLength;
 
   FrameReader(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
-    bytes = ByteBuffer.allocateDirect(PREFIX_BYTES + maxFrameBytes);
+    bytes = ByteBuffer.allocateDirect(OVERHEAD_BYTES + maxFrameBytes);
     buffer = new UnsafeBuffer(bytes);
   }
 
@@ -42,7 +46,7 @@ final class FrameReader {
   }
 
   /** Moves to the next complete frame, and returns false if there is none. */
-  boolean nextFrame() throws ProtocolException {
+  boolean nextFrame(FrameCipher cipher) throws ProtocolException {
     if (end - start < PREFIX_BYTES) {
       return false;
     }
@@ -51,11 +55,12 @@ final class FrameReader {
       throw new ProtocolException(
           "frame length " + Integer.toUnsignedLong(length) + " exceeds " + maxFrameBytes);
     }
-    if (end - start < PREFIX_BYTES + length) {
+    if (end - start < OVERHEAD_BYTES + length) {
       return false;
     }
+    decryptPayload(cipher, start + PREFIX_BYTES, length);
     frameLength = length;
-    start += PREFIX_BYTES + length;
+    start += OVERHEAD_BYTES + length;
     return true;
   }
 
@@ -64,7 +69,7 @@ final class FrameReader {
   }
 
   int getFrameOffset() {
-    return start - frameLength;
+    return start - FrameCipher.TAG_BYTES - frameLength;
   }
 
   int getFrameLength() {
@@ -74,5 +79,25 @@ final class FrameReader {
   void clear() {
     start = 0;
     end = 0;
+  }
+
+  private void decryptPayload(FrameCipher cipher, int offset, int length) throws ProtocolException {
+    for (int position = 0; position < length; position += FrameCipher.CHUNK_BYTES) {
+      int chunkLength = Math.min(FrameCipher.CHUNK_BYTES, length - position);
+      buffer.getBytes(offset + position, ciphertext, 0, chunkLength);
+      byte[] plaintext = cipher.transformChunk(ciphertext, 0, chunkLength);
+      sha256.update(plaintext, chunkLength);
+      buffer.putBytes(offset + position, plaintext, 0, chunkLength);
+    }
+    sha256.writeDigest(digest, 0);
+    byte[] expectedTag = cipher.computeNextTag(digest);
+    // The comparison takes the same time wherever the tags differ.
+    int difference = 0;
+    for (int index = 0; index < FrameCipher.TAG_BYTES; index++) {
+      difference |= expectedTag[index] ^ buffer.getByte(offset + length + index);
+    }
+    if (difference != 0) {
+      throw new ProtocolException("a frame failed authentication: it was changed in transit");
+    }
   }
 }

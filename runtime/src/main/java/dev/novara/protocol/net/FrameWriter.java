@@ -8,18 +8,22 @@ import java.nio.channels.WritableByteChannel;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A bounded circular queue of outgoing frames: a u32 payload length, then the payload. */
+/** A bounded circular queue of outgoing frames: a u32 length, the encrypted payload and a tag. */
 final class FrameWriter {
   static final int PREFIX_BYTES = Integer.BYTES;
+  static final int OVERHEAD_BYTES = PREFIX_BYTES + FrameCipher.TAG_BYTES;
 
   private final ByteBuffer bytes;
   private final UnsafeBuffer buffer;
-  private final UnsafeBuffer prefix = new UnsafeBuffer(new byte[PREFIX_BYTES]);
+  private final byte[] prefixBytes = new byte[PREFIX_BYTES];
+  private final UnsafeBuffer prefix = new UnsafeBuffer(prefixBytes);
+  private final OutgoingPayload payload;
   private final int capacity;
   private int head;
   private int queuedBytes;
 
-  FrameWriter(int capacity) {
+  FrameWriter(int capacity, OutgoingPayload payload) {
+    this.payload = payload;
     this.capacity = capacity;
     bytes = ByteBuffer.allocateDirect(capacity);
     buffer = new UnsafeBuffer(bytes);
@@ -30,14 +34,19 @@ final class FrameWriter {
   }
 
   /** Returns false if the frame does not fit. */
-  boolean offer(DirectBuffer source, int offset, int length) {
+  boolean offer(FrameCipher cipher, DirectBuffer source, int offset, int length) {
     source.boundsCheck(offset, length);
-    if (PREFIX_BYTES + length > capacity - queuedBytes) {
+    if (OVERHEAD_BYTES + length > capacity - queuedBytes) {
       return false;
     }
     prefix.putInt(0, length, LITTLE_ENDIAN);
-    appendBytes(prefix, 0, PREFIX_BYTES);
-    appendBytes(source, offset, length);
+    appendBytes(prefixBytes, PREFIX_BYTES);
+    payload.copyFrom(source, offset, length);
+    for (int position = 0; position < length; position += FrameCipher.CHUNK_BYTES) {
+      int chunkLength = Math.min(FrameCipher.CHUNK_BYTES, length - position);
+      appendBytes(cipher.transformChunk(payload.getBytes(), position, chunkLength), chunkLength);
+    }
+    appendBytes(cipher.computeNextTag(payload.getDigest()), FrameCipher.TAG_BYTES);
     return true;
   }
 
@@ -62,12 +71,12 @@ final class FrameWriter {
     queuedBytes = 0;
   }
 
-  private void appendBytes(DirectBuffer source, int offset, int length) {
+  private void appendBytes(byte[] source, int length) {
     int tail = (head + queuedBytes) % capacity;
     int firstLength = Math.min(length, capacity - tail);
-    buffer.putBytes(tail, source, offset, firstLength);
+    buffer.putBytes(tail, source, 0, firstLength);
     if (firstLength < length) {
-      buffer.putBytes(0, source, offset + firstLength, length - firstLength);
+      buffer.putBytes(0, source, firstLength, length - firstLength);
     }
     queuedBytes += length;
   }

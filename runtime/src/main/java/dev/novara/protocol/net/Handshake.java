@@ -1,6 +1,7 @@
 package dev.novara.protocol.net;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 
 import dev.novara.protocol.net.Principal.Role;
 import java.net.ProtocolException;
@@ -18,28 +19,33 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * preamble   magic u32, version u16, status u16
- * hello      preamble, client role u16, index u16, server role u16, index u16, cluster id 16, nonce 32
+ * hello      preamble, client role u16, index u16, server role u16, index u16, cluster id 16, nonce 32,
+ *            key step i64
  * challenge  preamble, nonce 32, HMAC(pair key, hello | preamble | nonce | 1) 32
  * proof      HMAC(pair key, hello | preamble | nonce | 2) 32
  * </pre>
  *
- * A server that refuses a hello sends a preamble with a nonzero status.
+ * The labels 3 to 6 in place of 1 and 2 give the keys of the frames. A server that refuses a hello
+ * sends a preamble with a nonzero status.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from ByteBuffer.allocate.
 final class Handshake {
   static final int NONCE_BYTES = 32;
-  static final int HELLO_BYTES = 64;
+  static final int HELLO_BYTES = 72;
   static final int CHALLENGE_BYTES = 72;
 
   private static final int MAGIC = 0x4152564E;
-  private static final short VERSION = 1;
+  private static final short VERSION = 2;
   private static final int PREAMBLE_BYTES = 8;
   private static final int CLUSTER_ID_OFFSET = 16;
+  private static final int KEY_STEP_OFFSET = 64;
   private static final int TAG_BYTES = 32;
   private static final byte SERVER_LABEL = 1;
   private static final byte CLIENT_LABEL = 2;
+  private static final byte SERVER_FRAMES_LABEL = 3;
+  private static final byte CLIENT_FRAMES_LABEL = 5;
   private static final List<Role> ROLES_BY_CODE =
-      List.of(Role.REPLICA, Role.SEQUENCER, Role.LANE, Role.OPERATOR);
+      List.of(Role.REPLICA, Role.SEQUENCER, Role.LANE, Role.OPERATOR, Role.FIRM);
 
   private static final short ACCEPTED = 0;
   private static final short WRONG_VERSION = 1;
@@ -63,6 +69,8 @@ final class Handshake {
   private ByteBuffer output = allocateBuffer(0);
   private State state = State.AWAITING_PREAMBLE;
   private @Nullable Principal peer;
+  private long peerKeyStep;
+  private byte @Nullable [] pairKey;
 
   private Handshake(Credentials credentials, Set<Role> acceptedRoles, @Nullable Principal peer) {
     this.credentials = credentials;
@@ -77,6 +85,8 @@ final class Handshake {
     putPrincipal(hello, credentials.getSelf());
     putPrincipal(hello, server);
     hello.put(credentials.getClusterId()).put(credentials.generateNonce());
+    hello.putLong(credentials.getKeyStep());
+    handshake.pairKey = credentials.getPairKey(server, 0);
     handshake.transcript.put(hello.array());
     handshake.output = hello.flip();
     return handshake;
@@ -108,12 +118,28 @@ final class Handshake {
     return peer;
   }
 
+  long getPeerKeyStep() {
+    return peerKeyStep;
+  }
+
+  /** The handshake must be complete. Call it once: a second cipher would repeat the key stream. */
+  FrameCipher createSendCipher() {
+    return createCipher(isClient ? CLIENT_FRAMES_LABEL : SERVER_FRAMES_LABEL);
+  }
+
+  FrameCipher createReceiveCipher() {
+    return createCipher(isClient ? SERVER_FRAMES_LABEL : CLIENT_FRAMES_LABEL);
+  }
+
   /** Processes the input, which must be full. */
   void advance() throws ProtocolException {
     switch (state) {
       case AWAITING_PREAMBLE -> receivePreamble();
       case AWAITING_HELLO -> receiveHello();
       case AWAITING_CHALLENGE -> {
+        if (pairKey == null) {
+          throw new ProtocolException("there is no public key for " + getPeer().getName());
+        }
         transcript.put(input.array(), 0, PREAMBLE_BYTES + NONCE_BYTES);
         verifyTag(PREAMBLE_BYTES + NONCE_BYTES, SERVER_LABEL);
         output = ByteBuffer.wrap(computeTag(CLIENT_LABEL));
@@ -148,6 +174,8 @@ final class Handshake {
 
   private void receiveHello() throws ProtocolException {
     peer = getPrincipal(PREAMBLE_BYTES);
+    peerKeyStep = input.getLong(KEY_STEP_OFFSET);
+    pairKey = peer == null ? null : credentials.getPairKey(peer, peerKeyStep);
     short status = checkHello();
     if (status != ACCEPTED) {
       prepareRefusal(status);
@@ -169,8 +197,7 @@ final class Handshake {
     if (!credentials.getSelf().equals(getPrincipal(PREAMBLE_BYTES + 4))) {
       return WRONG_SERVER;
     }
-    boolean isKnown =
-        peer != null && acceptedRoles.contains(peer.role()) && credentials.getPairKey(peer) != null;
+    boolean isKnown = peer != null && acceptedRoles.contains(peer.role()) && pairKey != null;
     return isKnown ? ACCEPTED : UNKNOWN_CLIENT;
   }
 
@@ -193,12 +220,12 @@ final class Handshake {
     }
   }
 
-  private byte[] computeTag(byte label) throws ProtocolException {
-    byte[] pairKey = credentials.getPairKey(getPeer());
-    if (pairKey == null) {
-      throw new ProtocolException("there is no public key for " + getPeer().getName());
-    }
-    Mac mac = Credentials.createMac(pairKey);
+  private FrameCipher createCipher(byte label) {
+    return new FrameCipher(computeTag(label), computeTag((byte) (label + 1)));
+  }
+
+  private byte[] computeTag(byte label) {
+    Mac mac = Credentials.createMac(requireNonNull(pairKey));
     mac.update(transcript.array());
     mac.update(label);
     return mac.doFinal();

@@ -21,7 +21,7 @@ final class HandshakeWarmUp implements Network.Handler {
   private HandshakeWarmUp() {}
 
   static void connectToSelf(Credentials credentials) {
-    var settings = new TcpSettings(Set.of(credentials.getSelf().role()), 8, 16, 0);
+    var settings = new TcpSettings(Set.of(credentials.getSelf().role()), 8, 64, 0);
     var handler = new HandshakeWarmUp();
     try (var network = new TcpNetwork(credentials, settings, SystemNanoClock.INSTANCE)) {
       network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

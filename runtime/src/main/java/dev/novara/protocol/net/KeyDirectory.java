@@ -1,5 +1,7 @@
 package dev.novara.protocol.net;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -21,7 +23,8 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 /**
  * The keys of one cluster. {@code public.keys} holds the cluster id, an X25519 key per principal
  * and an Ed25519 key per replica. {@code NAME.key} holds the private keys of one principal. A host
- * needs only the first file and its own key file.
+ * needs only the first file and its own key file. The key of a firm, and the replacement of a
+ * lane's key, is instead issued by the operator, and consists of a pair key with each replica.
  */
 public final class KeyDirectory {
   public static final String PUBLIC_FILE_NAME = "public.keys";
@@ -29,6 +32,7 @@ public final class KeyDirectory {
   private static final int KEY_BYTES = 32;
   private static final int CLUSTER_ID_BYTES = 16;
   private static final String CLUSTER_ID = "cluster_id";
+  private static final String KEY_STEP = ".key_step";
   private static final String AGREEMENT = ".x25519";
   private static final String SIGNING = ".ed25519";
 
@@ -46,13 +50,13 @@ public final class KeyDirectory {
     return Files.exists(directory.resolve(PUBLIC_FILE_NAME));
   }
 
-  /** Creates a new cluster id and all keys. Never overwrites a file. */
+  /** Creates a new cluster id and all keys but those of the firms. Never overwrites a file. */
   public static KeyDirectory create(Path directory, int sequencerCount, int laneCount) {
     if (exists(directory)) {
       throw new NovaraException("key directory " + directory + " already holds a cluster's keys");
     }
     var random = new SecureRandom();
-    var publicFile = new KeyFile(directory.resolve(PUBLIC_FILE_NAME));
+    var publicFile = new KeyFile(directory.resolve(PUBLIC_FILE_NAME), KeyFile.STATIC_VERSION);
     publicFile.putValue(CLUSTER_ID, generateBytes(random, CLUSTER_ID_BYTES));
     try {
       Path parent = directory.toAbsolutePath().resolve("..").normalize();
@@ -90,7 +94,8 @@ public final class KeyDirectory {
 
   /** Reads the Ed25519 private key of a replica. */
   public byte[] loadSigningKey(int replicaIndex) {
-    return readPrivateKey(Principal.ofReplica(replicaIndex), SIGNING);
+    Principal replica = Principal.ofReplica(replicaIndex);
+    return KeyFile.read(getKeyPath(replica)).getValue(replica.getName() + SIGNING, KEY_BYTES);
   }
 
   /**
@@ -98,13 +103,13 @@ public final class KeyDirectory {
    * a handshake needs no public-key operation. Load it once per process.
    */
   public Credentials loadCredentials(Principal self) {
-    byte[] privateKey = readPrivateKey(self, AGREEMENT);
-    if (!Arrays.equals(KeyAgreements.derivePublicKey(privateKey), getAgreementKey(self))) {
-      throw new NovaraException(
-          "%s does not match %s: the files belong to different clusters, or one is damaged"
-              .formatted(getKeyPath(directory, self), directory.resolve(PUBLIC_FILE_NAME)));
+    KeyFile file = KeyFile.read(getKeyPath(self));
+    if (self.role() == Role.FIRM || file.hasValue(self.getName() + KEY_STEP)) {
+      return readIssuedCredentials(self, file);
     }
-    Map<Principal, byte[]> secrets = new HashMap<>();
+    byte[] privateKey = file.getValue(self.getName() + AGREEMENT, KEY_BYTES);
+    checkMatch(self, KeyAgreements.derivePublicKey(privateKey), getAgreementKey(self));
+    Map<Principal, byte[]> pairKeys = new HashMap<>();
     for (Role role : Role.values()) {
       if (!canConnect(self.role(), role)) {
         continue;
@@ -112,15 +117,74 @@ public final class KeyDirectory {
       for (var peer = new Principal(role, 0);
           publicFile.hasValue(peer.getName() + AGREEMENT);
           peer = new Principal(role, peer.index() + 1)) {
-        secrets.put(peer, KeyAgreements.deriveSecret(privateKey, getAgreementKey(peer)));
+        byte[] secret = KeyAgreements.deriveSecret(privateKey, getAgreementKey(peer));
+        // HKDF-Extract (RFC 5869) with the cluster id as the salt.
+        pairKeys.put(peer, Credentials.createMac(clusterId).doFinal(secret));
       }
     }
-    return new Credentials(self, clusterId, secrets);
+    return new Credentials(self, clusterId, 0, pairKeys);
   }
 
-  /** A lane's only peers are the replicas. */
+  /**
+   * Writes the key file of each firm or lane in {@code holders}, and replaces any existing one. It
+   * needs the operator's key. The same arguments always give the same keys.
+   *
+   * @param keyStep the step that revoked the holder's previous key, or 0 for a firm's first key
+   */
+  public void issueKeys(List<Principal> holders, long keyStep) {
+    Credentials operator = loadCredentials(Principal.OPERATOR);
+    for (Principal holder : holders) {
+      if (!holder.role().isParticipant() || (holder.role() == Role.LANE && keyStep == 0)) {
+        throw new IllegalArgumentException(
+            "cannot issue a key to " + holder.getName() + " with keyStep " + keyStep);
+      }
+      var file = new KeyFile(getKeyPath(holder), KeyFile.ISSUED_VERSION);
+      file.putValue(CLUSTER_ID, clusterId);
+      file.putValue(
+          holder.getName() + KEY_STEP, ByteBuffer.allocate(Long.BYTES).putLong(keyStep).array());
+      for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+        Principal replica = Principal.ofReplica(index);
+        file.putValue(
+            getPairKeyName(holder, replica),
+            requireNonNull(operator.deriveIssuedKey(replica, holder, keyStep)));
+      }
+      try {
+        file.replace();
+      } catch (IOException exception) {
+        throw IoErrors.createException("cannot write " + getKeyPath(holder), exception);
+      }
+    }
+  }
+
+  public Path getKeyPath(Principal principal) {
+    return getKeyPath(directory, principal);
+  }
+
+  private Credentials readIssuedCredentials(Principal self, KeyFile file) {
+    long keyStep = ByteBuffer.wrap(file.getValue(self.getName() + KEY_STEP, Long.BYTES)).getLong();
+    checkMatch(self, file.getValue(CLUSTER_ID, CLUSTER_ID_BYTES), clusterId);
+    Map<Principal, byte[]> pairKeys = new HashMap<>();
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      Principal replica = Principal.ofReplica(index);
+      pairKeys.put(replica, file.getValue(getPairKeyName(self, replica), KEY_BYTES));
+    }
+    return new Credentials(self, clusterId, keyStep, pairKeys);
+  }
+
+  private static String getPairKeyName(Principal holder, Principal replica) {
+    return holder.getName() + "." + replica.getName();
+  }
+
+  private void checkMatch(Principal self, byte[] keyFileValue, byte[] publicFileValue) {
+    if (!Arrays.equals(keyFileValue, publicFileValue)) {
+      throw new NovaraException(
+          "%s does not match %s: the files belong to different clusters, or one is damaged"
+              .formatted(getKeyPath(self), directory.resolve(PUBLIC_FILE_NAME)));
+    }
+  }
+
   private static boolean canConnect(Role first, Role second) {
-    return (first != Role.LANE && second != Role.LANE)
+    return (!first.isParticipant() && !second.isParticipant())
         || first == Role.REPLICA
         || second == Role.REPLICA;
   }
@@ -129,15 +193,10 @@ public final class KeyDirectory {
     return publicFile.getValue(principal.getName() + AGREEMENT, KEY_BYTES);
   }
 
-  private byte[] readPrivateKey(Principal principal, String suffix) {
-    return KeyFile.read(getKeyPath(directory, principal))
-        .getValue(principal.getName() + suffix, KEY_BYTES);
-  }
-
   private static void createKeys(
       Path directory, Principal principal, KeyFile publicFile, SecureRandom random)
       throws IOException {
-    var privateFile = new KeyFile(getKeyPath(directory, principal));
+    var privateFile = new KeyFile(getKeyPath(directory, principal), KeyFile.STATIC_VERSION);
     byte[] agreementKey = generateBytes(random, KEY_BYTES);
     privateFile.putValue(principal.getName() + AGREEMENT, agreementKey);
     publicFile.putValue(

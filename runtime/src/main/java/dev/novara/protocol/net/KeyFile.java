@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Properties;
@@ -19,18 +20,22 @@ import java.util.Set;
 
 /** A versioned properties file of hexadecimal values. */
 final class KeyFile {
-  private static final String VERSION = "1";
+  /** Files of X25519 and Ed25519 keys. */
+  static final String STATIC_VERSION = "1";
+
+  /** Files of a key that the operator issued. */
+  static final String ISSUED_VERSION = "2";
 
   private final Path path;
   private final Properties properties = new Properties();
 
-  KeyFile(Path path) {
+  KeyFile(Path path, String version) {
     this.path = path;
-    properties.setProperty("version", VERSION);
+    properties.setProperty("version", version);
   }
 
   static KeyFile read(Path path) {
-    var file = new KeyFile(path);
+    var file = new KeyFile(path, STATIC_VERSION);
     file.properties.clear();
     try (InputStream input = Files.newInputStream(path)) {
       file.properties.load(input);
@@ -41,10 +46,10 @@ final class KeyFile {
       throw IoErrors.createException("cannot read key file " + path, exception);
     }
     String version = file.properties.getProperty("version", "(none)").strip();
-    if (!version.equals(VERSION)) {
+    if (!version.equals(STATIC_VERSION) && !version.equals(ISSUED_VERSION)) {
       throw new NovaraException(
-          "key file %s has format version %s, but this release reads version %s"
-              .formatted(path, version, VERSION));
+          "key file %s has format version %s, but this release reads version %s or %s"
+              .formatted(path, version, STATIC_VERSION, ISSUED_VERSION));
     }
     return file;
   }
@@ -64,6 +69,18 @@ final class KeyFile {
 
   void putValue(String name, byte[] value) {
     properties.setProperty(name, HexFormat.of().formatHex(value));
+  }
+
+  /**
+   * Creates or replaces the file atomically, with mode 0600. It is not flushed, so its content must
+   * be derivable again.
+   */
+  void replace() throws IOException {
+    Path temporary = Files.createTempFile(path.toAbsolutePath().getParent(), ".", ".tmp");
+    try (OutputStream output = Files.newOutputStream(temporary)) {
+      properties.store(output, null);
+    }
+    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Creates the file durably with {@code permissions}, such as {@code rw-------}. */

@@ -4,9 +4,9 @@ import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
 
 /**
- * Non-blocking, authenticated, ordered frame connections, driven by one thread. A connection
- * delivers a prefix of the frames that were sent, and then closes. Handlers run only inside {@link
- * #poll}.
+ * Non-blocking, authenticated, encrypted, ordered frame connections, driven by one thread. A
+ * connection delivers a prefix of the frames that were sent, and then closes. Handlers run only
+ * inside {@link #poll}.
  */
 public interface Network extends AutoCloseable {
   int MAX_FRAME_BYTES = 1 << 20;
@@ -33,6 +33,11 @@ public interface Network extends AutoCloseable {
   interface Connection {
     /** Returns the peer's identity, which is authenticated from {@code onConnected} on. */
     Principal getPeer();
+
+    /** Returns the step for which the key of an inbound peer was issued, or 0 for a first key. */
+    default long getPeerKeyStep() {
+      return 0;
+    }
 
     /** Queues one whole frame. Returns false if the connection is not open or its queue is full. */
     boolean send(DirectBuffer buffer, int offset, int length);

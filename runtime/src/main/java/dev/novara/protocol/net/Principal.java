@@ -6,12 +6,21 @@ import java.util.Locale;
 public record Principal(Role role, int index) {
   public static final Principal OPERATOR = new Principal(Role.OPERATOR, 0);
 
-  /** The index of a {@code LANE} is its lane index; the index of the {@code OPERATOR} is 0. */
+  /**
+   * A {@code LANE} is the owner of a lane, and acts for all of its firms. The index of a {@code
+   * FIRM} is its firm number, and that of the {@code OPERATOR} is 0.
+   */
   public enum Role {
     REPLICA,
     SEQUENCER,
     LANE,
-    OPERATOR
+    OPERATOR,
+    FIRM;
+
+    /** Returns whether the role's only peers are the replicas, and its key can be revoked. */
+    public boolean isParticipant() {
+      return this == LANE || this == FIRM;
+    }
   }
 
   public static Principal ofReplica(int index) {
@@ -24,6 +33,10 @@ public record Principal(Role role, int index) {
 
   public static Principal ofLane(int index) {
     return new Principal(Role.LANE, index);
+  }
+
+  public static Principal ofFirm(int firm) {
+    return new Principal(Role.FIRM, firm);
   }
 
   /** Returns the name in key files and messages, such as {@code replica0} or {@code operator}. */

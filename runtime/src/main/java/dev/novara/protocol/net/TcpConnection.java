@@ -21,11 +21,13 @@ final class TcpConnection implements Network.Connection {
   /** The memory of an open connection. A connection gets it only after authentication. */
   record Buffers(FrameReader reader, FrameWriter writer) {}
 
+  private record Session(Buffers buffers, FrameCipher receiveCipher, FrameCipher sendCipher) {}
+
   private final Handshake handshake;
   private final boolean isOutbound;
   private final long handshakeDeadlineNanos;
   private @Nullable SelectionKey key;
-  private @Nullable Buffers buffers;
+  private @Nullable Session session;
   private @Nullable String closeReason;
   private boolean isRefused;
   private boolean isWriteBlocked;
@@ -42,17 +44,24 @@ final class TcpConnection implements Network.Connection {
   }
 
   @Override
+  public long getPeerKeyStep() {
+    return handshake.getPeerKeyStep();
+  }
+
+  @Override
   public boolean send(DirectBuffer buffer, int offset, int length) {
     if (length > Network.MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
           "frame length " + length + " exceeds " + Network.MAX_FRAME_BYTES);
     }
-    return buffers != null && !isClosed() && buffers.writer.offer(buffer, offset, length);
+    return session != null
+        && !isClosed()
+        && session.buffers.writer.offer(session.sendCipher, buffer, offset, length);
   }
 
   @Override
   public int getQueuedBytes() {
-    return buffers == null ? 0 : buffers.writer.getQueuedBytes();
+    return session == null ? 0 : session.buffers.writer.getQueuedBytes();
   }
 
   @Override
@@ -79,7 +88,7 @@ final class TcpConnection implements Network.Connection {
   }
 
   boolean isInHandshake() {
-    return buffers == null && !isClosed();
+    return session == null && !isClosed();
   }
 
   long getHandshakeDeadlineNanos() {
@@ -93,13 +102,13 @@ final class TcpConnection implements Network.Connection {
   void setBuffers(Buffers buffers) {
     buffers.reader.clear();
     buffers.writer.clear();
-    this.buffers = buffers;
+    session = new Session(buffers, handshake.createReceiveCipher(), handshake.createSendCipher());
   }
 
   /** Returns null if the connection was never open. */
   @Nullable Buffers releaseBuffers() {
-    Buffers released = buffers;
-    buffers = null;
+    Buffers released = session == null ? null : session.buffers;
+    session = null;
     return released;
   }
 
@@ -134,13 +143,14 @@ final class TcpConnection implements Network.Connection {
 
   /** Reads once, delivers the complete frames and returns their count. */
   int receiveFrames(Network.Handler handler) {
-    FrameReader reader = requireNonNull(buffers).reader;
+    Session openSession = requireNonNull(session);
+    FrameReader reader = openSession.buffers.reader;
     int frameCount = 0;
     try {
       if (!reader.readFrom(getChannel())) {
         abort("the peer closed the connection");
       }
-      while (!isClosed() && reader.nextFrame()) {
+      while (!isClosed() && reader.nextFrame(openSession.receiveCipher)) {
         frameCount++;
         handler.onFrame(this, reader.getBuffer(), reader.getFrameOffset(), reader.getFrameLength());
       }
@@ -152,11 +162,11 @@ final class TcpConnection implements Network.Connection {
 
   /** Writes queued frames, unless the socket was full and has not become writable since. */
   void flush() {
-    if (buffers == null || isClosed() || isWriteBlocked) {
+    if (session == null || isClosed() || isWriteBlocked) {
       return;
     }
     try {
-      isWriteBlocked = !buffers.writer.writeTo(getChannel());
+      isWriteBlocked = !session.buffers.writer.writeTo(getChannel());
       requireNonNull(key).interestOps(isWriteBlocked ? OP_READ | OP_WRITE : OP_READ);
     } catch (IOException exception) {
       abort(exception);

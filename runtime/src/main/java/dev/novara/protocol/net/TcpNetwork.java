@@ -43,8 +43,11 @@ public final class TcpNetwork implements Network {
   /** Inbound handshakes in progress. One more closes the oldest. */
   static final int MAX_HANDSHAKES = 128;
 
-  /** Inbound connections of one principal. One more closes the oldest, which may be half-open. */
+  /** Inbound connections with one key. One more closes the oldest, which may be half-open. */
   static final int MAX_CONNECTIONS_PER_PEER = 16;
+
+  /** How long a listener is ignored after a failed accept, which leaves it ready. */
+  static final long ACCEPT_RETRY_NANOS = 100_000_000;
 
   private static final long SLEEP_NANOS = 20_000;
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -53,11 +56,15 @@ public final class TcpNetwork implements Network {
   private final TcpSettings settings;
   private final NanoClock clock;
   private final Selector selector;
+  private final HostResolver resolver;
+  private final OutgoingPayload payload;
   private final List<ServerSocketChannel> listeners = new ArrayList<>();
   private final List<TcpConnection> connections = new ArrayList<>();
   private final ArrayDeque<Buffers> freeBuffers = new ArrayDeque<>();
   private final List<SelectionKey> readyKeys = new ArrayList<>();
   private final Consumer<SelectionKey> readyKeyCollector = readyKeys::add;
+  private boolean isAcceptSuspended;
+  private long acceptRetryNanos;
   private volatile boolean isWakeUpPending;
 
   public TcpNetwork(Credentials credentials, TcpSettings settings) {
@@ -70,9 +77,16 @@ public final class TcpNetwork implements Network {
   }
 
   TcpNetwork(Credentials credentials, TcpSettings settings, NanoClock clock) {
+    this(credentials, settings, clock, new HostResolver(clock));
+  }
+
+  TcpNetwork(
+      Credentials credentials, TcpSettings settings, NanoClock clock, HostResolver resolver) {
     this.credentials = credentials;
     this.settings = settings;
     this.clock = clock;
+    this.resolver = resolver;
+    payload = new OutgoingPayload(Math.min(MAX_FRAME_BYTES, settings.sendQueueBytes()));
     for (int index = 0; index < settings.preallocatedConnectionCount(); index++) {
       freeBuffers.push(allocateBuffers());
     }
@@ -110,10 +124,10 @@ public final class TcpNetwork implements Network {
     TcpConnection connection =
         addConnection(Handshake.startClient(credentials, expectedPeer), true);
     try {
-      checkResolved(address);
+      InetSocketAddress latestAddress = checkResolved(resolver.getLatestAddress(address));
       SocketChannel channel = SocketChannel.open();
       registerChannel(connection, channel, OP_CONNECT);
-      if (channel.connect(address)) {
+      if (channel.connect(latestAddress)) {
         // OP_CONNECT never fires for a socket that connected at once.
         channel.keyFor(selector).interestOps(SelectionKey.OP_WRITE);
       }
@@ -126,6 +140,9 @@ public final class TcpNetwork implements Network {
   @Override
   public int poll(Handler handler, long timeoutNanos) {
     int callCount = flushAndRemoveClosed(handler);
+    if (isAcceptSuspended && clock.nanoTime() - acceptRetryNanos >= 0) {
+      setAcceptSuspended(false);
+    }
     selectKeys(callCount > 0 ? 0 : timeoutNanos);
     if (!readyKeys.isEmpty()) {
       for (int index = 0; index < readyKeys.size(); index++) {
@@ -211,19 +228,31 @@ public final class TcpNetwork implements Network {
     }
   }
 
-  private static @Nullable SocketChannel acceptChannel(ServerSocketChannel listener) {
+  private @Nullable SocketChannel acceptChannel(ServerSocketChannel listener) {
     try {
       return listener.accept();
     } catch (IOException exception) {
       // The process is out of file descriptors. The connection stays in the backlog for a retry.
+      setAcceptSuspended(true);
+      acceptRetryNanos = clock.nanoTime() + ACCEPT_RETRY_NANOS;
       return null;
+    }
+  }
+
+  private void setAcceptSuspended(boolean isSuspended) {
+    isAcceptSuspended = isSuspended;
+    for (ServerSocketChannel listener : listeners) {
+      listener.keyFor(selector).interestOps(isSuspended ? 0 : OP_ACCEPT);
     }
   }
 
   private void openConnection(TcpConnection connection) {
     if (!connection.isOutbound()) {
       closeOldestInbound(
-          other -> !other.isInHandshake() && other.getPeer().equals(connection.getPeer()),
+          other ->
+              !other.isInHandshake()
+                  && other.getPeer().equals(connection.getPeer())
+                  && other.getPeerKeyStep() == connection.getPeerKeyStep(),
           MAX_CONNECTIONS_PER_PEER);
     }
     connection.setBuffers(freeBuffers.isEmpty() ? allocateBuffers() : freeBuffers.pop());
@@ -292,13 +321,13 @@ public final class TcpNetwork implements Network {
   private Buffers allocateBuffers() {
     return new Buffers(
         new FrameReader(settings.maxReceivedFrameBytes()),
-        new FrameWriter(settings.sendQueueBytes()));
+        new FrameWriter(settings.sendQueueBytes(), payload));
   }
 
   private static InetSocketAddress checkResolved(InetSocketAddress address)
       throws UnknownHostException {
     if (address.isUnresolved()) {
-      throw new UnknownHostException("unknown host " + address.getHostString());
+      throw new UnknownHostException("cannot resolve host " + address.getHostString());
     }
     return address;
   }

@@ -8,7 +8,7 @@ import java.util.Set;
  *
  * @param acceptedRoles the roles that may connect to a listening port
  * @param maxReceivedFrameBytes a longer frame closes its connection
- * @param sendQueueBytes the queue of each connection; a frame takes four bytes more than its length
+ * @param sendQueueBytes the queue of each connection; a frame takes 20 bytes more than its length
  * @param preallocatedConnectionCount connections whose buffers are allocated at construction, so
  *     that opening them does not stall the polling thread
  */
@@ -17,14 +17,14 @@ public record TcpSettings(
     int maxReceivedFrameBytes,
     int sendQueueBytes,
     int preallocatedConnectionCount) {
-  /** For sequencers and for the replication port of a replica. Lanes cannot connect. */
+  /** For sequencers and for the replication port of a replica. Participants cannot connect. */
   public static final TcpSettings REPLICATION =
       new TcpSettings(
           Set.of(Role.REPLICA, Role.SEQUENCER, Role.OPERATOR), Network.MAX_FRAME_BYTES, 2 << 20, 8);
 
   /** For the feed port of a replica, which receives only short requests. */
   public static final TcpSettings FEED_SERVER =
-      new TcpSettings(Set.of(Role.LANE, Role.OPERATOR, Role.REPLICA), 64, 256 << 10, 0);
+      new TcpSettings(Set.of(Role.LANE, Role.FIRM, Role.OPERATOR, Role.REPLICA), 64, 256 << 10, 0);
 
   /** For feed clients. */
   public static final TcpSettings FEED_CLIENT = new TcpSettings(Set.of(), 128 << 10, 4 << 10, 1);

@@ -4,23 +4,28 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ByteChannel;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** Splits the input into frames and joins them again, through short reads and writes. */
+/**
+ * Sends the input as the payloads of frames, through short reads and writes, and then passes the
+ * input itself as a stream, of which no frame may be delivered.
+ */
 public final class FrameFuzzer {
-  private static final int MAX_FRAME_BYTES = 300;
+  private static final int MAX_FRAME_BYTES = 255;
   private static final FrameReader READER = new FrameReader(MAX_FRAME_BYTES);
-  private static final FrameWriter WRITER = new FrameWriter(MAX_FRAME_BYTES + 7);
+  private static final FrameWriter WRITER =
+      new FrameWriter(
+          MAX_FRAME_BYTES + FrameWriter.OVERHEAD_BYTES + 3, new OutgoingPayload(MAX_FRAME_BYTES));
 
   private FrameFuzzer() {}
 
   public static List<byte[]> createSeeds() {
     ByteBuffer stream = ByteBuffer.allocate(900).order(LITTLE_ENDIAN);
-    for (int length : new int[] {0, 1, 200, MAX_FRAME_BYTES, 5, 290}) {
+    for (int length : new int[] {1, 0, 200, MAX_FRAME_BYTES, 5, 250}) {
       stream.putInt(length);
       for (int index = 0; index < length; index++) {
         stream.put((byte) (length + index));
@@ -30,38 +35,27 @@ public final class FrameFuzzer {
   }
 
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
-    var channel = new ShortChannel(input);
-    READER.clear();
+    var channel = new ShortChannel(ByteBuffer.allocate(0), input.length);
+    FrameCipher cipher = FrameCipherTest.createCipher();
+    List<ByteBuffer> sentPayloads = new ArrayList<>();
     WRITER.clear();
-    boolean isRefused = false;
-    try {
-      while (READER.readFrom(channel)) {
-        while (READER.nextFrame()) {
-          while (!WRITER.offer(
-              READER.getBuffer(), READER.getFrameOffset(), READER.getFrameLength())) {
-            WRITER.writeTo(channel);
-          }
-        }
+    for (int offset = 0; offset < input.length; ) {
+      int length = Math.min(Byte.toUnsignedInt(input[offset++]), input.length - offset);
+      while (!WRITER.offer(cipher, new UnsafeBuffer(input), offset, length)) {
+        WRITER.writeTo(channel);
       }
-    } catch (ProtocolException exception) {
-      isRefused = true;
+      sentPayloads.add(ByteBuffer.wrap(input, offset, length));
+      offset += length;
     }
     while (WRITER.getQueuedBytes() > 0) {
       WRITER.writeTo(channel);
     }
+    assertThat(receivePayloads(channel.written.flip())).isEqualTo(sentPayloads);
+    assertThat(receivePayloads(ByteBuffer.wrap(input))).isEmpty();
+  }
 
-    ByteBuffer expected = ByteBuffer.wrap(input).order(LITTLE_ENDIAN);
-    long length = 0;
-    while (expected.remaining() >= Integer.BYTES) {
-      length = Integer.toUnsignedLong(expected.getInt(expected.position()));
-      if (length > Math.min(MAX_FRAME_BYTES, expected.remaining() - Integer.BYTES)) {
-        break;
-      }
-      expected.position(expected.position() + Integer.BYTES + (int) length);
-    }
-    assertThat(isRefused).isEqualTo(length > MAX_FRAME_BYTES);
-    assertThat(channel.written.flip())
-        .isEqualTo(ByteBuffer.wrap(Arrays.copyOf(input, expected.position())));
+  private static List<ByteBuffer> receivePayloads(ByteBuffer stream) throws IOException {
+    return FrameCipherTest.receivePayloads(READER, new ShortChannel(stream, 0));
   }
 
   /** Transfers a varying small count of bytes per call. */
@@ -70,10 +64,10 @@ public final class FrameFuzzer {
     private final ByteBuffer written;
     private int callCount;
 
-    ShortChannel(byte[] input) {
-      unread = ByteBuffer.wrap(input);
-      written = ByteBuffer.allocate(input.length);
-      callCount = input.length;
+    ShortChannel(ByteBuffer unread, int maxFrameCount) {
+      this.unread = unread;
+      written = ByteBuffer.allocate(maxFrameCount * FrameWriter.OVERHEAD_BYTES);
+      callCount = unread.remaining() + maxFrameCount;
     }
 
     @Override

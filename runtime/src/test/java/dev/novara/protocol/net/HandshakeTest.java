@@ -1,15 +1,21 @@
 package dev.novara.protocol.net;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.net.Principal.Role;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 class HandshakeTest {
@@ -32,22 +38,34 @@ class HandshakeTest {
   void matchesTheSpecifiedLayoutAndTags() throws ProtocolException {
     byte[] hello = takeOutput(client);
     assertThat(HexFormat.of().formatHex(hello, 0, 32))
-        .isEqualTo("4e56524101000000" + "0100010000000200" + "07" + "00".repeat(15));
+        .isEqualTo("4e56524102000000" + "0100010000000200" + "07" + "00".repeat(15));
     deliverBytes(server, hello);
     byte[] challenge = takeOutput(server);
     deliverBytes(client, challenge);
-    byte[] pairKey =
-        Credentials.createMac(Arrays.copyOf(new byte[] {7}, 16)).doFinal(new byte[] {1});
+    byte[] pairKey = {1};
     byte[] message =
-        ByteBuffer.allocate(105).put(hello).put(challenge, 0, 40).put((byte) 1).array();
+        ByteBuffer.allocate(113).put(hello).put(challenge, 0, 40).put((byte) 1).array();
     assertThat(challenge).endsWith(Credentials.createMac(pairKey).doFinal(message));
-    message[104] = 2;
+    message[112] = 2;
     assertThat(takeOutput(client)).isEqualTo(Credentials.createMac(pairKey).doFinal(message));
   }
 
   @Test
+  void framesMatchTheSpecifiedKeysCipherAndTags() throws Exception {
+    byte[] hello = takeOutput(client);
+    deliverBytes(server, hello);
+    byte[] challenge = takeOutput(server);
+    deliverBytes(client, challenge);
+    deliverBytes(server, takeOutput(client));
+    byte[] transcript = ByteBuffer.allocate(112).put(hello).put(challenge, 0, 40).array();
+
+    assertFramesMatchSpecification(server.createSendCipher(), transcript, 3);
+    assertFramesMatchSpecification(client.createSendCipher(), transcript, 5);
+  }
+
+  @Test
   void everyFlippedBitFails() {
-    for (int bitIndex = 0; bitIndex < 8 * (64 + 72 + 32); bitIndex++) {
+    for (int bitIndex = 0; bitIndex < 8 * (72 + 72 + 32); bitIndex++) {
       Handshake receiver = startServer();
       int flippedBit = bitIndex;
       assertThatThrownBy(
@@ -89,12 +107,40 @@ class HandshakeTest {
   }
 
   @Test
-  void unknownVersionIsRefusedNamingBoth() {
+  void version1IsRefusedNamingBoth() {
     byte[] hello = takeOutput(client);
-    hello[4] = 3;
+    hello[4] = 1;
     assertThatThrownBy(() -> deliverBytes(server, hello))
-        .hasMessageContainingAll("version 3", "uses 1");
-    assertThat(HexFormat.of().formatHex(takeOutput(server))).isEqualTo("4e56524101000100");
+        .hasMessageContainingAll("version 1", "uses 2");
+    assertThat(HexFormat.of().formatHex(takeOutput(server))).isEqualTo("4e56524102000100");
+  }
+
+  private static void assertFramesMatchSpecification(
+      FrameCipher frameCipher, byte[] transcript, int label) throws Exception {
+    Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+    cipher.init(
+        Cipher.DECRYPT_MODE,
+        new SecretKeySpec(deriveKey(transcript, label), "AES"),
+        new IvParameterSpec(new byte[16]));
+    Mac mac = Credentials.createMac(deriveKey(transcript, label + 1));
+    long sequenceNumber = 0;
+    for (byte[] payload : FrameCipherTest.PAYLOADS) {
+      ByteBuffer frame =
+          ByteBuffer.wrap(FrameCipherTest.sealFrame(frameCipher, payload)).order(LITTLE_ENDIAN);
+      assertThat(frame.getInt()).isEqualTo(payload.length);
+      ByteBuffer plaintext = ByteBuffer.allocate(payload.length);
+      cipher.update(frame.slice(4, payload.length), plaintext);
+      assertThat(plaintext.flip()).isEqualTo(ByteBuffer.wrap(payload));
+      mac.update(ByteBuffer.allocate(8).order(LITTLE_ENDIAN).putLong(sequenceNumber++).flip());
+      byte[] tag = mac.doFinal(MessageDigest.getInstance("SHA-256").digest(payload));
+      assertThat(frame.position(4 + payload.length)).isEqualTo(ByteBuffer.wrap(tag, 0, 16));
+    }
+  }
+
+  private static byte[] deriveKey(byte[] transcript, int label) {
+    Mac mac = Credentials.createMac(new byte[] {1});
+    mac.update(transcript);
+    return mac.doFinal(new byte[] {(byte) label});
   }
 
   static Handshake startServer() {
@@ -131,6 +177,6 @@ class HandshakeTest {
 
   private static Credentials createCredentials(Principal self, Principal peer, int secret) {
     return new Credentials(
-        self, Arrays.copyOf(new byte[] {7}, 16), Map.of(peer, new byte[] {(byte) secret}));
+        self, Arrays.copyOf(new byte[] {7}, 16), 0, Map.of(peer, new byte[] {(byte) secret}));
   }
 }

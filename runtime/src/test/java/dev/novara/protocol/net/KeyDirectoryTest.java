@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,11 +49,47 @@ class KeyDirectoryTest {
     Files.copy(directory.resolve("lane1.key"), host.resolve("lane1.key"));
     KeyDirectory hostKeys = KeyDirectory.open(host);
     Credentials replica = keys.loadCredentials(REPLICA);
-    assertThat(hostKeys.loadCredentials(LANE).getPairKey(REPLICA))
-        .isEqualTo(replica.getPairKey(LANE))
-        .isNotEqualTo(replica.getPairKey(Principal.ofLane(0)));
+    assertThat(hostKeys.loadCredentials(LANE).getPairKey(REPLICA, 0))
+        .isEqualTo(replica.getPairKey(LANE, 0))
+        .isNotEqualTo(replica.getPairKey(Principal.ofLane(0), 0));
     assertThatThrownBy(() -> hostKeys.loadCredentials(REPLICA))
         .hasMessageContainingAll("cannot read key file", "replica4.key");
+  }
+
+  @Test
+  void replicaDerivesEachIssuedKeyAndNoTwoAreEqual() throws IOException {
+    Set<String> distinctKeys = new HashSet<>();
+    for (long keyStep : new long[] {7, 8}) {
+      List<Principal> holders = List.of(Principal.ofFirm(1), Principal.ofFirm(4095), LANE);
+      keys.issueKeys(holders, keyStep);
+      for (Principal holder : holders) {
+        Credentials credentials = keys.loadCredentials(holder);
+        assertThat(credentials.getKeyStep()).isEqualTo(keyStep);
+        assertThat(Files.getPosixFilePermissions(keys.getKeyPath(holder)))
+            .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        for (Principal replica : List.of(Principal.ofReplica(0), REPLICA)) {
+          byte[] pairKey = credentials.getPairKey(replica, 0);
+          assertThat(pairKey).isEqualTo(keys.loadCredentials(replica).getPairKey(holder, keyStep));
+          distinctKeys.add(HexFormat.of().formatHex(pairKey));
+        }
+      }
+    }
+    assertThat(distinctKeys).hasSize(12);
+    assertThat(keys.loadCredentials(REPLICA).getPairKey(Principal.OPERATOR, 7)).isNull();
+    assertThat(keys.loadCredentials(Principal.ofSequencer(0)).getPairKey(Principal.ofFirm(1), 0))
+        .isNull();
+  }
+
+  @Test
+  void refusesIssuedKeyOfAnotherClusterOrFirm() throws IOException {
+    Principal firm = Principal.ofFirm(1);
+    KeyDirectory otherKeys = KeyDirectory.create(root.resolve("other"), 1, 2);
+    otherKeys.issueKeys(List.of(firm), 0);
+    Files.copy(otherKeys.getKeyPath(firm), keys.getKeyPath(firm));
+    assertThatThrownBy(() -> keys.loadCredentials(firm)).hasMessageContaining("different clusters");
+    Files.copy(otherKeys.getKeyPath(firm), otherKeys.getKeyPath(Principal.ofFirm(2)));
+    assertThatThrownBy(() -> otherKeys.loadCredentials(Principal.ofFirm(2)))
+        .hasMessageContaining("has no firm2.key_step");
   }
 
   @Test
@@ -63,9 +101,9 @@ class KeyDirectoryTest {
     Files.writeString(keyFile, "version=1\nlane1.x25519=12zz\n");
     assertThatThrownBy(() -> keys.loadCredentials(LANE))
         .hasMessageContaining("64 hexadecimal digits");
-    Files.writeString(keyFile, "version=2\n");
+    Files.writeString(keyFile, "version=3\n");
     assertThatThrownBy(() -> keys.loadCredentials(LANE))
-        .hasMessageContainingAll("version 2", "version 1");
+        .hasMessageContainingAll("version 3", "version 1 or 2");
   }
 
   @Test
@@ -75,8 +113,8 @@ class KeyDirectoryTest {
       Files.writeString(file, Files.readString(file).replace("\n", "  \n"));
     }
 
-    assertThat(KeyDirectory.open(directory).loadCredentials(LANE).getPairKey(REPLICA))
-        .isEqualTo(keys.loadCredentials(REPLICA).getPairKey(LANE))
+    assertThat(KeyDirectory.open(directory).loadCredentials(LANE).getPairKey(REPLICA, 0))
+        .isEqualTo(keys.loadCredentials(REPLICA).getPairKey(LANE, 0))
         .isNotNull();
   }
 
@@ -86,7 +124,7 @@ class KeyDirectoryTest {
     byte[] pairKey =
         KeyDirectory.open(fixture)
             .loadCredentials(Principal.ofLane(0))
-            .getPairKey(Principal.ofReplica(0));
+            .getPairKey(Principal.ofReplica(0), 0);
     assertThat(HexFormat.of().formatHex(pairKey))
         .isEqualTo("0a3b50744e568b435ef1ef37bef3a1632a72dd778de7a70ba98f8e11fe593baf");
   }

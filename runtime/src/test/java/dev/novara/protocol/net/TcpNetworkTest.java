@@ -20,6 +20,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -121,7 +123,7 @@ class TcpNetworkTest {
 
   @Test
   void oversizedFrameClosesOnlyItsConnection() {
-    startServer(new TcpSettings(Set.of(Role.SEQUENCER), 64, 64, 0));
+    startServer(new TcpSettings(Set.of(Role.SEQUENCER), 64, 128, 0));
     Connection valid = connectClient();
     Connection invalid = connectClient();
     invalid.send(new UnsafeBuffer(new byte[65]), 0, 65);
@@ -183,6 +185,43 @@ class TcpNetworkTest {
   }
 
   @Test
+  void connectsAfterAHostNameThatFailedResolves() {
+    var isNameKnown = new AtomicBoolean();
+    var resolver = new HostResolver(clock, name -> isNameKnown.get() ? address : name);
+    client = new TcpNetwork(clientCredentials, TcpSettings.REPLICATION, clock, resolver);
+    resources.add(client);
+    var name = InetSocketAddress.createUnresolved("replica.invalid", address.getPort());
+
+    assertThat(connectOnce(name).getCloseReason()).isEqualTo("cannot resolve host replica.invalid");
+    assertThat(connectOnce(name).getCloseReason()).isEqualTo("cannot resolve host replica.invalid");
+    assertThat(clientEvents.refused).isEmpty();
+    isNameKnown.set(true);
+    while (clientEvents.connected.isEmpty()) {
+      connectOnce(name);
+    }
+    assertFrameIsDelivered(clientEvents.connected.getFirst());
+  }
+
+  @Test
+  void followsAHostNameToItsNewAddressAndKeepsThatIfALookupFails() throws IOException {
+    var name = new InetSocketAddress(InetAddress.getByAddress("a.invalid", new byte[4]), 1);
+    var lookupCount = new AtomicInteger();
+    var resolver =
+        new HostResolver(
+            clock,
+            _ ->
+                lookupCount.incrementAndGet() == 1
+                    ? address
+                    : InetSocketAddress.createUnresolved("a.invalid", 1));
+    assertThat(resolver.getLatestAddress(name)).isEqualTo(name);
+    while (lookupCount.get() < 3) {
+      clock.advance(HostResolver.LOOKUP_INTERVAL_NANOS);
+      resolver.getLatestAddress(name);
+    }
+    assertThat(resolver.getLatestAddress(name)).isEqualTo(address);
+  }
+
+  @Test
   void wakeUpEndsCurrentOrNextWait() {
     server.wakeUp();
     server.poll(serverEvents, 0);
@@ -195,7 +234,7 @@ class TcpNetworkTest {
   @Test
   void allocatesNothingPerFrame() {
     Connection connection = connectClient();
-    var frame = new UnsafeBuffer(new byte[1000]);
+    var frame = new UnsafeBuffer(new byte[5001]);
     var discardingHandler =
         new Network.Handler() {
           @Override
@@ -212,6 +251,7 @@ class TcpNetworkTest {
     for (int round = 0; round < 2; round++) {
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       for (int frameCount = 0; frameCount < 10_000; ) {
+        frame.putInt(0, frameCount / 2);
         connection.send(frame, 0, frame.capacity());
         client.poll(discardingHandler, 0);
         frameCount += server.poll(discardingHandler, 0);
@@ -220,6 +260,14 @@ class TcpNetworkTest {
     }
     // One object per frame would take 160,000 bytes or more.
     assertThat(allocatedBytes).isLessThan(10_000);
+  }
+
+  private Connection connectOnce(InetSocketAddress name) {
+    clock.advance(HostResolver.LOOKUP_INTERVAL_NANOS);
+    Connection attempt = client.connect(name, SERVER);
+    pollUntil(
+        () -> clientEvents.closed.contains(attempt) || clientEvents.connected.contains(attempt));
+    return attempt;
   }
 
   private void assertRefusal(Credentials credentials, Principal expectedPeer, String reason) {
