@@ -55,10 +55,10 @@ groups:
         annotations:
           summary: More than 5% of the requests are answered BUSY.
       - alert: NovaraLaneFileTruncated
-        expr: sum by (lane) (increase(novara_lane_file_restores_total[5m])) > 0
+        expr: sum(increase(novara_lane_file_restores_total[5m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: The client of lane {{ $labels.lane }} changed the size of a lane file.
+          summary: A client changed the size of a lane file.
       - alert: NovaraRepeatedElections
         expr: max(changes(novara_epoch[10m])) > 3
         labels: {severity: warning}

@@ -155,6 +155,11 @@ public final class OrderBook implements AutoCloseable {
     return OrderStore.getPrice(base, StepRecords.getTarget(resultRecord) & removalMask);
   }
 
+  /** Returns the target's side, if {@link #getRemovedPrice} is not 0. */
+  public int getRemovedSide() {
+    return OrderStore.getSide(base, StepRecords.getTarget(resultRecord));
+  }
+
   /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
   public long getResultDetail() {
     return StepRecords.getDetail(resultRecord);

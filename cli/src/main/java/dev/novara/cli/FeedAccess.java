@@ -4,6 +4,8 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Option;
 record FeedAccess(
     ClusterConfig config, KeyDirectory keys, Credentials credentials, Duration timeout) {
 
-  /** The options of the commands that a lane can use as well as the operator. */
+  /** The options of the commands that a firm or lane can use as well as the operator. */
   static final class Options {
     @Mixin private ConfigOption configOption = new ConfigOption();
 
@@ -28,6 +30,12 @@ record FeedAccess(
     private @Nullable Integer laneIndex;
 
     @Option(
+        names = "--key-of-firm",
+        paramLabel = "N",
+        description = "Uses this firm's key instead of the operator's.")
+    private @Nullable Integer keyFirm;
+
+    @Option(
         names = "--timeout-ms",
         paramLabel = "N",
         description = "How long to wait for each replica. Default: ${DEFAULT-VALUE}.")
@@ -35,13 +43,23 @@ record FeedAccess(
 
     FeedAccess loadAccess() {
       ClusterConfig config = configOption.readConfig();
+      Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
+      return load(config, getKeyHolder(config), Duration.ofMillis(timeoutMillis));
+    }
 
+    private Principal getKeyHolder(ClusterConfig config) {
+      if (laneIndex != null && keyFirm != null) {
+        throw new NovaraException("--lane and --key-of-firm exclude each other");
+      }
       if (laneIndex != null) {
         Ranges.checkRange("--lane", laneIndex, 0, config.venue().laneCount() - 1);
+        return Principal.ofLane(laneIndex);
       }
-      Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
-      Principal self = laneIndex == null ? Principal.OPERATOR : Principal.ofLane(laneIndex);
-      return load(config, self, Duration.ofMillis(timeoutMillis));
+      if (keyFirm != null) {
+        Ranges.checkRange("--key-of-firm", keyFirm, 0, Limits.MAX_FIRMS - 1);
+        return Principal.ofFirm(keyFirm);
+      }
+      return Principal.OPERATOR;
     }
   }
 

@@ -26,14 +26,14 @@ final class FeedPrinter implements FeedListener {
   public void onStep(FeedStep step) {
     appendRow(
         step,
-        FeedNames.getTypeName(step.getType()),
+        step.isBlank() ? "" : FeedNames.getTypeName(step.getType()),
         formatFirm(step.getFirm()),
         formatNonzero(step.getClientOrderId()),
         FeedNames.getRequestSideName(step.getType(), step.getFlags()),
         formatNonzero(step.getPrice()),
         formatNonzero(step.getQuantity()),
         formatNonzero(step.getTargetOrderId()),
-        FeedNames.getResultName(step.getResultCode()),
+        step.isBlank() ? "" : FeedNames.getResultName(step.getResultCode()),
         formatNonzero(step.getTradedQuantity()),
         formatNonzero(step.getRemovedQuantity()),
         "",

@@ -27,12 +27,18 @@ final class MetricsCommand implements Callable<Integer> {
       description = "The port to listen on; 0 selects a free one. Default: ${DEFAULT-VALUE}.")
   private int port = 9470;
 
+  @Option(
+      names = "--per-lane",
+      description =
+          "Serves a series for each lane. Whoever reaches the port can then tell who sent a step.")
+  private boolean exposesLanes;
+
   @Override
   public Integer call() throws InterruptedException {
     ClusterConfig config = configOption.readConfig();
     Members.leavePinnedCpus(config);
     var registry = new PrometheusRegistry();
-    registry.register(new CountersCollector(config));
+    registry.register(new CountersCollector(config, exposesLanes));
     HTTPServer server = startServer(registry);
     ShutdownSignal.registerStopAction(server::close);
     System.out.println("Serving http://" + host + ":" + server.getPort() + "/metrics");

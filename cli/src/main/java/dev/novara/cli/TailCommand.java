@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "tail",
     description = {
       "Prints final steps with their results and events as CSV.",
-      "With --lane, the firms and order ids of other lanes are empty."
+      "With a firm's or lane's key, other firms' steps show only their effect on the book."
     })
 final class TailCommand implements Callable<Integer> {
   private static final int DEFAULT_STEP_COUNT = 10;
@@ -40,7 +40,7 @@ final class TailCommand implements Callable<Integer> {
       description = "Keeps printing steps as they become final.")
   private boolean isFollowing;
 
-  @Option(names = "--own", description = "Prints only the records of the firms of --lane.")
+  @Option(names = "--own", description = "Prints only the records of the key's firms.")
   private boolean isOwnLaneOnly;
 
   @Override

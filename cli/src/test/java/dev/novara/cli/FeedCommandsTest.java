@@ -39,6 +39,13 @@ class FeedCommandsTest {
               "1,EPOCH,limit,,,sell,100,5,,resting,,,,,",
               "2,EPOCH,limit,1,1,buy,101,7,,resting,5,,,,",
               "2,EPOCH,trade,1,1,sell,100,5,,,,,,,");
+      assertThat(runCommand("tail", "--key-of-firm=3", "--to=2").assertSuccess().lines().skip(1))
+          .map(row -> row.replaceFirst(",\\d+,", ",EPOCH,"))
+          .containsExactly(
+              "1,EPOCH,limit,,,sell,100,5,,resting,,,,,",
+              "2,EPOCH,limit,,,buy,101,2,,resting,,,,,",
+              "2,EPOCH,trade,,,sell,100,5,,,,,,,");
+      runCommand("orders", "--firm=1", "--key-of-firm=3").assertUserError("covers other firms");
       assertThat(runCommand("book", "--json").assertSuccess())
           .contains("\"bids\":[{\"price\":101,\"quantity\":2}],\"asks\":[]");
       assertThat(runCommand("orders", "--firm=1", "--lane=1").assertSuccess())

@@ -15,8 +15,10 @@ import dev.novara.cli.launch.LocalCluster;
 import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.cli.status.ClusterStatus;
 import dev.novara.cli.status.ClusterStatus.Health;
+import dev.novara.cli.status.CountersCollector;
 import dev.novara.cli.status.StatusReader;
 import dev.novara.protocol.VenueSettings;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -173,7 +175,11 @@ class OperationsTest {
             "novara_active{process=\"" + getLeader().getName() + "\"} 1.0",
             "novara_process_up{process=\"guard0\"} 1.0",
             "novara_process_up{process=\"guard1\"} 0.0",
-            "novara_requests_total{lane=\"1\",process=\"sequencer0\"} 0.0");
+            "novara_requests_total{process=\"sequencer0\"} ")
+        .doesNotContain("lane=", "firm=");
+    assertThat(new CountersCollector(cluster.getConfig(), true).collect().stream())
+        .flatMap(MetricSnapshot::getDataPoints)
+        .anyMatch(point -> "1".equals(point.getLabels().get("lane")));
     String rules =
         Files.readString(JvmRole.getHomeDirectory().resolve("conf/prometheus/alerts.yml"));
     assertThat(metrics)

@@ -13,16 +13,24 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
-/** Reads the counters files of this host's processes at each scrape. */
+/**
+ * Reads the counters files of this host's processes at each scrape. A series for each lane or firm
+ * would tell any reader who sent a step, so by default each such family becomes one series: the sum
+ * of counters, or the maximum of gauges.
+ */
 public final class CountersCollector implements MultiCollector {
   private static final String PREFIX = "novara_";
   private static final String COUNTER_SUFFIX = "_total";
+  private static final Set<String> PARTICIPANT_LABELS = Set.of("lane", "firm");
 
   private final ClusterConfig config;
+  private final boolean exposesLanes;
 
-  public CountersCollector(ClusterConfig config) {
+  public CountersCollector(ClusterConfig config, boolean exposesLanes) {
+    this.exposesLanes = exposesLanes;
     this.config = config;
   }
 
@@ -42,10 +50,15 @@ public final class CountersCollector implements MultiCollector {
           (text, value) -> {
             LabelledName name = LabelledName.parse(text);
             Labels.Builder labels = Labels.builder().label("process", member.getName());
-            name.labels().forEach(labels::label);
+            name.labels().entrySet().stream()
+                .filter(label -> exposesLanes || !PARTICIPANT_LABELS.contains(label.getKey()))
+                .forEach(label -> labels.label(label.getKey(), label.getValue()));
             samplesByName
                 .computeIfAbsent(PREFIX + name.name(), _ -> new LinkedHashMap<>())
-                .put(labels.build(), value);
+                .merge(
+                    labels.build(),
+                    value,
+                    name.name().endsWith(COUNTER_SUFFIX) ? Long::sum : Long::max);
           });
     }
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();

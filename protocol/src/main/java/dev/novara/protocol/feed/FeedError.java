@@ -4,7 +4,7 @@ package dev.novara.protocol.feed;
 public enum FeedError {
   UNSUPPORTED_VERSION("the replica uses another feed version"),
   INVALID_REQUEST("an argument of the request is out of range"),
-  FORBIDDEN("the key does not permit this request, as a lane may ask only about its own firms"),
+  FORBIDDEN("the key does not permit this request, as it covers other firms"),
   NOT_SYNCED("the replica has not caught up"),
   NOT_FINAL("the step is not final on this replica"),
   PRUNED("the step was pruned"),

@@ -4,8 +4,8 @@ import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 
 /**
- * A final trade, cancellation or completion, with the fields of {@link EventBatch}. A firm of
- * another lane is {@link #HIDDEN_FIRM}.
+ * A final trade, cancellation or completion, with the fields of {@link EventBatch}. A firm that the
+ * key does not cover is {@link #HIDDEN_FIRM}.
  */
 public final class FeedEvent extends FeedRecord {
   public int getTakerFirm() {
@@ -26,6 +26,15 @@ public final class FeedEvent extends FeedRecord {
 
   public int getMakerSide() {
     return unpackCode(getWord(HEADER_WORD));
+  }
+
+  @Override
+  public void reportLevelChanges(LevelListener listener) {
+    if (getKind() != EventBatch.COMPLETE) {
+      listener.onLevelChange(getMakerSide(), getPrice(), -getQuantity());
+    } else if (getQuantity() != 0) {
+      listener.onLevelChange(getLevelSide(), getLevelPrice(), getQuantity());
+    }
   }
 
   /** Makes this event the only one of {@code batch}, and returns {@code batch}. */

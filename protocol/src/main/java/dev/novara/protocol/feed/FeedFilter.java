@@ -4,8 +4,8 @@ package dev.novara.protocol.feed;
 public enum FeedFilter {
   /** No records: only the final position and the epoch history. */
   FINALITY_ONLY,
-  /** Every step and event. A lane does not see the firms and order ids of other lanes. */
+  /** Every step. Those of other firms show only their anonymous effect on the book. */
   ALL,
-  /** The steps of the lane's firms and the events in which they are taker or maker. */
+  /** The steps of the key's firms and the events in which they are taker or maker. */
   OWN_LANE
 }

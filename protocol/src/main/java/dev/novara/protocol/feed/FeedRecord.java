@@ -19,8 +19,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 3            target order id           maker order id
  * 4            price, quantity           price, quantity
  * 5            result detail             record index in its step, from 1
- * 6            epoch, removed price      epoch
+ * 6            epoch, removed level      epoch, resting level of a completion
  * </pre>
+ *
+ * A level is a price, with the side in bit 31.
  */
 public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
   public static final int WORD_COUNT = 7;
@@ -36,7 +38,7 @@ public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
 
   public static final int KIND_STEP = 0;
 
-  /** Stands for a firm of another lane. Its order ids are 0. */
+  /** Stands for a firm that the key does not cover. Its order ids are 0. */
   public static final int HIDDEN_FIRM = 0xFFFF;
 
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
@@ -44,6 +46,14 @@ public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
 
   public static long packStepHeader(long stepBatchHeader, int resultCode) {
     return (stepBatchHeader & 0xFF_FFFF) | (long) resultCode << 40;
+  }
+
+  public static int packLevel(int side, int price) {
+    return side << 31 | price;
+  }
+
+  public static int unpackLevelSide(int level) {
+    return level >>> 31;
   }
 
   public static int unpackKind(long header) {
@@ -88,6 +98,20 @@ public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
 
   public final long getRecordIndex() {
     return unpackRecordIndex(getWord(HEADER_WORD), getWord(DETAIL_WORD));
+  }
+
+  /**
+   * Passes this record's effect on the book to {@code listener}. It is the same under every key.
+   * The levels equal those of the book once all records of a step were reported.
+   */
+  public abstract void reportLevelChanges(LevelListener listener);
+
+  final int getLevelSide() {
+    return unpackLevelSide((int) (getWord(EPOCH_WORD) >>> 32));
+  }
+
+  final int getLevelPrice() {
+    return (int) (getWord(EPOCH_WORD) >>> 32) & Integer.MAX_VALUE;
   }
 
   public final int getPrice() {

@@ -1,11 +1,17 @@
 package dev.novara.protocol.feed;
 
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 
-/** A final request and its first response. Fields that its type does not use are 0. */
+/**
+ * A final request and its first response. Fields that its type does not use are 0. The step of a
+ * hidden firm is a limit, cancel or replace with the quantities that it rested and removed, or else
+ * {@linkplain #isBlank blank}. Its trades follow as events in either case.
+ */
 public final class FeedStep extends FeedRecord {
-  /** Returns {@link #HIDDEN_FIRM} for a firm of another lane. */
+  /** Returns {@link #HIDDEN_FIRM} for a firm that the key does not cover. */
   public int getFirm() {
     return StepBatch.unpackFirm(getWord(HEADER_WORD));
   }
@@ -47,6 +53,37 @@ public final class FeedStep extends FeedRecord {
 
   /** Returns the price of the removed quantity, or 0. */
   public int getRemovedPrice() {
-    return (int) (getWord(EPOCH_WORD) >>> 32);
+    return getLevelPrice();
+  }
+
+  /** Returns whether this is the step of a hidden firm that rested and removed nothing itself. */
+  public boolean isBlank() {
+    return getResultCode() == 0;
+  }
+
+  /** Returns the side of a new order, or that of the target from which the step removed. */
+  public int getSide() {
+    return getRemovedPrice() != 0 ? getLevelSide() : getFlags() & OrderFlags.SELL;
+  }
+
+  /** Returns the quantity that rested. For a long order it is 0, and in the completion instead. */
+  public int getRestingQuantity() {
+    if (getResultCode() != ResultCode.RESTING) {
+      return 0;
+    }
+    boolean keepsQuantity =
+        getType() == OrderType.REPLACE && (getFlags() & OrderFlags.KEEP_QUANTITY) != 0;
+    int quantity = keepsQuantity ? Math.min(getQuantity(), getRemovedQuantity()) : getQuantity();
+    return quantity - getTradedQuantity();
+  }
+
+  @Override
+  public void reportLevelChanges(LevelListener listener) {
+    if (getRemovedPrice() != 0) {
+      listener.onLevelChange(getSide(), getRemovedPrice(), -getRemovedQuantity());
+    }
+    if (getResultCode() == ResultCode.RESTING) {
+      listener.onLevelChange(getSide(), getPrice(), getRestingQuantity());
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.ChainCursor;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.LogReader;
@@ -159,7 +160,10 @@ final class BookFollower implements AutoCloseable {
 
     @Override
     public void onStep(int index, int resultCode, long resultDetail) {
-      sink.addStep(index, resultCode, resultDetail, book.getRemovedPrice());
+      int removedPrice = book.getRemovedPrice();
+      int removedLevel =
+          removedPrice == 0 ? 0 : FeedRecord.packLevel(book.getRemovedSide(), removedPrice);
+      sink.addStep(index, resultCode, resultDetail, removedLevel);
       onResume(index);
     }
 

@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <pre>
  * block  the block as it is stored, then one entry for each record
  * step   u16 result code and flags; with HAS_LOW, the low half of the detail; with HAS_HIGH, its
- *        high half and the removed price
+ *        high half and the removed level
  * event  u16 IS_EVENT, then four words
  * </pre>
  *
@@ -100,7 +100,7 @@ final class DeferredBlockQueue implements ResultSink, AutoCloseable {
 
   /** Stores every field, and advances past those that are not 0, so that it needs no branch. */
   @Override
-  public void addStep(int index, int resultCode, long resultDetail, int removedPrice) {
+  public void addStep(int index, int resultCode, long resultDetail, int removedLevel) {
     int low = (int) resultDetail;
     int high = (int) (resultDetail >>> 32);
     int lowMask = (low | -low) >> 31;
@@ -111,7 +111,7 @@ final class DeferredBlockQueue implements ResultSink, AutoCloseable {
     long address = buffer.addressOffset() + getOffset(writePosition);
     UnsafeApi.putShort(address, (short) tag);
     UnsafeApi.putInt(address + TAG_BYTES, low);
-    UnsafeApi.putLong(address + highOffset, (long) removedPrice << 32 | resultDetail >>> 32);
+    UnsafeApi.putLong(address + highOffset, (long) removedLevel << 32 | resultDetail >>> 32);
     writePosition += highOffset + (Long.BYTES & highMask);
   }
 

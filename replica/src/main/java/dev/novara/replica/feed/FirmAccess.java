@@ -1,34 +1,47 @@
 package dev.novara.replica.feed;
 
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Principal;
 
-/** Which firms' identities a client may see. */
+/** Which firms and steps a client may see in full. */
 final class FirmAccess {
   private final VenueSettings venue;
-  private final boolean isOperator;
-  private final int laneIndex;
+  private final Principal client;
 
   FirmAccess(VenueSettings venue, Principal client) {
     this.venue = venue;
-    isOperator = client.role() == Principal.Role.OPERATOR;
-    laneIndex = client.role() == Principal.Role.LANE ? client.index() : -1;
+    this.client = client;
+  }
+
+  /** Returns whether the step concerns all firms alike, as a halt does. */
+  static boolean isPublicStep(long header, int price) {
+    if (StepBatch.unpackType(header) != OrderType.CONTROL) {
+      return false;
+    }
+    ControlKind kind = ControlKind.findByCode(price);
+    return kind != null && !kind.hasFirm();
   }
 
   boolean isOperator() {
-    return isOperator;
+    return client.role() == Principal.Role.OPERATOR;
   }
 
   boolean ownsFirm(int firm) {
-    return isOperator || venue.getLane(firm) == laneIndex;
+    return switch (client.role()) {
+      case OPERATOR -> true;
+      case LANE -> venue.getLane(firm) == client.index();
+      case FIRM -> firm == client.index();
+      case REPLICA, SEQUENCER -> false;
+    };
   }
 
-  /** A MALFORMED step belongs to no firm, although its firm field is 0. */
-  boolean ownsStep(long header) {
-    return StepBatch.unpackType(header) == OrderType.MALFORMED
-        ? isOperator
+  /** A MALFORMED or public step belongs to no firm, although its firm field is 0. */
+  boolean ownsStep(long header, int price) {
+    return StepBatch.unpackType(header) == OrderType.MALFORMED || isPublicStep(header, price)
+        ? isOperator()
         : ownsFirm(StepBatch.unpackFirm(header));
   }
 }

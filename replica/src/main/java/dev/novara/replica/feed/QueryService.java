@@ -181,7 +181,8 @@ final class QueryService implements Agent, AutoCloseable {
     StepBatch steps = decoder.decodeSteps(block);
     int index = Math.toIntExact(step - block.getFirstStep());
     refuseUnless(
-        access.ownsStep(steps.getWords()[index * StepBatch.WORDS_PER_STEP]), FeedError.FORBIDDEN);
+        access.ownsStep(steps.getWords()[index * StepBatch.WORDS_PER_STEP], steps.getPrice(index)),
+        FeedError.FORBIDDEN);
     var statement =
         new StepStatement(
             signer.getClusterId(),

@@ -5,66 +5,110 @@ import static dev.novara.protocol.feed.FeedRecord.HEADER_WORD;
 import static dev.novara.protocol.feed.FeedRecord.HIDDEN_FIRM;
 import static dev.novara.protocol.feed.FeedRecord.ORDER_ID_WORD;
 import static dev.novara.protocol.feed.FeedRecord.OTHER_ORDER_ID_WORD;
+import static dev.novara.protocol.feed.FeedRecord.PRICE_QUANTITY_WORD;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.EventBatch;
-import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.feed.FeedStep;
 import org.agrona.MutableDirectBuffer;
 
-/** Filters records for one client, and removes what identifies the firms of other lanes. */
+/** Filters records for one client, and reduces those of other firms to their effect on the book. */
 final class RecordRedactor {
-  private static final long SELF_TRADE_PREVENTION_BIT =
-      StepBatch.packHeader(0, 0, OrderFlags.SELF_TRADE_PREVENTION);
+  private final FirmAccess access;
+  private final boolean isOwnOnly;
+  private final MutableDirectBuffer buffer;
+  private final FeedStep step = new FeedStep();
 
-  private RecordRedactor() {}
-
-  /** Writes the record at {@code offset} if it passes the filter, and returns the bytes written. */
-  static int copyRecord(
-      FeedRecordRing ring,
-      long position,
-      FirmAccess access,
-      FeedFilter filter,
-      MutableDirectBuffer buffer,
-      int offset) {
-    long header = ring.getWord(position, HEADER_WORD);
-    int kind = FeedRecord.unpackKind(header);
-    boolean isStep = kind == FeedRecord.KIND_STEP;
-    boolean ownsTaker =
-        isStep ? access.ownsStep(header) : access.ownsFirm(StepBatch.unpackFirm(header));
-    // A step's other order id is its own target, and a COMPLETE event has no maker.
-    boolean ownsOther =
-        (isStep || kind == EventBatch.COMPLETE)
-            ? ownsTaker
-            : access.ownsFirm(FeedRecord.unpackMakerFirm(header));
-    if (filter == FeedFilter.OWN_LANE && !ownsTaker && !ownsOther) {
-      return 0;
-    }
-    for (int wordIndex = 0; wordIndex < FeedRecord.WORD_COUNT; wordIndex++) {
-      putWord(buffer, offset, wordIndex, ring.getWord(position, wordIndex));
-    }
-    if (!ownsTaker) {
-      header |= HIDDEN_FIRM;
-      putWord(buffer, offset, ORDER_ID_WORD, 0);
-      if (isStep) {
-        header &= ~SELF_TRADE_PREVENTION_BIT;
-        if (FeedRecord.unpackCode(header) == ResultCode.DUPLICATE_ID) {
-          putWord(buffer, offset, DETAIL_WORD, 0);
-        }
-      }
-    }
-    if (!ownsOther) {
-      header |= isStep ? 0 : (long) HIDDEN_FIRM << 16;
-      putWord(buffer, offset, OTHER_ORDER_ID_WORD, 0);
-    }
-    putWord(buffer, offset, HEADER_WORD, header);
-    return FeedRecord.BYTES;
+  RecordRedactor(FirmAccess access, FeedFilter filter, MutableDirectBuffer buffer) {
+    this.access = access;
+    this.buffer = buffer;
+    isOwnOnly = filter == FeedFilter.OWN_LANE;
   }
 
-  private static void putWord(MutableDirectBuffer buffer, int offset, int wordIndex, long value) {
+  /** Writes the record at {@code offset} if the client may see it, and returns the byte count. */
+  int copyRecord(FeedRecordRing ring, long position, int offset) {
+    long header = ring.getWord(position, HEADER_WORD);
+    boolean isVisible =
+        FeedRecord.unpackKind(header) == FeedRecord.KIND_STEP
+            ? copyStep(ring, position, header, offset)
+            : copyEvent(ring, position, header, offset);
+    return isVisible ? FeedRecord.BYTES : 0;
+  }
+
+  private boolean copyStep(FeedRecordRing ring, long position, long header, int offset) {
+    int price = (int) ring.getWord(position, PRICE_QUANTITY_WORD);
+    boolean isOwn = access.ownsStep(header, price);
+    if (isOwnOnly && !isOwn) {
+      return false;
+    }
+    copyWords(ring, position, offset);
+    if (!isOwn && !FirmAccess.isPublicStep(header, price)) {
+      hideRequest(offset);
+    }
+    return true;
+  }
+
+  /** Leaves the plain limit, cancel or replace that rests and removes the same, or else nothing. */
+  private void hideRequest(int offset) {
+    step.wrap(buffer, offset);
+    int restingQuantity = step.getRestingQuantity();
+    int removedQuantity = step.getRemovedQuantity();
+    long header = HIDDEN_FIRM;
+    long priceQuantity = 0;
+    if (restingQuantity > 0) {
+      long requestHeader =
+          removedQuantity > 0
+              ? StepBatch.packHeader(HIDDEN_FIRM, OrderType.REPLACE, 0)
+              : StepBatch.packHeader(HIDDEN_FIRM, OrderType.LIMIT, step.getSide());
+      header = FeedRecord.packStepHeader(requestHeader, ResultCode.RESTING);
+      priceQuantity = StepBatch.packPriceQuantity(step.getPrice(), restingQuantity);
+    } else if (removedQuantity > 0) {
+      header =
+          FeedRecord.packStepHeader(
+              StepBatch.packHeader(HIDDEN_FIRM, OrderType.CANCEL, 0), ResultCode.ACCEPTED);
+    }
+    putWord(offset, HEADER_WORD, header);
+    putWord(offset, ORDER_ID_WORD, 0);
+    putWord(offset, OTHER_ORDER_ID_WORD, 0);
+    putWord(offset, PRICE_QUANTITY_WORD, priceQuantity);
+    putWord(offset, DETAIL_WORD, (long) removedQuantity << 32);
+  }
+
+  private boolean copyEvent(FeedRecordRing ring, long position, long header, int offset) {
+    boolean isCompletion = FeedRecord.unpackKind(header) == EventBatch.COMPLETE;
+    boolean ownsTaker = access.ownsFirm(StepBatch.unpackFirm(header));
+    boolean ownsMaker =
+        isCompletion ? ownsTaker : access.ownsFirm(FeedRecord.unpackMakerFirm(header));
+    // A completion is the last record of its step, so omitting it leaves no gap in the indexes.
+    boolean hasNoEffect = isCompletion && ring.getWord(position, PRICE_QUANTITY_WORD) >>> 32 == 0;
+    if (!ownsTaker && !ownsMaker && (isOwnOnly || hasNoEffect)) {
+      return false;
+    }
+    copyWords(ring, position, offset);
+    if (!ownsTaker) {
+      header |= HIDDEN_FIRM;
+      putWord(offset, ORDER_ID_WORD, 0);
+    }
+    if (!ownsMaker) {
+      header |= (long) HIDDEN_FIRM << 16;
+      putWord(offset, OTHER_ORDER_ID_WORD, 0);
+    }
+    putWord(offset, HEADER_WORD, header);
+    return true;
+  }
+
+  private void copyWords(FeedRecordRing ring, long position, int offset) {
+    for (int wordIndex = 0; wordIndex < FeedRecord.WORD_COUNT; wordIndex++) {
+      putWord(offset, wordIndex, ring.getWord(position, wordIndex));
+    }
+  }
+
+  private void putWord(int offset, int wordIndex, long value) {
     buffer.putLong(offset + wordIndex * Long.BYTES, value, LITTLE_ENDIAN);
   }
 }

@@ -1,5 +1,7 @@
 package dev.novara.replica.feed;
 
+import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.feed.FeedRecord;
@@ -13,6 +15,8 @@ final class RecordWriter implements ResultSink {
   private long epoch;
   private long step;
   private long recordIndex;
+  private int stepOffset;
+  private int stepRemovedLevel;
 
   RecordWriter(FeedRecordRing ring) {
     this.ring = ring;
@@ -25,11 +29,13 @@ final class RecordWriter implements ResultSink {
   }
 
   @Override
-  public void addStep(int index, int resultCode, long resultDetail, int removedPrice) {
+  public void addStep(int index, int resultCode, long resultDetail, int removedLevel) {
     long[] words = stepWords;
     int offset = index * StepBatch.WORDS_PER_STEP;
     step = firstStep + index;
     recordIndex = 0;
+    stepOffset = offset;
+    stepRemovedLevel = removedLevel;
     ring.append(
         step,
         FeedRecord.packStepHeader(words[offset], resultCode),
@@ -37,11 +43,30 @@ final class RecordWriter implements ResultSink {
         words[offset + 2],
         words[offset + 3],
         resultDetail,
-        (long) removedPrice << 32 | epoch);
+        (long) removedLevel << 32 | epoch);
   }
 
   @Override
   public void addEvent(long header, long takerOrderId, long makerOrderId, long priceQuantity) {
-    ring.append(step, header, takerOrderId, makerOrderId, priceQuantity, ++recordIndex, epoch);
+    boolean isResting =
+        FeedRecord.unpackKind(header) == EventBatch.COMPLETE && priceQuantity >>> 32 != 0;
+    long restingLevel = isResting ? getRestingLevel() : 0;
+    ring.append(
+        step,
+        header,
+        takerOrderId,
+        makerOrderId,
+        priceQuantity,
+        ++recordIndex,
+        restingLevel << 32 | epoch);
+  }
+
+  /** A replace rests on the side of its target. */
+  private int getRestingLevel() {
+    int side =
+        stepRemovedLevel != 0
+            ? FeedRecord.unpackLevelSide(stepRemovedLevel)
+            : StepBatch.unpackFlags(stepWords[stepOffset]) & OrderFlags.SELL;
+    return FeedRecord.packLevel(side, (int) stepWords[stepOffset + 3]);
   }
 }

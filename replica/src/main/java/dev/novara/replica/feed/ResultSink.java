@@ -6,9 +6,10 @@ interface ResultSink {
    * Adds the first response of a step.
    *
    * @param index the position of the step in its block
-   * @param removedPrice the price of the order from which the step removed quantity, or 0
+   * @param removedLevel the packed side and price of the order from which the step removed
+   *     quantity, or 0
    */
-  void addStep(int index, int resultCode, long resultDetail, int removedPrice);
+  void addStep(int index, int resultCode, long resultDetail, int removedLevel);
 
   /** Adds an event of the last step. The arguments are its words in an {@code EventBatch}. */
   void addEvent(long header, long takerOrderId, long makerOrderId, long priceQuantity);

@@ -28,7 +28,7 @@ final class Subscription {
   private static final int NOTICES_PER_HEARTBEAT = 100;
 
   private final MessageSender sender;
-  private final FirmAccess access;
+  private final RecordRedactor redactor;
   private final int requestId;
   private final FeedFilter filter;
   private final long heartbeatIntervalNanos;
@@ -57,10 +57,10 @@ final class Subscription {
             && request.option() < FeedFilter.values().length,
         FeedError.INVALID_REQUEST);
     this.sender = sender;
-    this.access = access;
     this.heartbeatIntervalNanos = heartbeatIntervalNanos;
     requestId = request.requestId();
     filter = FeedMessages.decodeEnum(FeedFilter.class, request.option());
+    redactor = new RecordRedactor(access, filter, sender.getBuffer());
     nextStep = request.step();
     nextRecordIndex = request.argument();
     sentProgressStep = nextStep - 1;
@@ -191,7 +191,7 @@ final class Subscription {
       if (recordStep > step || (recordStep == step && index >= recordIndex)) {
         step = recordStep;
         recordIndex = index + 1;
-        length += RecordRedactor.copyRecord(source, scanPosition, access, filter, buffer, length);
+        length += redactor.copyRecord(source, scanPosition, length);
       }
     }
     if (scanPosition < endPosition) {

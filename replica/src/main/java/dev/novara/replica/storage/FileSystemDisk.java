@@ -83,6 +83,7 @@ public final class FileSystemDisk implements Disk {
   private Lock lockDirectory() {
     try {
       createDirectoryDurably(directory);
+      PrivateDirectories.checkOwnership(directory);
     } catch (IOException exception) {
       throw translateException("create", directory, exception);
     }

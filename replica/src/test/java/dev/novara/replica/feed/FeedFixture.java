@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.AfterEach;
@@ -53,6 +54,8 @@ abstract class FeedFixture {
   @BeforeAll
   static void createKeys(@TempDir Path directory) {
     keys = KeyDirectory.create(directory, 1, GeneratedLog.VENUE.laneCount());
+    keys.issueKeys(
+        IntStream.range(0, GeneratedLog.VENUE.firmCount()).mapToObj(Principal::ofFirm).toList(), 0);
     CREDENTIALS.clear();
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A random chain of blocks, and the records that the operator must receive for it. */
@@ -105,31 +106,23 @@ final class GeneratedLog implements AutoCloseable {
 
   /** Returns the rows from {@code fromStep} on that {@code lane} may see. */
   List<Row> getLaneRows(int lane, long fromStep, boolean isOwnOnly) {
+    return getVisibleRows(firm -> firm % 3 == lane, fromStep, isOwnOnly);
+  }
+
+  List<Row> getVisibleRows(IntPredicate isOwnFirm, long fromStep, boolean isOwnOnly) {
     List<Row> visible = new ArrayList<>();
     for (Row row : getRows(fromStep)) {
       if (row instanceof StepRow step) {
-        if (step.firm % 3 == lane && step.type != OrderType.MALFORMED) {
+        if (isOwnFirm.test(step.firm) && step.type != OrderType.MALFORMED) {
           visible.add(step);
         } else if (!isOwnOnly) {
-          visible.add(
-              new StepRow(
-                  step.step,
-                  step.epoch,
-                  FeedRecord.HIDDEN_FIRM,
-                  step.type,
-                  step.flags & 1,
-                  0,
-                  0,
-                  step.price,
-                  step.quantity,
-                  step.resultCode,
-                  step.resultCode == ResultCode.DUPLICATE_ID ? 0 : step.detail,
-                  step.removedPrice));
+          visible.add(reduceToEffect(step));
         }
       } else if (row instanceof EventRow event) {
-        boolean isTaker = event.takerFirm % 3 == lane;
-        boolean isMaker = event.kind == EventBatch.COMPLETE ? isTaker : event.makerFirm % 3 == lane;
-        if (isTaker || isMaker || !isOwnOnly) {
+        boolean isTaker = isOwnFirm.test(event.takerFirm);
+        boolean isMaker =
+            event.kind == EventBatch.COMPLETE ? isTaker : isOwnFirm.test(event.makerFirm);
+        if (isTaker || isMaker || (!isOwnOnly && event.quantity > 0)) {
           visible.add(
               new EventRow(
                   event.step,
@@ -157,6 +150,25 @@ final class GeneratedLog implements AutoCloseable {
     book.close();
   }
 
+  private static StepRow reduceToEffect(StepRow step) {
+    boolean isResting = step.resultCode == ResultCode.RESTING;
+    boolean hasRemoved = step.removedPrice != 0;
+    int restingType = hasRemoved ? OrderType.REPLACE : OrderType.LIMIT;
+    return new StepRow(
+        step.step,
+        step.epoch,
+        FeedRecord.HIDDEN_FIRM,
+        isResting ? restingType : hasRemoved ? OrderType.CANCEL : 0,
+        isResting && !hasRemoved ? step.flags & 1 : 0,
+        0,
+        0,
+        isResting ? step.price : 0,
+        isResting ? step.quantity - (int) step.detail : 0,
+        isResting ? ResultCode.RESTING : hasRemoved ? ResultCode.ACCEPTED : 0,
+        hasRemoved ? step.detail >>> 32 << 32 : 0,
+        step.removedPrice);
+  }
+
   private void addRandomStep() {
     int firm = random.nextInt(VENUE.firmCount());
     long id = random.nextInt(50) == 0 ? Math.max(1, lastIds[firm]) : ++lastIds[firm];
@@ -167,6 +179,13 @@ final class GeneratedLog implements AutoCloseable {
     int choice = random.nextInt(100);
     if (choice < 60) {
       addStep(firm, OrderType.LIMIT, flags, id, price, quantity, 0);
+    } else if (choice < 68) {
+      addStep(firm, OrderType.REPLACE, flags & 2, id, price, quantity, targetId);
+    } else if (choice < 71) {
+      addStep(firm, OrderType.REDUCE, 0, id, 0, quantity, targetId);
+    } else if (choice < 74) {
+      addStep(
+          firm, choice == 71 ? OrderType.FOK : OrderType.POST_ONLY, flags, id, price, quantity, 0);
     } else if (choice < 90) {
       addStep(firm, OrderType.CANCEL, 0, id, 0, 0, targetId);
     } else if (choice < 97) {
@@ -178,8 +197,7 @@ final class GeneratedLog implements AutoCloseable {
     }
   }
 
-  private void addStep(
-      int firm, int type, int flags, long id, int price, int quantity, long targetId) {
+  void addStep(int firm, int type, int flags, long id, int price, int quantity, long targetId) {
     if (steps.getCount() == MAX_BLOCK_STEPS) {
       sealBlock();
     }
@@ -191,7 +209,9 @@ final class GeneratedLog implements AutoCloseable {
             targetId,
             StepBatch.packPriceQuantity(price, quantity));
     int removedPrice =
-        type == OrderType.CANCEL && code == ResultCode.ACCEPTED ? book.getRemovedPrice() : 0;
+        !ResultCode.isRejection(code) && book.getResultDetail() >>> 32 != 0
+            ? book.getRemovedPrice()
+            : 0;
     rows.add(
         new StepRow(
             book.getLastStep(),
@@ -233,7 +253,7 @@ final class GeneratedLog implements AutoCloseable {
     events.setCount(0);
   }
 
-  private void sealBlock() {
+  void sealBlock() {
     addBlock(encoder.encodeSteps(steps, 0, steps.getCount(), buffer, 0));
     steps.setCount(0);
   }

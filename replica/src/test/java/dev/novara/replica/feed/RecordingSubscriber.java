@@ -12,10 +12,13 @@ import dev.novara.replica.feed.GeneratedLog.Row;
 import dev.novara.replica.feed.GeneratedLog.StepRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Records the callbacks of one client, and checks their order. */
 final class RecordingSubscriber implements FeedListener {
   final List<Row> rows = new ArrayList<>();
+  final List<SortedMap<Integer, Long>> levelsBySide = List.of(new TreeMap<>(), new TreeMap<>());
   FeedClient client;
   boolean isPaused;
   long progressStep;
@@ -25,6 +28,7 @@ final class RecordingSubscriber implements FeedListener {
 
   @Override
   public void onStep(FeedStep step) {
+    step.reportLevelChanges(this::changeLevel);
     addRow(
         new StepRow(
             step.getStep(),
@@ -43,6 +47,7 @@ final class RecordingSubscriber implements FeedListener {
 
   @Override
   public void onEvent(FeedEvent event) {
+    event.reportLevelChanges(this::changeLevel);
     addRow(
         new EventRow(
             event.getStep(),
@@ -68,6 +73,11 @@ final class RecordingSubscriber implements FeedListener {
     assertThat(step).isGreaterThanOrEqualTo(finalStep);
     finalStep = step;
     history = epochs;
+  }
+
+  private void changeLevel(int side, int price, int quantityDelta) {
+    levelsBySide.get(side).merge(price, (long) quantityDelta, Long::sum);
+    levelsBySide.get(side).remove(price, 0L);
   }
 
   private void addRow(Row row) {

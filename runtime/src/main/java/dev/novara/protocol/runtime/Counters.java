@@ -7,7 +7,6 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.UnsupportedVersionException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -73,7 +72,7 @@ public final class Counters {
   /** Creates or replaces the file at {@code path}, which stays mapped until the process exits. */
   public static Counters create(Path path) {
     try {
-      Files.createDirectories(path.toAbsolutePath().getParent());
+      PrivateDirectories.createDirectories(path.toAbsolutePath().resolve("..").normalize());
     } catch (IOException exception) {
       throw IoErrors.createException("cannot create " + path, exception);
     }
