@@ -83,7 +83,7 @@ public final class ProposerEndpoint implements Network.Handler {
       if (errorTimers[index].isDue(true, nowNanos)) {
         eventLog.log("disconnecting from replica %d: %s", index, exception.getMessage());
       }
-      session.disconnect(nowNanos);
+      session.onClosed(String.valueOf(exception.getMessage()), nowNanos);
     }
   }
 
@@ -92,9 +92,11 @@ public final class ProposerEndpoint implements Network.Handler {
     ReplicaSession session = ReplicaSession.find(sessions, connection);
     if (session != null) {
       if (session.getConnection() != null) {
-        eventLog.log("the connection to replica %d closed", session.getReplicaIndex());
+        eventLog.log(
+            "the connection to replica %d closed: %s",
+            session.getReplicaIndex(), connection.getCloseReason());
       }
-      session.disconnect(clock.nanoTime());
+      session.onClosed(connection.getCloseReason(), clock.nanoTime());
     }
   }
 

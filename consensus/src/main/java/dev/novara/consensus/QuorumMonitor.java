@@ -2,9 +2,13 @@ package dev.novara.consensus;
 
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.protocol.Limits;
+import java.util.StringJoiner;
 
 /** Counts the replicas that could vote, and explains in the log why a sequencer has to wait. */
 final class QuorumMonitor {
+  private static final String DATA_LOSS_ADVICE =
+      " Only if the missing disks are lost for good, --accept-data-loss elects from any 3 replicas and can lose final steps.";
+
   private final ConsensusSettings settings;
   private final ReplicaSession[] sessions;
   private final EventLog eventLog;
@@ -24,12 +28,9 @@ final class QuorumMonitor {
 
   void update(long nowNanos, boolean isEpochStartFinal) {
     quorum.clear();
-    int fullDiskCount = 0;
     followingCount = 0;
     for (ReplicaSession session : sessions) {
-      if (session.isPresent(nowNanos) && session.isDiskFull()) {
-        fullDiskCount++;
-      } else if (session.isPresent(nowNanos)) {
+      if (session.isPresent(nowNanos) && !session.isDiskFull()) {
         quorum.add(session.getState());
         followingCount +=
             session.getState() == ReplicaState.SYNCED && !session.isPreVoteGiven() ? 1 : 0;
@@ -42,12 +43,23 @@ final class QuorumMonitor {
     isElectionRequired = nowNanos - electionUnneededNanos > settings.getStatusIntervalNanos();
     if (waitingTimer.isDue(!quorum.isSafe(), nowNanos)) {
       eventLog.log(
-          "waiting because there are %s (%d of the absent have a full disk). Serving needs 3"
-              + " synced replicas, or 4 that are synced or restarted. Start or repair replicas; if"
-              + " their disks are lost, --accept-data-loss elects from any 3 and can lose final"
-              + " steps",
-          quorum.toString(), fullDiskCount);
+          "waiting because there are %s%s. Serving needs 3 synced replicas, or 4 that are synced or restarted.%s",
+          quorum.toString(),
+          describeAbsentReplicas(nowNanos),
+          quorum.isSufficient(true) ? DATA_LOSS_ADVICE : "");
     }
+  }
+
+  private String describeAbsentReplicas(long nowNanos) {
+    var causes = new StringJoiner("; ", " (", ")").setEmptyValue("");
+    for (ReplicaSession session : sessions) {
+      if (!session.isPresent(nowNanos)) {
+        causes.add("replica" + session.getReplicaIndex() + ": " + session.getLastFailure());
+      } else if (session.isDiskFull()) {
+        causes.add("replica" + session.getReplicaIndex() + ": its disk is full");
+      }
+    }
+    return causes.toString();
   }
 
   int getSyncedCount() {

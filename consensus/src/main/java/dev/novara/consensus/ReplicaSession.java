@@ -22,6 +22,7 @@ public final class ReplicaSession {
   private @Nullable Connection connection;
   private @Nullable HistorySender historySender;
   private HistoryReceiver historyReceiver = new HistoryReceiver();
+  private String lastFailure = "no response";
   private boolean hasStatus;
   private long heardNanos;
   private long connectNanos;
@@ -71,6 +72,16 @@ public final class ReplicaSession {
     retryDelayNanos = Math.min(2 * retryDelayNanos, settings.getPresenceTimeoutNanos());
   }
 
+  void onClosed(String reason, long nowNanos) {
+    lastFailure = reason;
+    disconnect(nowNanos);
+  }
+
+  /** Returns why the replica is absent, as far as its connections have shown. */
+  String getLastFailure() {
+    return lastFailure;
+  }
+
   /** Returns the session that uses {@code connection}, or null if that was abandoned. */
   static @Nullable ReplicaSession find(ReplicaSession[] sessions, Connection connection) {
     for (ReplicaSession session : sessions) {
@@ -112,6 +123,7 @@ public final class ReplicaSession {
     }
     hasStatus = true;
     history = historyReceiver.getHistory();
+    lastFailure = "no response";
     retryDelayNanos = settings.getHeartbeatIntervalNanos();
     state = MessageReader.toReplicaState(status.stateRaw());
     promisedEpoch = status.promisedEpoch();

@@ -26,7 +26,7 @@ class ReceivedBlockTest {
     assertThat(receiveBlock(block).getLastStep()).isEqualTo(1);
     for (int index = BlockHeader.EPOCH_OFFSET; index < block.length; index++) {
       byte[] changed = block.clone();
-      changed[index] ^= 2;
+      changed[index] ^= 4;
       assertThatThrownBy(() -> receiveBlock(changed))
           .isInstanceOf(MalformedDataException.class)
           .hasMessageContaining("hashes of block");

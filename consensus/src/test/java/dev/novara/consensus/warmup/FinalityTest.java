@@ -63,7 +63,13 @@ class FinalityTest {
     cluster.addSteps(0, 5);
     cluster.runTimeouts(15);
     assertThat(proposer.isServing()).isFalse();
-    assertThat(cluster.messages).anyMatch(message -> message.startsWith("waiting because"));
+    assertThat(cluster.messages)
+        .anyMatch(
+            message ->
+                message.startsWith("waiting because")
+                    && message.contains(
+                        "(replica0: no response; replica1: no response; replica2: no response)"))
+        .noneMatch(message -> message.contains("--accept-data-loss"));
 
     cluster.healLinks();
     cluster.runTimeouts(5);
