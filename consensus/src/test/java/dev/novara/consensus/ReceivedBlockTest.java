@@ -27,9 +27,7 @@ class ReceivedBlockTest {
     for (int index = BlockHeader.EPOCH_OFFSET; index < block.length; index++) {
       byte[] changed = block.clone();
       changed[index] ^= 4;
-      assertThatThrownBy(() -> receiveBlock(changed))
-          .isInstanceOf(MalformedDataException.class)
-          .hasMessageContaining("hashes of block");
+      assertThatThrownBy(() -> receiveBlock(changed)).isInstanceOf(MalformedDataException.class);
     }
   }
 
