@@ -197,6 +197,10 @@ public final class FeedClient implements AutoCloseable {
         var error =
             FeedMessages.decodeEnum(FeedError.class, FeedMessages.getOption(buffer, offset));
         switchReplica(error.getDescription(), !error.isTemporary());
+        if (error == FeedError.KEY_REVOKED) {
+          // The revocation is a final step, so the other replicas need not be asked.
+          permanentFailureCount = feedAddresses.size();
+        }
         return;
       }
       decoder.acceptMessage(type, buffer, offset, length);

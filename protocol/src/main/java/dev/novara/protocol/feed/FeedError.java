@@ -9,7 +9,8 @@ public enum FeedError {
   NOT_FINAL("the step is not final on this replica"),
   PRUNED("the step was pruned"),
   OVERLOADED("the replica has too many requests in progress"),
-  STORAGE_FAILURE("the replica cannot read or change its files");
+  STORAGE_FAILURE("the replica cannot read or change its files"),
+  KEY_REVOKED("the key was revoked; ask the operator for its replacement");
 
   private final String description;
 

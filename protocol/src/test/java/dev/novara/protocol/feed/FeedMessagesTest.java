@@ -112,7 +112,7 @@ class FeedMessagesTest {
     assertThat(Arrays.toString(FeedError.values()))
         .isEqualTo(
             "[UNSUPPORTED_VERSION, INVALID_REQUEST, FORBIDDEN, NOT_SYNCED, NOT_FINAL, PRUNED,"
-                + " OVERLOADED, STORAGE_FAILURE]");
+                + " OVERLOADED, STORAGE_FAILURE, KEY_REVOKED]");
   }
 
   private static <T> void assertFixture(

@@ -83,6 +83,10 @@ final class FeedServer implements Agent, Network.Handler {
       if (!isServing) {
         session.failRequests(FeedError.NOT_SYNCED);
       }
+      FeedError keyError = queries.checkKey(session.client, session.keyStep);
+      if (keyError == FeedError.KEY_REVOKED) {
+        session.abortRequests(keyError);
+      }
       workCount += session.sendQueryOutcome();
       hasQuery |= session.hasQuery();
       collectSubscription(session);
@@ -112,6 +116,7 @@ final class FeedServer implements Agent, Network.Handler {
     var session =
         new FeedSession(
             connection.getPeer(),
+            connection.getPeerKeyStep(),
             new MessageSender(connection, messageBuffer),
             new FirmAccess(venue, connection.getPeer()));
     sessionsByConnection.put(connection, session);
@@ -152,6 +157,10 @@ final class FeedServer implements Agent, Network.Handler {
     refuseUnless(
         session.client.role() != Role.REPLICA || request.type() == FeedRequest.STATUS,
         FeedError.FORBIDDEN);
+    FeedError keyError = queries.checkKey(session.client, session.keyStep);
+    if (keyError != null) {
+      throw new RequestRefusedException(keyError);
+    }
     if (request.type() == FeedRequest.SUBSCRIBE) {
       session.subscription = null;
       session.subscription =

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One client connection, with at most one subscription and one query in progress. */
 final class FeedSession {
   final Principal client;
+  final long keyStep;
   final MessageSender sender;
   final FirmAccess access;
   @Nullable Subscription subscription;
@@ -20,8 +21,9 @@ final class FeedSession {
   private int queryRequestId;
   private int sentResultBytes;
 
-  FeedSession(Principal client, MessageSender sender, FirmAccess access) {
+  FeedSession(Principal client, long keyStep, MessageSender sender, FirmAccess access) {
     this.client = client;
+    this.keyStep = keyStep;
     this.sender = sender;
     this.access = access;
   }
@@ -47,6 +49,14 @@ final class FeedSession {
       subscription.fail(error);
     }
     if (query != null && query.getResult() == null) {
+      query.fail(error);
+    }
+  }
+
+  /** Ends the subscription and the query, and withholds any result. */
+  void abortRequests(FeedError error) {
+    failRequests(error);
+    if (query != null) {
       query.fail(error);
     }
   }

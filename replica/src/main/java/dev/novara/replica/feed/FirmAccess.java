@@ -5,6 +5,7 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Principal;
+import org.jspecify.annotations.Nullable;
 
 /** Which firms and steps a client may see in full. */
 final class FirmAccess {
@@ -18,11 +19,8 @@ final class FirmAccess {
 
   /** Returns whether the step concerns all firms alike, as a halt does. */
   static boolean isPublicStep(long header, int price) {
-    if (StepBatch.unpackType(header) != OrderType.CONTROL) {
-      return false;
-    }
-    ControlKind kind = ControlKind.findByCode(price);
-    return kind != null && !kind.hasFirm();
+    ControlKind kind = findControlKind(header, price);
+    return kind != null && kind.isPublic();
   }
 
   boolean isOperator() {
@@ -38,10 +36,15 @@ final class FirmAccess {
     };
   }
 
-  /** A MALFORMED or public step belongs to no firm, although its firm field is 0. */
+  /** A MALFORMED step and some control steps belong to no firm, although their firm field is 0. */
   boolean ownsStep(long header, int price) {
-    return StepBatch.unpackType(header) == OrderType.MALFORMED || isPublicStep(header, price)
-        ? isOperator()
-        : ownsFirm(StepBatch.unpackFirm(header));
+    ControlKind kind = findControlKind(header, price);
+    boolean hasFirm =
+        kind == null ? StepBatch.unpackType(header) != OrderType.MALFORMED : kind.hasFirm();
+    return hasFirm ? ownsFirm(StepBatch.unpackFirm(header)) : isOperator();
+  }
+
+  private static @Nullable ControlKind findControlKind(long header, int price) {
+    return StepBatch.unpackType(header) == OrderType.CONTROL ? ControlKind.findByCode(price) : null;
   }
 }

@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import static dev.novara.replica.feed.RequestRefusedException.refuseUnless;
 
 import dev.novara.book.OrderBook;
+import dev.novara.book.VenueControls;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
@@ -19,6 +20,7 @@ import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.LogReader;
@@ -86,6 +88,28 @@ final class QueryService implements Agent, AutoCloseable {
   }
 
   /**
+   * Returns why the client's key is not the current one as of the applied step, or null. The book
+   * holds a revocation before its step is in the ring, so no later record reaches the old key.
+   */
+  @Nullable FeedError checkKey(Principal client, long keyStep) {
+    if (!client.role().isParticipant()) {
+      return null;
+    }
+    long appliedStep = applier.getAppliedStep();
+    VenueControls controls = applier.getBook().getControls();
+    long currentKeyStep =
+        client.role() == Principal.Role.FIRM
+            ? controls.getFirmKeyStep(client.index())
+            : controls.getLaneKeyStep(client.index());
+    if (keyStep == currentKeyStep) {
+      return null;
+    }
+    return (keyStep > appliedStep || !applier.isFollowing())
+        ? FeedError.NOT_SYNCED
+        : FeedError.KEY_REVOKED;
+  }
+
+  /**
    * Starts a query, on the server's thread.
    *
    * @throws RequestRefusedException if the request is invalid, forbidden or early
@@ -113,6 +137,9 @@ final class QueryService implements Agent, AutoCloseable {
       }
       case FeedRequest.VOTE -> {
         refuseUnless(request.step() >= 1, FeedError.INVALID_REQUEST);
+        // Only the applied steps show whether the key was revoked before this one.
+        refuseUnless(
+            access.isOperator() || request.step() <= applier.getAppliedStep(), FeedError.NOT_FINAL);
         yield diskQueries.submitQuery(new Query(0, () -> encodeVote(request.step(), access)));
       }
       case FeedRequest.PRUNE -> {

@@ -11,8 +11,10 @@ import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +50,8 @@ abstract class FeedFixture {
           Collections.nCopies(
               Limits.REPLICA_COUNT, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
   final CachedNanoClock clock = new CachedNanoClock();
+  private final Map<Principal, Credentials> replacementKeys = new HashMap<>();
+  private final CachedNanoClock clock = new CachedNanoClock();
   private final List<RecordingSubscriber> subscribers = new ArrayList<>();
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(log));
 
@@ -98,6 +102,15 @@ abstract class FeedFixture {
     runCycles(20);
   }
 
+  /** Makes later clients of {@code holder} in this test use the key of {@code keyStep}. */
+  void useReplacementKey(Principal holder, long keyStep) throws IOException {
+    Path file = keys.getKeyPath(holder);
+    byte[] firstKey = Files.readAllBytes(file);
+    keys.issueKeys(List.of(holder), keyStep);
+    replacementKeys.put(holder, keys.loadCredentials(holder));
+    Files.write(file, firstKey);
+  }
+
   /** Subscribes at replica 0. */
   RecordingSubscriber subscribe(Principal self, long fromStep, FeedFilter filter) {
     var subscriber = new RecordingSubscriber();
@@ -114,7 +127,9 @@ abstract class FeedFixture {
   }
 
   Network createNetwork(Principal self) {
-    var network = new TcpNetwork(getCredentials(self), TcpSettings.FEED_CLIENT);
+    var network =
+        new TcpNetwork(
+            replacementKeys.getOrDefault(self, getCredentials(self)), TcpSettings.FEED_CLIENT);
     resources.add(network);
     return network;
   }

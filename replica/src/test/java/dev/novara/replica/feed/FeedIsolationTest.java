@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.book.PriceLevel;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.net.Principal;
@@ -69,10 +71,23 @@ class FeedIsolationTest extends FeedFixture {
 
     assertThat(subscriber.rows)
         .isEqualTo(
-            LongStream.rangeClosed(201, 207)
-                .mapToObj(
-                    step -> new StepRow(step, 2, FeedRecord.HIDDEN_FIRM, 0, 0, 0, 0, 0, 0, 0, 0, 0))
-                .toList());
+            LongStream.rangeClosed(201, 207).mapToObj(FeedIsolationTest::createBlankRow).toList());
+  }
+
+  @Test
+  void controlStepIsPublicOnlyIfItConcernsAllFirms() {
+    log.addControlStep(ControlKind.HALT, 0, 0);
+    log.addControlStep(ControlKind.SUSPEND_FIRM, 3, 0);
+    log.addControlStep(ControlKind.REVOKE_LANE_KEY, 0, 1);
+    log.addControlStep(ControlKind.SUSPEND_FIRM, 0, 0);
+    applyLog();
+    RecordingSubscriber all = subscribe(Principal.ofFirm(0), 1, ALL);
+    RecordingSubscriber own = subscribe(Principal.ofFirm(0), 1, OWN_LANE);
+    List.of(all, own).forEach(this::runUntilComplete);
+
+    assertThat(all.rows)
+        .containsExactly(log.rows.get(0), createBlankRow(2), createBlankRow(3), log.rows.get(3));
+    assertThat(own.rows).containsExactly(log.rows.get(3));
   }
 
   @Test
@@ -86,6 +101,10 @@ class FeedIsolationTest extends FeedFixture {
       log.addRandomBlocks(3);
       assertLevelsEqualBook(subscribers);
     }
+    log.addStep(5, OrderType.LIMIT, SELL, 1_000_000, 800, 5, 0);
+    log.addStep(5, OrderType.REPLACE, OrderFlags.KEEP_QUANTITY, 1_000_001, 801, 9, 1_000_000);
+    log.addControlStep(ControlKind.CANCEL_ALL, 6, 0);
+    assertLevelsEqualBook(subscribers);
     // A limit and a replace that sweep, and then rest as long orders.
     log.addRestingOrders(1, 100);
     log.addStep(2, OrderType.LIMIT, BUY, 1_000_000, 600, 1_000_000, 0);
@@ -100,6 +119,10 @@ class FeedIsolationTest extends FeedFixture {
     log.sealBlock();
     assertThat(((EventRow) log.rows.getLast()).kind()).isEqualTo(EventBatch.COMPLETE);
     assertLevelsEqualBook(subscribers);
+  }
+
+  private static StepRow createBlankRow(long step) {
+    return new StepRow(step, 2, FeedRecord.HIDDEN_FIRM, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   private void assertLevelsEqualBook(List<RecordingSubscriber> subscribers) {

@@ -1,6 +1,7 @@
 package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -95,6 +96,13 @@ final class GeneratedLog implements AutoCloseable {
       addStep(firm, OrderType.LIMIT, 1, ++lastIds[firm], 500, 1, 0);
     }
     sealBlock();
+  }
+
+  /** Adds a control step in a block of its own, and returns its step number. */
+  long addControlStep(ControlKind kind, int firm, int operand) {
+    addStep(firm, OrderType.CONTROL, 0, 0, kind.getCode(), operand, 0);
+    sealBlock();
+    return getLastStep();
   }
 
   /** Adds {@code makerCount} orders of firm 1, then one order of firm 0 that trades with all. */

@@ -1,0 +1,87 @@
+package dev.novara.replica.feed;
+
+import static dev.novara.protocol.feed.FeedFilter.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.client.feed.FeedException;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.net.Principal;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyRevocationTest extends FeedFixture {
+  private static final Principal FIRM = Principal.ofFirm(1);
+  private static final Principal LANE = Principal.ofLane(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationEndsOnlyItsOwnKeyAndTheReplacementWorks(boolean isLane) throws IOException {
+    Principal holder = isLane ? LANE : FIRM;
+    RecordingSubscriber revoked = subscribe(holder, 1, ALL);
+    RecordingSubscriber other = subscribe(isLane ? FIRM : LANE, 1, ALL);
+    log.addRestingOrders(1, 3);
+    applyLog();
+    runUntilComplete(revoked);
+
+    long keyStep =
+        isLane
+            ? log.addControlStep(ControlKind.REVOKE_LANE_KEY, 0, 1)
+            : log.addControlStep(ControlKind.REVOKE_FIRM_KEY, 1, 0);
+    log.addRestingOrders(1, 3);
+
+    assertThatThrownBy(this::applyLog)
+        .isInstanceOf(FeedException.class)
+        .hasMessageContaining("revoked");
+    assertThat(revoked.rows).hasSize(3);
+    runUntilComplete(other);
+    assertKeyIsRefused(holder);
+    useReplacementKey(holder, keyStep);
+    runUntilComplete(subscribe(holder, 1, ALL));
+    assertThat(openQueries(holder).getOpenOrders(1, 0, 0).orders()).hasSize(6);
+  }
+
+  @Test
+  void revocationSurvivesARestartFromASnapshot() throws IOException {
+    long firstKeyStep = log.addControlStep(ControlKind.REVOKE_FIRM_KEY, 1, 0);
+    long secondKeyStep = log.addControlStep(ControlKind.REVOKE_FIRM_KEY, 1, 0);
+    log.addRandomBlocks(100);
+    applyLog();
+    for (ScriptedReplica replica : replicas) {
+      runUntil(() -> replica.getCounter(Applier.SNAPSHOT_STEP_COUNTER) > secondKeyStep);
+      replica.stop();
+      replica.start();
+    }
+    applyLog();
+
+    assertKeyIsRefused(FIRM);
+    useReplacementKey(FIRM, firstKeyStep);
+    assertKeyIsRefused(FIRM);
+    useReplacementKey(FIRM, secondKeyStep);
+    assertThat(openQueries(FIRM).getOpenOrders(1, 0, 0).step()).isEqualTo(log.getLastStep());
+  }
+
+  @Test
+  void replacementWaitsForReplicasThatLackTheRevocation() throws IOException {
+    log.addRestingOrders(1, 3);
+    applyLog();
+    useReplacementKey(FIRM, log.addControlStep(ControlKind.REVOKE_FIRM_KEY, 1, 0));
+    RecordingSubscriber subscriber = subscribe(FIRM, 1, ALL);
+    runUntil(() -> subscriber.client.getFailureCount() > replicas.size());
+    assertThat(subscriber.rows).isEmpty();
+
+    applyLog();
+    runUntilComplete(subscriber);
+  }
+
+  private void assertKeyIsRefused(Principal holder) {
+    assertThatThrownBy(() -> openQueries(holder).getOpenOrders(1, 0, 0))
+        .hasMessageContaining("revoked");
+    assertThatThrownBy(() -> openQueries(holder).getCertificate(1, keys))
+        .hasMessageContaining("revoked");
+    assertThatThrownBy(() -> runUntilComplete(subscribe(holder, 1, ALL)))
+        .hasMessageContaining("revoked");
+  }
+}
