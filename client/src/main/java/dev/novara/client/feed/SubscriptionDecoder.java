@@ -138,6 +138,9 @@ final class SubscriptionDecoder {
             buffer.getLong(offset + STEP_OFFSET, LITTLE_ENDIAN),
             buffer.getLong(offset + FeedMessages.EPOCH_BLOCK_OFFSET, LITTLE_ENDIAN),
             buffer.getInt(offset + FeedMessages.EPOCH_ID_OFFSET, LITTLE_ENDIAN));
+    if (entry.firstStep() < 1) {
+      throw new MalformedDataException("epoch has the invalid first step " + entry.firstStep());
+    }
     int index = receivedEpochs.size();
     if (index < history.entries().size() && !entry.equals(history.entries().get(index))) {
       long firstStep = Math.min(entry.firstStep(), history.entries().get(index).firstStep());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedListener;
+import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.FeedStep;
@@ -52,6 +53,8 @@ public final class FeedClientFuzzer {
       while (!network.inbound.isEmpty()) {
         client.poll(0);
       }
+    } catch (HistoryDivergedException exception) {
+      assertThat(exception.getLastCommonStep()).isNotNegative();
     } catch (FeedException exception) {
       assertThat(exception.getMessage()).contains("replica0");
     }

@@ -51,7 +51,6 @@ abstract class FeedFixture {
               Limits.REPLICA_COUNT, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
   final CachedNanoClock clock = new CachedNanoClock();
   private final Map<Principal, Credentials> replacementKeys = new HashMap<>();
-  private final CachedNanoClock clock = new CachedNanoClock();
   private final List<RecordingSubscriber> subscribers = new ArrayList<>();
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(log));
 
