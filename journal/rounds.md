@@ -8,7 +8,7 @@ cluster applies 3.3-7.9M. This entry says where the time goes and what was tried
 
 ## Baseline
 
-The tag `baseline` is commit `3bd75c6`. In the burst of `open.toml`, alternating with `69309ec` on one machine:
+The baseline is commit `3bd75c6`. In the burst of `open.toml`, alternating with `69309ec` on one machine:
 
 | Commit | Goodput, three runs | BUSY | Late responses | Maximum |
 |---|---|---|---|---|
@@ -88,7 +88,7 @@ At a 50 µs bound, where `O` hardly matters, goodput was still 6.3M/s, so the bo
 
 | Commit | Runs | Goodput | BUSY | Late responses | Of them `late_other` | Maximum |
 |---|---|---|---|---|---|---|
-| `3bd75c6` (`baseline`) | 3 | 4.38, 2.81, 4.01M/s | 89-93% | 63,938-71,059 | 5,360-7,577 | 66-451 µs |
+| `3bd75c6` (the baseline) | 3 | 4.38, 2.81, 4.01M/s | 89-93% | 63,938-71,059 | 5,360-7,577 | 66-451 µs |
 | `008f268` (before this pass) | 3 | 4.46, 3.89, 4.38M/s | 89-90% | 1,403-5,049 | 552-2,348 | 52-64 µs |
 | `244e04f` | 6 | 6.23, 7.90, 3.32, 4.98, 5.73, 5.26M/s | 80-90% | 1,158-6,618 | 483-3,971 | 50-130 µs |
 
