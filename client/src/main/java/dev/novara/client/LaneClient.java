@@ -288,6 +288,9 @@ public final class LaneClient implements AutoCloseable {
    * too, and are then repeated. It allocates.
    */
   public ResumePoint getResumePoint() {
+    if (isClosed) {
+      throw new IllegalStateException("the client is closed");
+    }
     return state.getResumePoint();
   }
 

@@ -90,6 +90,20 @@ public final class OrderRequest {
     return this;
   }
 
+  public int getFirm() {
+    return StepBatch.unpackFirm(header);
+  }
+
+  public long getClientOrderId() {
+    return clientOrderId;
+  }
+
+  OrderRequest copy() {
+    return new OrderRequest()
+        .setWords(header, clientOrderId, targetOrderId, priceQuantity)
+        .setSlackNanos(slackNanos);
+  }
+
   private OrderRequest set(
       int firm, int type, int flags, long id, long targetOrderId, int price, int quantity) {
     if (firm < 0 || firm > MAX_HEADER_FIRM) {

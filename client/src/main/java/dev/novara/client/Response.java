@@ -1,5 +1,6 @@
 package dev.novara.client;
 
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
@@ -99,7 +100,12 @@ public final class Response {
 
   /** Returns the quantity that rests under this request's client order id. */
   public int getRestingQuantity() {
-    return getResultCode() == ResultCode.RESTING ? getQuantity() - getTradedQuantity() : 0;
+    if (getResultCode() != ResultCode.RESTING) {
+      return 0;
+    }
+    boolean keepsQuantity = (StepBatch.unpackFlags(getHeader()) & OrderFlags.KEEP_QUANTITY) != 0;
+    return (keepsQuantity ? Math.min(getQuantity(), getRemovedQuantity()) : getQuantity())
+        - getTradedQuantity();
   }
 
   /** Returns the quantity that a cancel, reduce or replace removed from its target. */

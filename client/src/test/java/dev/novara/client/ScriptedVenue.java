@@ -57,6 +57,7 @@ final class ScriptedVenue implements AutoCloseable {
   private int activeHost;
   private int activeSeat;
   private boolean isLogging = true;
+  private boolean isSequencerStopped;
   private int directoryCount;
   private int restoreCount;
 
@@ -187,10 +188,15 @@ final class ScriptedVenue implements AutoCloseable {
     hosts[host].isRunning = isRunning;
   }
 
+  /** Stops or starts the rounds. The guards keep answering BUSY. */
+  void setSequencerStopped(boolean isStopped) {
+    isSequencerStopped = isStopped;
+  }
+
   /** Advances the clock, and runs one round, the encoder's publication and the guards. */
   void tick() {
     clock.advance(TICK_NANOS);
-    if (hosts[activeHost].isRunning) {
+    if (hosts[activeHost].isRunning && !isSequencerStopped) {
       monitor.poll(clock.nanoTime(), history.getLastEpoch(), finalStep);
       engine.doWork();
       steps.setCount(0);

@@ -122,12 +122,7 @@ final class ClientService extends Service {
 
   @Override
   void runMain(SimulatedProcess process) {
-    Network network = createNetwork(process, Principal.ofLane(lane));
-    ReplicaFeed feed =
-        ReplicaFeed.wrapClient(
-            listener ->
-                new FeedClient(
-                    network, process, feedAddresses, lane, Profile.FEED_TIMEOUT_NANOS, listener));
+    ReplicaFeed feed = createFeed(process);
     var memory =
         new LaneMemory(
             laneHost.mapControl(process),
@@ -142,6 +137,14 @@ final class ClientService extends Service {
         newClient.getNextSequence(),
         () -> process.reachPreemptionPoint(SimulatedProcess.WRITE_WEIGHT));
     process.startDutyCycle(() -> runDutyCycle(newClient, process), SimulatedProcess.POLLING_NANOS);
+  }
+
+  ReplicaFeed createFeed(SimulatedProcess process) {
+    Network network = createNetwork(process, Principal.ofLane(lane));
+    return ReplicaFeed.wrapClient(
+        listener ->
+            new FeedClient(
+                network, process, feedAddresses, lane, Profile.FEED_TIMEOUT_NANOS, listener));
   }
 
   private LaneClientOptions createOptions() {

@@ -301,7 +301,7 @@ final class Ledger implements LaneListener {
         response.getEpoch(), response.getStep(), response.getResultCode(), response.getDetail());
   }
 
-  private static Event copyEvent(OrderEvent event) {
+  static Event copyEvent(OrderEvent event) {
     return new Event(
         event.getHeader(), event.getStep(), event.getClientOrderId(), event.getPriceQuantity());
   }

@@ -2,7 +2,6 @@ package dev.novara.cli.client;
 
 import static dev.novara.cli.CommandResult.runNovara;
 import static dev.novara.cli.CommandResult.runProcess;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.CommandResult;
@@ -15,25 +14,14 @@ import dev.novara.client.LaneClient;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
-import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.lane.EventSettings;
-import dev.novara.protocol.net.KeyDirectory;
-import dev.novara.protocol.net.Principal;
-import java.io.File;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.agrona.UnsafeApi;
-import org.bouncycastle.crypto.Digest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -131,9 +119,9 @@ final class ClientProgramsTest {
 
   @Test
   void marketMakerExcludesARevokedFillFromItsPosition() throws Exception {
-    Process maker = startMarketMaker(6, 1000);
-    try (ClusterClient taker = openClient(7)) {
-      taker.pollUntil(() -> queryOrders(6).size() == 2);
+    try (var maker = new ExampleMaker(config, 6, directory.resolve("checkpoint"));
+        ClusterClient taker = openClient(7)) {
+      taker.pollUntil(() -> maker.isQuoting(1001, 100));
       taker.applyRequest(request.setOrder(7, 1, RequestType.MARKET, Side.BUY, 0, 3));
       taker.pollUntilSettled();
 
@@ -151,43 +139,10 @@ final class ClientProgramsTest {
       taker.pollUntilSettled();
       assertThat(taker.revokedCount).isOne();
 
-      // The ask had 7 left after the revocation, so an ask of 10 shows that it was quoted again.
-      taker.pollUntil(
-          () -> queryOrders(6).stream().mapToInt(OpenOrders.Order::quantity).sum() == 20);
-      maker.getOutputStream().close();
-      assertThat(maker.waitFor(Duration.ofMinutes(2))).isTrue();
-      assertThat(new String(maker.getInputStream().readAllBytes(), UTF_8))
-          .matches("position=-3 busy=\\d+ revoked=1\n");
-      taker.pollUntil(() -> queryOrders(6).isEmpty());
-    } finally {
-      maker.destroyForcibly();
-    }
-  }
-
-  /** Compiles and runs the example with the client artifact and its dependencies alone. */
-  private Process startMarketMaker(int firm, int midPrice) throws IOException {
-    String classPath =
-        Stream.of(LaneClient.class, Limits.class, OpenOrders.class, UnsafeApi.class, Digest.class)
-            .map(type -> type.getProtectionDomain().getCodeSource().getLocation().getPath())
-            .collect(Collectors.joining(File.pathSeparator));
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("--add-opens", "java.base/jdk.internal.misc=ALL-UNNAMED"));
-    command.addAll(List.of("-cp", classPath));
-    command.add(EXAMPLES.resolve("market-maker/src/main/java/com/example/maker/Main.java") + "");
-    command.addAll(List.of(getLaneDirectory().toString(), "" + firm, "" + midPrice));
-    command.add(config.keyDirectory().toString());
-    config.replicas().forEach(replica -> command.add(replica.host() + ":" + replica.feedPort()));
-    return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-  }
-
-  private static List<OpenOrders.Order> queryOrders(int firm) {
-    try (FeedQueries queries =
-        FeedQueries.create(
-            KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(firm)),
-            config.getFeedAddresses(),
-            Duration.ofMinutes(1))) {
-      return queries.getOpenOrders(firm, 0, 0).orders();
+      // Position -10 moves the quotes by one tick.
+      taker.applyRequest(request.setOrder(7, 3, RequestType.MARKET, Side.BUY, 0, 7));
+      taker.pollUntil(() -> maker.isQuoting(1002, 100));
+      assertThat(maker.stop()).isEqualTo("position=-10");
     }
   }
 

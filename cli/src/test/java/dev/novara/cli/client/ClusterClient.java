@@ -11,9 +11,15 @@ import dev.novara.client.OrderEvent;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
+import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -28,18 +34,36 @@ final class ClusterClient implements LaneListener, AutoCloseable {
   long revokedCount;
   long filledQuantity;
   long finalFilledQuantity;
+  final List<String> gaps = new ArrayList<>();
 
   ClusterClient(ClusterConfig config, int sequencerIndex, int lane, Path stateFile) {
+    this(config, sequencerIndex, lane, new LaneClientOptions().setStateFile(stateFile));
+  }
+
+  ClusterClient(ClusterConfig config, int sequencerIndex, int lane, LaneClientOptions options) {
     var addresses = config.getFeedAddresses();
     client =
         LaneClient.open(
             config.sequencers().get(sequencerIndex).laneDirectory(),
             lane,
             this,
-            new LaneClientOptions()
-                .setStateFile(stateFile)
-                .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, addresses)));
-    pollUntil(() -> client.getConnectionState() == ConnectionState.CONNECTED);
+            options.setFeed(ReplicaFeed.open(config.keyDirectory(), lane, addresses)));
+    try {
+      pollUntil(() -> client.getConnectionState() == ConnectionState.CONNECTED);
+    } catch (RuntimeException exception) {
+      client.close();
+      throw exception;
+    }
+  }
+
+  static List<OpenOrders.Order> queryOrders(ClusterConfig config, int firm) {
+    try (FeedQueries queries =
+        FeedQueries.create(
+            KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR),
+            config.getFeedAddresses(),
+            TIMEOUT)) {
+      return queries.getOpenOrders(firm, 0, 0).orders();
+    }
   }
 
   /** Sends {@code request} until its response is not BUSY. */
@@ -92,6 +116,11 @@ final class ClusterClient implements LaneListener, AutoCloseable {
   @Override
   public void onEventFinal(OrderEvent event) {
     finalFilledQuantity += getFilledQuantity(event);
+  }
+
+  @Override
+  public void onEventGap(long firstStep, long lastStep) {
+    gaps.add(firstStep + "-" + lastStep);
   }
 
   @Override

@@ -91,8 +91,16 @@ public final class FeedQueries implements AutoCloseable {
 
   /** Returns up to {@code levelCount} levels a side, after {@code minStep} or a later step. */
   public Depth getDepth(int levelCount, long minStep) {
+    return getDepth(levelCount, minStep, 0, 0);
+  }
+
+  /** Returns the next page: the levels behind these two prices, or from the best for a 0. */
+  public Depth getDepth(int levelCount, long minStep, int afterBidPrice, int afterAskPrice) {
     Ranges.checkRange("level count", levelCount, 1, Depth.MAX_LEVEL_COUNT);
-    return queryAny(new FeedRequest(FeedRequest.DEPTH, levelCount, 0, minStep, 0), Depth::decode);
+    Ranges.checkMinimum("the page's price", Math.min(afterBidPrice, afterAskPrice), 0);
+    long afterPrices = (long) afterAskPrice << 32 | afterBidPrice;
+    return queryAny(
+        new FeedRequest(FeedRequest.DEPTH, levelCount, 0, minStep, afterPrices), Depth::decode);
   }
 
   /**

@@ -1,186 +1,87 @@
 package com.example.maker;
 
-import dev.novara.client.EventKind;
-import dev.novara.client.LaneClient;
-import dev.novara.client.LaneListener;
-import dev.novara.client.OfferResult;
-import dev.novara.client.OrderEvent;
+import dev.novara.client.DepthBook;
+import dev.novara.client.LaneClientOptions;
 import dev.novara.client.OrderRequest;
-import dev.novara.client.RejectReason;
+import dev.novara.client.OrderTracker;
 import dev.novara.client.RequestType;
-import dev.novara.client.Response;
-import dev.novara.client.ResponseStatus;
 import dev.novara.client.Side;
+import dev.novara.client.TrackedOrder;
+import dev.novara.client.TradingConfig;
+import dev.novara.client.TradingListener;
+import dev.novara.client.TradingSession;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
-/**
- * Quotes both sides around a mid price, and shifts the quotes against its position.
- *
- * <p>It quotes from the provisional position, which includes fills that can still be revoked, and
- * reports the final position, which does not. A revocation can bring back an order that was filled,
- * replaced or cancelled, so after one it cancels everything and quotes again.
- */
-final class MarketMaker implements LaneListener {
+/** Quotes five levels a side around a mid price, and shifts them against its position. */
+public final class MarketMaker {
+  private static final int LEVEL_COUNT = 5;
   private static final int QUOTE_QUANTITY = 10;
-  private static final int HALF_SPREAD_TICKS = 2;
   private static final int POSITION_LIMIT = 100;
-  private static final long NO_SEQUENCE = -1;
+  private static final Duration TIMEOUT = Duration.ofMillis(100);
 
-  private static final class Quote {
-    final Side side;
+  private record Quote(Side side, int price) {}
 
-    /** The id of the resting order, or 0. */
-    long orderId;
-
-    int price;
-    int quantity;
-
-    Quote(Side side) {
-      this.side = side;
+  public static void main(String[] arguments) {
+    if (arguments.length != 6) {
+      System.err.println("usage: LANE_DIRECTORY KEY_DIRECTORY HOST:PORT,... CHECKPOINT FIRM MID");
+      System.exit(2);
     }
-  }
-
-  private final int firm;
-  private final int midPrice;
-  private final Quote bid = new Quote(Side.BUY);
-  private final Quote ask = new Quote(Side.SELL);
-  private final OrderRequest request = new OrderRequest();
-  private long nextOrderId = 1;
-  private long pendingSequence = NO_SEQUENCE;
-  private Quote pendingQuote;
-  private boolean needsMassCancel = true;
-  private boolean isQuoting = true;
-  private long provisionalPosition;
-  private long finalPosition;
-  private long busyCount;
-  private long revokedCount;
-
-  MarketMaker(int firm, int midPrice) {
-    this.firm = firm;
-    this.midPrice = midPrice;
-  }
-
-  /** Sends the next request that the quotes need, unless one is unanswered. */
-  void updateQuotes(LaneClient client) {
-    if (pendingSequence != NO_SEQUENCE) {
-      return;
-    }
-    if (needsMassCancel) {
-      needsMassCancel = !offerRequest(client, request.setMassCancel(firm, nextOrderId));
-    } else if (isQuoting && !updateQuote(client, bid)) {
-      updateQuote(client, ask);
-    }
-  }
-
-  void stopQuoting() {
-    isQuoting = false;
-    needsMassCancel = true;
-  }
-
-  /** Returns true once the last mass cancel, and everything before it, is final. */
-  boolean hasStopped(LaneClient client) {
-    return !isQuoting && !needsMassCancel && !client.hasOpenResults();
-  }
-
-  String formatSummary() {
-    return "position=%d busy=%d revoked=%d".formatted(finalPosition, busyCount, revokedCount);
-  }
-
-  @Override
-  public void onResponse(Response response) {
-    if (response.getSequence() != pendingSequence) {
-      return;
-    }
-    pendingSequence = NO_SEQUENCE;
-    if (response.isBusy() || response.getRejectReason() == RejectReason.DUPLICATE_ID) {
-      // Nothing changed, so updateQuotes decides again, with current prices and under a new id.
-      busyCount += response.isBusy() ? 1 : 0;
-      nextOrderId = Math.max(nextOrderId, response.getLastAppliedId() + 1);
-      needsMassCancel |= response.getType() == RequestType.MASS_CANCEL;
-    } else if (response.getType() == RequestType.MASS_CANCEL) {
-      bid.orderId = 0;
-      ask.orderId = 0;
-    } else if (response.getRejectReason() == RejectReason.UNKNOWN_ORDER) {
-      // The target was filled, and its fill is still on the way.
-      pendingQuote.orderId = 0;
-    } else if (response.getStatus() == ResponseStatus.REJECTED || response.isPending()) {
-      needsMassCancel = true;
-    } else {
-      pendingQuote.quantity = response.getRestingQuantity();
-      pendingQuote.orderId = pendingQuote.quantity > 0 ? response.getClientOrderId() : 0;
-      pendingQuote.price = response.getPrice();
-    }
-  }
-
-  @Override
-  public void onRevoked(Response response) {
-    revokedCount++;
-    needsMassCancel = true;
-  }
-
-  @Override
-  public void onEvent(OrderEvent event) {
-    provisionalPosition += getPositionChange(event);
-    Quote quote = event.getSide() == Side.BUY ? bid : ask;
-    // The first response has already subtracted the taker fills from the resting quantity.
-    boolean reducesQuote =
-        event.getKind() == EventKind.MAKER_FILL || event.getKind() == EventKind.CANCEL;
-    if (reducesQuote && event.getFirm() == firm && event.getClientOrderId() == quote.orderId) {
-      quote.quantity -= event.getQuantity();
-      quote.orderId = quote.quantity > 0 ? quote.orderId : 0;
-    }
-  }
-
-  @Override
-  public void onEventFinal(OrderEvent event) {
-    finalPosition += getPositionChange(event);
-  }
-
-  @Override
-  public void onEventRevoked(OrderEvent event) {
-    provisionalPosition -= getPositionChange(event);
-    revokedCount++;
-    needsMassCancel = true;
-  }
-
-  /** Returns true if {@code quote} needed a request. */
-  private boolean updateQuote(LaneClient client, Quote quote) {
-    int direction = quote.side == Side.BUY ? 1 : -1;
-    int price =
-        midPrice - direction * HALF_SPREAD_TICKS - (int) provisionalPosition / QUOTE_QUANTITY;
-    if (direction * provisionalPosition >= POSITION_LIMIT) {
-      if (quote.orderId == 0) {
-        return false;
+    var config = TradingConfig.parse(arguments[0], arguments[1], arguments[2], arguments[3]);
+    int firm = Integer.parseInt(arguments[4]);
+    int midPrice = Integer.parseInt(arguments[5]);
+    var options = new LaneClientOptions().setCancelOnDisconnect(Duration.ofSeconds(2), firm);
+    Thread input = Thread.ofVirtual().start(() -> IO.readln("Press Enter to stop.\n"));
+    try (var session = TradingSession.open(config, new TradingListener() {}, options, firm);
+        DepthBook book = session.openDepthBook()) {
+      OrderTracker tracker = session.getTracker(firm);
+      while (input.isAlive() || !session.isSettled() || !tracker.getOpenOrders().isEmpty()) {
+        if (session.poll() + book.poll(0) == 0) {
+          Thread.yield();
+        }
+        if (session.isReady()) {
+          Set<Quote> quotes = computeQuotes(book, midPrice, tracker.getProvisionalPosition());
+          sendNextRequest(session, firm, input.isAlive() ? quotes : new LinkedHashSet<>());
+        }
       }
-      request.setCancel(firm, nextOrderId, quote.orderId);
-    } else if (quote.orderId == 0) {
-      request.setOrder(firm, nextOrderId, RequestType.LIMIT, quote.side, price, QUOTE_QUANTITY);
-    } else if (quote.price != price) {
-      request.setReplace(firm, nextOrderId, quote.orderId, price, QUOTE_QUANTITY);
-    } else {
-      return false;
+      System.out.println("position=" + tracker.getFinalPosition());
     }
-    pendingQuote = quote;
-    offerRequest(client, request.enableSelfTradePrevention());
-    return true;
   }
 
-  /** A refused offer enqueued nothing, so the next update repeats it. */
-  private boolean offerRequest(LaneClient client, OrderRequest order) {
-    long sequence = client.getNextSequence();
-    if (client.offer(order) != OfferResult.ENQUEUED) {
-      return false;
+  /** Returns quotes that neither cross the book nor, if all trade, exceed the position limit. */
+  private static Set<Quote> computeQuotes(DepthBook book, int midPrice, long position) {
+    int center = midPrice - (int) (position / QUOTE_QUANTITY);
+    int bidPrice = Math.min(center, book.getBestPrice(Side.SELL, center));
+    int askPrice = Math.max(center, book.getBestPrice(Side.BUY, center));
+    Set<Quote> quotes = new LinkedHashSet<>();
+    for (int level = 1; level <= LEVEL_COUNT; level++) {
+      if (position + level * QUOTE_QUANTITY <= POSITION_LIMIT && bidPrice > level) {
+        quotes.add(new Quote(Side.BUY, bidPrice - level));
+      }
+      if (position - level * QUOTE_QUANTITY >= -POSITION_LIMIT) {
+        quotes.add(new Quote(Side.SELL, askPrice + level));
+      }
     }
-    pendingSequence = sequence;
-    nextOrderId++;
-    return true;
+    return quotes;
   }
 
-  private long getPositionChange(OrderEvent event) {
-    boolean isFill =
-        event.getKind() == EventKind.MAKER_FILL || event.getKind() == EventKind.TAKER_FILL;
-    if (!isFill || event.getFirm() != firm) {
-      return 0;
+  /** Cancels an order that is not among {@code quotes}, or else places a missing quote. */
+  private static void sendNextRequest(TradingSession session, int firm, Set<Quote> quotes) {
+    OrderTracker tracker = session.getTracker(firm);
+    var request = new OrderRequest();
+    for (TrackedOrder order : tracker.getOpenOrders()) {
+      if (!quotes.remove(new Quote(order.getSide(), order.getPrice()))) {
+        request.setCancel(firm, tracker.takeNextOrderId(), order.getClientOrderId());
+        session.submit(request, TIMEOUT);
+        return;
+      }
     }
-    return event.getSide() == Side.BUY ? event.getQuantity() : -event.getQuantity();
+    if (!quotes.isEmpty()) {
+      Quote quote = quotes.iterator().next();
+      long id = tracker.takeNextOrderId();
+      request.setOrder(firm, id, RequestType.POST_ONLY, quote.side, quote.price, QUOTE_QUANTITY);
+      session.submit(request, TIMEOUT);
+    }
   }
 }

@@ -18,7 +18,11 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
   /** Returns a {@link ReplicaStatus}. */
   public static final int STATUS = 2;
 
-  /** Returns the {@link Depth} with {@code option} levels a side, at {@code step} or later. */
+  /**
+   * Returns the {@link Depth} with {@code option} levels a side, at {@code step} or later. They are
+   * behind the bid price in bits 0-31 of {@code argument} and the ask price in bits 32-63, unless
+   * 0.
+   */
   public static final int DEPTH = 3;
 
   /** Returns firm {@code option}'s {@link OpenOrders} above id {@code argument}, likewise. */

@@ -127,7 +127,11 @@ final class QueryService implements Agent, AutoCloseable {
     return switch (request.type()) {
       case FeedRequest.DEPTH -> {
         refuseUnless(option >= 1 && option <= Depth.MAX_LEVEL_COUNT, FeedError.INVALID_REQUEST);
-        yield applier.getQueries().submitQuery(new Query(finalStep, () -> encodeDepth(option)));
+        int afterBidPrice = (int) request.argument();
+        int afterAskPrice = (int) (request.argument() >> 32);
+        refuseUnless(afterBidPrice >= 0 && afterAskPrice >= 0, FeedError.INVALID_REQUEST);
+        var query = new Query(finalStep, () -> encodeDepth(option, afterBidPrice, afterAskPrice));
+        yield applier.getQueries().submitQuery(query);
       }
       case FeedRequest.ORDERS -> {
         refuseUnless(option < venue.firmCount(), FeedError.INVALID_REQUEST);
@@ -169,18 +173,24 @@ final class QueryService implements Agent, AutoCloseable {
         snapshot.blockIndex());
   }
 
-  private byte[] encodeDepth(int levelCount) {
+  private byte[] encodeDepth(int levelCount, int afterBidPrice, int afterAskPrice) {
     OrderBook book = applier.getBook();
     return new Depth(
             book.getLastStep(),
             book.getRestingOrderCount(),
-            getLevels(OrderFlags.BUY, levelCount),
-            getLevels(OrderFlags.SELL, levelCount))
+            getLevels(OrderFlags.BUY, afterBidPrice, levelCount),
+            getLevels(OrderFlags.SELL, afterAskPrice, levelCount))
         .encode();
   }
 
-  private List<Depth.Level> getLevels(int side, int levelCount) {
-    return applier.getBook().getDepth(side, levelCount).stream()
+  private List<Depth.Level> getLevels(int side, int afterPrice, int levelCount) {
+    int direction = side == OrderFlags.BUY ? -1 : 1;
+    return applier
+        .getBook()
+        .getDepth(side, afterPrice == 0 ? levelCount : Integer.MAX_VALUE)
+        .stream()
+        .filter(level -> afterPrice == 0 || Integer.signum(level.price() - afterPrice) == direction)
+        .limit(levelCount)
         .map(level -> new Depth.Level(level.price(), level.quantity()))
         .toList();
   }

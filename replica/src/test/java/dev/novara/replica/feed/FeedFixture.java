@@ -1,6 +1,7 @@
 package dev.novara.replica.feed;
 
 import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.certificate.VoteSigner;
@@ -113,15 +114,24 @@ abstract class FeedFixture {
   /** Subscribes at replica 0. */
   RecordingSubscriber subscribe(Principal self, long fromStep, FeedFilter filter) {
     var subscriber = new RecordingSubscriber();
-    subscriber.client =
-        new FeedClient(createNetwork(self), clock, addresses, 0, TIMEOUT.toNanos(), subscriber);
+    subscriber.client = openClient(self, subscriber);
     subscriber.client.subscribe(fromStep, filter);
     subscribers.add(subscriber);
     return subscriber;
   }
 
+  /** Returns a client of replica 0 that the caller polls. */
+  FeedClient openClient(Principal self, FeedListener listener) {
+    return new FeedClient(createNetwork(self), clock, addresses, 0, TIMEOUT.toNanos(), listener);
+  }
+
   FeedQueries openQueries(Principal self) {
-    var network = new NonWaitingNetwork(createNetwork(self), () -> runCycles(1));
+    return openQueries(self, () -> runCycles(1));
+  }
+
+  /** {@code waitAction} runs whenever a query waits. */
+  FeedQueries openQueries(Principal self, Runnable waitAction) {
+    var network = new NonWaitingNetwork(createNetwork(self), waitAction);
     return new FeedQueries(network, clock, addresses, TIMEOUT);
   }
 

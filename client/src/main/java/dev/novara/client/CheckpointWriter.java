@@ -1,0 +1,39 @@
+package dev.novara.client;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Writes checkpoints on another thread, so that the trading thread never waits for the disk. */
+final class CheckpointWriter {
+  private static final long INTERVAL_NANOS = 1_000_000_000;
+
+  private final Path file;
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+  private long lastWriteNanos = System.nanoTime();
+
+  CheckpointWriter(Path file) {
+    this.file = file;
+  }
+
+  boolean isDue() {
+    return System.nanoTime() - lastWriteNanos >= INTERVAL_NANOS && lastWrite.isDone();
+  }
+
+  /** Starts a write, and throws the failure of the previous one if it had one. */
+  void startWrite(Checkpoint checkpoint) {
+    lastWriteNanos = System.nanoTime();
+    finishWrite();
+    lastWrite = CompletableFuture.runAsync(() -> checkpoint.write(file));
+  }
+
+  /** Waits for the last write, and throws its failure once. */
+  void finishWrite() {
+    try {
+      lastWrite.join();
+    } catch (CompletionException exception) {
+      lastWrite = CompletableFuture.completedFuture(null);
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package dev.novara.client;
+
+import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedException;
+import dev.novara.client.feed.FeedListener;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.Depth;
+import dev.novara.protocol.feed.FeedEvent;
+import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.feed.LevelListener;
+import dev.novara.protocol.net.Credentials;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * The total quantity at every price after a final step, without firms or order ids. It starts from
+ * a snapshot, and follows the feed with no gap, also when a replica fails. Between two polls it
+ * never shows a part of a step. One thread uses it. It allocates.
+ */
+public final class DepthBook implements AutoCloseable {
+  /** Receives the changes of a step after the book holds them all. */
+  @FunctionalInterface
+  public interface Listener {
+    /** {@code quantity} is the level's new total, and 0 if it is gone. */
+    void onLevel(long step, Side side, int price, long quantity);
+  }
+
+  /** One side. Its snapshot is read in pages, each of which is of its own step. */
+  private static final class Levels {
+    final NavigableMap<Integer, Long> quantities;
+
+    /** The step of the page that ends at each price. The last ends at {@link #worstPrice}. */
+    final NavigableMap<Integer, Long> pageSteps;
+
+    final int worstPrice;
+
+    Levels(Comparator<Integer> order, int worstPrice) {
+      quantities = new TreeMap<>(order);
+      pageSteps = new TreeMap<>(order);
+      this.worstPrice = worstPrice;
+    }
+
+    int getLoadedPrice() {
+      return pageSteps.isEmpty() ? 0 : pageSteps.lastKey();
+    }
+
+    boolean isLoaded() {
+      return getLoadedPrice() == worstPrice;
+    }
+
+    void addPage(List<Depth.Level> page, long step, int pageLevelCount) {
+      if (!isLoaded()) {
+        page.forEach(level -> quantities.put(level.price(), level.quantity()));
+        pageSteps.put(page.size() < pageLevelCount ? worstPrice : page.getLast().price(), step);
+      }
+    }
+
+    boolean isInSnapshot(int price, long step) {
+      Map.Entry<Integer, Long> page = pageSteps.ceilingEntry(price);
+      return page != null && step <= page.getValue();
+    }
+  }
+
+  private static final int CHANGE_WORDS = 3;
+
+  private final Levels bids = new Levels(Comparator.reverseOrder(), 1);
+  private final Levels asks = new Levels(Comparator.naturalOrder(), Integer.MAX_VALUE);
+
+  /** The side, price and quantity difference of each change of {@link #pendingStep}. */
+  private final IntArrayList pendingChanges = new IntArrayList();
+
+  private final FeedClient client;
+  private Listener listener = (_, _, _, _) -> {};
+  private long pendingStep;
+  private long snapshotStep;
+  private long step = Long.MAX_VALUE;
+
+  /**
+   * Reads the snapshot in pages of {@code pageLevelCount} levels a side, and subscribes. The book
+   * is complete once {@link #isLoaded}.
+   */
+  public DepthBook(
+      FeedQueries queries, int pageLevelCount, Function<FeedListener, FeedClient> clientFactory) {
+    do {
+      Depth page =
+          queries.getDepth(
+              pageLevelCount, snapshotStep, bids.getLoadedPrice(), asks.getLoadedPrice());
+      bids.addPage(page.bids(), page.step(), pageLevelCount);
+      asks.addPage(page.asks(), page.step(), pageLevelCount);
+      step = Math.min(step, page.step());
+      snapshotStep = page.step();
+    } while (!bids.isLoaded() || !asks.isLoaded());
+    client = clientFactory.apply(new Updater());
+    client.subscribe(step + 1, FeedFilter.ALL);
+  }
+
+  /**
+   * Returns a loaded book. Any key may read it.
+   *
+   * @param timeout how long to wait for each replica that is tried, and then for the updates
+   * @throws FeedException if no replica answers
+   */
+  public static DepthBook open(
+      Credentials credentials, List<InetSocketAddress> feedAddresses, Duration timeout) {
+    DepthBook book;
+    try (FeedQueries queries = FeedQueries.create(credentials, feedAddresses, timeout)) {
+      book =
+          new DepthBook(
+              queries,
+              Depth.MAX_LEVEL_COUNT,
+              listener -> FeedClient.create(credentials, feedAddresses, listener));
+    }
+    try {
+      book.waitUntilLoaded(timeout);
+      return book;
+    } catch (RuntimeException exception) {
+      book.close();
+      throw exception;
+    }
+  }
+
+  /** Sets the receiver of the changes that follow the snapshot. */
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  /**
+   * Applies what has arrived, waiting up to {@code waitNanos}, and returns a work count.
+   *
+   * @throws FeedException if the next step was pruned on every replica; open a new book
+   * @throws HistoryDivergedException if the venue has lost final steps; open a new book
+   */
+  public int poll(long waitNanos) {
+    return client.poll(waitNanos);
+  }
+
+  /** Returns true once all pages of the snapshot have been brought to one step. */
+  public boolean isLoaded() {
+    return step >= snapshotStep;
+  }
+
+  /** Returns the final step that the book reflects. */
+  public long getStep() {
+    return step;
+  }
+
+  /** Returns a live, unmodifiable view of the quantity at each price, best price first. */
+  public NavigableMap<Integer, Long> getLevels(Side side) {
+    return Collections.unmodifiableNavigableMap(selectLevels(side).quantities);
+  }
+
+  /** Returns the best price of {@code side}, or {@code defaultPrice} if it has no order. */
+  public int getBestPrice(Side side, int defaultPrice) {
+    NavigableMap<Integer, Long> quantities = selectLevels(side).quantities;
+    return quantities.isEmpty() ? defaultPrice : quantities.firstKey();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private void waitUntilLoaded(Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!isLoaded()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new NovaraException(
+            "the feed did not reach the snapshot's step %d: %s"
+                .formatted(snapshotStep, client.getLastFailure()));
+      }
+      poll(timeout.toNanos());
+    }
+  }
+
+  private Levels selectLevels(Side side) {
+    return side == Side.BUY ? bids : asks;
+  }
+
+  private static Side getSide(IntArrayList changes, int index) {
+    return Side.fromFlags(changes.getInt(index));
+  }
+
+  /** Applies the pending changes if {@code lastStep} completes them, and notifies the listener. */
+  private void advanceTo(long lastStep) {
+    step = lastStep;
+    if (pendingStep > lastStep) {
+      return;
+    }
+    for (int index = 0; index < pendingChanges.size(); index += CHANGE_WORDS) {
+      Levels levels = selectLevels(getSide(pendingChanges, index));
+      int price = pendingChanges.getInt(index + 1);
+      if (pendingStep > snapshotStep || !levels.isInSnapshot(price, pendingStep)) {
+        long quantityDelta = pendingChanges.getInt(index + 2);
+        levels.quantities.merge(
+            price, quantityDelta, (total, delta) -> total + delta == 0 ? null : total + delta);
+      }
+    }
+    int wordCount = pendingStep > snapshotStep ? pendingChanges.size() : 0;
+    try {
+      for (int index = 0; index < wordCount; index += CHANGE_WORDS) {
+        Side side = getSide(pendingChanges, index);
+        int price = pendingChanges.getInt(index + 1);
+        listener.onLevel(
+            pendingStep, side, price, selectLevels(side).quantities.getOrDefault(price, 0L));
+      }
+    } catch (RuntimeException exception) {
+      // The rest of the feed message is lost with the exception.
+      client.subscribe(step + 1, FeedFilter.ALL);
+      throw exception;
+    } finally {
+      pendingChanges.clear();
+    }
+  }
+
+  private final class Updater implements FeedListener, LevelListener {
+    @Override
+    public void onStep(FeedStep record) {
+      advanceTo(record.getStep() - 1);
+      pendingStep = record.getStep();
+      record.reportLevelChanges(this);
+    }
+
+    @Override
+    public void onEvent(FeedEvent record) {
+      record.reportLevelChanges(this);
+    }
+
+    @Override
+    public void onProgress(long progressStep) {
+      advanceTo(Math.max(step, progressStep));
+    }
+
+    @Override
+    public void onLevelChange(int side, int price, int quantityDelta) {
+      if (quantityDelta != 0) {
+        pendingChanges.addInt(side);
+        pendingChanges.addInt(price);
+        pendingChanges.addInt(quantityDelta);
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.novara.client;
+
+/** A resting order of an {@link OrderTracker}. Its quantity changes as the tracker is updated. */
+public final class TrackedOrder {
+  /** Events of earlier steps are included in the first quantity, or concern another order. */
+  final long firstEventStep;
+
+  private final long clientOrderId;
+  private final Side side;
+  private final int price;
+
+  /** It can leave the range of an int while the revocations of a failover are outstanding. */
+  long quantity;
+
+  /** The count of changes that are neither final nor revoked. */
+  int openChangeCount;
+
+  TrackedOrder(long clientOrderId, Side side, int price, long firstEventStep) {
+    this.clientOrderId = clientOrderId;
+    this.side = side;
+    this.price = price;
+    this.firstEventStep = firstEventStep;
+  }
+
+  public long getClientOrderId() {
+    return clientOrderId;
+  }
+
+  public Side getSide() {
+    return side;
+  }
+
+  public int getPrice() {
+    return price;
+  }
+
+  /** Returns the remaining quantity, after all responses and events, final or not. */
+  public int getQuantity() {
+    return Math.clamp(quantity, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns true if no revocation can change this order. */
+  public boolean isFinal() {
+    return openChangeCount == 0;
+  }
+
+  @Override
+  public String toString() {
+    return "%s %d@%d with id %d".formatted(side, getQuantity(), price, clientOrderId);
+  }
+}

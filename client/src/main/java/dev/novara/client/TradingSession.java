@@ -1,0 +1,173 @@
+package dev.novara.client;
+
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.net.Credentials;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+
+/**
+ * A {@link LaneClient} with what every trading program needs: an {@link OrderTracker} for each
+ * firm, and a {@link RequestRetrier}. One thread uses it. Unlike the bare client, it allocates.
+ *
+ * <p>It stores the final positions in a checkpoint file every second and at {@link #close}. The
+ * next session replays the fills since then from the feed, also to its listener, and queries the
+ * resting orders. So the trackers are right after a crash, a reboot or a move to another host.
+ */
+public final class TradingSession implements AutoCloseable {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final TradingConfig config;
+  private final int[] firms;
+  private final Credentials credentials;
+  private final LaneTracker tracker;
+
+  private final RequestRetrier retrier;
+  private final CheckpointWriter checkpointWriter;
+  private final LaneClient client;
+  private final FeedQueries queries;
+  private boolean isLoaded;
+  private boolean isClosed;
+
+  private TradingSession(
+      TradingConfig config, TradingListener listener, LaneClientOptions options, int[] firms) {
+    this.config = config;
+    this.firms = firms;
+    int lane = findLane(LaneClient.readSettings(config.laneDirectory()).venue(), firms);
+    credentials = KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
+    Checkpoint checkpoint = Checkpoint.read(config.checkpointFile(), lane);
+    tracker = new LaneTracker(checkpoint, firms);
+    retrier = new RequestRetrier(listener::onTimeout);
+    checkpointWriter = new CheckpointWriter(config.checkpointFile());
+    options
+        .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.feedAddresses()))
+        .setResumePoint(checkpoint.point());
+    client =
+        LaneClient.open(
+            config.laneDirectory(),
+            lane,
+            new TrackingListener(tracker, retrier, listener),
+            options);
+    try {
+      // An unusable path is reported before the first order.
+      checkpoint.write(config.checkpointFile());
+      queries = FeedQueries.create(credentials, config.feedAddresses(), QUERY_TIMEOUT);
+    } catch (RuntimeException exception) {
+      client.close();
+      throw exception;
+    }
+  }
+
+  /**
+   * Opens the lane of {@code firms}. Poll until {@link #isReady}.
+   *
+   * @param options the session sets their feed and resume point
+   * @throws NovaraException as {@link LaneClient#open} does, or if the checkpoint is not usable
+   */
+  public static TradingSession open(
+      TradingConfig config, TradingListener listener, LaneClientOptions options, int... firms) {
+    return new TradingSession(config, listener, options, firms.clone());
+  }
+
+  /**
+   * Calls the listener, sends what is due, and returns the count of callbacks. One of the first
+   * calls waits for the replicas' answer about the resting orders.
+   *
+   * @throws NovaraException as {@link LaneClient#poll} does, if the checkpoint cannot be written,
+   *     or if the lane directory was replaced
+   */
+  public int poll() {
+    int callbackCount = client.poll();
+    if (client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
+      throw new NovaraException("the lane directory was replaced: open a new session");
+    }
+    if (!isLoaded) {
+      tracker.loadOrdersIfDue(client, queries::getOpenOrders);
+      isLoaded = tracker.isLoaded(client);
+    }
+    retrier.poll(client);
+    if (checkpointWriter.isDue()) {
+      checkpointWriter.startWrite(tracker.createCheckpoint(client));
+    }
+    return callbackCount;
+  }
+
+  /**
+   * Returns true if the trackers are complete, every submitted request has ended, and the next
+   * would be sent at once. A program that decides only then never queues a stale order.
+   */
+  public boolean isReady() {
+    return isLoaded
+        && client.getConnectionState() == ConnectionState.CONNECTED
+        && retrier.isReady();
+  }
+
+  /**
+   * Returns true if the session {@link #isReady}, and every result and event is final or revoked.
+   */
+  public boolean isSettled() {
+    return isReady() && !client.hasOpenResults();
+  }
+
+  /**
+   * Returns the tracker of {@code firm}. It is complete from the first time that the session {@link
+   * #isReady}, and holds an earlier position and no orders until then.
+   */
+  public OrderTracker getTracker(int firm) {
+    if (IntStream.of(firms).noneMatch(other -> other == firm)) {
+      throw new IllegalArgumentException(
+          "firm " + firm + " is not among the session's firms " + Arrays.toString(firms));
+    }
+    return tracker.getTracker(firm);
+  }
+
+  /** Sends a copy of {@code request} until it is applied, or for {@code timeout}. */
+  public void submit(OrderRequest request, Duration timeout) {
+    if (!isLoaded) {
+      throw new IllegalStateException("the session has not been ready yet: poll until isReady");
+    }
+    getTracker(request.getFirm()).recordUsedId(request.getClientOrderId());
+    retrier.submit(request, timeout);
+    retrier.poll(client);
+  }
+
+  /** Returns the client, to offer requests without retries. The trackers follow those too. */
+  public LaneClient getClient() {
+    return client;
+  }
+
+  /** Returns the blocking queries of the replicas, for example for a certificate. */
+  public FeedQueries getQueries() {
+    return queries;
+  }
+
+  /** Loads a depth book with the lane's key. The caller polls and closes it. */
+  public DepthBook openDepthBook() {
+    return DepthBook.open(credentials, config.feedAddresses(), QUERY_TIMEOUT);
+  }
+
+  /** Writes the checkpoint, and releases the lane. */
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      AutoCloseable lastCheckpoint =
+          () -> tracker.createCheckpoint(client).write(config.checkpointFile());
+      CloseHelper.closeAll(checkpointWriter::finishWrite, lastCheckpoint, queries, client);
+    }
+  }
+
+  private static int findLane(VenueSettings venue, int[] firms) {
+    int[] lanes = IntStream.of(firms).map(venue::getLane).distinct().toArray();
+    if (lanes.length != 1 || IntStream.of(firms).anyMatch(firm -> firm < 0)) {
+      throw new NovaraException(
+          "a session needs firms of exactly one lane, but has " + Arrays.toString(firms));
+    }
+    return lanes[0];
+  }
+}
