@@ -251,9 +251,9 @@ final class ClientState {
           baseAddress + ((firstSequence + index) & indexMask) * REQUEST_BYTES,
           nowNanos,
           words[offset],
-          words[offset + 1],
-          words[offset + 2],
-          words[offset + 3]);
+          words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+          words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+          words[offset + StepBatch.PRICE_QUANTITY_WORD]);
     }
   }
 

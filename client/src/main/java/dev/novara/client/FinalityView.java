@@ -64,7 +64,7 @@ final class FinalityView {
     }
   }
 
-  /** Reads the records until a seat vouches for its own within the last {@code timeoutNanos}. */
+  /** Reads the records until a seat has confirmed its own within the last {@code timeoutNanos}. */
   void updateIsCurrent(long nowNanos, long timeoutNanos) {
     for (int seat = 0; seat < records.length && !isCurrent; seat++) {
       boolean isSeatCurrent = isRecent(records[seat].getCurrentNanos(), nowNanos, timeoutNanos);

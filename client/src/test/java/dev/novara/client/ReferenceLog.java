@@ -46,9 +46,9 @@ final class ReferenceLog implements AutoCloseable {
     for (int index = 0; index < steps.getCount(); index++) {
       int offset = index * StepBatch.WORDS_PER_STEP;
       long header = words[offset] & STEP_HEADER_MASK;
-      long orderId = words[offset + 1];
-      long targetId = words[offset + 2];
-      long priceQuantity = words[offset + 3];
+      long orderId = words[offset + StepBatch.CLIENT_ORDER_ID_WORD];
+      long targetId = words[offset + StepBatch.TARGET_ORDER_ID_WORD];
+      long priceQuantity = words[offset + StepBatch.PRICE_QUANTITY_WORD];
       int code = book.apply(header, orderId, targetId, priceQuantity);
       long detail = book.getResultDetail();
       book.commit();

@@ -32,7 +32,12 @@ final class RequestChannelTest {
         int type = random.nextBoolean() ? OrderType.CANCEL : OrderType.LIMIT;
         batch.add(0, type, 0, random.nextLong(), random.nextInt(), count, random.nextLong());
         singleClient.channel.stage(
-            nowNanos, words[offset], words[offset + 1], words[offset + 2], words[offset + 3], 0);
+            nowNanos,
+            words[offset],
+            words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+            words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+            words[offset + StepBatch.PRICE_QUANTITY_WORD],
+            0);
       }
       assertThat(batchClient.channel.stageBatch(nowNanos, words, count))
           .isEqualTo(Math.min(count, RING_CAPACITY));

@@ -7,6 +7,12 @@ package dev.novara.protocol;
 public final class EventBatch {
   public static final int WORDS_PER_EVENT = 5;
 
+  // The indexes within an event of the words that follow its step number.
+  public static final int HEADER_WORD = 1;
+  public static final int TAKER_ORDER_ID_WORD = 2;
+  public static final int MAKER_ORDER_ID_WORD = 3;
+  public static final int PRICE_QUANTITY_WORD = 4;
+
   /** The taker traded {@code quantity} with the maker at {@code price}. */
   public static final int TRADE = 1;
 
@@ -36,10 +42,11 @@ public final class EventBatch {
       int quantity) {
     int offset = count++ * WORDS_PER_EVENT;
     words[offset] = step;
-    words[offset + 1] = (long) (kind | makerSide << 8) << 32 | (long) makerFirm << 16 | takerFirm;
-    words[offset + 2] = takerOrderId;
-    words[offset + 3] = makerOrderId;
-    words[offset + 4] = StepBatch.packPriceQuantity(price, quantity);
+    words[offset + HEADER_WORD] =
+        (long) (kind | makerSide << 8) << 32 | (long) makerFirm << 16 | takerFirm;
+    words[offset + TAKER_ORDER_ID_WORD] = takerOrderId;
+    words[offset + MAKER_ORDER_ID_WORD] = makerOrderId;
+    words[offset + PRICE_QUANTITY_WORD] = StepBatch.packPriceQuantity(price, quantity);
   }
 
   /** Returns the backing array, for bulk readers and writers. */
@@ -64,34 +71,34 @@ public final class EventBatch {
   }
 
   public int getKind(int index) {
-    return (int) (words[index * WORDS_PER_EVENT + 1] >>> 32) & 0xFF;
+    return (int) (words[index * WORDS_PER_EVENT + HEADER_WORD] >>> 32) & 0xFF;
   }
 
   public int getMakerSide(int index) {
-    return (int) (words[index * WORDS_PER_EVENT + 1] >>> 40);
+    return (int) (words[index * WORDS_PER_EVENT + HEADER_WORD] >>> 40);
   }
 
   public int getTakerFirm(int index) {
-    return (int) words[index * WORDS_PER_EVENT + 1] & 0xFFFF;
+    return (int) words[index * WORDS_PER_EVENT + HEADER_WORD] & 0xFFFF;
   }
 
   public int getMakerFirm(int index) {
-    return (int) words[index * WORDS_PER_EVENT + 1] >>> 16;
+    return (int) words[index * WORDS_PER_EVENT + HEADER_WORD] >>> 16;
   }
 
   public long getTakerOrderId(int index) {
-    return words[index * WORDS_PER_EVENT + 2];
+    return words[index * WORDS_PER_EVENT + TAKER_ORDER_ID_WORD];
   }
 
   public long getMakerOrderId(int index) {
-    return words[index * WORDS_PER_EVENT + 3];
+    return words[index * WORDS_PER_EVENT + MAKER_ORDER_ID_WORD];
   }
 
   public int getPrice(int index) {
-    return (int) words[index * WORDS_PER_EVENT + 4];
+    return (int) words[index * WORDS_PER_EVENT + PRICE_QUANTITY_WORD];
   }
 
   public int getQuantity(int index) {
-    return (int) (words[index * WORDS_PER_EVENT + 4] >>> 32);
+    return (int) (words[index * WORDS_PER_EVENT + PRICE_QUANTITY_WORD] >>> 32);
   }
 }

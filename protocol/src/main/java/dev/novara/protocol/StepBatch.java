@@ -16,6 +16,11 @@ import java.util.Objects;
 public final class StepBatch {
   public static final int WORDS_PER_STEP = 4;
 
+  // The indexes within a step of the words that follow its header.
+  public static final int CLIENT_ORDER_ID_WORD = 1;
+  public static final int TARGET_ORDER_ID_WORD = 2;
+  public static final int PRICE_QUANTITY_WORD = 3;
+
   /** The time of a step that was logged in block format version 1. */
   public static final long NO_TIME = 0;
 
@@ -63,9 +68,9 @@ public final class StepBatch {
       int firm, int type, int flags, long clientOrderId, int price, int quantity, long targetId) {
     int offset = count++ * WORDS_PER_STEP;
     words[offset] = packHeader(firm, type, flags);
-    words[offset + 1] = clientOrderId;
-    words[offset + 2] = targetId;
-    words[offset + 3] = packPriceQuantity(price, quantity);
+    words[offset + CLIENT_ORDER_ID_WORD] = clientOrderId;
+    words[offset + TARGET_ORDER_ID_WORD] = targetId;
+    words[offset + PRICE_QUANTITY_WORD] = packPriceQuantity(price, quantity);
   }
 
   /** Returns the backing array, for bulk readers and writers. */
@@ -118,18 +123,18 @@ public final class StepBatch {
   }
 
   public long getClientOrderId(int index) {
-    return words[index * WORDS_PER_STEP + 1];
+    return words[index * WORDS_PER_STEP + CLIENT_ORDER_ID_WORD];
   }
 
   public long getTargetOrderId(int index) {
-    return words[index * WORDS_PER_STEP + 2];
+    return words[index * WORDS_PER_STEP + TARGET_ORDER_ID_WORD];
   }
 
   public int getPrice(int index) {
-    return (int) words[index * WORDS_PER_STEP + 3];
+    return (int) words[index * WORDS_PER_STEP + PRICE_QUANTITY_WORD];
   }
 
   public int getQuantity(int index) {
-    return (int) (words[index * WORDS_PER_STEP + 3] >>> 32);
+    return (int) (words[index * WORDS_PER_STEP + PRICE_QUANTITY_WORD] >>> 32);
   }
 }

@@ -171,7 +171,10 @@ final class LaneRecorder {
     for (int index = 0; index < batch.getCount(); index++) {
       int offset = index * StepBatch.WORDS_PER_STEP;
       singleRequest.setWords(
-          words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
+          words[offset],
+          words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+          words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+          words[offset + StepBatch.PRICE_QUANTITY_WORD]);
       if (client.stage(singleRequest, nowNanos) != OfferResult.ENQUEUED) {
         return index;
       }

@@ -1,8 +1,8 @@
 package dev.novara.bench.command;
 
 import dev.novara.bench.Deadlines;
-import dev.novara.bench.fault.FaultInjector;
 import dev.novara.bench.fault.InjectedFault;
+import dev.novara.bench.fault.ScriptedFaultInjector;
 import dev.novara.bench.history.Violations;
 import dev.novara.bench.load.RecordingRing;
 import dev.novara.bench.load.RunControl;
@@ -89,7 +89,7 @@ final class BenchRun implements AutoCloseable {
     startProcesses();
     preloadBook();
     var injector =
-        new FaultInjector(
+        new ScriptedFaultInjector(
             setup.faults(), setup.cluster().processes(), generators::get, setup.progress());
     injector.saveEarlierStates();
     // Collects now, so that no pause of this process delays a fault.
@@ -162,7 +162,7 @@ final class BenchRun implements AutoCloseable {
     }
   }
 
-  private List<InjectedFault> runPhases(FaultInjector injector, long startNanos) {
+  private List<InjectedFault> runPhases(ScriptedFaultInjector injector, long startNanos) {
     long endNanos = startNanos + workload.getDurationNanos();
     List<CompletableFuture<InjectedFault>> faults = injector.startFaults(startNanos, endNanos);
     historyCheck.startPruningIfPlanned();

@@ -79,9 +79,9 @@ final class LogReplay implements StepListener {
         epoch,
         firstStep + index,
         words[offset],
-        words[offset + 1],
-        words[offset + 2],
-        words[offset + 3],
+        words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+        words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+        words[offset + StepBatch.PRICE_QUANTITY_WORD],
         resultCode,
         resultDetail);
     onResume(index);

@@ -223,8 +223,8 @@ public final class OrderFlow {
       long distanceQuantity = source[firstOffset + 2 * index + 1];
       int offset = index * StepBatch.WORDS_PER_STEP;
       words[offset] = RequestTemplates.getLimitHeader(source[firstOffset + 2 * index]);
-      words[offset + 2] = 0;
-      words[offset + 3] =
+      words[offset + StepBatch.TARGET_ORDER_ID_WORD] = 0;
+      words[offset + StepBatch.PRICE_QUANTITY_WORD] =
           (distanceQuantity & -1L << 32) | clampPositive(mid + (int) distanceQuantity);
     }
   }
@@ -234,14 +234,14 @@ public final class OrderFlow {
     long[] ids = lastIds;
     for (int index = 0; index < count; index++) {
       int firmIndex = RequestTemplates.getFirmIndex(source[firstOffset + 2 * index]);
-      words[index * StepBatch.WORDS_PER_STEP + 1] = ++ids[firmIndex];
+      words[index * StepBatch.WORDS_PER_STEP + StepBatch.CLIENT_ORDER_ID_WORD] = ++ids[firmIndex];
     }
   }
 
   private void assignSparseIds(long[] words, int firstOffset, int count) {
     for (int index = 0; index < count; index++) {
       int firmIndex = RequestTemplates.getFirmIndex(templates[firstOffset + 2 * index]);
-      words[index * StepBatch.WORDS_PER_STEP + 1] = drawId(firmIndex);
+      words[index * StepBatch.WORDS_PER_STEP + StepBatch.CLIENT_ORDER_ID_WORD] = drawId(firmIndex);
     }
   }
 
@@ -301,8 +301,8 @@ public final class OrderFlow {
     long[] words = batch.getWords();
     int offset = index * StepBatch.WORDS_PER_STEP;
     words[offset] = StepBatch.packHeader(StepBatch.unpackFirm(words[offset]), type, side);
-    words[offset + 2] = targetId;
-    words[offset + 3] = priceQuantity;
+    words[offset + StepBatch.TARGET_ORDER_ID_WORD] = targetId;
+    words[offset + StepBatch.PRICE_QUANTITY_WORD] = priceQuantity;
   }
 
   /** Returns the price and quantity of the template at {@code offset}, moved to {@code side}. */

@@ -102,14 +102,19 @@ public final class StepTrace {
   private void applyRequest(int lane, int index) {
     long[] words = requests.getWords();
     int offset = index * StepBatch.WORDS_PER_STEP;
-    int result = book.apply(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
+    int result =
+        book.apply(
+            words[offset],
+            words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+            words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+            words[offset + StepBatch.PRICE_QUANTITY_WORD]);
     int restingQuantity =
         result == ResultCode.RESTING ? requests.getQuantity(index) - book.getTradedQuantity() : 0;
     flows[lane].onApplied(
         sequences[lane] + index,
         words[offset],
-        words[offset + 1],
-        words[offset + 2],
+        words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+        words[offset + StepBatch.TARGET_ORDER_ID_WORD],
         restingQuantity);
     book.commit();
     reduceMakers();

@@ -158,7 +158,7 @@ final class StepDecoder {
       gapIndex -= gapMask;
       firmBits |= firm;
       putLong(words, (long) index * WORDS, firm | (operation & HEADER_MASK));
-      putLong(words, (long) index * WORDS + 1, id);
+      putLong(words, (long) index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD, id);
     }
     Arrays.fill(ids, 0, (firmBits & FIRM_MASK) + 1, 0);
     if (hasControlStep) {
@@ -179,8 +179,10 @@ final class StepDecoder {
       long mask = getMask(getInt(operationEntries, index), TARGET_BIT);
       putLong(
           words,
-          (long) index * WORDS + 2,
-          (getLong(words, (long) index * WORDS + 1) - getLong(distances, targetIndex)) & mask);
+          (long) index * WORDS + StepBatch.TARGET_ORDER_ID_WORD,
+          (getLong(words, (long) index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD)
+                  - getLong(distances, targetIndex))
+              & mask);
       targetIndex -= mask;
     }
     checkEntryCount("target", targetCount, targetIndex);
@@ -202,7 +204,7 @@ final class StepDecoder {
               + StepFormat.orientBySide((int) getLong(distances, priceIndex), operation >> 16);
       putLong(
           words,
-          (long) index * WORDS + 3,
+          (long) index * WORDS + StepBatch.PRICE_QUANTITY_WORD,
           (getLong(sizes, quantityIndex) & quantityMask) << 32
               | Integer.toUnsignedLong(price & (int) priceMask));
       priceIndex -= priceMask;

@@ -122,7 +122,7 @@ final class StepEncoder {
     long gapCount = 0;
     for (int index = 0; index < stepCount; index++) {
       int header = (int) getLong(words, firstWord + (long) index * WORDS);
-      long id = getLong(words, firstWord + (long) index * WORDS + 1);
+      long id = getLong(words, firstWord + (long) index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD);
       long firm = header & FIRM_MASK;
       long idIndex =
           firm
@@ -162,8 +162,12 @@ final class StepEncoder {
     for (int index = 0; index < stepCount; index++) {
       long word = firstWord + (long) index * WORDS;
       int operation = getInt(symbols, index);
-      long priceQuantity = getLong(words, word + 3);
-      putLong(targets, targetIndex, getLong(words, word + 1) - getLong(words, word + 2));
+      long priceQuantity = getLong(words, word + StepBatch.PRICE_QUANTITY_WORD);
+      putLong(
+          targets,
+          targetIndex,
+          getLong(words, word + StepBatch.CLIENT_ORDER_ID_WORD)
+              - getLong(words, word + StepBatch.TARGET_ORDER_ID_WORD));
       putLong(
           prices,
           priceIndex,
@@ -209,7 +213,7 @@ final class StepEncoder {
     int count = 0;
     int stride = stepCount / (2 * SAMPLE_COUNT) + 1;
     for (int index = 0; index < stepCount && count < SAMPLE_COUNT; index += stride) {
-      priceSamples[count] = (int) words[firstWord + index * WORDS + 3];
+      priceSamples[count] = (int) words[firstWord + index * WORDS + StepBatch.PRICE_QUANTITY_WORD];
       count += (int) (StepFormat.PRICE_OPERATIONS >>> operations[index] & 1);
     }
     for (int sorted = 1; sorted < count; sorted++) {

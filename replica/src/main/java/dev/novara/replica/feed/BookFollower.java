@@ -134,7 +134,12 @@ final class BookFollower implements AutoCloseable {
     } else {
       long[] words = steps.getWords();
       int offset = nextStepIndex * StepBatch.WORDS_PER_STEP;
-      int code = book.apply(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
+      int code =
+          book.apply(
+              words[offset],
+              words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+              words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+              words[offset + StepBatch.PRICE_QUANTITY_WORD]);
       recorder.onStep(nextStepIndex++, code, book.getResultDetail());
       book.commit();
     }
@@ -172,7 +177,11 @@ final class BookFollower implements AutoCloseable {
       long[] words = book.getEvents().getWords();
       int endOffset = book.getEvents().getCount() * EventBatch.WORDS_PER_EVENT;
       for (int offset = 0; offset < endOffset; offset += EventBatch.WORDS_PER_EVENT) {
-        sink.addEvent(words[offset + 1], words[offset + 2], words[offset + 3], words[offset + 4]);
+        sink.addEvent(
+            words[offset + EventBatch.HEADER_WORD],
+            words[offset + EventBatch.TAKER_ORDER_ID_WORD],
+            words[offset + EventBatch.MAKER_ORDER_ID_WORD],
+            words[offset + EventBatch.PRICE_QUANTITY_WORD]);
       }
     }
   }

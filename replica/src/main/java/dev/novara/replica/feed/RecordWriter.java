@@ -39,9 +39,9 @@ final class RecordWriter implements ResultSink {
     ring.append(
         step,
         FeedRecord.packStepHeader(words[offset], resultCode),
-        words[offset + 1],
-        words[offset + 2],
-        words[offset + 3],
+        words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+        words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+        words[offset + StepBatch.PRICE_QUANTITY_WORD],
         resultDetail,
         (long) removedLevel << 32 | epoch);
   }
@@ -67,6 +67,6 @@ final class RecordWriter implements ResultSink {
         stepRemovedLevel != 0
             ? FeedRecord.unpackLevelSide(stepRemovedLevel)
             : StepBatch.unpackFlags(stepWords[stepOffset]) & OrderFlags.SELL;
-    return FeedRecord.packLevel(side, (int) stepWords[stepOffset + 3]);
+    return FeedRecord.packLevel(side, (int) stepWords[stepOffset + StepBatch.PRICE_QUANTITY_WORD]);
   }
 }

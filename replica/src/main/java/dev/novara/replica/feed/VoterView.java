@@ -6,7 +6,7 @@ import dev.novara.protocol.feed.ReplicaState;
 public interface VoterView {
   ReplicaState getState();
 
-  /** Returns whether a sequencer was heard recently, so that the final position is current. */
+  /** Returns whether a heartbeat arrived recently, so that the final position is current. */
   boolean hasSequencer();
 
   /** Returns whether other replicas have long had final steps that this one has not flushed. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Applies faults on schedule, each from a thread of its own. A fault without a duration lasts until
  * the phases end, so that the cluster is whole again for the drain and the history check.
  */
-public final class FaultInjector {
+public final class ScriptedFaultInjector {
   private static final long ACTIVE_SEQUENCER_TIMEOUT_NANOS = 30_000_000_000L;
   private static final long RETRY_NANOS = 1_000_000;
 
@@ -35,7 +35,7 @@ public final class FaultInjector {
   private final Map<String, FaultTarget> targetsByName = new ConcurrentHashMap<>();
 
   /** {@code launchedCluster} may be null if every fault targets a client. */
-  public FaultInjector(
+  public ScriptedFaultInjector(
       List<Fault> faults,
       @Nullable LocalCluster launchedCluster,
       IntFunction<ProcessControl> clients,
