@@ -333,6 +333,16 @@ inline restartReplica() {
   r == 0 && leader.phase == CONFIRMING && hasElectionQuorum && x < e && \
   sequencers[x].phase == LEADING && blockId(x, BLOCKS) > leader.base, \
   sequencers[x].blockCount = BLOCKS; leader.base = blockId(x, BLOCKS); startEpoch())
+/* The candidate fetched block k of epoch x during its election, from any replica. */
+#define adoptFetchedLog(x, k) transition( \
+  r == 0 && leader.phase == CONFIRMING && hasElectionQuorum && x < e && \
+  sequencers[x].phase == LEADING && sequencers[x].blockCount >= k && blockId(x, k) > leader.base, \
+  leader.base = blockId(x, k); startEpoch())
+#if BLOCKS >= 3
+#define adoptFetchedLogs(x) adoptFetchedLog(x, 1) adoptFetchedLog(x, 2)
+#else
+#define adoptFetchedLogs(x) adoptFetchedLog(x, 1)
+#endif
 #define mayFollow (leader.phase == LEADING && self.promise <= e)
 #define hasGrant(x) ((replicas[x].grants & epochBit(e)) != 0)
 #ifdef SKIP_CONFIRMATION
@@ -376,8 +386,11 @@ active proctype cluster() {
        transition(r == 0 && leader.phase == CONFIRMING && hasElectionQuorum, startEpoch())
        adoptOwnLog(1)
        adoptOwnLog(2)
+       adoptFetchedLogs(1)
+       adoptFetchedLogs(2)
 #if EPOCHS >= 4
        adoptOwnLog(3)
+       adoptFetchedLogs(3)
 #endif
 
        /* Replica r handles a request of that sequencer. */

@@ -30,6 +30,7 @@ enum outcome { OPEN, FINAL, REVOKED };
 struct lane {
   char *control, *requests, *finality, *events;
   uint64_t index, seat_count, request_capacity, event_capacity, epoch_capacity;
+  int finality_descriptor;
 };
 
 struct decision {
@@ -94,6 +95,7 @@ static struct lane open_lane(const char *directory, uint64_t firm) {
   struct lane lane;
   lane.control = map_file(directory, "control", 0, O_RDONLY);
   lane.finality = map_file(directory, "finality", 0, O_RDONLY);
+  lane.finality_descriptor = open_file(directory, "finality", 0, O_RDONLY);
   if (load_word(lane.control, 0) != CONTROL_SIGNATURE ||
       load_word(lane.finality, 0) != FINALITY_MAGIC || load_word(lane.finality, 8) != 2) {
     exit_with_error("another format version is required of", directory);
@@ -166,6 +168,18 @@ static struct response send_order(const struct lane *lane, const struct order *o
   return response;
 }
 
+/* Reads an epoch word and a first step. The file grows, so its end may not be mapped. */
+static void read_epoch(const struct lane *lane, uint64_t seat, uint64_t index, uint64_t entry[2]) {
+  uint64_t extent_bytes = 16 * lane->epoch_capacity, part = index / lane->epoch_capacity;
+  uint64_t offset = part == 0 ? 128 + seat * (256 + extent_bytes) + 256
+                              : 128 + lane->seat_count * (256 + part * extent_bytes) +
+                                    seat * extent_bytes;
+  offset += 16 * (index % lane->epoch_capacity);
+  if (pread(lane->finality_descriptor, entry, 16, (off_t)offset) != 16) {
+    exit_with_error("cannot read an epoch from", "finality");
+  }
+}
+
 static enum outcome read_outcome(const struct lane *lane, const struct response *response) {
   for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
     char *record = lane->finality + 128 + seat * (256 + 16 * lane->epoch_capacity);
@@ -173,10 +187,11 @@ static enum outcome read_outcome(const struct lane *lane, const struct response 
     uint64_t epoch_count = load_word(record, 8);
     bool is_in_history = false;
     for (uint64_t index = 0; index < epoch_count; index++) {
-      uint64_t epoch = (uint32_t)load_word(record, 256 + 16 * index);
+      uint64_t entry[2];
+      read_epoch(lane, seat, index, entry);
+      uint64_t epoch = (uint32_t)entry[0];
       if (epoch > response->epoch) {
-        return is_in_history && response->step < load_word(record, 264 + 16 * index) ? FINAL
-                                                                                     : REVOKED;
+        return is_in_history && response->step < entry[1] ? FINAL : REVOKED;
       }
       is_in_history = epoch == response->epoch;
     }

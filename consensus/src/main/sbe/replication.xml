@@ -26,6 +26,19 @@
       <validValue name="STORED">0</validValue>
       <validValue name="FINAL">1</validValue>
     </enum>
+    <enum name="SequencerState" encodingType="uint8">
+      <validValue name="LAGGING">0</validValue>
+      <validValue name="WAITING">1</validValue>
+      <validValue name="READY">2</validValue>
+      <validValue name="ELECTING">3</validValue>
+      <validValue name="ACTIVE">4</validValue>
+    </enum>
+    <enum name="Stall" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="FINALITY">1</validValue>
+      <validValue name="CUTOFF">2</validValue>
+      <validValue name="REQUESTS">3</validValue>
+    </enum>
   </types>
 
   <!-- In both directions -->
@@ -48,6 +61,8 @@
     <field name="state" id="9" type="ReplicaState"/>
     <field name="preVote" id="10" type="Flag"/>
     <field name="diskFull" id="11" type="Flag"/>
+    <field name="bound" id="12" type="Flag"/>
+    <field name="conflicting" id="13" type="Flag"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>
@@ -96,6 +111,23 @@
   <sbe:message name="Resign" id="15">
     <field name="epoch" id="1" type="int32"/>
   </sbe:message>
+
+  <!-- Sequencer to replica, and from there to the other sequencers and on request to an operator -->
+  <sbe:message name="Report" id="6">
+    <field name="reportNanos" id="1" type="int64"/>
+    <field name="appliedStep" id="2" type="int64"/>
+    <field name="lastStep" id="3" type="int64"/>
+    <field name="finalStep" id="4" type="int64"/>
+    <field name="epoch" id="5" type="int32"/>
+    <field name="sequencerIndex" id="6" type="int32"/>
+    <field name="clientCount" id="7" type="uint8"/>
+    <field name="priority" id="8" type="uint8"/>
+    <field name="syncedCount" id="9" type="uint8"/>
+    <field name="state" id="10" type="SequencerState"/>
+    <field name="stall" id="11" type="Stall"/>
+  </sbe:message>
+  <sbe:message name="ReportsEnd" id="7"/>
+  <sbe:message name="ReportsRequest" id="16"/>
 
   <!-- Log transfer from a replica to a sequencer or a peer -->
   <sbe:message name="FetchRequest" id="20">

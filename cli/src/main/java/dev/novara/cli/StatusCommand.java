@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
       "0:Healthy.",
       "1:Degraded: steps become final, but a process is down or catching up.",
       "2:The arguments, the cluster file or the keys are invalid.",
-      "3:Unavailable: there is no active sequencer or no quorum."
+      "3:Unavailable: there is no active sequencer or no quorum, or the venue applies nothing."
     })
 final class StatusCommand implements Callable<Integer> {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);

@@ -17,7 +17,16 @@ import dev.novara.cli.status.ClusterStatus;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.cli.status.CountersCollector;
 import dev.novara.cli.status.StatusReader;
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.consensus.ClusterObserver;
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.codec.SequencerState;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.net.Credentials;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.TcpNetwork;
+import dev.novara.protocol.net.TcpSettings;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
@@ -109,6 +118,33 @@ class OperationsTest {
     cluster.resume(first);
     cluster.restart(second);
     waitUntilHealthy();
+  }
+
+  @Test
+  void theReplicasRelayEachSequencersReport() {
+    ClusterConfig config = cluster.getConfig();
+    Credentials credentials =
+        KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR);
+    try (var network = new TcpNetwork(credentials, TcpSettings.REPLICATION)) {
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .untilAsserted(
+              () -> {
+                var view =
+                    ClusterObserver.readView(
+                        ConsensusSettings.from(config),
+                        network,
+                        System::nanoTime,
+                        List.of(0, 3),
+                        TIMEOUT);
+                assertThat(view.answerCount()).isEqualTo(2);
+                assertThat(view.faults()).isEmpty();
+                assertThat(view.reports().values())
+                    .extracting(ClusterObserver.Report::state)
+                    .containsExactlyInAnyOrder(SequencerState.ACTIVE, SequencerState.READY);
+              });
+    }
   }
 
   @Test

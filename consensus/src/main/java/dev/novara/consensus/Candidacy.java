@@ -1,10 +1,12 @@
 package dev.novara.consensus;
 
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.codec.SequencerState;
+import dev.novara.protocol.Limits;
 
 /**
  * Decides when a standby stands for election. It needs pre-votes from an election quorum, and then
- * waits for its rank, so that sequencers take turns. None of this affects safety.
+ * waits for its rank among the standbys that report. None of this affects safety.
  */
 final class Candidacy {
   private static final int RANKS_PER_TIMEOUT = 4;
@@ -12,6 +14,8 @@ final class Candidacy {
   private final ConsensusSettings settings;
   private final int sequencerIndex;
   private final ReplicaSession[] sessions;
+  private final SequencerReports reports;
+  private final SequencerReport own;
   private final ElectionQuorum preVotes = new ElectionQuorum();
 
   private int highestEpoch;
@@ -23,7 +27,13 @@ final class Candidacy {
   private long backOffNanos;
 
   Candidacy(
-      ConsensusSettings settings, int sequencerIndex, ReplicaSession[] sessions, long nowNanos) {
+      ConsensusSettings settings,
+      int sequencerIndex,
+      ReplicaSession[] sessions,
+      SequencerReports reports,
+      long nowNanos) {
+    this.reports = reports;
+    own = reports.getReport(sequencerIndex);
     this.settings = settings;
     this.sequencerIndex = sequencerIndex;
     this.sessions = sessions;
@@ -49,11 +59,17 @@ final class Candidacy {
     return highestEpoch;
   }
 
-  boolean isElectionDue(long nowNanos, boolean isLagging, boolean acceptsDataLoss) {
+  boolean isPostponed(long nowNanos) {
+    return nowNanos - earliestNanos < 0;
+  }
+
+  boolean isElectionDue(long nowNanos, boolean acceptsDataLoss) {
     preVotes.clear();
+    int silentCount = 0;
     for (ReplicaSession session : sessions) {
       if (session.isPresent(nowNanos) && !session.isDiskFull() && hasPreVote(session)) {
         preVotes.add(session.getState());
+        silentCount += session.isBound() && !isReplaceable(session) ? 1 : 0;
       }
     }
     if (!hasQuorum) {
@@ -61,18 +77,22 @@ final class Candidacy {
     }
     hasQuorum = preVotes.isSufficient(acceptsDataLoss);
     return hasQuorum
-        && nowNanos - earliestNanos >= 0
-        && nowNanos - quorumNanos >= computeDelayNanos(isLagging);
+        && !isPostponed(nowNanos)
+        && nowNanos - quorumNanos >= computeDelayNanos(silentCount >= Limits.QUORUM_SIZE, nowNanos);
   }
 
   private boolean hasPreVote(ReplicaSession session) {
-    return session.isPreVoteGiven()
-        || (replaceableEpoch > 0 && session.getPromisedEpoch() == replaceableEpoch);
+    return session.isPreVoteGiven() || isReplaceable(session);
   }
 
-  private long computeDelayNanos(boolean isLagging) {
-    long timeoutNanos = settings.electionTimeoutNanos();
-    long delayNanos = isLagging ? timeoutNanos : 0;
+  private boolean isReplaceable(ReplicaSession session) {
+    return replaceableEpoch > 0 && session.getPromisedEpoch() == replaceableEpoch;
+  }
+
+  /** {@code isOnlySilent} says that the active sequencer has neither resigned nor disconnected. */
+  private long computeDelayNanos(boolean isOnlySilent, long nowNanos) {
+    // Without clients a takeover serves nobody, so a slow link or a busy host gets time to recover.
+    long delayNanos = isOnlySilent && own.getClientCount() == 0 ? settings.getSettleNanos() : 0;
     if (!preVotes.isConclusive()) {
       delayNanos += settings.getPresenceTimeoutNanos();
     }
@@ -82,9 +102,33 @@ final class Candidacy {
     if (replaceableEpoch > 0 && settings.getEpochOwner(replaceableEpoch) == sequencerIndex) {
       return 0;
     }
-    int firstIndex = settings.getEpochOwner(highestEpoch) + 1;
-    int rank = Math.floorMod(sequencerIndex - firstIndex, settings.sequencerCount());
-    return delayNanos + rank * timeoutNanos / RANKS_PER_TIMEOUT;
+    int ranksPerTimeout = own.getState() == SequencerState.LAGGING ? 1 : RANKS_PER_TIMEOUT;
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport other = reports.getReport(index);
+      if (other.isPresent(nowNanos) && precedesOwn(other)) {
+        delayNanos += settings.electionTimeoutNanos() / ranksPerTimeout;
+      }
+    }
+    return delayNanos;
+  }
+
+  /** Orders by readiness, by preference, and then in turn after the last active sequencer. */
+  private boolean precedesOwn(SequencerReport other) {
+    int lastIndex = settings.getEpochOwner(highestEpoch);
+    if (other.getState() == SequencerState.ELECTING) {
+      return other.getEpoch() != replaceableEpoch;
+    }
+    if (other.getState() != own.getState()) {
+      return other.getState() == SequencerState.READY;
+    }
+    int preference = other.comparePreference(own);
+    return preference != 0
+        ? preference > 0
+        : countTurns(lastIndex, other.getSequencerIndex()) < countTurns(lastIndex, sequencerIndex);
+  }
+
+  private int countTurns(int lastIndex, int index) {
+    return Math.floorMod(index - lastIndex - 1, settings.sequencerCount());
   }
 
   /** Returns the epoch of the next election. This process never uses it again. */

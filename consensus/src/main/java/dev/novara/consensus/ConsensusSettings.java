@@ -35,6 +35,7 @@ public record ConsensusSettings(
   /** Each block costs every replica a flush. See journal/block-pipeline.md. */
   private static final long MAX_SEAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  private static final long MAX_SETTLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MIN_TAIL_BLOCKS = 8;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
@@ -74,6 +75,20 @@ public record ConsensusSettings(
 
   public int getMaxUnfinalizedSteps() {
     return tailBytes / TAIL_BYTES_PER_STEP;
+  }
+
+  /**
+   * Returns the final steps that a standby may have yet to apply. It replays them in about 10 ms.
+   */
+  public int getMaxStandbyLagSteps() {
+    return getMaxUnfinalizedSteps() / 2;
+  }
+
+  /**
+   * Returns how long a condition must last before it moves the lead to or from a host's clients.
+   */
+  public long getSettleNanos() {
+    return Math.min(getProgressTimeoutNanos(), MAX_SETTLE_NANOS);
   }
 
   public long getHeartbeatIntervalNanos() {

@@ -162,6 +162,11 @@ final class Election {
     return quorum;
   }
 
+  /** Returns whether an election quorum has granted the epoch. */
+  boolean isConfirming() {
+    return isConfirming;
+  }
+
   /** Returns the granters' states. The result is valid until the next call on this election. */
   ElectionQuorum getGranters() {
     return countBallots(Stage.GRANTED);

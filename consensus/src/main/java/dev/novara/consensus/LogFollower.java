@@ -23,6 +23,9 @@ final class LogFollower implements LogFetcher.Listener {
   /** Is null on a standby. */
   private @Nullable LogSummary adopted;
 
+  /** Whether a candidate fetches blocks that are not known to be final. */
+  private boolean isFetchingAhead;
+
   private int sourceIndex;
   private long nextRequestNanos;
   private long progressNanos;
@@ -55,12 +58,28 @@ final class LogFollower implements LogFetcher.Listener {
   /** Follows {@code adoptedLog} from now on, or the final log if it is null. */
   void setTarget(@Nullable LogSummary adoptedLog, long nowNanos) {
     adopted = adoptedLog;
+    isFetchingAhead = false;
     fetcher.cancel();
     nextRequestNanos = nowNanos;
     progressNanos = nowNanos;
     if (adoptedLog != null) {
       discardAfter(tail.findLastCommonBlock(adoptedLog.history(), adoptedLog.lastBlockIndex()));
     }
+  }
+
+  /**
+   * Also fetches the unfinalized blocks of the log's last epoch, so that the book applies them
+   * during the election. The winner adopts them, because its own log takes part in the adoption.
+   */
+  void startFetchingAhead(long nowNanos) {
+    if (tail.getLastBlockIndex() > 0 && !fetcher.isReceivingSnapshot()) {
+      setTarget(null, nowNanos);
+      isFetchingAhead = true;
+    }
+  }
+
+  ReplicaSession getSource() {
+    return sessions[sourceIndex];
   }
 
   /** Sends the next request to this replica, if it can supply the next block. */
@@ -136,7 +155,7 @@ final class LogFollower implements LogFetcher.Listener {
         fetcher.requestBlocks(
             connection,
             tail.getLastBlockIndex() + 1,
-            adopted == null ? FetchMode.FINAL : FetchMode.STORED,
+            adopted == null && !isFetchingAhead ? FetchMode.FINAL : FetchMode.STORED,
             tail.getLastBlockIndex() == 0
                 || lagSteps > SNAPSHOT_LAG_FACTOR * settings.getMaxUnfinalizedSteps(),
             nowNanos);
@@ -158,14 +177,20 @@ final class LogFollower implements LogFetcher.Listener {
   @Override
   public boolean onFetchedBlock(BlockHeader block, long nowNanos) {
     if ((adopted != null && !adopted.contains(block.getBlockIndex(), block.getEpoch()))
+        || (isFetchingAhead && block.isEpochStart() && !isFinal(block))
         || !tail.isFollowedBy(block)
         || !log.appendUnapplied(block, nowNanos)) {
       return false;
     }
-    if (adopted == null) {
+    if (adopted == null && !isFetchingAhead) {
       log.advanceFinalPosition(tail.getHistory(), tail.getLastBlockIndex(), tail.getLastStep());
     }
     return true;
+  }
+
+  private boolean isFinal(BlockHeader block) {
+    return block.getBlockIndex() <= log.getFinalBlockIndex()
+        && log.getFinalHistory().getEpochOfBlock(block.getBlockIndex()) == block.getEpoch();
   }
 
   @Override

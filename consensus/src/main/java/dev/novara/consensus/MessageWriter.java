@@ -16,6 +16,9 @@ import dev.novara.consensus.codec.HistoryUpdateEncoder;
 import dev.novara.consensus.codec.JoinEncoder;
 import dev.novara.consensus.codec.MessageHeaderEncoder;
 import dev.novara.consensus.codec.ReplicaStatusEncoder;
+import dev.novara.consensus.codec.ReportEncoder;
+import dev.novara.consensus.codec.ReportsEndEncoder;
+import dev.novara.consensus.codec.ReportsRequestEncoder;
 import dev.novara.consensus.codec.ResignEncoder;
 import dev.novara.consensus.codec.SnapshotChunkEncoder;
 import dev.novara.consensus.codec.SnapshotRequestEncoder;
@@ -53,6 +56,9 @@ public final class MessageWriter {
   private final SnapshotRequestEncoder snapshotRequest = new SnapshotRequestEncoder();
   private final SnapshotChunkEncoder snapshotChunk = new SnapshotChunkEncoder();
   private final HandoverRequestEncoder handoverRequest = new HandoverRequestEncoder();
+  private final ReportEncoder report = new ReportEncoder();
+  private final ReportsRequestEncoder reportsRequest = new ReportsRequestEncoder();
+  private final ReportsEndEncoder reportsEnd = new ReportsEndEncoder();
   private int length;
   private int dataOffset;
 
@@ -111,6 +117,18 @@ public final class MessageWriter {
     begin(append);
     beginData();
     return append;
+  }
+
+  ReportEncoder beginReport() {
+    return begin(report);
+  }
+
+  void writeReportsRequest() {
+    begin(reportsRequest);
+  }
+
+  void writeReportsEnd() {
+    begin(reportsEnd);
   }
 
   HeartbeatEncoder beginHeartbeat() {

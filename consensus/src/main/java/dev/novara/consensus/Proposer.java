@@ -2,8 +2,10 @@ package dev.novara.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.consensus.TakeoverTimeline.Stage;
 import dev.novara.consensus.codec.ConfirmResponseDecoder;
 import dev.novara.consensus.codec.ElectionResponseDecoder;
+import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.BlockEncoder;
@@ -38,6 +40,10 @@ public final class Proposer {
   private final LogFollower follower;
   private final Candidacy candidacy;
   private final QuorumMonitor monitor;
+  private final SequencerReports reports;
+  private final SequencerReport ownReport;
+  private final ReportPublisher reportPublisher;
+  private final LeaderPlacement placement;
   private final BlockEncoder epochStartEncoder = new BlockEncoder(1);
   private final Predicate<BlockHeader> sealedBlockConsumer = this::appendSealedBlock;
 
@@ -46,6 +52,7 @@ public final class Proposer {
   private @Nullable Election election;
   private @Nullable LogSummary adopted;
   private @Nullable Replicator replicator;
+  private @Nullable TakeoverTimeline timeline;
   private boolean acceptsDataLoss;
   private boolean isHandingOver;
   private boolean isRetired;
@@ -71,7 +78,11 @@ public final class Proposer {
     tail = log.getTail();
     int sourceIndex = sessions.length - 1 - sequencerIndex % sessions.length;
     follower = new LogFollower(settings, sessions, sourceIndex, log, writer, eventLog, nowNanos);
-    candidacy = new Candidacy(settings, sequencerIndex, sessions, nowNanos);
+    reports = new SequencerReports(settings);
+    ownReport = reports.getReport(sequencerIndex);
+    reportPublisher = new ReportPublisher(settings, ownReport, sessions, writer);
+    placement = new LeaderPlacement(settings, ownReport, reports, nowNanos);
+    candidacy = new Candidacy(settings, sequencerIndex, sessions, reports, nowNanos);
     monitor = new QuorumMonitor(settings, sessions, eventLog);
   }
 
@@ -96,9 +107,16 @@ public final class Proposer {
    */
   public void onSequencerFailed(int failedEpoch) {
     if (role == Role.STANDBY) {
-      eventLog.log("the sequencer of epoch %d has exited", failedEpoch);
+      eventLog.log("the sequencer of epoch %d has exited or is paused", failedEpoch);
       candidacy.postpone(cycleNanos);
       candidacy.setReplaceableEpoch(failedEpoch);
+    }
+  }
+
+  /** Withdraws {@link #onSequencerFailed}, because that sequencer runs again. */
+  public void onSequencerResumed(int resumedEpoch) {
+    if (role == Role.STANDBY && candidacy.getReplaceableEpoch() == resumedEpoch) {
+      candidacy.setReplaceableEpoch(0);
     }
   }
 
@@ -129,6 +147,11 @@ public final class Proposer {
   int doWork(long nowNanos) {
     cycleNanos = nowNanos;
     monitor.update(nowNanos, isEpochStartFinal());
+    updateOwnReport();
+    if (placement.isHandoverDue(isServing(), nowNanos)) {
+      eventLog.log("handing over to a standby with more clients or more pinned threads");
+      requestHandover();
+    }
     int workCount = pipeline.pollSealedBlocks(sealedBlockConsumer);
     switch (role) {
       case STANDBY -> runStandby();
@@ -143,7 +166,50 @@ public final class Proposer {
     if (role != Role.STANDBY && nowNanos - heartbeatNanos >= settings.getHeartbeatIntervalNanos()) {
       sendHeartbeat();
     }
+    reportPublisher.doWork(follower.getSource(), nowNanos);
+    if (timeline != null) {
+      updateTimeline(timeline);
+    }
     return workCount + log.offerToBook();
+  }
+
+  private void updateOwnReport() {
+    // An active round thread must not lose the cache line of this word.
+    long appliedStep = role == Role.ACTIVE ? ownReport.getAppliedStep() : pipeline.getAppliedStep();
+    ownReport.setProgress(
+        getState(appliedStep),
+        role == Role.STANDBY ? getHighestEpoch() : epoch,
+        appliedStep,
+        monitor.getSyncedCount());
+    ownReport.setLog(tail.getLastStep(), log.getFinalStep());
+  }
+
+  private SequencerState getState(long appliedStep) {
+    if (role != Role.STANDBY) {
+      return isEpochStartFinal() ? SequencerState.ACTIVE : SequencerState.ELECTING;
+    }
+    if (log.getFinalStep() - appliedStep > settings.getMaxUnfinalizedSteps()
+        || !pipeline.isAdvancing(cycleNanos)) {
+      return SequencerState.LAGGING;
+    }
+    return isRetired || candidacy.isPostponed(cycleNanos) || !monitor.hasElectionQuorum()
+        ? SequencerState.WAITING
+        : SequencerState.READY;
+  }
+
+  private void updateTimeline(TakeoverTimeline current) {
+    current.recordStage(Stage.GRANTED, election == null || election.isConfirming(), cycleNanos);
+    if (adopted != null) {
+      current.recordStage(Stage.CONFIRMED, true, cycleNanos);
+      current.recordStage(Stage.FETCHED, role == Role.ACTIVE, cycleNanos);
+      current.recordStage(
+          Stage.APPLIED, pipeline.getAppliedStep() >= adopted.lastStep(), cycleNanos);
+      current.recordStage(Stage.FINAL, isEpochStartFinal(), cycleNanos);
+      if (current.isComplete()) {
+        current.logStages(adopted.lastStep());
+        timeline = null;
+      }
+    }
   }
 
   private void runStandby() {
@@ -152,8 +218,7 @@ public final class Proposer {
       // After an election, only the new entries then remain to be sent.
       session.sendHistory(tail.getHistory(), writer);
     }
-    boolean isLagging = log.getFinalStep() - tail.getLastStep() > settings.getMaxUnfinalizedSteps();
-    if (candidacy.isElectionDue(cycleNanos, isLagging, acceptsDataLoss)
+    if (candidacy.isElectionDue(cycleNanos, acceptsDataLoss)
         && !isRetired
         && pipeline.isAdvancing(cycleNanos)) {
       int replacedEpoch = candidacy.getReplaceableEpoch();
@@ -163,6 +228,9 @@ public final class Proposer {
       election =
           new Election(
               settings, sessions, writer, epoch, replacedEpoch, acceptsDataLoss, cycleNanos);
+      timeline = new TakeoverTimeline(eventLog, epoch, ownReport.getAppliedStep(), cycleNanos);
+      follower.startFetchingAhead(cycleNanos);
+      follower.doWork(cycleNanos);
       changeRole(Role.CANDIDATE, "no other sequencer is active");
     }
   }
@@ -329,6 +397,7 @@ public final class Proposer {
   private void becomeStandby(String reason) {
     election = null;
     adopted = null;
+    timeline = null;
     replicator = null;
     isHandingOver = false;
     requestedBlockIndex = 0;
@@ -385,6 +454,15 @@ public final class Proposer {
 
   LogFetcher getFetcher() {
     return follower.getFetcher();
+  }
+
+  /** Returns the reports of the other sequencers. */
+  public SequencerReports getReports() {
+    return reports;
+  }
+
+  public SequencerReport getOwnReport() {
+    return ownReport;
   }
 
   public SequencerLog getLog() {

@@ -6,6 +6,7 @@ import dev.novara.consensus.codec.FetchResponseDecoder;
 import dev.novara.consensus.codec.HandoverRequestDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
+import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.Limits;
@@ -108,6 +109,7 @@ public final class ProposerEndpoint implements Network.Handler {
         session.onStatus(reader);
         proposer.onStatus(session);
       }
+      case ReportDecoder.TEMPLATE_ID -> proposer.getReports().onReport(reader, nowNanos);
       case HistoryUpdateDecoder.TEMPLATE_ID -> session.onHistoryUpdate(reader);
       case ElectionResponseDecoder.TEMPLATE_ID ->
           proposer.onElectionResponse(session, reader.readFields(electionResponse));

@@ -62,6 +62,11 @@ final class QuorumMonitor {
     return causes.toString();
   }
 
+  /** Returns whether the present replicas are an election quorum. */
+  boolean hasElectionQuorum() {
+    return quorum.isSafe();
+  }
+
   int getSyncedCount() {
     return syncedCount;
   }

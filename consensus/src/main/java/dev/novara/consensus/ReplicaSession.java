@@ -33,6 +33,8 @@ public final class ReplicaSession {
   private int promisedEpoch;
   private boolean isPreVoteGiven;
   private boolean isDiskFull;
+  private boolean isBound;
+  private boolean isConflicting;
   private long lastBlockIndex;
   private long finalBlockIndex;
   private long finalStep;
@@ -129,6 +131,8 @@ public final class ReplicaSession {
     promisedEpoch = status.promisedEpoch();
     isPreVoteGiven = status.preVoteRaw() == Flag.TRUE.value();
     isDiskFull = status.diskFullRaw() == Flag.TRUE.value();
+    isBound = status.boundRaw() == Flag.TRUE.value();
+    isConflicting = status.conflictingRaw() == Flag.TRUE.value();
     lastBlockIndex = status.lastBlockIndex();
     finalBlockIndex = status.finalBlockIndex();
     finalStep = status.finalStep();
@@ -166,6 +170,15 @@ public final class ReplicaSession {
 
   boolean isDiskFull() {
     return isDiskFull;
+  }
+
+  /** Returns whether the sequencer that holds the promise is connected and has not resigned. */
+  boolean isBound() {
+    return isBound;
+  }
+
+  boolean isConflicting() {
+    return isConflicting;
   }
 
   long getLastBlockIndex() {

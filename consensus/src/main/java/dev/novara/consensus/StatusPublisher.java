@@ -39,6 +39,7 @@ final class StatusPublisher {
   private int sentPromisedEpoch;
   private int sentFinalEpoch;
   private boolean sentPreVote;
+  private boolean sentBound;
   private long sentNanos;
 
   StatusPublisher(
@@ -71,17 +72,20 @@ final class StatusPublisher {
   void doWork(long nowNanos) {
     EpochHistory history = storage.getTail().getHistory();
 
+    boolean isBound = voter.getSequencerConnection() != null;
     int finalEpoch = history.getEpochOfBlock(voter.getFinalBlockIndex());
     if (history != sentHistory
         || voter.getState() != sentState
         || voter.getPromisedEpoch() != sentPromisedEpoch
         || voter.isPreVoteGiven() != sentPreVote
+        || isBound != sentBound
         || finalEpoch != sentFinalEpoch
         || nowNanos - sentNanos >= settings.getStatusIntervalNanos()) {
       sentHistory = history;
       sentState = voter.getState();
       sentPromisedEpoch = voter.getPromisedEpoch();
       sentPreVote = voter.isPreVoteGiven();
+      sentBound = isBound;
       sentFinalEpoch = finalEpoch;
       sentNanos = nowNanos;
       for (int index = 0; index < subscribers.size(); index++) {
@@ -112,6 +116,8 @@ final class StatusPublisher {
         .bookCapacity(venue.bookCapacity())
         .state(sentState)
         .preVote(toFlag(sentPreVote))
-        .diskFull(toFlag(storage.isDiskFull()));
+        .diskFull(toFlag(storage.isDiskFull()))
+        .bound(toFlag(sentBound))
+        .conflicting(toFlag(voter.isConflicting()));
   }
 }

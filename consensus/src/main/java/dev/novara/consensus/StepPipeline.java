@@ -30,6 +30,9 @@ public interface StepPipeline {
   /** Returns true from a start until the last block of that epoch has been polled. */
   boolean isRunning();
 
+  /** Returns the last step of the offered blocks that the book has applied. */
+  long getAppliedStep();
+
   /** Returns false if the round thread or the encoder thread is stuck. */
   boolean isAdvancing(long nowNanos);
 }

@@ -345,6 +345,11 @@ public final class Voter {
     return isSequencerSilent() && !storage.isDiskFull();
   }
 
+  /** Returns whether the log of the sequencer lacks a block that is final here. */
+  boolean isConflicting() {
+    return phase == Phase.CONFLICTING;
+  }
+
   /** Returns whether this replica votes for a sequencer that it hears. */
   public boolean hasSequencer() {
     return phase == Phase.JOINED && !isSequencerSilent();

@@ -11,6 +11,8 @@ import dev.novara.consensus.codec.HandoverRequestDecoder;
 import dev.novara.consensus.codec.HeartbeatDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.JoinDecoder;
+import dev.novara.consensus.codec.ReportDecoder;
+import dev.novara.consensus.codec.ReportsRequestDecoder;
 import dev.novara.consensus.codec.ResignDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.consensus.codec.SnapshotRequestDecoder;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's replication port. It checks each sender's role and routes the messages. */
 public final class VoterEndpoint implements Network.Handler {
@@ -34,6 +37,8 @@ public final class VoterEndpoint implements Network.Handler {
   private final Voter voter;
   private final StatusPublisher statusPublisher;
   private final PeerCatchUp catchUp;
+  private final SequencerReports reports;
+  private final MessageWriter writer = new MessageWriter();
   private final List<Connection> connections = new ArrayList<>();
   private final Map<Connection, HistoryReceiver> sequencerHistories = new HashMap<>();
   private final MessageReader reader = new MessageReader();
@@ -60,7 +65,7 @@ public final class VoterEndpoint implements Network.Handler {
     this.clock = clock;
     this.eventLog = eventLog;
     this.fetchHandler = fetchHandler;
-    var writer = new MessageWriter();
+    reports = new SequencerReports(settings);
     long nowNanos = clock.nanoTime();
     voter = new Voter(settings, bootId, storage, writer, eventLog, nowNanos);
     statusPublisher = new StatusPublisher(settings, voter, storage, writer);
@@ -112,6 +117,9 @@ public final class VoterEndpoint implements Network.Handler {
       catchUp.onConnected(connection);
     } else {
       statusPublisher.addSubscriber(connection);
+    }
+    if (connection.getPeer().role() == Role.SEQUENCER) {
+      reports.sendAll(connection, writer, clock.nanoTime());
     }
   }
 
@@ -170,9 +178,18 @@ public final class VoterEndpoint implements Network.Handler {
               reader.readFields(join).epoch(),
               getHistoryReceiver(connection).getHistory(),
               clock.nanoTime());
+      case ReportDecoder.TEMPLATE_ID -> relayReport(reports.onReport(reader, clock.nanoTime()));
       case ResignDecoder.TEMPLATE_ID ->
           voter.onResign(connection, reader.readFields(resign).epoch());
       default -> onFetchMessage(connection, templateId);
+    }
+  }
+
+  private void relayReport(@Nullable SequencerReport report) {
+    for (int index = 0; report != null && index < connections.size(); index++) {
+      if (connections.get(index).getPeer().role() == Role.SEQUENCER) {
+        SequencerReports.send(report, connections.get(index), writer);
+      }
     }
   }
 
@@ -209,6 +226,13 @@ public final class VoterEndpoint implements Network.Handler {
   }
 
   private void onOperatorMessage(Connection connection, int templateId) {
+    if (connection.getPeer().role() == Role.OPERATOR
+        && templateId == ReportsRequestDecoder.TEMPLATE_ID) {
+      reports.sendAll(connection, writer, clock.nanoTime());
+      writer.writeReportsEnd();
+      writer.sendTo(connection);
+      return;
+    }
     if (connection.getPeer().role() != Role.OPERATOR
         || templateId != HandoverRequestDecoder.TEMPLATE_ID) {
       throw reader.createUnexpectedMessageException();

@@ -8,21 +8,16 @@ import dev.novara.protocol.lane.FinalityRecord;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.ProcessMonitor;
 import dev.novara.sequencer.replication.FailureDetector;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects the exit of an active sequencer on the same lanes. The kernel closes a killed process's
- * sockets only after it has freed its memory, but {@code /proc} shows the exit at once. It is read
- * only while that sequencer's heartbeat in the lane directory is overdue. See journal/failover.md.
+ * Detects the exit or pause of an active sequencer on the same lanes. The kernel closes a killed
+ * process's sockets only after it has freed its memory, but {@code /proc} shows the exit at once.
+ * It is read only while that sequencer's heartbeat in the lane directory is overdue. See
+ * journal/failover.md.
  */
 final class LocalFailureDetector implements FailureDetector, AutoCloseable {
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
-
-  /** Checks are spaced by this fraction of the silence, so a paused sequencer causes few. */
-  private static final int OVERDUE_DIVISOR = 4;
-
-  private record Sibling(ProcessMonitor process, FinalityRecord record) {}
+  private record Sibling(ProcessMonitor process, SiblingWatch watch) {}
 
   private final ClusterConfig config;
   private final ConsensusSettings settings;
@@ -31,7 +26,6 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
 
   private int watchedEpoch;
   private @Nullable Sibling sibling;
-  private long nextCheckNanos;
 
   LocalFailureDetector(
       ClusterConfig config, ConsensusSettings settings, int ownIndex, EventFiles eventFiles) {
@@ -46,19 +40,9 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
     if (epoch != watchedEpoch) {
       watchedEpoch = epoch;
       close();
-      sibling = findSibling(settings.getEpochOwner(epoch));
-      nextCheckNanos = nowNanos;
+      sibling = findSibling(settings.getEpochOwner(epoch), nowNanos);
     }
-    if (sibling == null || nowNanos - nextCheckNanos < 0) {
-      return false;
-    }
-    long silentNanos = nowNanos - sibling.record.getHeartbeatNanos();
-    nextCheckNanos = nowNanos + Math.max(CHECK_INTERVAL_NANOS, silentNanos / OVERDUE_DIVISOR);
-    if (silentNanos < 2 * CHECK_INTERVAL_NANOS || !sibling.process.hasExited()) {
-      return false;
-    }
-    close();
-    return true;
+    return sibling != null && sibling.watch.isDown(nowNanos);
   }
 
   @Override
@@ -70,7 +54,7 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
   }
 
   /** Returns null unless the sequencer uses these lanes, and its process is visible from here. */
-  private @Nullable Sibling findSibling(int index) {
+  private @Nullable Sibling findSibling(int index, long nowNanos) {
     ClusterConfig.Sequencer own = config.sequencers().get(ownIndex);
     ClusterConfig.Sequencer other = config.sequencers().get(index);
     if (index == ownIndex
@@ -84,7 +68,16 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
       return counters
           .findProcess()
           .flatMap(_ -> ProcessMonitor.open(counters.processId()))
-          .map(process -> new Sibling(process, record))
+          .map(
+              process ->
+                  new Sibling(
+                      process,
+                      new SiblingWatch(
+                          record,
+                          process::hasExited,
+                          process::isStopped,
+                          settings.electionTimeoutNanos(),
+                          nowNanos)))
           .orElse(null);
     } catch (NovaraException _) {
       // Without readable counters the replicas' detection applies, as for another host.

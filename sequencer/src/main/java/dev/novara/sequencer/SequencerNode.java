@@ -13,6 +13,7 @@ import dev.novara.sequencer.publish.DisconnectMonitor;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.EncoderAgent;
+import dev.novara.sequencer.replication.LaneMonitor;
 import dev.novara.sequencer.replication.PipelineQueues;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import dev.novara.sequencer.replication.RoundAgent;
@@ -93,6 +94,8 @@ public final class SequencerNode {
             gate,
             new FinalityPublisher(lanes.eventFiles(), lanes.seat()),
             disconnectMonitor,
+            LaneMonitor.create(
+                settings, lanes.control(), lanes.eventFiles(), counters, clock.nanoTime()),
             counters);
   }
 

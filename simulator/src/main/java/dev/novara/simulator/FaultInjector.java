@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class FaultInjector {
   private static final long MAX_FAULT_NANOS = 60 * MILLISECOND;
 
+  /** Jumps last from about 1 ms to an hour. */
+  private static final int MIN_JUMP_BITS = 21;
+
+  private static final int MAX_JUMP_BITS = 41;
+
   /** Divergent logs need several of these in a row, and no other outage. */
   private static final List<Fault> ELECTION_FAULTS =
       List.of(
@@ -149,6 +154,8 @@ final class FaultInjector {
       case SWAP_MAJORITY -> swapMajority(chooseSequencer());
       case SLOW_LINK -> slowLink(laneHost, replica.getHost());
       case RESET_CONNECTION -> cluster.network.resetRandomConnection();
+      case CLOCK_JUMP -> jumpClock(choose(cluster.services));
+      case LONG_STOP -> stopResponders();
     }
     return true;
   }
@@ -167,6 +174,32 @@ final class FaultInjector {
   private void freeze(List<Service> services) {
     services.forEach(service -> service.setPaused(true));
     scheduleEnd(() -> services.forEach(service -> service.setPaused(false)));
+  }
+
+  /** Time passes on a host while one of its threads is in the middle of a duty cycle. */
+  private void jumpClock(Service service) {
+    service.runUntilSuspended();
+    service.getHost().skipTime(drawJumpNanos());
+  }
+
+  /** Stops all sequencers and guards for a night or for months, and keeps the lane directories. */
+  private void stopResponders() {
+    cluster.sequencers.forEach(this::kill);
+    cluster.guards.forEach(this::kill);
+    if (random.nextBoolean()) {
+      cluster.clients.forEach(this::kill);
+    }
+    long durationNanos = drawJumpNanos();
+    cluster.hosts.forEach(host -> host.skipTime(durationNanos));
+  }
+
+  /** Half of the jumps end near a power of two, where a truncated time field wraps. */
+  private long drawJumpNanos() {
+    long powerNanos = 1L << random.nextInt(MIN_JUMP_BITS, MAX_JUMP_BITS + 1);
+    return powerNanos
+        + (random.nextBoolean()
+            ? random.nextLong(powerNanos)
+            : random.nextLong(-MILLISECOND, MILLISECOND));
   }
 
   private void cutPower(Host host) {

@@ -9,6 +9,7 @@ final class Host {
   private final Environment environment;
   private final int index;
   private long clockOffsetNanos;
+  private long skippedNanos;
   private boolean isPowered;
   private boolean hasDiskFault;
 
@@ -29,7 +30,17 @@ final class Host {
   /** Returns a UTC clock that differs between hosts and boots, and steps back periodically. */
   long getUtcMicros() {
     long micros = environment.scheduler().getNowNanos() / 1000;
-    return UTC_ORIGIN_MICROS + micros + (getNowNanos() / 1000) % UTC_STEP_INTERVAL_MICROS;
+    return UTC_ORIGIN_MICROS
+        + micros
+        + skippedNanos / 1000
+        + (getNowNanos() / 1000) % UTC_STEP_INTERVAL_MICROS;
+  }
+
+  /** Advances both clocks, as after a suspension of the machine. */
+  void skipTime(long durationNanos) {
+    environment.trace("the clock of host " + index + " jumps by " + durationNanos + " ns");
+    clockOffsetNanos += durationNanos;
+    skippedNanos += durationNanos;
   }
 
   boolean isPowered() {

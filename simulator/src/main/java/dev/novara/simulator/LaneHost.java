@@ -11,7 +11,9 @@ import java.lang.foreign.Arena;
 /** A sequencer host and its lane directory, which lives in memory and is lost with the power. */
 final class LaneHost {
   private static final int ALIGNMENT_BYTES = 64;
-  private static final int EPOCH_CAPACITY = 1024;
+
+  /** Most runs have more epochs, so they use extents. */
+  private static final int EPOCH_CAPACITY = 8;
 
   private final Environment environment;
   private final Arena arena;

@@ -28,7 +28,8 @@ final class SequencerService extends Service {
   private final QuorumCheck quorumCheck;
   private @Nullable Instance instance;
   private boolean acceptsDataLoss;
-  private boolean isSuspecting;
+  private int suspectedEpoch;
+  private boolean isClientAware;
 
   SequencerService(
       Environment environment,
@@ -93,14 +94,9 @@ final class SequencerService extends Service {
       acceptsDataLoss = false;
       node.getProposer().acceptDataLoss();
     }
-    isSuspecting = false;
-    node.getReplicationAgent()
-        .setFailureDetector(
-            (_, _) -> {
-              boolean hasFailed = isSuspecting;
-              isSuspecting = false;
-              return hasFailed;
-            });
+    suspectedEpoch = 0;
+    node.getReplicationAgent().setFailureDetector((epoch, _) -> epoch == suspectedEpoch);
+    node.getReplicationAgent().setClientCountFilter(count -> isClientAware ? count : 1);
     instance = new Instance(node, book, counters);
     process.addExitAction(
         () -> {
@@ -187,9 +183,16 @@ final class SequencerService extends Service {
     acceptsDataLoss = true;
   }
 
-  /** Makes this standby's failure detector report, once, that the active sequencer has exited. */
+  /** Makes this standby's failure detector report that the active sequencer is down. */
   void suspectActiveSequencer() {
-    isSuspecting = instance != null && !holdsEpoch();
+    suspectedEpoch = instance != null && !holdsEpoch() ? getProposer().getHighestEpoch() : 0;
+  }
+
+  /**
+   * Makes the sequencer report its real clients. Until then all hosts seem to have equally many.
+   */
+  void enableClientAwareness() {
+    isClientAware = true;
   }
 
   void requestHandover() {

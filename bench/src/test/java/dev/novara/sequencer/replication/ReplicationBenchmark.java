@@ -180,6 +180,7 @@ final class ReplicationBenchmark {
             gate,
             new FinalityPublisher(files, 0),
             new DisconnectMonitor(files, laneSettings, _ -> true, counters),
+            new LaneMonitor(0, 0, _ -> 0, () -> 0, _ -> true, 0),
             counters));
   }
 

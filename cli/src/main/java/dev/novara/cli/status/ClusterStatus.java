@@ -44,7 +44,8 @@ public record ClusterStatus(
   /**
    * One replica.
    *
-   * @param state synced, restarted, empty, paused, stopped, starting or unreachable
+   * @param state synced, restarted, empty, disk-full, conflicting, paused, stopped, starting or
+   *     unreachable
    * @param positions null unless it answered
    */
   public record Replica(String name, String host, String state, @Nullable Positions positions) {}
@@ -65,7 +66,8 @@ public record ClusterStatus(
   /**
    * A sequencer or a guard. Its figures count from the start of its process.
    *
-   * @param state active, standby, lagging, running, starting, paused, stopped or remote
+   * @param state active, standby, lagging, running, starting, paused, stopped, unreachable or
+   *     remote
    * @param counters all its counters without a label
    */
   public record Responder(

@@ -16,6 +16,9 @@ public final class CounterNames {
   static final String FINALITY_MAX = "finality_max_nanos";
   static final String SYNCED_REPLICAS = "synced_replicas";
   static final String DISK_FULL = "disk_full";
+  static final String CONFLICTING_LOG = "conflicting_log";
+  static final String CLIENT_LANES = "client_lanes";
+  static final String STALL = "stall";
 
   private CounterNames() {}
 }

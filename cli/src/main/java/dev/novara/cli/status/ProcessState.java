@@ -10,6 +10,8 @@ public enum ProcessState {
   PAUSED,
   /** It has exited or was never started. */
   STOPPED,
+  /** It is a sequencer on another host that no replica hears. */
+  UNREACHABLE,
   /** It is configured on another host, so its counters cannot be read here. */
   REMOTE
 }

@@ -5,6 +5,7 @@ import dev.novara.cli.config.Role;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
@@ -23,13 +24,13 @@ final class StatusEvaluator {
   private final List<StatusResult> results;
   private final List<ReplicaStatus> statuses;
   private final List<String> problems = new ArrayList<>();
-  private final @Nullable ProcessObservation localLeader;
+  private final @Nullable ProcessObservation observedLeader;
 
   private StatusEvaluator(List<ProcessObservation> processes, List<StatusResult> results) {
     this.processes = processes;
     this.results = results;
     statuses = results.stream().map(StatusResult::status).filter(Objects::nonNull).toList();
-    localLeader =
+    observedLeader =
         selectProcesses(Role.SEQUENCER).stream()
             .filter(
                 process ->
@@ -61,25 +62,19 @@ final class StatusEvaluator {
             .count();
     // A replica with a full disk, or whose votes are lost, still answers as a synced follower.
     long voterCount =
-        localLeader == null
+        observedLeader == null
             ? followerCount
-            : Math.min(followerCount, localLeader.getCounter(CounterNames.SYNCED_REPLICAS));
+            : Math.min(followerCount, observedLeader.getCounter(CounterNames.SYNCED_REPLICAS));
     boolean hasQuorum = voterCount >= Limits.QUORUM_SIZE;
     long epoch =
-        localLeader == null ? getFollowedEpoch() : localLeader.getCounter(CounterNames.EPOCH);
+        observedLeader == null ? getFollowedEpoch() : observedLeader.getCounter(CounterNames.EPOCH);
     String leaderName =
-        localLeader != null
-            ? localLeader.member().getName()
+        observedLeader != null
+            ? observedLeader.member().getName()
             : hasQuorum ? findRemoteLeader((int) epoch) : null;
-    if (leaderName == null) {
-      problems.add("no sequencer is active");
-    }
-    if (!hasQuorum) {
-      problems.add(
-          "no quorum: " + voterCount + " replicas vote, and " + Limits.QUORUM_SIZE + " are needed");
-    }
+    addOutageCauses(leaderName, voterCount);
     boolean isAvailable = problems.isEmpty();
-    if (voterCount < followerCount) {
+    if (voterCount < Math.min(followerCount, countAbleReplicas())) {
       problems.add(
           "%s gets votes from only %d of %d synced replicas: check their disks and links"
               .formatted(leaderName, voterCount, followerCount));
@@ -104,18 +99,89 @@ final class StatusEvaluator {
         problems,
         leaderName,
         epoch,
-        localLeader == null
+        observedLeader == null
             ? finalStep
-            : Math.max(finalStep, localLeader.getCounter(CounterNames.FINAL_STEP)),
-        localLeader == null
+            : Math.max(finalStep, observedLeader.getCounter(CounterNames.FINAL_STEP)),
+        observedLeader == null
             ? null
             : Math.max(
                 0,
-                localLeader.getCounter(CounterNames.LAST_STEP)
-                    - localLeader.getCounter(CounterNames.FINAL_STEP)),
+                observedLeader.getCounter(CounterNames.LAST_STEP)
+                    - observedLeader.getCounter(CounterNames.FINAL_STEP)),
         replicas,
         sequencers,
         guards);
+  }
+
+  /** Adds the reasons why no step can become final, the root cause first. */
+  private void addOutageCauses(@Nullable String leaderName, long voterCount) {
+    List<String> fullNames =
+        selectProcesses(Role.REPLICA).stream()
+            .filter(process -> process.getCounter(CounterNames.DISK_FULL) != 0)
+            .map(process -> process.member().getName())
+            .toList();
+    long ableCount = countAbleReplicas();
+    if (ableCount < Limits.QUORUM_SIZE) {
+      problems.add(
+          "no quorum: %d replicas can vote, and %d are needed%s"
+              .formatted(
+                  ableCount,
+                  Limits.QUORUM_SIZE,
+                  fullNames.isEmpty()
+                      ? ""
+                      : "; the disk is full on " + String.join(", ", fullNames)));
+    } else if (leaderName != null && voterCount < Limits.QUORUM_SIZE) {
+      problems.add(
+          "no quorum: %d replicas vote for %s, and %d are needed"
+              .formatted(voterCount, leaderName, Limits.QUORUM_SIZE));
+    }
+    if (leaderName == null) {
+      problems.add("no sequencer is active");
+    }
+    if (problems.isEmpty() && observedLeader != null) {
+      addStallCauses(observedLeader);
+    }
+  }
+
+  private void addStallCauses(ProcessObservation leader) {
+    String name = leader.member().getName();
+    switch (Stall.get((short) leader.getCounter(CounterNames.STALL))) {
+      case FINALITY ->
+          problems.add(
+              "no step has become final for a second: check the disks of the replicas whose flushed step is below the last step of "
+                  + name);
+      case CUTOFF ->
+          problems.add(
+              name
+                  + " applies nothing, because the cutoff in its lane directory is not the present time: stop the processes of its host and delete the directory");
+      case REQUESTS ->
+          problems.add(
+              name + " applies nothing: every request of the last second or more was BUSY");
+      default -> {}
+    }
+    for (ProcessObservation other : selectProcesses(Role.SEQUENCER)) {
+      if (leader.getCounter(CounterNames.CLIENT_LANES) == 0
+          && other.getCounter(CounterNames.CLIENT_LANES) > 0
+          && !other.host().equals(leader.host())) {
+        problems.add(
+            "the clients are on the lanes of %s, but %s on another host is active"
+                .formatted(other.member().getName(), name));
+      }
+    }
+  }
+
+  /** Returns the count of synced replicas that would vote for an active sequencer. */
+  private long countAbleReplicas() {
+    return selectProcesses(Role.REPLICA).stream()
+        .filter(
+            process -> {
+              ReplicaStatus status = results.get(process.member().index()).status();
+              return status != null
+                  && status.state() == ReplicaState.SYNCED
+                  && process.getCounter(CounterNames.DISK_FULL) == 0
+                  && process.getCounter(CounterNames.CONFLICTING_LOG) == 0;
+            })
+        .count();
   }
 
   /**
@@ -131,7 +197,7 @@ final class StatusEvaluator {
         .orElse(0);
   }
 
-  /** A local sequencer leads only if its own counters say so. */
+  /** Guesses from the epoch, for a sequencer whose counters neither this host nor a replica has. */
   private @Nullable String findRemoteLeader(int epoch) {
     List<ProcessObservation> sequencers = selectProcesses(Role.SEQUENCER);
     ProcessObservation owner =
@@ -159,8 +225,14 @@ final class StatusEvaluator {
       problems.add(isUnreachable ? result.failure() : name + " is " + state);
       return new ClusterStatus.Replica(name, process.host(), state, null);
     }
+    String state = EnumNames.toLowerCase(status.state());
     if (process.getCounter(CounterNames.DISK_FULL) != 0) {
+      state = "disk-full";
       problems.add(name + " does not vote, because its disk is full");
+    } else if (process.getCounter(CounterNames.CONFLICTING_LOG) != 0) {
+      state = "conflicting";
+      problems.add(
+          name + " does not vote, because it has final blocks that the active epoch lacks");
     } else if (status.state() != ReplicaState.SYNCED) {
       problems.add(
           name + " is " + EnumNames.toLowerCase(status.state()) + " and has not caught up");
@@ -170,7 +242,7 @@ final class StatusEvaluator {
     return new ClusterStatus.Replica(
         name,
         process.host(),
-        EnumNames.toLowerCase(status.state()),
+        state,
         new ClusterStatus.Positions(
             status.promisedEpoch(),
             status.flushedStep(),

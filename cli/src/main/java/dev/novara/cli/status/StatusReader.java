@@ -5,43 +5,66 @@ import dev.novara.cli.config.Members;
 import dev.novara.cli.config.Role;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
+import dev.novara.consensus.ClusterObserver;
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.TcpNetwork;
+import dev.novara.protocol.net.TcpSettings;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.SystemNanoClock;
 
-/** Reads a cluster's status from this host's counters files and from the replicas' feed ports. */
+/** Reads a cluster's status from this host's counters files and from the replicas' ports. */
 public final class StatusReader implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ClusterConfig config;
   private final Duration timeout;
   private final FeedQueries queries;
+  private final Network network;
 
   /** Needs the operator's key. {@code timeout} is how long to wait for each process. */
   public StatusReader(ClusterConfig config, Duration timeout) {
     this.config = config;
     this.timeout = timeout;
-    queries =
-        FeedQueries.create(
-            KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR),
-            config.getFeedAddresses(),
-            timeout);
+    Credentials credentials =
+        KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR);
+    queries = FeedQueries.create(credentials, config.getFeedAddresses(), timeout);
+    network = new TcpNetwork(credentials, TcpSettings.REPLICATION);
   }
 
   public ClusterStatus readStatus() {
     List<FeedQueries.StatusResult> results = queries.getStatuses();
     long finalStep = StatusEvaluator.getFinalStep(results);
+    List<Integer> answeringIndexes =
+        IntStream.range(0, results.size())
+            .filter(index -> results.get(index).status() != null)
+            .boxed()
+            .toList();
+    ClusterObserver.View view =
+        ClusterObserver.readView(
+            ConsensusSettings.from(config),
+            network,
+            SystemNanoClock.INSTANCE,
+            answeringIndexes,
+            timeout);
     return StatusEvaluator.evaluate(
-        Members.listAll(config).stream().map(member -> observeProcess(member, finalStep)).toList(),
+        Members.listAll(config).stream()
+            .map(member -> RelayedObservations.complete(observeProcess(member, finalStep), view))
+            .toList(),
         results);
   }
 
   @Override
   public void close() {
     queries.close();
+    network.close();
   }
 
   /**

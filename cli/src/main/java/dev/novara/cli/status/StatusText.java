@@ -69,7 +69,7 @@ public final class StatusText {
 
   private void appendSequencers(List<ClusterStatus.Responder> sequencers) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(createRow("SEQUENCER", "HOST", "STATE", "LAST STEP", "LAG"));
+    rows.add(createRow("SEQUENCER", "HOST", "STATE", "LAST STEP", "LAG", "CLIENTS"));
     for (ClusterStatus.Responder sequencer : sequencers) {
       Map<String, Long> counters = sequencer.counters();
       rows.add(
@@ -78,7 +78,8 @@ public final class StatusText {
               sequencer.host(),
               sequencer.state(),
               counters.get(CounterNames.LAST_STEP),
-              counters.get(CounterNames.STANDBY_LAG)));
+              counters.get(CounterNames.STANDBY_LAG),
+              counters.get(CounterNames.CLIENT_LANES)));
     }
     appendTable(rows);
   }

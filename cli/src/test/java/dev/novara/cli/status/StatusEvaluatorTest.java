@@ -6,14 +6,22 @@ import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Role;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.client.feed.FeedQueries.StatusResult;
+import dev.novara.consensus.ClusterObserver.ReplicaFault;
+import dev.novara.consensus.ClusterObserver.Report;
+import dev.novara.consensus.ClusterObserver.View;
+import dev.novara.consensus.codec.SequencerState;
+import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The states that a cluster on one host cannot easily be brought into. */
 class StatusEvaluatorTest {
@@ -110,10 +118,6 @@ class StatusEvaluatorTest {
     assertThat(status.problems()).anyMatch(problem -> problem.contains("only 2 of 5 synced"));
   }
 
-  private ClusterStatus evaluateStatus() {
-    return StatusEvaluator.evaluate(List.copyOf(processes.values()), results);
-  }
-
   private void putProcess(Role role, int index, ProcessState state, Map<String, Long> counters) {
     var member = new Member(role, index);
     processes.put(member, new ProcessObservation(member, "host", state, counters));
@@ -122,5 +126,95 @@ class StatusEvaluatorTest {
   private static StatusResult createResult(int index, ReplicaState state, int epoch, long step) {
     return new StatusResult(
         index, new ReplicaStatus(state, true, epoch, step, step, step, 1, 1, 0, 0), "");
+  }
+
+  @Test
+  void threeFullDisksAreNamedFromAnotherHost() {
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+    var faults =
+        Map.of(0, ReplicaFault.DISK_FULL, 2, ReplicaFault.DISK_FULL, 3, ReplicaFault.DISK_FULL);
+
+    ClusterStatus status =
+        evaluateStatus(
+            new View(5, faults, Map.of(0, createReport(SequencerState.ACTIVE, Stall.NONE, 1, 2))));
+
+    assertThat(status.health()).isEqualTo(Health.UNAVAILABLE);
+    assertThat(status.problems().getFirst())
+        .isEqualTo(
+            "no quorum: 2 replicas can vote, and 3 are needed; the disk is full on replica0, replica2, replica3");
+    assertThat(status.replicas())
+        .extracting(ClusterStatus.Replica::state)
+        .containsExactly("disk-full", "synced", "disk-full", "disk-full", "synced");
+  }
+
+  @Test
+  void remoteSequencersAreShownAsTheReplicasHearThem() {
+    IntStream.range(0, 4)
+        .forEach(index -> putProcess(Role.SEQUENCER, index, ProcessState.REMOTE, Map.of()));
+    var reports =
+        Map.of(
+            0,
+            createReport(SequencerState.READY, Stall.NONE, 1, 5),
+            1,
+            createReport(SequencerState.LAGGING, Stall.NONE, 1, 5),
+            2,
+            createReport(SequencerState.ACTIVE, Stall.NONE, 1, 5));
+
+    ClusterStatus status = evaluateStatus(new View(5, Map.of(), reports));
+
+    assertThat(status.sequencers())
+        .extracting(ClusterStatus.Responder::state)
+        .containsExactly("standby", "lagging", "active", "unreachable");
+    assertThat(status.health()).isEqualTo(Health.DEGRADED);
+    assertThat(status.unfinalizedSteps()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FINALITY, no step has become final",
+    "CUTOFF, the cutoff",
+    "REQUESTS, every request"
+  })
+  void aVenueThatAppliesNothingIsUnavailable(Stall stall, String expectedCause) {
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+
+    ClusterStatus status =
+        evaluateStatus(
+            new View(5, Map.of(), Map.of(0, createReport(SequencerState.ACTIVE, stall, 1, 5))));
+
+    assertThat(status.health()).isEqualTo(Health.UNAVAILABLE);
+    assertThat(status.problems()).singleElement().asString().contains(expectedCause);
+  }
+
+  @Test
+  void aLeaderAwayFromAllClientsIsUnavailable() {
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+    var standby = new Member(Role.SEQUENCER, 1);
+    processes.put(
+        standby,
+        new ProcessObservation(standby, "other", ProcessState.LAGGING, Map.of("client_lanes", 3L)));
+
+    ClusterStatus status =
+        evaluateStatus(
+            new View(
+                5, Map.of(), Map.of(0, createReport(SequencerState.ACTIVE, Stall.NONE, 0, 5))));
+
+    assertThat(status.health()).isEqualTo(Health.UNAVAILABLE);
+    assertThat(status.problems().getFirst())
+        .startsWith("the clients are on the lanes of sequencer1");
+  }
+
+  private ClusterStatus evaluateStatus() {
+    return StatusEvaluator.evaluate(List.copyOf(processes.values()), results);
+  }
+
+  private ClusterStatus evaluateStatus(View view) {
+    processes.replaceAll((_, process) -> RelayedObservations.complete(process, view));
+    return evaluateStatus();
+  }
+
+  private static Report createReport(
+      SequencerState state, Stall stall, int clientCount, int syncedCount) {
+    return new Report(state, stall, 7, 1_000, 1_004, 1_000, clientCount, syncedCount);
   }
 }

@@ -5,6 +5,7 @@ import dev.novara.consensus.EventLog;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.ProposerEndpoint;
 import dev.novara.consensus.VoterEndpoint;
+import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Principal;
@@ -67,6 +68,7 @@ class MemoryCluster {
     var network = new MemoryNetwork(Principal.ofSequencer(index), listeners, this::isLinkUp);
     var endpoint =
         new ProposerEndpoint(settings, index, () -> nowNanos, network, pipeline, eventLog);
+    endpoint.getProposer().getOwnReport().setLanes(1, Stall.NONE);
     var sequencer = new Sequencer(network, pipeline, endpoint);
     sequencers.put(index, sequencer);
     return sequencer;

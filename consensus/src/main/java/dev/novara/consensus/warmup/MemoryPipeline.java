@@ -17,6 +17,7 @@ class MemoryPipeline implements StepPipeline {
   private final BlockEncoder encoder = new BlockEncoder(1);
   private final Queue<BlockHeader> sealedBlocks = new ArrayDeque<>();
   private boolean isStarted;
+  private long appliedStep;
 
   /** Commits one step, unless the pipeline is stopped. */
   void addStep() {
@@ -30,16 +31,19 @@ class MemoryPipeline implements StepPipeline {
       var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(1)]);
       encoder.encodeSteps(steps, 0, stepCount, buffer, 0);
       sealedBlocks.add(new BlockHeader().wrap(buffer, 0));
+      appliedStep += stepCount;
     }
   }
 
   @Override
   public boolean offerBlock(BlockHeader block) {
+    appliedStep = block.getLastStep();
     return true;
   }
 
   @Override
   public boolean offerSnapshot(BookSnapshot snapshot) {
+    appliedStep = snapshot.position().lastStep();
     return true;
   }
 
@@ -72,6 +76,11 @@ class MemoryPipeline implements StepPipeline {
   @Override
   public boolean isRunning() {
     return isStarted || !sealedBlocks.isEmpty();
+  }
+
+  @Override
+  public long getAppliedStep() {
+    return appliedStep;
   }
 
   @Override

@@ -1,20 +1,26 @@
 package dev.novara.protocol.lane;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.runtime.MappedFile;
+import dev.novara.protocol.runtime.ResourceStack;
+import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * The files of a lane directory that carry events and finality. They outlive the sequencers.
  *
  * <pre>
  * finality       offset 0    magic, version, laneCount, seatCount, ringCapacity, epochCapacity
- *                offset 128  one {@link FinalityRecord} per seat
+ *                offset 128  one {@link FinalityRecord} per seat, then the {@link EpochExtents}
  * lane-N.events  offset 0    lane N's {@link SessionRecord}
  *                offset 640  one {@link EventRing} per seat
  * </pre>
@@ -36,6 +42,7 @@ public final class EventFiles implements AutoCloseable {
   private final SharedMemory memory;
   private final EventSettings settings;
   private final long finalityAddress;
+  private final EpochExtents extents;
   private final long[] laneAddresses;
   private final Runnable unmapAction;
 
@@ -43,8 +50,10 @@ public final class EventFiles implements AutoCloseable {
       SharedMemory memory,
       EventSettings settings,
       long finalityAddress,
+      EpochExtents extents,
       long[] laneAddresses,
       Runnable unmapAction) {
+    this.extents = extents;
     this.memory = memory;
     this.settings = settings;
     this.finalityAddress = finalityAddress;
@@ -86,12 +95,16 @@ public final class EventFiles implements AutoCloseable {
     for (int lane = 0; lane < laneAddresses.length; lane++) {
       laneAddresses[lane] = arena.allocate(getLaneFileBytes(settings), HEADER_BYTES).address();
     }
-    return new EventFiles(SharedMemory.DIRECT, settings, finalityAddress, laneAddresses, () -> {});
+    var extents =
+        new EpochExtents(
+            (_, _) -> arena.allocate(getExtentBytes(settings), HEADER_BYTES).address());
+    return new EventFiles(
+        SharedMemory.DIRECT, settings, finalityAddress, extents, laneAddresses, () -> {});
   }
 
   /** Returns a view that accesses the same memory through {@code memory}, and does not own it. */
   public EventFiles withMemory(SharedMemory memory) {
-    return new EventFiles(memory, settings, finalityAddress, laneAddresses, () -> {});
+    return new EventFiles(memory, settings, finalityAddress, extents, laneAddresses, () -> {});
   }
 
   public EventSettings getSettings() {
@@ -100,7 +113,7 @@ public final class EventFiles implements AutoCloseable {
 
   public FinalityRecord getFinalityRecord(int seat) {
     long offset = HEADER_BYTES + seat * FinalityRecord.getSizeBytes(settings.epochCapacity());
-    return new FinalityRecord(memory, finalityAddress + offset, settings.epochCapacity());
+    return new FinalityRecord(memory, finalityAddress + offset, settings, seat, extents);
   }
 
   public EventRing getRing(int lane, int seat) {
@@ -134,26 +147,51 @@ public final class EventFiles implements AutoCloseable {
 
   private static EventFiles openLanes(
       Path directory, int fromLane, int toLane, boolean isPublisher) {
-    List<MappedFile> files = new ArrayList<>();
-    Runnable unmapAction = () -> files.forEach(MappedFile::close);
+    var resources = new ResourceStack();
+    Runnable unmapAction = resources::close;
     try {
       Path path = getFinalityPath(directory);
-      MappedFile finalityFile = MappedFile.open(path, isPublisher);
-      files.add(finalityFile);
+      MappedFile finalityFile = resources.add(MappedFile.open(path, isPublisher));
       EventSettings settings = readHeader(path, finalityFile);
-      checkSize(path, finalityFile, getFinalityFileBytes(settings));
+      if (finalityFile.getSizeBytes() < getFinalityFileBytes(settings)) {
+        checkSize(path, finalityFile, getFinalityFileBytes(settings));
+      }
+      EpochExtents extents =
+          EpochExtents.createInFile(
+              resources.add(openChannel(path, isPublisher)),
+              isPublisher ? MapMode.READ_WRITE : MapMode.READ_ONLY,
+              resources.add(Arena.ofShared()),
+              getFinalityFileBytes(settings),
+              getExtentBytes(settings));
       long[] addresses = new long[settings.laneCount()];
       for (int lane = fromLane; lane < Math.min(toLane, addresses.length); lane++) {
-        files.add(MappedFile.open(getLanePath(directory, lane), true));
-        checkSize(getLanePath(directory, lane), files.getLast(), getLaneFileBytes(settings));
-        addresses[lane] = files.getLast().getAddress();
+        MappedFile file = resources.add(MappedFile.open(getLanePath(directory, lane), true));
+        checkSize(getLanePath(directory, lane), file, getLaneFileBytes(settings));
+        addresses[lane] = file.getAddress();
       }
       return new EventFiles(
-          SharedMemory.DIRECT, settings, finalityFile.getAddress(), addresses, unmapAction);
+          SharedMemory.DIRECT,
+          settings,
+          finalityFile.getAddress(),
+          extents,
+          addresses,
+          unmapAction);
     } catch (RuntimeException exception) {
       unmapAction.run();
       throw exception;
     }
+  }
+
+  private static FileChannel openChannel(Path path, boolean isWritable) {
+    try {
+      return isWritable ? FileChannel.open(path, READ, WRITE) : FileChannel.open(path, READ);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot open " + path, exception);
+    }
+  }
+
+  private static int getExtentBytes(EventSettings settings) {
+    return settings.epochCapacity() * FinalityRecord.EPOCH_BYTES;
   }
 
   private static void writeHeader(long address, EventSettings settings) {

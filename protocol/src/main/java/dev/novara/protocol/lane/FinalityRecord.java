@@ -16,8 +16,11 @@ import dev.novara.protocol.EpochHistory;
  * offset 128  heartbeat: the writer's clock in ns, or 0 before its first start
  * offset 136  the last heartbeat at which the record held the running venue's position, or 0
  * offset 192  the last step that the seat applied as a standby
+ * offset 200  a count that grows while the round thread runs
  * offset 256  per epoch: its {@link #packEpoch} word, its first step
  * </pre>
+ *
+ * <p>Each further {@code epochCapacity} epochs are in an extent. The seats own the extents in turn.
  */
 public final class FinalityRecord {
   private static final int FINAL_STEP_OFFSET = 0;
@@ -26,17 +29,25 @@ public final class FinalityRecord {
   private static final int HEARTBEAT_OFFSET = 128;
   private static final int CURRENT_OFFSET = 136;
   private static final int APPLIED_STEP_OFFSET = 192;
+  private static final int ROUND_CYCLES_OFFSET = 200;
   private static final int EPOCHS_OFFSET = 256;
-  private static final int EPOCH_BYTES = 16;
+  static final int EPOCH_BYTES = 16;
 
   private final SharedMemory memory;
   private final long address;
   private final int epochCapacity;
+  private final int seat;
+  private final int seatCount;
+  private final EpochExtents extents;
 
-  FinalityRecord(SharedMemory memory, long address, int epochCapacity) {
+  FinalityRecord(
+      SharedMemory memory, long address, EventSettings settings, int seat, EpochExtents extents) {
     this.memory = memory;
     this.address = address;
-    this.epochCapacity = epochCapacity;
+    this.seat = seat;
+    this.extents = extents;
+    epochCapacity = settings.epochCapacity();
+    seatCount = settings.seatCount();
   }
 
   static long getSizeBytes(int epochCapacity) {
@@ -48,17 +59,13 @@ public final class FinalityRecord {
     return (long) entry.id() << 32 | entry.epoch();
   }
 
-  public int getEpochCapacity() {
-    return epochCapacity;
-  }
-
   /** Returns the final step. Call it before {@link #getEpochCount}. */
   public long getFinalStep() {
     return memory.getLongAcquire(address + FINAL_STEP_OFFSET);
   }
 
   public int getEpochCount() {
-    return Math.min((int) memory.getLongAcquire(address + EPOCH_COUNT_OFFSET), epochCapacity);
+    return (int) memory.getLongAcquire(address + EPOCH_COUNT_OFFSET);
   }
 
   public int getEpoch(int index) {
@@ -66,11 +73,11 @@ public final class FinalityRecord {
   }
 
   public long getEpochWord(int index) {
-    return memory.getLong(getEpochAddress(index));
+    return memory.getLong(getEpochAddress(index, false));
   }
 
   public long getFirstStep(int index) {
-    return memory.getLong(getEpochAddress(index) + Long.BYTES);
+    return memory.getLong(getEpochAddress(index, false) + Long.BYTES);
   }
 
   public long getClusterId() {
@@ -92,8 +99,9 @@ public final class FinalityRecord {
 
   /** Appends an epoch whose start is final. {@code index} is the current epoch count. */
   public void appendEpoch(int index, long epochWord, long firstStep) {
-    memory.putLong(getEpochAddress(index), epochWord);
-    memory.putLong(getEpochAddress(index) + Long.BYTES, firstStep);
+    long epochAddress = getEpochAddress(index, index % epochCapacity == 0);
+    memory.putLong(epochAddress, epochWord);
+    memory.putLong(epochAddress + Long.BYTES, firstStep);
     memory.putLongRelease(address + EPOCH_COUNT_OFFSET, index + 1L);
   }
 
@@ -118,7 +126,19 @@ public final class FinalityRecord {
     memory.putLongRelease(address + APPLIED_STEP_OFFSET, step);
   }
 
-  private long getEpochAddress(int index) {
-    return address + EPOCHS_OFFSET + (long) index * EPOCH_BYTES;
+  public long getRoundCycleCount() {
+    return memory.getLongAcquire(address + ROUND_CYCLES_OFFSET);
+  }
+
+  public void publishRoundCycleCount(long count) {
+    memory.putLongRelease(address + ROUND_CYCLES_OFFSET, count);
+  }
+
+  private long getEpochAddress(int index, boolean isNewExtent) {
+    long baseAddress =
+        index < epochCapacity
+            ? address + EPOCHS_OFFSET
+            : extents.getAddress((index / epochCapacity - 1) * seatCount + seat, isNewExtent);
+    return baseAddress + (long) (index % epochCapacity) * EPOCH_BYTES;
   }
 }

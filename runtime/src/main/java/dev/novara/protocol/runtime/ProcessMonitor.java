@@ -45,6 +45,12 @@ public final class ProcessMonitor implements AutoCloseable {
     return state == 'Z' || state == DEAD_STATE || (parseField(FLAGS_INDEX) & EXITING_FLAG) != 0;
   }
 
+  /** Returns whether a signal or a debugger has stopped the process. */
+  public boolean isStopped() {
+    char state = readState();
+    return state == 'T' || state == 't';
+  }
+
   /** Returns empty if {@link #hasExited}. */
   Optional<ProcessStat> readStat() {
     return hasExited()

@@ -90,10 +90,7 @@ public final class FinalityPublisher {
     if (entry.firstStep() <= finalStep) {
       throw createConflict("step " + finalStep + " in an earlier epoch", entry);
     }
-    if (epochCount == record.getEpochCapacity()) {
-      throw new NovaraException(
-          "the finality record is full: the log has more than " + epochCount + " epochs");
-    }
+
     record.appendEpoch(epochCount++, FinalityRecord.packEpoch(entry), entry.firstStep());
   }
 

@@ -88,7 +88,7 @@ public final class PipelineQueues implements StepPipeline {
     bookRing = new OneToOneRingBuffer(new UnsafeBuffer(ByteBuffer.allocateDirect(ringBytes)));
     sealedRing = new OneToOneRingBuffer(new UnsafeBuffer(ByteBuffer.allocateDirect(ringBytes)));
     stallNanos = settings.electionTimeoutNanos() / 2;
-    advanceNanos = nowNanos;
+    advanceNanos = nowNanos - stallNanos - 1;
   }
 
   long getWord(Word word) {
@@ -176,6 +176,11 @@ public final class PipelineQueues implements StepPipeline {
   @Override
   public boolean isRunning() {
     return runningEpoch != 0;
+  }
+
+  @Override
+  public long getAppliedStep() {
+    return getWord(Word.APPLIED_STEP);
   }
 
   /** Reads the threads' cycle counts. Each call costs both threads a cache miss. */

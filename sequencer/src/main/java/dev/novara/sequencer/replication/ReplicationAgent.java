@@ -5,12 +5,16 @@ import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.ProposerEndpoint;
 import dev.novara.consensus.SequencerLog;
+import dev.novara.consensus.SequencerReport;
+import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.publish.DisconnectMonitor;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.AdmissionGate;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
@@ -34,6 +38,8 @@ public final class ReplicationAgent implements Agent {
   private final FinalityPublisher finalityPublisher;
   private final DisconnectMonitor disconnectMonitor;
   private final SequencerCounters counters;
+  private final LaneMonitor laneMonitor;
+  private final StandbyLagLimit[] lagLimits;
 
   private volatile boolean isHandoverRequested;
   private volatile boolean isRetirementRequested;
@@ -43,6 +49,11 @@ public final class ReplicationAgent implements Agent {
   private int servedEpoch;
 
   private FailureDetector failureDetector = FailureDetector.DISABLED;
+  private IntUnaryOperator clientCountFilter = IntUnaryOperator.identity();
+
+  /** The epoch whose sequencer the detector reports as failed, or 0. */
+  private int failedEpoch;
+
   private long finalBlockIndex;
   private long nextGateNanos;
   private long nextSampleNanos;
@@ -56,7 +67,9 @@ public final class ReplicationAgent implements Agent {
       AdmissionGate gate,
       FinalityPublisher finalityPublisher,
       DisconnectMonitor disconnectMonitor,
+      LaneMonitor laneMonitor,
       Counters counters) {
+    this.laneMonitor = laneMonitor;
     this.settings = settings;
     this.clock = clock;
     this.network = network;
@@ -71,12 +84,21 @@ public final class ReplicationAgent implements Agent {
     admission =
         new FinalityAdmission(
             settings.finalityBoundNanos(), settings.sealNanos(), settings.getMaxUnfinalizedSteps());
+    lagLimits = new StandbyLagLimit[settings.sequencerCount()];
+    Arrays.setAll(
+        lagLimits,
+        _ -> new StandbyLagLimit(settings.getMaxStandbyLagSteps(), settings.finalityBoundNanos()));
     nextSampleNanos = clock.nanoTime();
   }
 
   /** Call it before the agent runs. */
   public void setFailureDetector(FailureDetector detector) {
     failureDetector = detector;
+  }
+
+  /** Replaces the count of clients that this sequencer reports. Call it before the agent runs. */
+  public void setClientCountFilter(IntUnaryOperator filter) {
+    clientCountFilter = filter;
   }
 
   /** Starts a planned handover if this sequencer is active. Any thread may call it. */
@@ -102,6 +124,7 @@ public final class ReplicationAgent implements Agent {
     if (isSampleDue) {
       nextSampleNanos = nowNanos + settings.getHeartbeatIntervalNanos();
       queues.sampleCycleCounts(nowNanos);
+      observeLanes(nowNanos);
     }
     applyRequests();
     detectFailure(nowNanos);
@@ -122,6 +145,15 @@ public final class ReplicationAgent implements Agent {
     return workCount;
   }
 
+  private void observeLanes(long nowNanos) {
+    Stall stall =
+        laneMonitor.findStall(
+            proposer.isServing(), log.getTail().getLastStep(), log.getFinalStep(), nowNanos);
+    proposer
+        .getOwnReport()
+        .setLanes(clientCountFilter.applyAsInt(laneMonitor.countClients(nowNanos)), stall);
+  }
+
   private void applyRequests() {
     if (isHandoverRequested) {
       isHandoverRequested = false;
@@ -135,11 +167,16 @@ public final class ReplicationAgent implements Agent {
 
   private void detectFailure(long nowNanos) {
     int epoch = proposer.getHighestEpoch();
-    if (proposer.getRole() == Proposer.Role.STANDBY
-        && epoch > 0
-        && failureDetector.hasFailed(epoch, nowNanos)) {
+    boolean hasFailed =
+        proposer.getRole() == Proposer.Role.STANDBY
+            && epoch > 0
+            && failureDetector.hasFailed(epoch, nowNanos);
+    if (hasFailed && failedEpoch != epoch) {
       proposer.onSequencerFailed(epoch);
+    } else if (!hasFailed && failedEpoch == epoch) {
+      proposer.onSequencerResumed(epoch);
     }
+    failedEpoch = hasFailed ? epoch : 0;
   }
 
   private void moveGate(long nowNanos) {
@@ -164,8 +201,30 @@ public final class ReplicationAgent implements Agent {
           blocks.contains(finalBlockIndex + 1)
               ? nowNanos - blocks.getAppendNanos(finalBlockIndex + 1)
               : 0;
-      gate.setStepLimit(admission.computeStepLimit(nowNanos, tailAgeNanos));
+      gate.setStepLimit(
+          Math.min(
+              admission.computeStepLimit(nowNanos, tailAgeNanos),
+              computeStandbyStepLimit(nowNanos)));
     }
+  }
+
+  private long computeStandbyStepLimit(long nowNanos) {
+    long stepLimit = Long.MAX_VALUE;
+    for (int index = 0; index < lagLimits.length; index++) {
+      SequencerReport report = proposer.getReports().getReport(index);
+      if (report.isPresent(nowNanos) && report.isStandby()) {
+        stepLimit =
+            Math.min(
+                stepLimit,
+                lagLimits[index].computeStepLimit(
+                    report.getAppliedStep(),
+                    log.getFinalStep(),
+                    log.getTail().getLastStep(),
+                    nowNanos));
+      }
+    }
+    counters.recordGateMove(stepLimit != Long.MAX_VALUE);
+    return stepLimit;
   }
 
   @Override

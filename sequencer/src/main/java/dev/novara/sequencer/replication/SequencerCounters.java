@@ -5,6 +5,8 @@ import dev.novara.consensus.Proposer;
 import dev.novara.consensus.ProposerEndpoint;
 import dev.novara.consensus.ReplicaSession;
 import dev.novara.consensus.SequencerLog;
+import dev.novara.consensus.SequencerReport;
+import dev.novara.consensus.codec.SequencerState;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
@@ -25,6 +27,10 @@ final class SequencerCounters {
   private final AtomicCounter syncedReplicas;
   private final AtomicCounter standbyLag;
   private final AtomicCounter elections;
+  private final AtomicCounter standbyLimited;
+  private final AtomicCounter standbyReady;
+  private final AtomicCounter clientLanes;
+  private final AtomicCounter stall;
   private final AtomicCounter admissionWindow;
   private final AtomicCounter lateSteps;
   private final AtomicCounter maxFinalityNanos;
@@ -41,6 +47,10 @@ final class SequencerCounters {
     tailBytes = counters.getCounter("unfinalized_bytes");
     syncedReplicas = counters.getCounter("synced_replicas");
     standbyLag = counters.getCounter("standby_lag_steps");
+    standbyLimited = counters.getCounter("standby_limited_total");
+    standbyReady = counters.getCounter("standby_ready");
+    clientLanes = counters.getCounter("client_lanes");
+    stall = counters.getCounter("stall");
     elections = counters.getCounter("elections_total");
     admissionWindow = counters.getCounter("admission_window_steps");
     lateSteps = counters.getCounter("late_finality_total");
@@ -63,6 +73,12 @@ final class SequencerCounters {
     }
   }
 
+  void recordGateMove(boolean isLimitedByStandby) {
+    if (isLimitedByStandby) {
+      standbyLimited.incrementRelease();
+    }
+  }
+
   void publishState(
       ProposerEndpoint endpoint,
       boolean isActive,
@@ -80,6 +96,10 @@ final class SequencerCounters {
     tailBytes.setRelease(log.getTail().getBlocks().getBytesAfter(log.getFinalBlockIndex()));
     syncedReplicas.setRelease(proposer.getSyncedReplicaCount());
     standbyLag.setRelease(isActive ? 0 : Math.max(0, log.getFinalStep() - appliedStep));
+    SequencerReport report = proposer.getOwnReport();
+    standbyReady.setRelease(report.getState() == SequencerState.READY ? 1 : 0);
+    clientLanes.setRelease(report.getClientCount());
+    stall.setRelease(report.getStall().value());
     elections.setRelease(proposer.getElectionCount());
     admissionWindow.setRelease(isActive ? windowSteps : 0);
     for (int index = 0; index < replicaStates.length; index++) {

@@ -9,8 +9,12 @@ import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.FinalityRecord;
 import dev.novara.protocol.lane.SharedMemory;
 import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class FinalityPublisherTest {
   private static final EpochHistory FIRST_EPOCH = EpochHistory.EMPTY.withEpoch(1, 1, 1);
@@ -78,15 +82,31 @@ final class FinalityPublisherTest {
   }
 
   @Test
-  void refusesMoreEpochsThanTheRecordHolds() {
-    var publisher = new FinalityPublisher(files, 0);
-    EpochHistory history = EpochHistory.EMPTY;
-    for (int epoch = 1; epoch <= 8; epoch++) {
-      history = history.withEpoch(epoch, 1, epoch);
-      publisher.publish(0, history);
+  void theFinalityFileGrowsWithTheEpochs(@TempDir Path directory) {
+    EventFiles.create(directory, new EventSettings(1, 2, 8, 8));
+    try (EventFiles writer = EventFiles.open(directory);
+        EventFiles earlyReader = EventFiles.openLane(directory, 0)) {
+      EpochHistory history = EpochHistory.EMPTY;
+      for (int epoch = 1; epoch <= 100; epoch++) {
+        history = history.withEpoch(epoch, 10L * epoch, epoch);
+        // Each publisher stands for a restarted process, and seat 1 lags.
+        new FinalityPublisher(writer, 0).publish(10L * epoch, history);
+        new FinalityPublisher(writer, 1).publish(0, history.getPrefix(epoch / 2));
+      }
+
+      try (EventFiles lateReader = EventFiles.openLane(directory, 0)) {
+        for (EventFiles reader : List.of(earlyReader, lateReader)) {
+          for (int seat = 0; seat < 2; seat++) {
+            FinalityRecord seatRecord = reader.getFinalityRecord(seat);
+            assertThat(
+                    LongStream.range(0, seatRecord.getEpochCount())
+                        .map(index -> seatRecord.getFirstStep((int) index) / 10))
+                .containsExactlyElementsOf(
+                    LongStream.rangeClosed(1, 100 / (seat + 1)).boxed().toList());
+          }
+        }
+      }
     }
-    EpochHistory tooLong = history.withEpoch(9, 1, 9);
-    assertThatThrownBy(() -> publisher.publish(0, tooLong)).hasMessageContaining("than 8 epochs");
   }
 
   private void assertRecordIsPrefixOfHistory() {

@@ -1,0 +1,53 @@
+package dev.novara.cli.status;
+
+import dev.novara.cli.config.Role;
+import dev.novara.consensus.ClusterObserver.ReplicaFault;
+import dev.novara.consensus.ClusterObserver.Report;
+import dev.novara.consensus.ClusterObserver.View;
+import dev.novara.consensus.codec.SequencerState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Adds what the replicas know of a process to what this host can see. */
+final class RelayedObservations {
+  private RelayedObservations() {}
+
+  static ProcessObservation complete(ProcessObservation process, View view) {
+    Map<String, Long> counters = new LinkedHashMap<>(process.counters());
+    ProcessState state = process.state();
+    int index = process.member().index();
+    if (process.member().role() == Role.REPLICA && view.faults().containsKey(index)) {
+      counters.put(
+          view.faults().get(index) == ReplicaFault.DISK_FULL
+              ? CounterNames.DISK_FULL
+              : CounterNames.CONFLICTING_LOG,
+          1L);
+    } else if (process.member().role() == Role.SEQUENCER
+        && state == ProcessState.REMOTE
+        && view.answerCount() > 0) {
+      Report report = view.reports().get(index);
+      if (report == null) {
+        state = ProcessState.UNREACHABLE;
+      } else {
+        state =
+            report.state() == SequencerState.LAGGING ? ProcessState.LAGGING : ProcessState.RUNNING;
+        addCounters(report, counters);
+      }
+    }
+    return new ProcessObservation(process.member(), process.host(), state, counters);
+  }
+
+  private static void addCounters(Report report, Map<String, Long> counters) {
+    boolean isActive = report.state() == SequencerState.ACTIVE;
+    counters.put(CounterNames.ACTIVE, isActive ? 1L : 0L);
+    counters.put(CounterNames.EPOCH, (long) report.epoch());
+    counters.put(CounterNames.LAST_STEP, report.lastStep());
+    counters.put(CounterNames.FINAL_STEP, report.finalStep());
+    counters.put(CounterNames.SYNCED_REPLICAS, (long) report.syncedCount());
+    counters.put(
+        CounterNames.STANDBY_LAG,
+        isActive ? 0 : Math.max(0, report.finalStep() - report.appliedStep()));
+    counters.put(CounterNames.CLIENT_LANES, (long) report.clientCount());
+    counters.put(CounterNames.STALL, (long) report.stall().value());
+  }
+}

@@ -1,0 +1,55 @@
+package dev.novara.consensus;
+
+import dev.novara.consensus.codec.SequencerState;
+
+/** Decides when the active sequencer hands over to a standby that has more clients or priority. */
+final class LeaderPlacement {
+  /** Handovers in a row wait up to this many times as long, so that a faulty host causes few. */
+  private static final int MAX_DELAY_FACTOR = 64;
+
+  private final long settleNanos;
+  private final SequencerReport own;
+  private final SequencerReports reports;
+  private long delayNanos;
+  private long handoverNanos;
+  private long preferredNanos;
+
+  LeaderPlacement(
+      ConsensusSettings settings, SequencerReport own, SequencerReports reports, long nowNanos) {
+    settleNanos = settings.getSettleNanos();
+    this.own = own;
+    this.reports = reports;
+    delayNanos = settleNanos;
+    handoverNanos = nowNanos;
+    preferredNanos = nowNanos;
+  }
+
+  /** Call it on every duty cycle. It returns true once for each handover. */
+  boolean isHandoverDue(boolean isServing, long nowNanos) {
+    if (nowNanos - handoverNanos > 2 * MAX_DELAY_FACTOR * settleNanos) {
+      delayNanos = settleNanos;
+    }
+    if (!isServing || !hasPreferredStandby(nowNanos)) {
+      preferredNanos = nowNanos;
+    }
+    if (nowNanos - preferredNanos < delayNanos) {
+      return false;
+    }
+    handoverNanos = nowNanos;
+    preferredNanos = nowNanos;
+    delayNanos = Math.min(2 * delayNanos, MAX_DELAY_FACTOR * settleNanos);
+    return true;
+  }
+
+  private boolean hasPreferredStandby(long nowNanos) {
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport other = reports.getReport(index);
+      if (other.isPresent(nowNanos)
+          && other.getState() == SequencerState.READY
+          && other.comparePreference(own) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.novara.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.protocol.lane.EventFiles;
+import dev.novara.protocol.lane.EventSettings;
+import dev.novara.protocol.lane.FinalityRecord;
+import java.lang.foreign.Arena;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class SiblingWatchTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  @AutoClose private final Arena arena = Arena.ofShared();
+  private final FinalityRecord record =
+      EventFiles.allocate(arena, new EventSettings(1, 1, 8, 8)).getFinalityRecord(0);
+  private boolean hasExited;
+  private boolean isStopped;
+  private long nowNanos = 1L << 50;
+  private final SiblingWatch watch =
+      new SiblingWatch(record, () -> hasExited, () -> isStopped, 50 * MILLISECOND, nowNanos);
+
+  @Test
+  void anExitIsSeenWithinAMillisecond() {
+    assertThat(runMillis(5, this::publishHeartbeat)).isFalse();
+    hasExited = true;
+    assertThat(runMillis(1, () -> {})).isTrue();
+  }
+
+  @Test
+  void aStoppedProcessIsDownUntilItResumes() {
+    runMillis(5, this::publishHeartbeat);
+    isStopped = true;
+    assertThat(runMillis(9, () -> {})).isFalse();
+    assertThat(runMillis(3, () -> {})).isTrue();
+    assertThat(runMillis(2, this::publishHeartbeat)).isFalse();
+  }
+
+  @Test
+  void aFrozenProcessIsDownAfterTwentyMilliseconds() {
+    runMillis(5, this::publishHeartbeat);
+    assertThat(runMillis(19, () -> {})).isFalse();
+    assertThat(runMillis(3, () -> {})).isTrue();
+  }
+
+  @Test
+  void oneDelayedThreadIsNoFailure() {
+    runMillis(5, this::publishHeartbeat);
+    assertThat(runMillis(100, () -> record.publishRoundCycleCount(nowNanos))).isFalse();
+  }
+
+  @Test
+  void aFreezeOfTheWholeHostIsNoFailure() {
+    runMillis(5, this::publishHeartbeat);
+    runMillis(1, () -> {});
+    nowNanos += 63L * 3_600_000 * MILLISECOND;
+    assertThat(runMillis(10, () -> {})).isFalse();
+  }
+
+  private void publishHeartbeat() {
+    record.publishHeartbeat(nowNanos, true);
+  }
+
+  private boolean runMillis(int duration, Runnable sibling) {
+    boolean isDown = false;
+    for (int count = 0; count < 10 * duration; count++) {
+      nowNanos += MILLISECOND / 10;
+      sibling.run();
+      isDown = watch.isDown(nowNanos);
+    }
+    return isDown;
+  }
+}
