@@ -2,6 +2,10 @@
 
 minimum_jdk_version=25
 
+# The JVM takes the encoding of paths and output, and the form of numbers, from the locale. A replica
+# also recognizes a full disk by the untranslated text of the error.
+export LC_ALL=C.UTF-8 LANGUAGE=C
+
 # Succeeds if the directory $1 holds a Java installation of at least minimum_jdk_version, with the
 # executable $2.
 is_supported_jdk() {

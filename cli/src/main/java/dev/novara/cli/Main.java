@@ -1,10 +1,12 @@
 package dev.novara.cli;
 
+import dev.novara.cli.config.UserPaths;
 import dev.novara.cli.replay.ReplayCommand;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -97,10 +99,19 @@ public final class Main {
     var commandLine = new CommandLine(new Main());
     commands.forEach(commandLine::addSubcommand);
     return commandLine
+        .registerConverter(Path.class, Main::parsePath)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::reportInvalidArguments)
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static Path parsePath(String text) {
+    try {
+      return UserPaths.parsePath("the path", text);
+    } catch (NovaraException exception) {
+      throw new CommandLine.TypeConversionException(exception.getMessage());
+    }
   }
 
   private static int reportInvalidArguments(ParameterException exception, String[] arguments) {

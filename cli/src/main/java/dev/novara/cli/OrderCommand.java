@@ -108,7 +108,7 @@ final class OrderCommand implements Callable<Integer> {
       long id =
           clientOrderId != null
               ? clientOrderId
-              : queryLastOrderId(config, timeout, client.getFinalStep()) + 1;
+              : queryNextOrderId(config, timeout, client.getFinalStep());
       return watcher.sendRequest(client, createRequest(id)) ? 0 : 1;
     } finally {
       IoUtil.delete(stateDirectory.toFile(), true);
@@ -153,10 +153,16 @@ final class OrderCommand implements Callable<Integer> {
     return value;
   }
 
-  private long queryLastOrderId(ClusterConfig config, Duration timeout, long minStep) {
+  private long queryNextOrderId(ClusterConfig config, Duration timeout, long minStep) {
     Principal lane = Principal.ofLane(config.venue().getLane(firm));
     try (FeedQueries queries = FeedAccess.load(config, lane, timeout).openQueries()) {
-      return queries.getOpenOrders(firm, Long.MAX_VALUE, minStep).lastOrderId();
+      long lastOrderId = queries.getOpenOrders(firm, Long.MAX_VALUE, minStep).lastOrderId();
+      if (lastOrderId == Long.MAX_VALUE) {
+        throw new NovaraException(
+            "firm %d has used the maximum client order id %d; an operator must run 'novara firm reset-ids --firm %d'"
+                .formatted(firm, lastOrderId, firm));
+      }
+      return lastOrderId + 1;
     }
   }
 

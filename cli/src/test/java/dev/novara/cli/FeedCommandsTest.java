@@ -51,6 +51,13 @@ class FeedCommandsTest {
       assertThat(runCommand("orders", "--firm=1", "--lane=1").assertSuccess())
           .contains("last applied id 1")
           .containsPattern("1 buy +101 +2");
+      runCommand("order", "--side=buy", "--price=1", "--quantity=1", "--id=" + Long.MAX_VALUE)
+          .assertSuccess();
+      assertThat(runCommand("orders", "--firm=0", "--json").assertSuccess())
+          .contains(
+              "\"last_applied_id\":\"9223372036854775807\"",
+              "\"client_order_id\":\"9223372036854775807\"");
+      runCommand("order", "--type=mass_cancel").assertUserError("maximum client order id");
       runCommand("certificate", "--step=2", "--lane=1", "--output", certificate).assertSuccess();
       assertThat(runCommand("prune").assertSuccess()).contains("replica4: archived segments: 0");
       Files.copy(

@@ -100,6 +100,14 @@ class LauncherScriptTest {
     assertThat(directory.resolve("builds.txt")).doesNotExist();
   }
 
+  /** The JVM takes the encoding of paths from the locale. */
+  @Test
+  void runsJavaInAUtf8LocaleWhateverTheCallerHas() throws IOException {
+    writeFile(directory.resolve("jdk/bin/java"), "#!/bin/sh\nlocale charmap\n");
+
+    assertThat(runScript("status").assertSuccess()).isEqualTo("UTF-8\n");
+  }
+
   @Test
   void saysHowToGetAJdk() throws IOException {
     Path script = home.resolve("bin/find-jdk.sh");
@@ -114,6 +122,7 @@ class LauncherScriptTest {
     var builder =
         new ProcessBuilder(Stream.concat(Stream.of("./link"), Stream.of(arguments)).toList());
     builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
+    builder.environment().put("LC_ALL", "POSIX");
     builder.environment().put("NOVARA_JAVA_OPTS", "-Da=1  -Xlog:gc*");
     builder.environment().put("PATH", directory.resolve("tools") + ":" + System.getenv("PATH"));
     return CommandResult.runProcess(builder.directory(directory.toFile()));

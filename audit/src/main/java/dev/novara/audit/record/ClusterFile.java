@@ -1,27 +1,35 @@
 package dev.novara.audit.record;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseResult;
 
 /** The keys of docs/configuration.md that a client needs. They must be in lower case. */
 public record ClusterFile(Path path, ObjectNode root) {
   public static ClusterFile read(Path path) {
     try {
+      TomlParseResult table = Toml.parse(path);
+      if (table.hasErrors()) {
+        throw new NovaraException(path + " is not valid TOML: " + table.errors().getFirst());
+      }
       return new ClusterFile(
-          path.toAbsolutePath(), (ObjectNode) new TomlMapper().readTree(path.toFile()));
+          path.toAbsolutePath(), (ObjectNode) new ObjectMapper().readTree(table.toJson()));
     } catch (IOException exception) {
       throw new NovaraException("cannot read " + path + ": " + exception.getMessage());
     }
   }
 
   public void write() throws IOException {
-    new TomlMapper().writeValue(path.toFile(), root);
+    Files.writeString(path, Toml.toToml(new ObjectMapper().convertValue(root, Map.class)));
   }
 
   public Path resolvePath(JsonNode value) {

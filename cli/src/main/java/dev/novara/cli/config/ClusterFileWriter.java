@@ -96,7 +96,8 @@ public final class ClusterFileWriter {
         switch (value) {
           case Path path ->
               new TextNode(
-                  (path.startsWith(directory) ? directory.relativize(path) : path).toString());
+                  UserPaths.formatPath(
+                      path.startsWith(directory) ? directory.relativize(path) : path));
           case String string -> new TextNode(string);
           default -> value;
         };

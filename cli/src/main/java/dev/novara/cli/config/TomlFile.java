@@ -1,10 +1,6 @@
 package dev.novara.cli.config;
 
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
@@ -12,9 +8,10 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +20,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.tomlj.Toml;
+import org.tomlj.TomlArray;
+import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseResult;
+import org.tomlj.TomlPosition;
+import org.tomlj.TomlTable;
+import org.tomlj.TomlValue;
 
 /**
  * Reads a TOML file into a record. A component's key is its name in snake case, in any letter case,
@@ -37,44 +43,44 @@ public final class TomlFile {
   private static final String VERSION_KEY = "version";
   private static final int MAX_FILE_BYTES = 1 << 20;
 
-  private final Path directory;
+  /** Every integer of a smaller magnitude is exact in a double. */
+  private static final double MAX_EXACT_DOUBLE = 0x1p53;
 
-  private TomlFile(Path directory) {
+  /** In many locales, 100.000 is a hundred thousand. */
+  private static final Pattern GROUPED_NUMBER =
+      Pattern.compile("[+-]?[1-9][0-9]{0,2}\\.[0-9]{3}(?![0-9_eE])");
+
+  private final Path directory;
+  private final List<String> lines;
+
+  private TomlFile(Path directory, String text) {
     this.directory = directory;
+    lines = text.lines().toList();
   }
 
   /** Every error, including one from a record's constructor, names the file and the key. */
   public static <T extends Record> T read(Path file, Class<T> type) {
     try {
-      Map<String, JsonNode> entries = normalizeKeys(parseFile(file), "");
-      JsonNode version = entries.remove(VERSION_KEY);
-      if (version != null) {
-        checkType(version.isInt(), version, VERSION_KEY, "an integer");
-      }
-      if (version != null && version.intValue() != FORMAT_VERSION) {
-        throw new NovaraException(
-            "version " + version + " is not supported; this build reads version " + FORMAT_VERSION);
-      }
-      var reader = new TomlFile(file.toAbsolutePath().resolveSibling(""));
+      String text = readText(file);
+      var reader = new TomlFile(file.toAbsolutePath().resolveSibling(""), text);
+      Map<String, TomlValue> entries = normalizeKeys(parseText(text), "");
+      reader.checkVersion(entries.remove(VERSION_KEY));
       return type.cast(reader.createRecord(entries, type, ""));
     } catch (NovaraException exception) {
       throw new NovaraException(file + ": " + exception.getMessage(), exception);
     }
   }
 
-  private static JsonNode parseFile(Path file) {
+  private static String readText(Path file) {
     try (var input = Files.newInputStream(file)) {
       byte[] bytes = input.readNBytes(MAX_FILE_BYTES + 1);
       if (bytes.length > MAX_FILE_BYTES) {
         throw new NovaraException("the file exceeds the limit of " + MAX_FILE_BYTES + " bytes");
       }
-      String text = new String(bytes, StandardCharsets.UTF_8);
-      return new TomlMapper().readTree(text.replaceFirst("^\uFEFF", ""));
-    } catch (JacksonException exception) {
-      var location = exception.getLocation();
-      String line = location == null ? "" : "line " + location.getLineNr() + ": ";
-      throw new NovaraException(
-          line + "not valid TOML in UTF-8: " + exception.getOriginalMessage(), exception);
+      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return text.replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException exception) {
+      throw new NovaraException("the text is not UTF-8; save the file as UTF-8", exception);
     } catch (NoSuchFileException exception) {
       throw new NovaraException("no such file", exception);
     } catch (IOException exception) {
@@ -82,11 +88,21 @@ public final class TomlFile {
     }
   }
 
-  private static Map<String, JsonNode> normalizeKeys(JsonNode table, String prefix) {
-    Map<String, JsonNode> entries = new LinkedHashMap<>();
-    for (var entry : table.properties()) {
-      String key = entry.getKey().toLowerCase(Locale.ROOT);
-      if (entries.put(key, entry.getValue()) != null) {
+  private static TomlTable parseText(String text) {
+    TomlParseResult result = Toml.parse(text);
+    if (result.hasErrors()) {
+      TomlParseError error = result.errors().getFirst();
+      throw new NovaraException(
+          "line " + error.position().line() + ": not valid TOML: " + error.getMessage(), error);
+    }
+    return result;
+  }
+
+  private static Map<String, TomlValue> normalizeKeys(TomlTable table, String prefix) {
+    Map<String, TomlValue> entries = new LinkedHashMap<>();
+    for (String name : table.keySet()) {
+      String key = name.toLowerCase(Locale.ROOT);
+      if (entries.put(key, Objects.requireNonNull(table.entry(List.of(name))).value()) != null) {
         throw new NovaraException(
             "key " + prefix + key + " appears twice, in different letter case");
       }
@@ -94,7 +110,18 @@ public final class TomlFile {
     return entries;
   }
 
-  private Object createRecord(Map<String, JsonNode> entries, Class<?> type, String prefix) {
+  private void checkVersion(@Nullable TomlValue node) {
+    if (node != null) {
+      checkType(node.get() instanceof Long, node, VERSION_KEY, "an integer");
+      if (node.getLong() != FORMAT_VERSION) {
+        throw new NovaraException(
+            "version %d is not supported; this build reads version %d"
+                .formatted(node.getLong(), FORMAT_VERSION));
+      }
+    }
+  }
+
+  private Object createRecord(Map<String, TomlValue> entries, Class<?> type, String prefix) {
     RecordComponent[] components = type.getRecordComponents();
     List<String> keys =
         Arrays.stream(components)
@@ -109,7 +136,7 @@ public final class TomlFile {
     Object[] values = new Object[components.length];
     for (int index = 0; index < components.length; index++) {
       String key = keys.get(index);
-      JsonNode node = entries.get(key);
+      TomlValue node = entries.get(key);
       if (node != null) {
         values[index] = convertValue(node, components[index].getGenericType(), prefix + key);
       } else if (!components[index].getAnnotatedType().isAnnotationPresent(Nullable.class)) {
@@ -137,48 +164,62 @@ public final class TomlFile {
     }
   }
 
-  private Object convertValue(JsonNode node, Type genericType, String key) {
+  private Object convertValue(TomlValue node, Type genericType, String key) {
+    Object value = node.get();
     if (genericType instanceof ParameterizedType listType) {
-      checkType(node.isArray(), node, key, "an array");
+      checkType(value instanceof TomlArray, node, key, "an array");
+      Type elementType = listType.getActualTypeArguments()[0];
       List<Object> elements = new ArrayList<>();
-      for (JsonNode element : node) {
-        String elementKey = key + "[" + elements.size() + "]";
-        elements.add(convertValue(element, listType.getActualTypeArguments()[0], elementKey));
+      for (int index = 0; index < node.getArray().size(); index++) {
+        TomlValue element = node.getArray().entry(index).value();
+        elements.add(convertValue(element, elementType, key + "[" + index + "]"));
       }
       return List.copyOf(elements);
     }
     Class<?> type = (Class<?>) genericType;
     if (type.isRecord()) {
-      checkType(node instanceof ObjectNode, node, key, "a table");
-      return createRecord(normalizeKeys(node, key + "."), type, key + ".");
+      checkType(value instanceof TomlTable, node, key, "a table");
+      return createRecord(normalizeKeys(node.getTable(), key + "."), type, key + ".");
     }
     if (type == int.class || type == Integer.class) {
-      checkType(
-          node.canConvertToExactIntegral() && node.canConvertToInt(),
-          node,
-          key,
-          "a 32-bit integer");
-      return node.intValue();
+      long integer = convertInteger(node, key, "a 32-bit integer");
+      checkType(integer == (int) integer, node, key, "a 32-bit integer");
+      return (int) integer;
     }
     if (type == long.class || type == Long.class) {
-      checkType(
-          node.canConvertToExactIntegral() && node.canConvertToLong(),
-          node,
-          key,
-          "a 64-bit integer");
-      return node.longValue();
+      return convertInteger(node, key, "a 64-bit integer");
     }
     if (type == double.class || type == Double.class) {
-      checkType(
-          node.isNumber() && Double.isFinite(node.doubleValue()), node, key, "a finite number");
-      return node.doubleValue();
+      double number = value instanceof Number parsed ? parsed.doubleValue() : Double.NaN;
+      checkType(Double.isFinite(number), node, key, "a finite number");
+      return number;
     }
     if (type == boolean.class || type == Boolean.class) {
-      checkType(node.isBoolean(), node, key, "true or false");
-      return node.booleanValue();
+      checkType(value instanceof Boolean, node, key, "true or false");
+      return value;
     }
-    checkType(node.isTextual() && !node.textValue().isBlank(), node, key, "a non-empty string");
-    return convertText(node.textValue().strip(), type, key);
+    checkType(value instanceof String text && !text.isBlank(), node, key, "a non-empty string");
+    return convertText(node.getString().strip(), type, key);
+  }
+
+  /** Also accepts a float that is exactly an integer, such as 5.0 or 1e6. */
+  private long convertInteger(TomlValue node, String key, String expected) {
+    if (node.get() instanceof Double number) {
+      TomlPosition position = Objects.requireNonNull(node.position());
+      String line = lines.get(position.line() - 1);
+      var matcher =
+          GROUPED_NUMBER.matcher(line.substring(line.offsetByCodePoints(0, position.column() - 1)));
+      if (matcher.lookingAt()) {
+        throw new NovaraException(
+            "%s = %s is ambiguous; write %s or %d"
+                .formatted(
+                    key, matcher.group(), matcher.group().replace('.', '_'), number.longValue()));
+      }
+      checkType(number % 1 == 0 && Math.abs(number) < MAX_EXACT_DOUBLE, node, key, expected);
+      return number.longValue();
+    }
+    checkType(node.get() instanceof Long, node, key, expected);
+    return node.getLong();
   }
 
   private Object convertText(String text, Class<?> type, String key) {
@@ -192,16 +233,20 @@ public final class TomlFile {
       String names = Arrays.toString(constants).toLowerCase(Locale.ROOT);
       throw new NovaraException(key + " must be one of " + names + ", but is \"" + text + "\"");
     }
-    try {
-      return type == Path.class ? directory.resolve(text).normalize() : text;
-    } catch (InvalidPathException exception) {
-      throw new NovaraException(key + " is not a valid path: " + exception.getReason(), exception);
-    }
+    return type == Path.class
+        ? directory.resolve(UserPaths.parsePath(key, text)).normalize()
+        : text;
   }
 
-  private static void checkType(boolean isValid, JsonNode node, String key, String expected) {
+  private static void checkType(boolean isValid, TomlValue node, String key, String expected) {
     if (!isValid) {
-      String actual = node.isObject() ? "a table" : node.isArray() ? "an array" : node.toString();
+      String actual =
+          switch (node.get()) {
+            case TomlTable _ -> "a table";
+            case TomlArray _ -> "an array";
+            case String text -> "\"" + Toml.tomlEscape(text) + "\"";
+            case Object other -> other.toString();
+          };
       throw new NovaraException(key + " must be " + expected + ", but is " + actual);
     }
   }

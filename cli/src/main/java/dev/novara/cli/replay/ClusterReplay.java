@@ -7,7 +7,6 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
@@ -26,7 +25,7 @@ final class ClusterReplay implements FeedListener {
     this.writer = writer;
   }
 
-  static void replaySteps(VenueSettings venue, StepBatch steps, EventCsvWriter writer) {
+  static void replaySteps(VenueSettings venue, StepFile steps, EventCsvWriter writer) {
     if (tryReplaySteps(venue, steps, writer, true)) {
       return;
     }
@@ -39,7 +38,7 @@ final class ClusterReplay implements FeedListener {
 
   /** Returns false, and writes nothing, if the rows were reordered. */
   private static boolean tryReplaySteps(
-      VenueSettings venue, StepBatch steps, EventCsvWriter writer, boolean isPipelined) {
+      VenueSettings venue, StepFile steps, EventCsvWriter writer, boolean isPipelined) {
     try (var cluster =
         LocalCluster.start(new LocalClusterOptions(venue, CpuLayout.createSleeping()))) {
       ClusterConfig config = cluster.getConfig();
@@ -47,25 +46,22 @@ final class ClusterReplay implements FeedListener {
           .sendRows(config.sequencers().getFirst().laneDirectory())) {
         return false;
       }
-      new ClusterReplay(writer).readFeed(config, steps.getCount());
+      new ClusterReplay(writer).readFeed(config, steps.getStepCount());
       return true;
     }
   }
 
   @Override
   public void onStep(FeedStep step) {
-    writer.writeStep(
-        new EventCsvWriter.Request(
-            step.getStep(),
-            step.getFirm(),
-            step.getType(),
-            step.getClientOrderId(),
-            step.getTargetOrderId(),
-            step.getPrice(),
-            step.getQuantity()),
-        step.getResultCode(),
-        step.getRemovedPrice(),
-        step.getRemovedQuantity());
+    writer.beginStep(
+        step.getFirm(),
+        step.getType(),
+        step.getFlags(),
+        step.getClientOrderId(),
+        step.getPrice(),
+        step.getQuantity(),
+        step.getTargetOrderId());
+    writer.writeResult(step.getResultCode(), step.getRemovedPrice(), step.getRemovedQuantity());
   }
 
   @Override

@@ -1,67 +1,84 @@
 package dev.novara.cli.replay;
 
-import dev.novara.cli.EnumNames;
+import static dev.novara.cli.replay.EventLines.EMPTY;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.novara.cli.replay.EventLines.Event;
 import dev.novara.client.RejectReason;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.io.Writer;
+import java.nio.ByteBuffer;
 
-/** Prints steps and their events as the lines of {@code replay}. No value needs quoting. */
+/** Converts steps and their events to the lines of {@code replay}, and prints them. */
 final class EventCsvWriter {
-  private static final String HEADER =
-      "row,event,firm,client_order_id,price,quantity,maker_firm,maker_order_id,reason\n";
+  private final OrderedPipeline<ByteBuffer> pipeline;
+  private EventLines lines = new EventLines();
+  private boolean hasHeader;
 
-  /** The fields of a step that its lines show. */
-  record Request(
-      long row, int firm, int type, long orderId, long targetId, int price, int quantity) {}
+  // The current step.
+  private long row;
+  private int firm;
+  private int type;
+  private int flags;
+  private long orderId;
+  private long targetId;
+  private int price;
 
-  private final Writer output;
-  private Request request = new Request(0, 0, OrderType.MALFORMED, 0, 0, 0, 0);
-
-  /** The request's quantity that has not traded yet. Its line follows the request's events. */
+  /** The step's quantity that has not traded yet. Its line follows the step's events. */
   private int remainingQuantity;
 
-  EventCsvWriter(Writer output) {
-    this.output = output;
-    writeText(HEADER);
+  EventCsvWriter(OutputStream output) {
+    pipeline = new OrderedPipeline<>(text -> writeText(output, text));
   }
 
-  /** Ends the previous step and starts the next one. */
-  void writeStep(Request nextRequest, int resultCode, int removedPrice, int removedQuantity) {
+  /** Ends the previous step and starts the next row. {@link #writeResult} must follow. */
+  void beginStep(
+      int firm, int type, int flags, long orderId, int price, int quantity, long targetId) {
     endStep();
-    request = nextRequest;
+    row++;
+    this.firm = firm;
+    this.type = type;
+    this.flags = flags;
+    this.orderId = orderId;
+    this.targetId = targetId;
+    this.price = price;
+    remainingQuantity = type <= OrderType.POST_ONLY || type == OrderType.REPLACE ? quantity : 0;
+  }
+
+  void writeResult(int resultCode, int removedPrice, int removedQuantity) {
     if (ResultCode.isRejection(resultCode)) {
-      String reason = EnumNames.toLowerCase(RejectReason.fromCode(resultCode));
-      writeLine("reject", request.orderId(), ",,,," + reason);
-      return;
+      remainingQuantity = 0;
+      addLine(Event.REJECT, orderId, EMPTY, EMPTY);
+      lines.setReason(RejectReason.fromCode(resultCode));
+    } else if (removedQuantity > 0) {
+      addLine(Event.CANCEL, targetId, removedPrice, removedQuantity);
+      if ((flags & OrderFlags.KEEP_QUANTITY) != 0) {
+        remainingQuantity = Math.min(remainingQuantity, removedQuantity);
+      }
     }
-    if (removedQuantity > 0) {
-      writeLine("cancel", request.targetId(), removedPrice + "," + removedQuantity + ",,,");
-    }
-    boolean canTrade = request.type() <= OrderType.POST_ONLY || request.type() == OrderType.REPLACE;
-    remainingQuantity = canTrade ? request.quantity() : 0;
   }
 
   /** Prints an event of the current step. {@code kind} is one of {@link EventBatch}. */
-  void writeEvent(int kind, int makerFirm, long makerOrderId, int price, int quantity) {
+  void writeEvent(int kind, int makerFirm, long makerOrderId, int makerPrice, int quantity) {
     if (kind == EventBatch.TRADE) {
       remainingQuantity -= quantity;
-      writeLine(
-          "trade",
-          request.orderId(),
-          price + "," + quantity + "," + makerFirm + "," + makerOrderId + ",");
+      addLine(Event.TRADE, orderId, makerPrice, quantity);
+      lines.setMaker(makerFirm, makerOrderId);
     } else if (kind == EventBatch.CANCEL) {
-      writeLine("cancel", makerOrderId, price + "," + quantity + ",,,");
+      addLine(Event.CANCEL, makerOrderId, makerPrice, quantity);
     }
   }
 
-  /** Ends the last step and flushes the output. */
-  void finish() throws IOException {
+  /** Ends the last step and writes the buffered lines. */
+  void finish() {
     endStep();
-    output.flush();
+    submitLines();
+    pipeline.waitUntilConsumed();
   }
 
   static boolean canRest(int type) {
@@ -69,31 +86,33 @@ final class EventCsvWriter {
   }
 
   private void endStep() {
-    if (remainingQuantity > 0 && canRest(request.type())) {
-      writeLine("rest", request.orderId(), request.price() + "," + remainingQuantity + ",,,");
+    if (remainingQuantity > 0 && canRest(type)) {
+      addLine(Event.REST, orderId, price, remainingQuantity);
     } else if (remainingQuantity > 0) {
-      writeLine("expire", request.orderId(), "," + remainingQuantity + ",,,");
+      addLine(Event.EXPIRE, orderId, EMPTY, remainingQuantity);
     }
     remainingQuantity = 0;
   }
 
-  private void writeLine(String event, long orderId, String lastCells) {
-    writeText(
-        request.row()
-            + ","
-            + event
-            + ","
-            + request.firm()
-            + ","
-            + orderId
-            + ","
-            + lastCells
-            + "\n");
+  private void addLine(Event event, long id, int linePrice, int quantity) {
+    if (lines.isFull()) {
+      submitLines();
+    }
+    lines.addLine(row, event, firm, id, linePrice, quantity);
   }
 
-  private void writeText(String text) {
+  private void submitLines() {
+    if (!hasHeader) {
+      pipeline.submitTask(() -> ByteBuffer.wrap(EventLines.HEADER.getBytes(US_ASCII)));
+      hasHeader = true;
+    }
+    pipeline.submitTask(lines::formatLines);
+    lines = new EventLines();
+  }
+
+  private static void writeText(OutputStream output, ByteBuffer text) {
     try {
-      output.write(text);
+      output.write(text.array(), text.arrayOffset(), text.limit());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -9,6 +9,9 @@ import dev.novara.protocol.VenueSettings;
 
 /** Replays steps through a book in this process. */
 final class OfflineReplay implements StepListener {
+  private static final int INITIAL_CAPACITY = 1 << 16;
+  private static final int GROWTH_FACTOR = 4;
+
   private final OrderBook book;
   private final StepBatch steps;
   private final EventCsvWriter writer;
@@ -19,27 +22,59 @@ final class OfflineReplay implements StepListener {
     this.writer = writer;
   }
 
-  static void replaySteps(VenueSettings venue, StepBatch steps, EventCsvWriter writer) {
+  static void replaySteps(VenueSettings venue, StepFile file, EventCsvWriter writer) {
+    var unused = replayPages(venue, false, file, 0, writer);
+  }
+
+  /**
+   * Gives the results of {@code venue}, in a book that is sized for the orders that really rest.
+   * Before that book can fill, a larger one repeats the steps so far without output.
+   */
+  static void replayInGrowingBook(VenueSettings venue, StepFile file, EventCsvWriter writer) {
+    long pageIndex = 0;
+    for (int size = INITIAL_CAPACITY; pageIndex < file.getPageCount(); size *= GROWTH_FACTOR) {
+      int capacity = Math.min(size, venue.bookCapacity());
+      var settings = new VenueSettings(venue.laneCount(), venue.firmCount(), capacity);
+      pageIndex = replayPages(settings, capacity < venue.bookCapacity(), file, pageIndex, writer);
+    }
+  }
+
+  /** Prints the pages from {@code firstPageIndex} on, and returns the first that it did not. */
+  private static long replayPages(
+      VenueSettings venue,
+      boolean stopsBeforeFull,
+      StepFile file,
+      long firstPageIndex,
+      EventCsvWriter writer) {
     try (var book = new OrderBook(venue)) {
-      book.applyAll(steps, new OfflineReplay(book, steps, writer));
+      for (long pageIndex = 0; pageIndex < file.getPageCount(); pageIndex++) {
+        StepBatch page = file.readPage(pageIndex);
+        if (pageIndex < firstPageIndex) {
+          book.applyAll(page);
+        } else if (stopsBeforeFull
+            && book.getRestingOrderCount() + page.getCount() > venue.bookCapacity()) {
+          return pageIndex;
+        } else {
+          book.applyAll(page, new OfflineReplay(book, page, writer));
+        }
+      }
+      return file.getPageCount();
     }
   }
 
   @Override
   public void onStep(int index, int resultCode, long resultDetail) {
+    writer.beginStep(
+        steps.getFirm(index),
+        steps.getType(index),
+        steps.getFlags(index),
+        steps.getClientOrderId(index),
+        steps.getPrice(index),
+        steps.getQuantity(index),
+        steps.getTargetOrderId(index));
     int removedQuantity = ResultCode.isRejection(resultCode) ? 0 : book.getRemovedQuantity();
-    writer.writeStep(
-        new EventCsvWriter.Request(
-            book.getLastStep(),
-            steps.getFirm(index),
-            steps.getType(index),
-            steps.getClientOrderId(index),
-            steps.getTargetOrderId(index),
-            steps.getPrice(index),
-            steps.getQuantity(index)),
-        resultCode,
-        removedQuantity > 0 ? book.getRemovedPrice() : 0,
-        removedQuantity);
+    writer.writeResult(
+        resultCode, removedQuantity > 0 ? book.getRemovedPrice() : 0, removedQuantity);
     writeEvents();
   }
 

@@ -11,7 +11,9 @@ enum OrderColumn {
   PRICE,
   QUANTITY,
   TARGET_ORDER_ID,
-  SELF_TRADE_PREVENTION;
+  SELF_TRADE_PREVENTION,
+  POST_ONLY,
+  KEEP_QUANTITY;
 
   /** Returns the name in the header row. */
   @Override

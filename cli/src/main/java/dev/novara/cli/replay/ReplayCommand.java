@@ -1,18 +1,13 @@
 package dev.novara.cli.replay;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
-import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,32 +34,25 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    OrderFile file = OrderFile.read(path);
-    StepBatch steps = file.steps();
-    var venue =
-        new VenueSettings(
-            1, Limits.MAX_FIRMS, bookCapacity != null ? bookCapacity : computeCapacity(steps));
-    for (String column : file.unknownColumns()) {
-      System.err.println("novara: " + path + ": ignoring the unknown column " + column);
+    try (var steps = new StepFile(LocalClusterOptions.DEFAULT_PARENT_DIRECTORY)) {
+      // An invalid row is reported before any row is applied.
+      OrderHeader header = OrderFile.readSteps(path, steps);
+      int capacity = bookCapacity != null ? bookCapacity : steps.getSufficientCapacity();
+      var venue = new VenueSettings(1, Limits.MAX_FIRMS, capacity);
+      for (String column : header.getUnknownColumns()) {
+        System.err.println("novara: " + path + ": ignoring the unknown column " + column);
+      }
+      // System.out would hide a failed write, such as to a full disk.
+      var writer = new EventCsvWriter(new FileOutputStream(FileDescriptor.out));
+      if (!isOffline) {
+        ClusterReplay.replaySteps(venue, steps, writer);
+      } else if (bookCapacity == null) {
+        OfflineReplay.replayInGrowingBook(venue, steps, writer);
+      } else {
+        OfflineReplay.replaySteps(venue, steps, writer);
+      }
+      writer.finish();
     }
-    // System.out would hide a failed write, such as to a full disk.
-    var output = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
-    var writer = new EventCsvWriter(new BufferedWriter(output));
-    if (isOffline) {
-      OfflineReplay.replaySteps(venue, steps, writer);
-    } else {
-      ClusterReplay.replaySteps(venue, steps, writer);
-    }
-    writer.finish();
     return 0;
-  }
-
-  private static int computeCapacity(StepBatch steps) {
-    long count =
-        IntStream.range(0, steps.getCount())
-            .map(steps::getType)
-            .filter(EventCsvWriter::canRest)
-            .count();
-    return Math.clamp(count, 1, Limits.MAX_BOOK_CAPACITY);
   }
 }

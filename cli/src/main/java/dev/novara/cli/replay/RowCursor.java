@@ -9,11 +9,11 @@ package dev.novara.cli.replay;
  * sign, and overtake revoked rows. Without pipelining that is impossible.
  */
 final class RowCursor {
-  static final int NO_ROW = 0;
+  static final long NO_ROW = 0;
 
   private final boolean isPipelined;
-  private int sentRow;
-  private int finalRow;
+  private long sentRow;
+  private long finalRow;
   private int unresolvedCount;
   private boolean isUnanswered;
   private boolean isDraining;
@@ -24,14 +24,14 @@ final class RowCursor {
   }
 
   /** Returns the row to send now, which may be beyond the last, or {@link #NO_ROW}. */
-  int getNextRow() {
+  long getNextRow() {
     if (unresolvedCount == 0) {
       return finalRow + 1;
     }
     return isPipelined && !isUnanswered && !isDraining ? sentRow + 1 : NO_ROW;
   }
 
-  int getFinalRow() {
+  long getFinalRow() {
     return finalRow;
   }
 

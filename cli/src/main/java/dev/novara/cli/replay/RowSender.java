@@ -17,11 +17,11 @@ final class RowSender implements LaneListener {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
-  private final StepBatch steps;
+  private final StepFile steps;
   private final OrderRequest request = new OrderRequest();
   private final RowCursor cursor;
 
-  RowSender(StepBatch steps, boolean isPipelined) {
+  RowSender(StepFile steps, boolean isPipelined) {
     this.steps = steps;
     cursor = new RowCursor(isPipelined);
   }
@@ -32,8 +32,8 @@ final class RowSender implements LaneListener {
       IdleStrategy idleStrategy = new BackoffIdleStrategy();
       long progressNanos = System.nanoTime();
       long reportNanos = progressNanos;
-      while (cursor.getFinalRow() < steps.getCount() && !cursor.isReordered()) {
-        int earlierFinalRow = cursor.getFinalRow();
+      while (cursor.getFinalRow() < steps.getStepCount() && !cursor.isReordered()) {
+        long earlierFinalRow = cursor.getFinalRow();
         idleStrategy.idle(client.poll() + offerNextRow(client));
         long nowNanos = System.nanoTime();
         if (cursor.getFinalRow() > earlierFinalRow) {
@@ -45,7 +45,8 @@ final class RowSender implements LaneListener {
         }
         if (nowNanos - reportNanos > REPORT_INTERVAL.toNanos()) {
           reportNanos = nowNanos;
-          System.err.println(cursor.getFinalRow() + " of " + steps.getCount() + " rows are final");
+          System.err.println(
+              cursor.getFinalRow() + " of " + steps.getStepCount() + " rows are final");
         }
       }
       return !cursor.isReordered();
@@ -77,12 +78,12 @@ final class RowSender implements LaneListener {
 
   /** Returns 1 if a row is enqueued, and otherwise 0. */
   private int offerNextRow(LaneClient client) {
-    int row = cursor.getNextRow();
-    if (row == RowCursor.NO_ROW || row > steps.getCount()) {
+    long row = cursor.getNextRow();
+    if (row == RowCursor.NO_ROW || row > steps.getStepCount()) {
       return 0;
     }
-    long[] words = steps.getWords();
-    int offset = (row - 1) * StepBatch.WORDS_PER_STEP;
+    long[] words = steps.readPage((row - 1) / StepFile.PAGE_STEP_COUNT).getWords();
+    int offset = (int) ((row - 1) % StepFile.PAGE_STEP_COUNT) * StepBatch.WORDS_PER_STEP;
     request.setWords(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
     if (client.offer(request) != OfferResult.ENQUEUED) {
       return 0;

@@ -11,6 +11,7 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuList;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,12 +82,12 @@ class ClusterFileTest {
             .setSnapshotIntervalSteps(1L << 40)
             .setFreezeForecastEnabled(false)
             .setCommitTraceEnabled(true)
-            .createConfig(file.resolveSibling("data"), directory.resolve("\"memory\"\\"));
+            .createConfig(file.resolveSibling("~data"), directory.resolve("\"memory\"\\"));
 
     ClusterFileWriter.write(file, config);
 
     assertThat(ClusterFile.read(file)).isEqualTo(config);
-    assertThat(file).content().contains("key_directory = \"data/keys\"");
+    assertThat(file).content().contains("key_directory = \"./~data/keys\"");
     assertThatThrownBy(() -> ClusterFileWriter.write(file, config))
         .hasMessageEndingWith("already exists");
   }
@@ -98,6 +99,7 @@ class ClusterFileTest {
         Named.of("indentation and blank lines", text -> text.replace("\n", " \t\n\n  ")),
         Named.of("no final newline", String::strip),
         Named.of("no version", text -> text.replace("version = 1", "")),
+        Named.of("decimal point", text -> text.replace("lanes = 49", "lanes = 49.0")),
         Named.of("exponent", text -> text.replace("1_000_000", "1e6")),
         Named.of(
             "upper-case keys",
@@ -128,6 +130,13 @@ class ClusterFileTest {
           lanes = 49        | lanes = 4294967345       | venue.lanes must be a 32-bit integer
           lanes = 49        | lanes = "49"             | venue.lanes must be a 32-bit integer, but is "49"
           lanes = 49        | lanes = 49\\nLanes = 48   | key venue.lanes appears twice
+          1_000_000         | 100.000                  | venue.book_capacity = 100.000 is ambiguous; write 100_000 or 100
+          1_000_000         | 1000000000000000100      | venue.book_capacity must be a 32-bit integer, but is 1000000000000000100
+          cpus = [6, 5, 4]  | cpus = [6, 5.000, 4]     | sequencer[0].cpus[1] = 5.000 is ambiguous
+          bound_us = 5      | snapshot_interval_steps = 9007199254740993.0 | snapshot_interval_steps must be a 64-bit integer
+          bound_us = 5      | commit_trace_directory = "~/trace" | commit_trace_directory is ~/trace, but ~ and variables are not expanded
+          bound_us = 5      | commit_trace_directory = "\\$HOME/trace" | commit_trace_directory is $HOME/trace, but
+          bound_us = 5      | commit_trace_directory = "a\\\\trace" | commit_trace_directory has a control character
           lanes = 49        | lanes 49                 | line 14: not valid TOML
           bound_us = 5      | bound_us = 0             | bound_us must be from 3 to 1000000, but is 0
           bound_us = 5      | idle_mode = "nap"        | idle_mode must be one of [spin, sleep]
@@ -150,6 +159,22 @@ class ClusterFileTest {
         .isInstanceOf(NovaraException.class)
         .hasMessageStartingWith(directory.resolve("cluster.toml") + ": " + expectedMessage)
         .hasMessageNotContaining("\n");
+  }
+
+  @Test
+  void keepsEveryDigitOfALongInteger() throws IOException {
+    assertThat(
+            readVariant(text -> "snapshot_interval_steps = 1234567890123456789\n" + text)
+                .snapshotIntervalSteps())
+        .isEqualTo(1_234_567_890_123_456_789L);
+  }
+
+  @Test
+  void refusesLatin1Text() throws IOException {
+    String text = Files.readString(EXAMPLE).replace("/var/lib/novara", "/var/lib/b\u00F6rse");
+    Path file =
+        Files.writeString(directory.resolve("cluster.toml"), text, StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageEndingWith("save the file as UTF-8");
   }
 
   @Test

@@ -5,25 +5,34 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderFileTest {
+  private static final int LARGE_ROW_COUNT = 20_000;
   private static final String HEADER =
       "firm,type,client_order_id,side,price,quantity,target_order_id,self_trade_prevention\n";
+
+  @TempDir private Path directory;
 
   static Stream<Named<UnaryOperator<String>>> createVariants() {
     return Stream.of(
@@ -36,6 +45,9 @@ class OrderFileTest {
         Named.of("semicolons", text -> text.replace(',', ';')),
         Named.of("tabs", text -> text.replace(',', '\t')),
         Named.of("quotes", text -> text.replace(',', ';').replaceAll("\\w+", "\"$0\"")),
+        Named.of("spaced quotes", text -> text.replaceAll("\\w+", " \"$0\" ")),
+        Named.of("CR", text -> text.replace('\n', '\r')),
+        Named.of("no-break spaces", text -> text.replace(",", "\u00A0,")),
         Named.of("decimal points", text -> text.replaceAll("[0-9]+", "$0.0")),
         Named.of("short rows", text -> text.replace(",\n", "\n")),
         Named.of("unused cells", text -> text.replace("cancel,3,,,,", "cancel,3,n/a,n/a,n/a,")),
@@ -73,6 +85,10 @@ class OrderFileTest {
           1,cancel,2             | target_order_id must be
           1,ioc,2,buy,5,5,,maybe | self_trade_prevention must be
           1,ioc,2,buy,5,5,,,7    | 9 cells
+          1,limit,2,sell,101,1,500,, | 9 cells
+          1,ioc,2,buy,5,5,,-1    | self_trade_prevention must be
+          1,limit,9223372036854775808,buy,5,5 | client_order_id must be from 1
+          1,"ioc"x,2,buy,5,5     | closing quote
           1,"ioc,2,buy,5,5       | closing quote
           """)
   void invalidRowIsNamedWithItsCause(String row, String cause) {
@@ -115,13 +131,82 @@ class OrderFileTest {
             "4,reject,0,4,,,,,unknown_order");
   }
 
-  private static String replayOffline(byte[] content) throws IOException {
-    var output = new StringWriter();
+  @Test
+  void anExtraEmptyCellIsAnError() {
+    String orders = HEADER.replace(",self_trade_prevention", "") + "1,limit,1,sell,101,1,500,\n";
+    assertThatThrownBy(() -> replayOffline(orders.getBytes(UTF_8)))
+        .hasMessageContaining("row 1 (line 2): it has 8 cells, but the header has 7");
+  }
+
+  @Test
+  void keepsEveryDigitOfTheLargestValues() throws IOException {
+    String rows =
+        """
+        4095,limit,9223372036854775806,buy,2147483647,2147483647
+        4095,ioc,9223372036854775807,sell,1,2147483647
+        """;
+    assertThat(replayOffline((HEADER + rows).getBytes(UTF_8)).lines().skip(1))
+        .containsExactly(
+            "1,rest,4095,9223372036854775806,2147483647,2147483647,,,",
+            "2,trade,4095,9223372036854775807,2147483647,2147483647,4095,9223372036854775806,");
+  }
+
+  /** Most line ends are within a quoted cell that looks like rows, so most chunks end there. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void rowsAndLinesAreCountedAcrossChunks(String lineEnd) throws IOException {
+    var orders = new StringBuilder("firm,type,client_order_id,side,price,quantity,\"a\nnote\"\n");
+    List<String> expectedLines = new ArrayList<>();
+    for (int row = 1; row <= LARGE_ROW_COUNT; row++) {
+      orders.append(
+          "0,limit,%d,buy,5,1,\"\n1,limit,1,buy,7,7,\n1,limit,2,buy,7,7,\"\n".formatted(row));
+      expectedLines.add("%d,rest,0,%d,5,1,,,".formatted(row, row));
+    }
+    String text = orders.toString().replace("\n", lineEnd);
+    assertThat(text.length()).isGreaterThan(10 * OrderFile.CHUNK_LENGTH);
+
+    assertThat(replayOffline(text.getBytes(UTF_8)).lines().skip(1).toList())
+        .isEqualTo(expectedLines);
+    assertThatThrownBy(() -> replayOffline((text + "0,stop,1" + lineEnd + text).getBytes(UTF_8)))
+        .hasMessageContaining(
+            "row %d (line %d): type".formatted(LARGE_ROW_COUNT + 1, 3 * LARGE_ROW_COUNT + 3));
+  }
+
+  @Test
+  void anUnclosedQuoteOrAnEndlessLineIsRefusedWithinTheRowLimit() {
+    String rows = "0,limit,2,buy,5,1\n".repeat(200_000);
+    assertThatThrownBy(() -> replayOffline((HEADER + "0,\"limit\n" + rows).getBytes(UTF_8)))
+        .hasMessageContainingAll("row 1 (line 2): ", "closing quote");
+    assertThatThrownBy(() -> replayOffline((HEADER + rows.replace('\n', ',')).getBytes(UTF_8)))
+        .hasMessageEndingWith("a line has more than 1048576 characters");
+  }
+
+  @Test
+  void aGrowingBookKeepsEveryOrderAndPrintsEachRowOnce() throws IOException {
+    int orderCount = 300_000;
+    var orders = new StringBuilder(HEADER);
+    List<String> expectedLines = new ArrayList<>();
+    for (int row = 1; row <= orderCount; row++) {
+      orders.append("0,limit,").append(row).append(",buy,5,1\n");
+      expectedLines.add(row + ",rest,0," + row + ",5,1,,,");
+    }
+    orders.append("1,market,1,sell,,1\n");
+    expectedLines.add((orderCount + 1) + ",trade,1,1,5,1,0,1,");
+
+    assertThat(replayOffline(orders.toString().getBytes(UTF_8)).lines().skip(1).toList())
+        .isEqualTo(expectedLines);
+  }
+
+  private String replayOffline(byte[] content) throws IOException {
+    var output = new ByteArrayOutputStream();
     var writer = new EventCsvWriter(output);
-    OfflineReplay.replaySteps(
-        new VenueSettings(1, 4, 10), OrderFile.parse(content).steps(), writer);
+    try (var steps = new StepFile(directory)) {
+      OrderFile.readSteps(Files.write(directory.resolve("orders.csv"), content), steps);
+      OfflineReplay.replayInGrowingBook(
+          new VenueSettings(1, Limits.MAX_FIRMS, steps.getSufficientCapacity()), steps, writer);
+    }
     writer.finish();
-    return output.toString();
+    return output.toString(UTF_8);
   }
 
   private static String reverseColumns(String text) {

@@ -4,9 +4,12 @@ import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.CommandResult;
+import dev.novara.cli.launch.JvmRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +43,28 @@ class ReplayCommandTest {
         .contains("\n56,cancel,4095,31,5,1,,,\n56,trade,4095,32,201,1,0,1,\n")
         .contains("\n56,cancel,4095,30,230,1,,,\n")
         .endsWith("\n56,rest,4095,32,300,11,,,\n57,cancel,4095,32,300,11,,,\n");
+  }
+
+  /** The steps alone would take 64 MB. */
+  @Test
+  void streamsAPipeThatIsLargerThanTheHeap() {
+    String script =
+        """
+        set -o pipefail
+        { echo firm,type,client_order_id,side,price,quantity; seq -f 0,ioc,%.0f,buy,5,5 2000000; } |
+          "$@" | tail -n 1
+        """;
+    List<String> command = new ArrayList<>(List.of("bash", "-c", script, "bash"));
+    command.addAll(
+        JvmRole.TOOL.createCommand(
+            List.of("-Xms48m", "-Xmx48m"), List.of("replay", "/dev/stdin", "--offline")));
+    assertThat(CommandResult.runProcess(new ProcessBuilder(command)).assertSuccess())
+        .isEqualTo("2000000,expire,0,2000000,,5,,,\n");
+  }
+
+  @Test
+  void aPathThatTheShellDidNotExpandIsRefused() {
+    runNovara("replay", "~/orders.csv").assertUserError("~ and variables are not expanded");
   }
 
   @Test

@@ -1,0 +1,47 @@
+package dev.novara.cli.replay;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Runs tasks in parallel on the common pool, and passes their results to one consumer in the order
+ * of submission. After a failure nothing more is consumed, and a later call throws the exception.
+ */
+final class OrderedPipeline<T> {
+  private static final int MAX_PENDING_COUNT = 16;
+
+  private final Consumer<T> consumer;
+  private final Queue<CompletableFuture<Void>> pending = new ArrayDeque<>();
+  private CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
+
+  OrderedPipeline(Consumer<T> consumer) {
+    this.consumer = consumer;
+  }
+
+  /** Blocks while too many results are pending. */
+  void submitTask(Supplier<T> task) {
+    waitForPendingCount(MAX_PENDING_COUNT - 1);
+    last =
+        last.thenAcceptBothAsync(
+            CompletableFuture.supplyAsync(task), (_, result) -> consumer.accept(result));
+    pending.add(last);
+  }
+
+  void waitUntilConsumed() {
+    waitForPendingCount(0);
+  }
+
+  private void waitForPendingCount(int maxCount) {
+    try {
+      while (pending.size() > maxCount) {
+        pending.remove().join();
+      }
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+}
