@@ -153,4 +153,19 @@
   <sbe:message name="HandoverRequest" id="30">
     <field name="epoch" id="1" type="int32"/>
   </sbe:message>
+  <sbe:message name="ControlRequest" id="31">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="header" id="2" type="int64"/>
+    <field name="targetId" id="3" type="int64"/>
+    <field name="priceQuantity" id="4" type="int64"/>
+    <field name="epoch" id="5" type="int32"/>
+  </sbe:message>
+
+  <!-- Active sequencer to replica, and from there to the operators -->
+  <sbe:message name="ControlResponse" id="32">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="step" id="2" type="int64"/>
+    <field name="epoch" id="3" type="int32"/>
+    <field name="resultCode" id="4" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

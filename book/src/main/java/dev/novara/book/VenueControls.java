@@ -70,7 +70,7 @@ public final class VenueControls {
 
   private int committedTradePrice;
 
-  VenueControls(VenueSettings settings) {
+  public VenueControls(VenueSettings settings) {
     this.settings = settings;
   }
 

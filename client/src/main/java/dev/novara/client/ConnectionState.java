@@ -9,7 +9,10 @@ public enum ConnectionState {
    * was opened. Keep polling.
    */
   DISCONNECTED,
-  /** Requests of an earlier client are being resolved or replayed. Keep polling. */
+  /**
+   * Requests of an earlier client are being resolved or replayed, or the registration for cancel on
+   * disconnect is not final yet. Keep polling.
+   */
   RECOVERING,
   /** The lane directory was deleted and created again. Close this client and open a new one. */
   DIRECTORY_REPLACED

@@ -6,6 +6,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneSettings;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
@@ -33,6 +34,8 @@ public final class LaneClient implements AutoCloseable {
 
   /** After this long without a request, the sending code and data may have left the caches. */
   public static final int COLD_NANOS = 200_000;
+
+  private static final long REGISTRATION_TIMEOUT_NANOS = 2_000_000_000;
 
   private final NanoClock clock;
   private final LaneSettings settings;
@@ -109,7 +112,7 @@ public final class LaneClient implements AutoCloseable {
     if (attachment.needsRecovery() || options.resumePoint != null) {
       startRecovery(lane, options.resumePoint, nowNanos);
     }
-    session.registerFirms(settings.venue(), lane, options, nowNanos);
+    session.registerFirms(settings.venue(), lane, options);
     exchangeHeartbeats(nowNanos);
   }
 
@@ -137,7 +140,10 @@ public final class LaneClient implements AutoCloseable {
     LaneFiles files = null;
     try {
       files = new LaneFiles(laneDirectory, lane, options);
-      return new LaneClient(files.getMemory(), SystemNanoClock.INSTANCE, listener, options, files);
+      var client =
+          new LaneClient(files.getMemory(), SystemNanoClock.INSTANCE, listener, options, files);
+      client.waitForRegistration();
+      return client;
     } catch (RuntimeException exception) {
       CloseHelper.closeAll(files, options.feed);
       throw exception;
@@ -240,7 +246,8 @@ public final class LaneClient implements AutoCloseable {
         || (sessionState == ConnectionState.CONNECTED && state.eventEpoch == 0)) {
       return ConnectionState.DISCONNECTED;
     }
-    return sessionState == ConnectionState.CONNECTED && recovery != null
+    return sessionState == ConnectionState.CONNECTED
+            && (recovery != null || session.isRegistering())
         ? ConnectionState.RECOVERING
         : sessionState;
   }
@@ -369,6 +376,17 @@ public final class LaneClient implements AutoCloseable {
         session.getConnectionState() != ConnectionState.CONNECTED
             || dispatcher.hasOpenEntryOlderThan(nowNanos, session.getStaleFinalityNanos()));
     commitState();
+  }
+
+  /** Lets a program with cancel on disconnect send its first order without polling first. */
+  private void waitForRegistration() {
+    long deadlineNanos = clock.nanoTime() + REGISTRATION_TIMEOUT_NANOS;
+    while (session.isRegistering()
+        && session.getConnectionState() == ConnectionState.CONNECTED
+        && clock.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(session.getHeartbeatIntervalNanos() / 4);
+      exchangeHeartbeats(clock.nanoTime());
+    }
   }
 
   private void commitState() {

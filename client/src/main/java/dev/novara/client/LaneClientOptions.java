@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.lane.SessionRecord;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class LaneClientOptions {
   @Nullable ResumePoint resumePoint;
   int openCapacity = DEFAULT_OPEN_CAPACITY;
   long disconnectTimeoutNanos;
+  boolean endsCancelOnDisconnect;
   int[] disconnectFirms = {};
 
   /**
@@ -59,11 +61,22 @@ public final class LaneClientOptions {
 
   /**
    * Makes the venue cancel all resting orders of {@code firms} when this lane has not been polled
-   * for {@code timeout}, because its client crashed, stalled or was closed.
+   * for {@code timeout}, because its client crashed, stalled or was closed. The registration is a
+   * step in the log, and the client is {@link ConnectionState#RECOVERING} until that is final. A
+   * later client of the lane that does not name a firm leaves it disconnected.
    */
   public LaneClientOptions setCancelOnDisconnect(Duration timeout, int... firms) {
     disconnectTimeoutNanos = timeout.toNanos();
     disconnectFirms = firms.clone();
+    endsCancelOnDisconnect = false;
+    return this;
+  }
+
+  /** Ends the registrations that earlier clients made for {@code firms}, and keeps their orders. */
+  public LaneClientOptions disableCancelOnDisconnect(int... firms) {
+    disconnectTimeoutNanos = SessionRecord.END_REGISTRATION;
+    disconnectFirms = firms.clone();
+    endsCancelOnDisconnect = true;
     return this;
   }
 }

@@ -1,10 +1,10 @@
 package dev.novara.client;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
-import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 
 /** Exchanges heartbeats with the sequencers. Its intervals are multiples of the finality bound. */
@@ -13,6 +13,10 @@ final class LaneSession {
   private final FinalityView finality;
   private final BooleanSupplier isDirectoryReplaced;
   private final long finalityBoundNanos;
+  private int[] disconnectFirms = {};
+  private long disconnectTimeoutNanos;
+  private long requestId;
+  private boolean isRegistering;
   private long nextHeartbeatNanos;
   private long lastDirectoryCheckNanos;
   private ConnectionState connectionState = ConnectionState.DISCONNECTED;
@@ -30,25 +34,31 @@ final class LaneSession {
     lastDirectoryCheckNanos = nowNanos;
   }
 
-  /** Replaces the lane's cancel on disconnect registration with that of {@code options}. */
-  void registerFirms(VenueSettings venue, int lane, LaneClientOptions options, long nowNanos) {
-    var firms = new BitSet();
+  /** Names the firms of {@code options} for cancel on disconnect, and no others. */
+  void registerFirms(VenueSettings venue, int lane, LaneClientOptions options) {
     for (int firm : options.disconnectFirms) {
-      if (firm < 0 || firm >= venue.firmCount() || venue.getLane(firm) != lane) {
+      if (firm < 0 || firm >= Limits.MAX_FIRMS || venue.getLane(firm) != lane) {
         throw new NovaraException("firm " + firm + " does not belong to lane " + lane);
       }
-      firms.set(firm);
     }
-    if (!firms.isEmpty() && options.disconnectTimeoutNanos < finalityBoundNanos) {
+    disconnectFirms = options.disconnectFirms;
+    disconnectTimeoutNanos = options.disconnectTimeoutNanos;
+    if (disconnectFirms.length > 0
+        && !options.endsCancelOnDisconnect
+        && disconnectTimeoutNanos < finalityBoundNanos) {
       throw new NovaraException(
           "the cancel on disconnect timeout must be at least %d ns, but is %d"
-              .formatted(finalityBoundNanos, options.disconnectTimeoutNanos));
+              .formatted(finalityBoundNanos, disconnectTimeoutNanos));
     }
-    record.publishHeartbeat(nowNanos);
-    for (int firm = lane; firm < venue.firmCount(); firm += venue.laneCount()) {
-      record.setCancelOnDisconnect(firm, firms.get(firm));
+    record.clearFirms();
+    if (disconnectFirms.length > 0) {
+      publishFirms();
     }
-    record.publishDisconnectTimeout(firms.isEmpty() ? 0 : options.disconnectTimeoutNanos);
+  }
+
+  /** Returns whether the venue has yet to confirm that the firms' registrations are final. */
+  boolean isRegistering() {
+    return isRegistering;
   }
 
   long getHeartbeatIntervalNanos() {
@@ -77,6 +87,9 @@ final class LaneSession {
     nextHeartbeatNanos = nowNanos + getHeartbeatIntervalNanos();
     record.publishHeartbeat(nowNanos);
     record.publishEventStep(eventStep);
+    if (disconnectFirms.length > 0) {
+      checkRegistration();
+    }
 
     if (finality.isCurrent() && finality.hasHeartbeat(nowNanos, getHeartbeatTimeoutNanos())) {
       connectionState = ConnectionState.CONNECTED;
@@ -90,5 +103,23 @@ final class LaneSession {
         }
       }
     }
+  }
+
+  private void publishFirms() {
+    record.publishDisconnectTimeout(disconnectTimeoutNanos);
+    for (int firm : disconnectFirms) {
+      record.setCancelOnDisconnect(firm, true);
+    }
+    requestId = Math.max(record.getRegistrationRequestId(), record.getConfirmedRequestId()) + 1;
+    record.publishRegistrationRequestId(requestId);
+    isRegistering = true;
+  }
+
+  /** Also repeats the request if the repair of a damaged lane file has erased it. */
+  private void checkRegistration() {
+    if (record.getRegistrationRequestId() != requestId) {
+      publishFirms();
+    }
+    isRegistering = record.getConfirmedRequestId() != requestId;
   }
 }

@@ -3,7 +3,6 @@ package dev.novara.client;
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
-import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.ControlBlock;
@@ -13,7 +12,7 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.runtime.Counters;
-import dev.novara.sequencer.publish.DisconnectMonitor;
+import dev.novara.sequencer.control.VenueController;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.round.AdmissionGate;
@@ -22,6 +21,7 @@ import dev.novara.sequencer.round.RoundEngine;
 import dev.novara.sequencer.round.StepQueue;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Map;
 import org.agrona.concurrent.CachedNanoClock;
 
 /**
@@ -53,7 +53,7 @@ final class ScriptedVenue implements AutoCloseable {
   private RoundEngine engine;
   private StepQueue queue;
   private EventPublisher publisher;
-  private DisconnectMonitor monitor;
+  private VenueController controller;
   private int activeHost;
   private int activeSeat;
   private boolean isLogging = true;
@@ -145,14 +145,16 @@ final class ScriptedVenue implements AutoCloseable {
     target.publishers[seat] = new FinalityPublisher(target.files, seat);
     publisher = new EventPublisher(target.files, seat);
     publisher.startEpoch(epoch, lastSurvivingStep + 1);
-    monitor =
-        new DisconnectMonitor(
+    controller =
+        new VenueController(
+            Map.of(),
+            book.getControls(),
+            engine::requestVenueStep,
+            (_, _, _, _) -> {},
             target.files,
             SETTINGS,
-            firm ->
-                engine.requestVenueStep(
-                    StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0), 0, 0, 0),
             counters);
+    controller.getInitialLimits().requestMissingLimit(epoch);
     engine.activate(epoch);
   }
 
@@ -197,7 +199,7 @@ final class ScriptedVenue implements AutoCloseable {
   void tick() {
     clock.advance(TICK_NANOS);
     if (hosts[activeHost].isRunning && !isSequencerStopped) {
-      monitor.poll(clock.nanoTime(), history.getLastEpoch(), finalStep);
+      controller.poll(clock.nanoTime(), history.getLastEpoch(), finalStep);
       engine.doWork();
       steps.setCount(0);
       events.setCount(0);

@@ -1,5 +1,6 @@
 package dev.novara.consensus;
 
+import dev.novara.consensus.codec.ControlResponseDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.protocol.Limits;
@@ -41,12 +42,7 @@ public final class HandoverClient implements Network.Handler {
     var client = new HandoverClient(settings, network, clock);
     int oldEpoch = client.waitForEpochAbove(0, network, "no sequencer is active");
     client.writer.beginHandoverRequest().epoch(oldEpoch);
-    for (ReplicaSession session : client.sessions) {
-      Connection connection = session.getConnection();
-      if (connection != null) {
-        client.writer.sendTo(connection);
-      }
-    }
+    ReplicaSession.sendToAll(client.sessions, client.writer);
     String failure = "no sequencer took over from epoch " + oldEpoch;
     return new Result(oldEpoch, client.waitForEpochAbove(oldEpoch, network, failure));
   }
@@ -92,6 +88,7 @@ public final class HandoverClient implements Network.Handler {
     switch (reader.wrap(buffer, offset, length)) {
       case HistoryUpdateDecoder.TEMPLATE_ID -> session.onHistoryUpdate(reader);
       case ReplicaStatusDecoder.TEMPLATE_ID -> session.onStatus(reader);
+      case ControlResponseDecoder.TEMPLATE_ID -> {}
       default -> throw reader.createUnexpectedMessageException();
     }
   }

@@ -2,13 +2,16 @@ package dev.novara.consensus;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.novara.consensus.codec.ControlRequestDecoder;
 import dev.novara.consensus.codec.MessageHeaderDecoder;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
+import dev.novara.protocol.net.Network.Connection;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -87,6 +90,22 @@ public final class MessageReader {
     }
     position += block.getLength();
     return block;
+  }
+
+  /** Points {@code decoder} at the message, and returns its control. */
+  ControlStep readControl(ControlRequestDecoder decoder) {
+    readFields(decoder);
+    ControlStep control =
+        ControlStep.decode(decoder.header(), decoder.targetId(), decoder.priceQuantity());
+    if (control == null) {
+      throw new MalformedDataException("control request has an unknown kind or firm");
+    }
+    return control;
+  }
+
+  /** Sends a copy of the message, unless {@code connection} has no room for it. */
+  void tryForward(Connection connection) {
+    var unused = connection.send(frame, 0, dataEnd);
   }
 
   static ReplicaState toReplicaState(short value) {

@@ -5,6 +5,8 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import dev.novara.consensus.codec.AppendEncoder;
 import dev.novara.consensus.codec.ConfirmRequestEncoder;
 import dev.novara.consensus.codec.ConfirmResponseEncoder;
+import dev.novara.consensus.codec.ControlRequestEncoder;
+import dev.novara.consensus.codec.ControlResponseEncoder;
 import dev.novara.consensus.codec.ElectionRequestEncoder;
 import dev.novara.consensus.codec.ElectionResponseEncoder;
 import dev.novara.consensus.codec.FetchRequestEncoder;
@@ -59,6 +61,8 @@ public final class MessageWriter {
   private final ReportEncoder report = new ReportEncoder();
   private final ReportsRequestEncoder reportsRequest = new ReportsRequestEncoder();
   private final ReportsEndEncoder reportsEnd = new ReportsEndEncoder();
+  private final ControlRequestEncoder controlRequest = new ControlRequestEncoder();
+  private final ControlResponseEncoder controlResponse = new ControlResponseEncoder();
   private int length;
   private int dataOffset;
 
@@ -159,6 +163,14 @@ public final class MessageWriter {
   public void beginSnapshotChunk(long requestId, boolean isLast) {
     begin(snapshotChunk).requestId(requestId).last(toFlag(isLast));
     beginData();
+  }
+
+  ControlRequestEncoder beginControlRequest() {
+    return begin(controlRequest);
+  }
+
+  ControlResponseEncoder beginControlResponse() {
+    return begin(controlResponse);
   }
 
   HandoverRequestEncoder beginHandoverRequest() {

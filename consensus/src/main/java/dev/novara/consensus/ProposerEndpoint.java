@@ -1,6 +1,7 @@
 package dev.novara.consensus;
 
 import dev.novara.consensus.codec.ConfirmResponseDecoder;
+import dev.novara.consensus.codec.ControlRequestDecoder;
 import dev.novara.consensus.codec.ElectionResponseDecoder;
 import dev.novara.consensus.codec.FetchResponseDecoder;
 import dev.novara.consensus.codec.HandoverRequestDecoder;
@@ -9,6 +10,7 @@ import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.UnsupportedVersionException;
@@ -30,6 +32,9 @@ public final class ProposerEndpoint implements Network.Handler {
   private final ConfirmResponseDecoder confirmResponse = new ConfirmResponseDecoder();
   private final VoteDecoder vote = new VoteDecoder();
   private final HandoverRequestDecoder handoverRequest = new HandoverRequestDecoder();
+  private final ControlRequestDecoder controlRequest = new ControlRequestDecoder();
+  private final MessageWriter controlWriter = new MessageWriter();
+  private ControlHandler controlHandler = (_, _, _) -> {};
 
   public ProposerEndpoint(
       ConsensusSettings settings,
@@ -46,6 +51,22 @@ public final class ProposerEndpoint implements Network.Handler {
       errorTimers[index] = new BackOffTimer(0);
     }
     proposer = new Proposer(settings, sequencerIndex, sessions, pipeline, eventLog, nowNanos);
+  }
+
+  /** Call it before the first poll of the network. */
+  public void setControlHandler(ControlHandler handler) {
+    controlHandler = handler;
+  }
+
+  /** Tells the operator that its request is the final step {@code step}. */
+  public void sendControlResponse(long requestId, int epoch, long step, int resultCode) {
+    controlWriter
+        .beginControlResponse()
+        .requestId(requestId)
+        .step(step)
+        .epoch(epoch)
+        .resultCode(resultCode);
+    ReplicaSession.sendToAll(sessions, controlWriter);
   }
 
   public Proposer getProposer() {
@@ -119,6 +140,11 @@ public final class ProposerEndpoint implements Network.Handler {
           proposer.getFetcher().onFetchResponse(connection, reader, nowNanos);
       case SnapshotChunkDecoder.TEMPLATE_ID ->
           proposer.getFetcher().onSnapshotChunk(connection, reader, nowNanos);
+      case ControlRequestDecoder.TEMPLATE_ID -> {
+        ControlStep control = reader.readControl(controlRequest);
+        controlHandler.onControlRequest(
+            controlRequest.requestId(), controlRequest.epoch(), control);
+      }
       case HandoverRequestDecoder.TEMPLATE_ID -> {
         if (reader.readFields(handoverRequest).epoch() == proposer.getEpoch()) {
           proposer.requestHandover();

@@ -94,6 +94,16 @@ public final class ReplicaSession {
     return null;
   }
 
+  /** Sends the writer's message to each replica that is connected. */
+  static void sendToAll(ReplicaSession[] sessions, MessageWriter writer) {
+    for (ReplicaSession session : sessions) {
+      Connection sessionConnection = session.getConnection();
+      if (sessionConnection != null) {
+        writer.sendTo(sessionConnection);
+      }
+    }
+  }
+
   void onFrame(long nowNanos) {
     heardNanos = nowNanos;
   }

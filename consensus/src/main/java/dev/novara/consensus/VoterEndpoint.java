@@ -2,6 +2,8 @@ package dev.novara.consensus;
 
 import dev.novara.consensus.codec.AppendDecoder;
 import dev.novara.consensus.codec.ConfirmRequestDecoder;
+import dev.novara.consensus.codec.ControlRequestDecoder;
+import dev.novara.consensus.codec.ControlResponseDecoder;
 import dev.novara.consensus.codec.ElectionRequestDecoder;
 import dev.novara.consensus.codec.FetchMode;
 import dev.novara.consensus.codec.FetchRequestDecoder;
@@ -51,6 +53,8 @@ public final class VoterEndpoint implements Network.Handler {
   private final FetchRequestDecoder fetchRequest = new FetchRequestDecoder();
   private final SnapshotRequestDecoder snapshotRequest = new SnapshotRequestDecoder();
   private final HandoverRequestDecoder handoverRequest = new HandoverRequestDecoder();
+  private final ControlRequestDecoder controlRequest = new ControlRequestDecoder();
+  private final ControlResponseDecoder controlResponse = new ControlResponseDecoder();
 
   /** Listens on the replica's address. {@code bootId} differs from that of each earlier start. */
   public VoterEndpoint(
@@ -179,6 +183,10 @@ public final class VoterEndpoint implements Network.Handler {
               getHistoryReceiver(connection).getHistory(),
               clock.nanoTime());
       case ReportDecoder.TEMPLATE_ID -> relayReport(reports.onReport(reader, clock.nanoTime()));
+      case ControlResponseDecoder.TEMPLATE_ID -> {
+        reader.readFields(controlResponse);
+        forwardMessage(Role.OPERATOR);
+      }
       case ResignDecoder.TEMPLATE_ID ->
           voter.onResign(connection, reader.readFields(resign).epoch());
       default -> onFetchMessage(connection, templateId);
@@ -226,19 +234,34 @@ public final class VoterEndpoint implements Network.Handler {
   }
 
   private void onOperatorMessage(Connection connection, int templateId) {
-    if (connection.getPeer().role() == Role.OPERATOR
-        && templateId == ReportsRequestDecoder.TEMPLATE_ID) {
-      reports.sendAll(connection, writer, clock.nanoTime());
-      writer.writeReportsEnd();
-      writer.sendTo(connection);
-      return;
-    }
-    if (connection.getPeer().role() != Role.OPERATOR
-        || templateId != HandoverRequestDecoder.TEMPLATE_ID) {
+    if (connection.getPeer().role() != Role.OPERATOR) {
       throw reader.createUnexpectedMessageException();
     }
-    if (reader.readFields(handoverRequest).epoch() == voter.getPromisedEpoch()) {
-      voter.onHandoverRequest();
+    switch (templateId) {
+      case HandoverRequestDecoder.TEMPLATE_ID -> {
+        if (reader.readFields(handoverRequest).epoch() == voter.getPromisedEpoch()) {
+          voter.onHandoverRequest();
+        }
+      }
+      case ReportsRequestDecoder.TEMPLATE_ID -> {
+        reports.sendAll(connection, writer, clock.nanoTime());
+        writer.writeReportsEnd();
+        writer.sendTo(connection);
+      }
+      case ControlRequestDecoder.TEMPLATE_ID -> {
+        reader.readControl(controlRequest);
+        forwardMessage(Role.SEQUENCER);
+      }
+      default -> throw reader.createUnexpectedMessageException();
+    }
+  }
+
+  /** The operator resends its request until it has the response, so either may be lost. */
+  private void forwardMessage(Role role) {
+    for (Connection connection : connections) {
+      if (connection.getPeer().role() == role) {
+        reader.tryForward(connection);
+      }
     }
   }
 }

@@ -5,11 +5,10 @@ import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.ProposerEndpoint;
-import dev.novara.protocol.OrderType;
-import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.Counters;
-import dev.novara.sequencer.publish.DisconnectMonitor;
+import dev.novara.sequencer.control.VenueController;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.EncoderAgent;
@@ -20,6 +19,7 @@ import dev.novara.sequencer.replication.RoundAgent;
 import dev.novara.sequencer.round.AdmissionGate;
 import dev.novara.sequencer.round.RoundEngine;
 import dev.novara.sequencer.round.StepQueue;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.Agent;
@@ -39,6 +39,7 @@ public final class SequencerNode {
   /** Starts as a standby with the empty {@code book}. It starts no thread and closes nothing. */
   public SequencerNode(
       ConsensusSettings settings,
+      Map<VenueLimit, Long> limits,
       int sequencerIndex,
       NanoClock clock,
       EpochMicroClock utcClock,
@@ -64,26 +65,29 @@ public final class SequencerNode {
             clock,
             counters,
             lanes.trace());
+    var endpoint = new ProposerEndpoint(settings, sequencerIndex, clock, network, queues, eventLog);
+    proposer = endpoint.getProposer();
+    var controller =
+        new VenueController(
+            limits,
+            book.getControls(),
+            engine::requestVenueStep,
+            endpoint::sendControlResponse,
+            lanes.eventFiles(),
+            lanes.control().getSettings(),
+            counters);
+    endpoint.setControlHandler(controller);
     roundAgent =
         new RoundAgent(
             book,
             engine,
             queues,
             lanes.eventFiles().getFinalityRecord(lanes.seat()),
+            controller.getInitialLimits(),
             settings.maxBlockSteps());
     var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat());
     encoderAgent =
         new EncoderAgent(settings, stepQueue, eventPublisher, queues, clock, utcClock, saltSource);
-    var endpoint = new ProposerEndpoint(settings, sequencerIndex, clock, network, queues, eventLog);
-    proposer = endpoint.getProposer();
-    var disconnectMonitor =
-        new DisconnectMonitor(
-            lanes.eventFiles(),
-            lanes.control().getSettings(),
-            firm ->
-                engine.requestVenueStep(
-                    StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0), 0, 0, 0),
-            counters);
     replicationAgent =
         new ReplicationAgent(
             settings,
@@ -93,7 +97,7 @@ public final class SequencerNode {
             queues,
             gate,
             new FinalityPublisher(lanes.eventFiles(), lanes.seat()),
-            disconnectMonitor,
+            controller,
             LaneMonitor.create(
                 settings, lanes.control(), lanes.eventFiles(), counters, clock.nanoTime()),
             counters);

@@ -25,6 +25,7 @@ import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.sequencer.round.ScratchRound;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
@@ -83,6 +84,7 @@ public final class SequencerProcess implements AutoCloseable {
     var node =
         new SequencerNode(
             settings,
+            Map.of(),
             index,
             SystemNanoClock.INSTANCE,
             new SystemEpochMicroClock(),

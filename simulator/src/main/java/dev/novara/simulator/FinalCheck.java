@@ -105,7 +105,9 @@ final class FinalCheck {
   /** Only the venue's own steps and the probes of moved clients belong to no request. */
   private void checkUnclaimedStep(Step step) {
     int type = StepBatch.unpackType(step.input().header());
-    if (type == OrderType.MALFORMED || type == OrderType.DISCONNECT_CANCEL) {
+    if (type == OrderType.MALFORMED
+        || type == OrderType.DISCONNECT_CANCEL
+        || type == OrderType.CONTROL) {
       return;
     }
     boolean wasBusy =

@@ -13,6 +13,7 @@ import dev.novara.sequencer.round.PipelineSettings;
 import dev.novara.sequencer.round.RoundCounters;
 import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.simulator.Violation.Kind;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ final class SequencerService extends Service {
     var node =
         new SequencerNode(
             settings,
+            Map.of(),
             index,
             process,
             getHost()::getUtcMicros,

@@ -2,6 +2,7 @@ package dev.novara.bench.history;
 
 import dev.novara.bench.load.Fingerprints;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
@@ -22,7 +23,7 @@ public final class HistoryDigests {
   /** Covers the steps after {@code baseStep}. {@code expectedStepCount} only sizes the windows. */
   public HistoryDigests(VenueSettings venue, long baseStep, long expectedStepCount) {
     int windowShift = Long.SIZE - Long.numberOfLeadingZeros(expectedStepCount / MAX_WINDOW_COUNT);
-    laneByFirm = IntStream.range(0, venue.firmCount()).map(venue::getLane).toArray();
+    laneByFirm = IntStream.range(0, Limits.MAX_FIRMS).map(venue::getLane).toArray();
     results = createDigests(venue, baseStep, windowShift);
     events = createDigests(venue, baseStep, windowShift);
   }
@@ -55,8 +56,9 @@ public final class HistoryDigests {
       long priceQuantity,
       int resultCode,
       long detail) {
-    // The venue issues a cancel on disconnect itself, so no client has a response to it.
-    if (StepBatch.unpackType(header) != OrderType.DISCONNECT_CANCEL) {
+    // The venue issues these steps itself, so no client has a response to them.
+    int type = StepBatch.unpackType(header);
+    if (type != OrderType.DISCONNECT_CANCEL && type != OrderType.CONTROL) {
       long fingerprint =
           Fingerprints.hashResult(
               header & REQUEST_HEADER_MASK, id, targetId, priceQuantity, resultCode, detail);

@@ -1,6 +1,7 @@
 package dev.novara.sequencer.replication;
 
 import dev.novara.bench.component.StepTrace;
+import dev.novara.book.VenueControls;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
@@ -27,7 +28,7 @@ import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
-import dev.novara.sequencer.publish.DisconnectMonitor;
+import dev.novara.sequencer.control.VenueController;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
@@ -44,6 +45,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -179,7 +181,14 @@ final class ReplicationBenchmark {
             queues,
             gate,
             new FinalityPublisher(files, 0),
-            new DisconnectMonitor(files, laneSettings, _ -> true, counters),
+            new VenueController(
+                Map.of(),
+                new VenueControls(VENUE),
+                (_, _, _, _) -> true,
+                (_, _, _, _) -> {},
+                files,
+                laneSettings,
+                counters),
             new LaneMonitor(0, 0, _ -> 0, () -> 0, _ -> true, 0),
             counters));
   }

@@ -9,7 +9,7 @@ import dev.novara.consensus.SequencerReport;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.Counters;
-import dev.novara.sequencer.publish.DisconnectMonitor;
+import dev.novara.sequencer.control.VenueController;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.AdmissionGate;
@@ -36,7 +36,7 @@ public final class ReplicationAgent implements Agent {
   private final AdmissionGate gate;
   private final FinalityAdmission admission;
   private final FinalityPublisher finalityPublisher;
-  private final DisconnectMonitor disconnectMonitor;
+  private final VenueController controller;
   private final SequencerCounters counters;
   private final LaneMonitor laneMonitor;
   private final StandbyLagLimit[] lagLimits;
@@ -66,7 +66,7 @@ public final class ReplicationAgent implements Agent {
       PipelineQueues queues,
       AdmissionGate gate,
       FinalityPublisher finalityPublisher,
-      DisconnectMonitor disconnectMonitor,
+      VenueController controller,
       LaneMonitor laneMonitor,
       Counters counters) {
     this.laneMonitor = laneMonitor;
@@ -77,7 +77,7 @@ public final class ReplicationAgent implements Agent {
     this.queues = queues;
     this.gate = gate;
     this.finalityPublisher = finalityPublisher;
-    this.disconnectMonitor = disconnectMonitor;
+    this.controller = controller;
     this.counters = new SequencerCounters(counters, settings.finalityBoundNanos());
     proposer = endpoint.getProposer();
     log = proposer.getLog();
@@ -133,7 +133,9 @@ public final class ReplicationAgent implements Agent {
     finalityPublisher.publishHeartbeat(nowNanos, proposer.isFinalPositionCurrent());
     moveGate(nowNanos);
     int activeEpoch = (int) queues.getWord(Word.ACTIVE_EPOCH);
-    workCount += disconnectMonitor.poll(nowNanos, activeEpoch, log.getFinalStep());
+    int finalEpoch = log.getFinalHistory().getLastEpoch();
+    workCount +=
+        controller.poll(nowNanos, activeEpoch == finalEpoch ? activeEpoch : 0, log.getFinalStep());
     if (isSampleDue) {
       counters.publishState(
           endpoint,

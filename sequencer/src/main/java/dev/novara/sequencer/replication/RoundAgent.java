@@ -7,6 +7,7 @@ import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.lane.FinalityRecord;
+import dev.novara.sequencer.control.InitialLimits;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.RoundEngine;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class RoundAgent implements Agent {
   private final RoundEngine engine;
   private final PipelineQueues queues;
   private final FinalityRecord seatRecord;
+  private final InitialLimits initialLimits;
   private final StepBatch steps;
   private final BlockDecoder decoder = new BlockDecoder();
   private final BlockHeader header = new BlockHeader();
@@ -41,7 +43,9 @@ public final class RoundAgent implements Agent {
       RoundEngine engine,
       PipelineQueues queues,
       FinalityRecord seatRecord,
+      InitialLimits initialLimits,
       int maxBlockSteps) {
+    this.initialLimits = initialLimits;
     this.seatRecord = seatRecord;
     this.book = book;
     this.engine = engine;
@@ -69,6 +73,7 @@ public final class RoundAgent implements Agent {
       isStopping = true;
       engine.deactivate();
     }
+    initialLimits.requestMissingLimit(epoch);
     return engine.doWork();
   }
 

@@ -1,6 +1,7 @@
 package dev.novara.protocol;
 
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A limit that a control step sets. The rules are in {@code docs/matching.md}. */
@@ -43,8 +44,27 @@ public enum VenueLimit {
     return code >= 1 && code <= VALUES.length ? VALUES[code - 1] : null;
   }
 
+  /** Returns a number, {@code none} or {@code default}. */
+  public static String formatValue(long value) {
+    return value == NONE ? "none" : value == UNSET ? "default" : Long.toString(value);
+  }
+
+  /** Refuses a MIN_PRICE above the MAX_PRICE of {@code values}. */
+  public static void checkPriceRange(Map<VenueLimit, Long> values) {
+    long minPrice = values.getOrDefault(MIN_PRICE, NONE);
+    long maxPrice = values.getOrDefault(MAX_PRICE, NONE);
+    if (maxPrice > NONE && minPrice > maxPrice) {
+      throw new NovaraException("min_price " + minPrice + " exceeds max_price " + maxPrice);
+    }
+  }
+
   public int getCode() {
     return code;
+  }
+
+  /** Returns the lowest number that a user may give. A maximum of 0 would read as "no orders". */
+  public long getMinValue() {
+    return this == BOOK_RESERVE_PERCENT ? 0 : 1;
   }
 
   public long getMaxValue() {

@@ -1,0 +1,80 @@
+package dev.novara.sequencer.control;
+
+import dev.novara.book.VenueControls;
+import dev.novara.consensus.ControlHandler;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.lane.EventFiles;
+import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.runtime.Counters;
+import java.util.Map;
+import org.agrona.concurrent.status.AtomicCounter;
+
+/** Issues all steps of the venue. It runs on the replication thread, on standbys too. */
+public final class VenueController implements ControlHandler {
+  /** {@code ProposerEndpoint::sendControlResponse}. */
+  @FunctionalInterface
+  public interface ResponseSink {
+    void sendControlResponse(long requestId, int epoch, long step, int resultCode);
+  }
+
+  private final VenueControls controls;
+  private final InitialLimits initialLimits;
+  private final ControlSubmitter submitter;
+  private final OperatorRequests operatorRequests;
+  private final DisconnectMonitor disconnectMonitor;
+  private final AtomicCounter haltedCounter;
+
+  /** The epoch in which it issues steps, or 0. */
+  private int epoch;
+
+  /** {@code limits} are those of the cluster file. */
+  public VenueController(
+      Map<VenueLimit, Long> limits,
+      VenueControls controls,
+      VenueStepSink stepSink,
+      ResponseSink responseSink,
+      EventFiles files,
+      LaneSettings settings,
+      Counters counters) {
+    this.controls = controls;
+    initialLimits = new InitialLimits(limits, controls, stepSink);
+    submitter = new ControlSubmitter(controls, stepSink);
+    operatorRequests = new OperatorRequests(submitter, responseSink);
+    disconnectMonitor =
+        new DisconnectMonitor(files, settings, controls, stepSink, submitter, counters);
+    haltedCounter = counters.getCounter("trading_halted");
+  }
+
+  /** Returns the part that the round thread runs. */
+  public InitialLimits getInitialLimits() {
+    return initialLimits;
+  }
+
+  @Override
+  public void onControlRequest(long requestId, int requestEpoch, ControlStep control) {
+    if (epoch != 0 && requestEpoch == epoch) {
+      operatorRequests.addRequest(requestId, epoch, control);
+    }
+  }
+
+  /**
+   * Does bounded work, and returns the count of steps that it requested or answered.
+   *
+   * @param activeEpoch the epoch that the round engine serves, if {@code finalStep} belongs to that
+   *     epoch's log and its start is final; otherwise 0
+   */
+  public int poll(long nowNanos, int activeEpoch, long finalStep) {
+    int newEpoch = initialLimits.isComplete(activeEpoch) ? activeEpoch : 0;
+    if (newEpoch != epoch) {
+      epoch = newEpoch;
+      submitter.reset();
+      operatorRequests.reset();
+      disconnectMonitor.resetRegistrations();
+    }
+    submitter.poll();
+    haltedCounter.setRelease(controls.isHalted() ? 1 : 0);
+    return operatorRequests.poll(epoch, finalStep)
+        + disconnectMonitor.poll(nowNanos, epoch, finalStep);
+  }
+}
