@@ -417,6 +417,11 @@ final class LaneClientTest {
     maker =
         new RecordedClient(
             venue, 0, createOptions().setFeed(makerFeed).setCancelOnDisconnect(timeout, 0));
+    runTicks(BOUND_TICKS, maker);
+    assertThat(venue.log.getLastStep()).as("the registration").isOne();
+    assertThat(maker.getClient().getConnectionState()).isEqualTo(ConnectionState.RECOVERING);
+    venue.finalizeAll();
+    runTicks(BOUND_TICKS, maker);
     for (int id = 1; id <= 200; id++) {
       send(maker, createOrder(id, SELL));
     }
@@ -429,10 +434,10 @@ final class LaneClientTest {
       venue.tick();
     }
     runTicks(3);
-    venue.failOver(0, 1, 201);
+    venue.failOver(0, 1, 202);
     runTicks(5 * BOUND_TICKS);
     assertThat(venue.log.getRestingOrderCount()).as("orders of firm 2").isOne();
-    assertThat(venue.log.getLastStep()).as("one cancel in the new epoch").isEqualTo(202);
+    assertThat(venue.log.getLastStep()).as("one cancel in the new epoch").isEqualTo(203);
 
     venue.finalizeAll();
     runTicks(100, maker);

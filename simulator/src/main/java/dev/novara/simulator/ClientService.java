@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A firm's program on the production client. Its state file survives kills and moves. */
@@ -37,6 +38,7 @@ final class ClientService extends Service {
   private OfferResult lastOfferResult = OfferResult.DISCONNECTED;
   private boolean isOffering = true;
   private boolean isPolling = true;
+  private @Nullable UnaryOperator<LaneClientOptions> optionsFunction;
   private LongUnaryOperator timestampFunction = LongUnaryOperator.identity();
 
   ClientService(
@@ -86,6 +88,13 @@ final class ClientService extends Service {
   /** Offers {@code input} before any drawn request, until it is enqueued. */
   void addScriptedRequest(Input input) {
     scriptedRequests.add(input);
+  }
+
+  /** Replaces the program with one whose options {@code function} completes. */
+  void restartWithOptions(UnaryOperator<LaneClientOptions> function) {
+    optionsFunction = function;
+    disable();
+    enable();
   }
 
   void moveTo(LaneHost destination) {
@@ -149,6 +158,9 @@ final class ClientService extends Service {
 
   private LaneClientOptions createOptions() {
     var options = new LaneClientOptions().setOpenCapacity(environment.profile().openCapacity());
+    if (optionsFunction != null) {
+      return optionsFunction.apply(options);
+    }
     return lane == 0 && environment.profile().cancelsOnDisconnect()
         ? options.setCancelOnDisconnect(Duration.ofNanos(Profile.FINALITY_BOUND_NANOS), lane)
         : options;

@@ -31,6 +31,7 @@ final class Cluster implements AutoCloseable {
   final List<ClientService> clients = new ArrayList<>();
   final List<Service> services = new ArrayList<>();
   final FeedObserver feedObserver;
+  final OperatorService operator;
   private final QuorumCheck quorumCheck =
       new QuorumCheck(() -> replicas.forEach(ReplicaService::recordFlush));
   private final NativeMemory memory = new NativeMemory();
@@ -68,9 +69,19 @@ final class Cluster implements AutoCloseable {
               environment, network, memory, lane, laneHosts.getFirst(), feedAddresses));
     }
     feedObserver = new FeedObserver(environment, network, hosts.getLast(), feedAddresses);
+    operator = new OperatorService(environment, network, hosts.getFirst(), settings);
     List.of(replicas, sequencers, guards, clients, List.of(feedObserver)).forEach(services::addAll);
     services.forEach(Service::start);
     observeReplicas();
+  }
+
+  /** Starts the operator's process, unless it runs. */
+  OperatorService startOperator() {
+    if (!services.contains(operator)) {
+      services.add(operator);
+      operator.start();
+    }
+    return operator;
   }
 
   void runFor(long durationNanos) {

@@ -13,6 +13,7 @@ public final class Coverage {
     FINAL_EVENTS,
     REVOKED_EVENTS,
     LONG_ORDERS,
+    FINAL_CONTROLS,
     LOST_ROUNDS,
     PIPELINED_ROUNDS,
     ELECTIONS,

@@ -37,6 +37,7 @@ final class FinalCheck {
         step = claimedSteps.nextClearBit(step + 1)) {
       checkUnclaimedStep(log.getStep(step));
     }
+    cluster.operator.checkLog(log, coverage);
     cluster.replicas.forEach(ReplicaService::checkDrained);
     cluster.sequencers.forEach(sequencer -> sequencer.checkDrained(log));
     coverage.add(Coverage.Event.FINAL_EPOCHS, log.getEpochCount());
@@ -72,7 +73,8 @@ final class FinalCheck {
   private boolean isDrained() {
     cluster.replicas.forEach(ReplicaService::recordFinalBlocks);
     long lastStep = log.getLastStep();
-    return cluster.clients.stream().allMatch(client -> client.isDrained(lastStep))
+    return cluster.operator.isIdle()
+        && cluster.clients.stream().allMatch(client -> client.isDrained(lastStep))
         && cluster.replicas.stream().allMatch(replica -> replica.isDrained(lastStep))
         && cluster.sequencers.stream().allMatch(sequencer -> sequencer.isDrained(lastStep))
         && cluster.feedObserver.getLastStep() == lastStep;

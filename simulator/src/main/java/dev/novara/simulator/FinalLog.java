@@ -111,6 +111,10 @@ final class FinalLog implements AutoCloseable {
         .toList();
   }
 
+  int countOpenOrders(int firm) {
+    return book.getOpenOrders(firm).size();
+  }
+
   long computeStateHash() {
     return book.computeStateHash();
   }

@@ -4,6 +4,7 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.Response;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.EventWords;
 import dev.novara.simulator.FinalLog.Event;
 import dev.novara.simulator.FinalLog.Input;
@@ -247,12 +248,19 @@ final class Ledger implements LaneListener {
           "%s was told that %s is %s, but the final log disagrees"
               .formatted(name, result, outcome.isFinal ? "final" : "revoked"));
     }
-    var reported = new FinalLog.Step(getRequest(sequence), result);
+    var reported = new FinalLog.Step(getLoggedForm(getRequest(sequence), result.code()), result);
     if (outcome.isFinal && !reported.equals(log.getStep(result.step()))) {
       throw new Violation(
           Kind.DIVERGENCE,
           "%s has %s, but the replay has %s".formatted(name, reported, log.getStep(result.step())));
     }
+  }
+
+  /** The log keeps only the reason of a request that the sequencer rejects before the book. */
+  private static Input getLoggedForm(Input request, int resultCode) {
+    return resultCode == ResultCode.INVALID_FIRM || resultCode == ResultCode.RATE_LIMIT
+        ? new Input(0, 0, 0, StepBatch.packPriceQuantity(0, resultCode))
+        : request;
   }
 
   private void checkEvents(FinalLog log, Coverage coverage) {

@@ -1,10 +1,13 @@
 package dev.novara.simulator;
 
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.sequencer.round.PipelineSettings;
 import java.net.InetSocketAddress;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequencerHosts for each sequencer, the index of its lane host
  * @param offerProbability the chance that a client offers a batch in one duty cycle
  * @param maxPreemptionWeight the most access weight that a process uses between two preemptions
+ * @param limits those of the cluster file
  * @param pipelineSettings null if the sequencers have no pipeline
  */
 record Profile(
@@ -37,6 +41,7 @@ record Profile(
     long maxFlushNanos,
     long maxPreemptionWeight,
     long maxPreemptionNanos,
+    Map<VenueLimit, Long> limits,
     @Nullable PipelineSettings pipelineSettings) {
 
   static final long MILLISECOND = 1_000_000;
@@ -49,6 +54,13 @@ record Profile(
 
   private static final PipelineSettings CONSTANT_PIPELINE = new PipelineSettings(0, 0);
   private static final PipelineSettings INTERMITTENT_PIPELINE = new PipelineSettings(1, 1);
+
+  private static final Map<VenueLimit, Long> PROTECTIVE_LIMITS =
+      new EnumMap<>(
+          Map.of(
+              VenueLimit.MAX_QUANTITY, 1000L,
+              VenueLimit.PRICE_BAND_BPS, 1000L,
+              VenueLimit.BOOK_RESERVE_PERCENT, 20L));
 
   static final List<Integer> TWO_HOSTS = List.of(0, 0, 1);
 
@@ -81,6 +93,7 @@ record Profile(
         choose(random, 20_000L, 200_000L, 800_000L),
         choose(random, 1_000L, 8_000L, 8_000L, 1_000_000L),
         choose(random, 50_000L, 400_000L),
+        choose(random, Map.of(), Map.of(), PROTECTIVE_LIMITS),
         random.nextBoolean() ? null : choose(random, CONSTANT_PIPELINE, INTERMITTENT_PIPELINE));
   }
 
@@ -106,6 +119,7 @@ record Profile(
         200_000,
         20_000,
         20_000,
+        Map.of(),
         null);
   }
 

@@ -30,6 +30,10 @@ final class RequestGenerator {
 
   Input drawRequest() {
     int firm = lane + venue.laneCount() * random.nextInt(venue.firmCount() / venue.laneCount());
+    if (lane == 0 && random.nextInt(30) == 0) {
+      // This firm exists only once the operator has added it.
+      firm = venue.firmCount();
+    }
     int side = random.nextInt(2);
     int flags = side | (random.nextInt(10) == 0 ? OrderFlags.SELF_TRADE_PREVENTION : 0);
     int direction = side == OrderFlags.BUY ? 1 : -1;
@@ -68,7 +72,8 @@ final class RequestGenerator {
     } else if (percentile < 90) {
       return createInput(earlierFirm, OrderType.REDUCE, 0, targetId, 0, 1);
     } else if (percentile < 96) {
-      return createInput(earlierFirm, OrderType.REPLACE, 0, targetId, passivePrice, quantity);
+      int options = random.nextInt() & OrderFlags.REPLACE_OPTIONS;
+      return createInput(earlierFirm, OrderType.REPLACE, options, targetId, passivePrice, quantity);
     }
     return earlier;
   }

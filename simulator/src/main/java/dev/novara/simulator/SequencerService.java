@@ -13,7 +13,6 @@ import dev.novara.sequencer.round.PipelineSettings;
 import dev.novara.sequencer.round.RoundCounters;
 import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.simulator.Violation.Kind;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +81,7 @@ final class SequencerService extends Service {
     var node =
         new SequencerNode(
             settings,
-            Map.of(),
+            environment.profile().limits(),
             index,
             process,
             getHost()::getUtcMicros,
@@ -160,6 +159,10 @@ final class SequencerService extends Service {
   /** Returns whether the book is in the middle of a long step. */
   boolean hasPendingStep() {
     return instance != null && instance.book.isPending();
+  }
+
+  boolean isHalted() {
+    return instance != null && instance.book.getControls().isHalted();
   }
 
   int getEpoch() {

@@ -42,7 +42,11 @@ public final class Simulation {
       if (environment.drawChance(0.8)) {
         cluster.waitUntil("a sequencer is active", () -> cluster.findActiveSequencer().isPresent());
       }
+      if (environment.drawChance(0.5)) {
+        cluster.startOperator().setDrawing(true);
+      }
       new FaultInjector(cluster).run(FAULT_PHASE_NANOS);
+      cluster.operator.setDrawing(false);
       environment.trace("all faults have ended");
       new FinalCheck(cluster).run();
     } catch (RuntimeException exception) {

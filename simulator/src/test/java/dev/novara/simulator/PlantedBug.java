@@ -6,6 +6,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.function.Consumer;
 
@@ -48,6 +49,23 @@ enum PlantedBug {
       "rollBack",
       replaceField("appliedCount", code -> code.pop().iconst_0())),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
+  CONTROL_ANSWERED_BEFORE_FINAL(
+      "sequencer.control.OperatorRequests",
+      "isFinal",
+      replaceField(
+          "step",
+          code ->
+              code.getfield(
+                      describeClass("sequencer.control.OperatorRequests$Request"),
+                      "step",
+                      ConstantDescs.CD_long)
+                  .lconst_0()
+                  .lcmp()
+                  .i2l())),
+  CONTROL_COPIES_APPLIED(
+      "sequencer.control.OperatorRequests",
+      "addRequest",
+      replaceCall("get", code -> code.pop2().aconst_null())),
   FINAL_BY_STEP_ALONE(
       "client.FinalityView", "getOutcome", replaceCall("getFinalStep", PlantedBug::loadFinalStep));
 

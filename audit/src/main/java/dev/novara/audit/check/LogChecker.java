@@ -7,6 +7,7 @@ import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Request;
 import dev.novara.audit.record.Venue;
 import dev.novara.client.EventKind;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -157,6 +158,11 @@ final class LogChecker implements Consumer<LogStep> {
       findings.addCount("disconnect cancels", 1);
       if (!Venue.hasCancelOnDisconnect(request.firm())) {
         findings.addViolation(Promise.DISCONNECT, "the firm did not ask for " + step);
+      }
+    } else if (request.type() == OrderType.CONTROL) {
+      if (request.price() != ControlKind.SET_CANCEL_ON_DISCONNECT.getCode()
+          || !Venue.hasCancelOnDisconnect(request.firm())) {
+        findings.addViolation(Promise.DISCONNECT, "nobody asked for " + step);
       }
     } else if (claimCount == 0 && requiresClaim(request)) {
       Promise promise =

@@ -71,6 +71,10 @@ final class ReferenceBook {
     if (type == OrderType.MALFORMED) {
       return createRejection(request.quantity());
     }
+    if (type == OrderType.CONTROL) {
+      // The audit's clusters log only registrations, which change no result.
+      return new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
+    }
     if (type == OrderType.DISCONNECT_CANCEL) {
       return cancelAll(request);
     }
