@@ -201,7 +201,7 @@ static enum outcome read_outcome(const struct lane *lane, const struct response 
 }
 
 static char *get_event_ring(const struct lane *lane, uint64_t seat) {
-  return lane->events + 640 + seat * (128 + 32 * lane->event_capacity);
+  return lane->events + 1152 + seat * (128 + 32 * lane->event_capacity);
 }
 
 /* Prints the events of the response's step among the entries from first_index on. */

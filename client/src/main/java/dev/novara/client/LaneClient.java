@@ -6,6 +6,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.NanoClock;
@@ -96,6 +97,7 @@ public final class LaneClient implements AutoCloseable {
             memory.eventFiles().getSessionRecord(lane),
             finality,
             settings,
+            lane,
             files == null ? () -> false : files::isDirectoryReplaced,
             nowNanos);
     state.bindCluster(finality.readClusterId());
@@ -112,7 +114,7 @@ public final class LaneClient implements AutoCloseable {
     if (attachment.needsRecovery() || options.resumePoint != null) {
       startRecovery(lane, options.resumePoint, nowNanos);
     }
-    session.registerFirms(settings.venue(), lane, options);
+    session.getRegistration().initialize(options);
     exchangeHeartbeats(nowNanos);
   }
 
@@ -247,9 +249,25 @@ public final class LaneClient implements AutoCloseable {
       return ConnectionState.DISCONNECTED;
     }
     return sessionState == ConnectionState.CONNECTED
-            && (recovery != null || session.isRegistering())
+            && (recovery != null || session.getRegistration().isInitialRequestPending())
         ? ConnectionState.RECOVERING
         : sessionState;
+  }
+
+  /**
+   * Registers {@code firms} as {@link LaneClientOptions#setCancelOnDisconnect} does, and ends the
+   * registrations that this client has made for other firms. It allocates.
+   */
+  public void setCancelOnDisconnect(Duration timeout, int... firms) {
+    if (isClosed) {
+      throw new IllegalStateException("the client is closed");
+    }
+    session.getRegistration().replaceFirms(timeout.toNanos(), firms);
+  }
+
+  /** Returns true until a poll finds that the last change of cancel on disconnect is final. */
+  public boolean isCancelOnDisconnectPending() {
+    return session.getRegistration().isPending();
   }
 
   /** Returns the venue's limits and bounds. */
@@ -381,7 +399,7 @@ public final class LaneClient implements AutoCloseable {
   /** Lets a program with cancel on disconnect send its first order without polling first. */
   private void waitForRegistration() {
     long deadlineNanos = clock.nanoTime() + REGISTRATION_TIMEOUT_NANOS;
-    while (session.isRegistering()
+    while (session.getRegistration().isInitialRequestPending()
         && session.getConnectionState() == ConnectionState.CONNECTED
         && clock.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(session.getHeartbeatIntervalNanos() / 4);

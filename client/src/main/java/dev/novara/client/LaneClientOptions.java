@@ -1,7 +1,6 @@
 package dev.novara.client;
 
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.lane.SessionRecord;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,7 @@ public final class LaneClientOptions {
   @Nullable ResumePoint resumePoint;
   int openCapacity = DEFAULT_OPEN_CAPACITY;
   long disconnectTimeoutNanos;
-  boolean endsCancelOnDisconnect;
+  int[] unregisteredFirms = {};
   int[] disconnectFirms = {};
 
   /**
@@ -68,15 +67,12 @@ public final class LaneClientOptions {
   public LaneClientOptions setCancelOnDisconnect(Duration timeout, int... firms) {
     disconnectTimeoutNanos = timeout.toNanos();
     disconnectFirms = firms.clone();
-    endsCancelOnDisconnect = false;
     return this;
   }
 
   /** Ends the registrations that earlier clients made for {@code firms}, and keeps their orders. */
   public LaneClientOptions disableCancelOnDisconnect(int... firms) {
-    disconnectTimeoutNanos = SessionRecord.END_REGISTRATION;
-    disconnectFirms = firms.clone();
-    endsCancelOnDisconnect = true;
+    unregisteredFirms = firms.clone();
     return this;
   }
 }

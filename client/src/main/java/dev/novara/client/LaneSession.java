@@ -1,8 +1,5 @@
 package dev.novara.client;
 
-import dev.novara.protocol.Limits;
-import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import java.util.function.BooleanSupplier;
@@ -13,10 +10,7 @@ final class LaneSession {
   private final FinalityView finality;
   private final BooleanSupplier isDirectoryReplaced;
   private final long finalityBoundNanos;
-  private int[] disconnectFirms = {};
-  private long disconnectTimeoutNanos;
-  private long requestId;
-  private boolean isRegistering;
+  private final DisconnectRegistration registration;
   private long nextHeartbeatNanos;
   private long lastDirectoryCheckNanos;
   private ConnectionState connectionState = ConnectionState.DISCONNECTED;
@@ -25,40 +19,19 @@ final class LaneSession {
       SessionRecord record,
       FinalityView finality,
       LaneSettings settings,
+      int lane,
       BooleanSupplier isDirectoryReplaced,
       long nowNanos) {
     this.record = record;
+    registration = new DisconnectRegistration(record, settings, lane);
     this.finality = finality;
     this.isDirectoryReplaced = isDirectoryReplaced;
     finalityBoundNanos = settings.finalityBoundNanos();
     lastDirectoryCheckNanos = nowNanos;
   }
 
-  /** Names the firms of {@code options} for cancel on disconnect, and no others. */
-  void registerFirms(VenueSettings venue, int lane, LaneClientOptions options) {
-    for (int firm : options.disconnectFirms) {
-      if (firm < 0 || firm >= Limits.MAX_FIRMS || venue.getLane(firm) != lane) {
-        throw new NovaraException("firm " + firm + " does not belong to lane " + lane);
-      }
-    }
-    disconnectFirms = options.disconnectFirms;
-    disconnectTimeoutNanos = options.disconnectTimeoutNanos;
-    if (disconnectFirms.length > 0
-        && !options.endsCancelOnDisconnect
-        && disconnectTimeoutNanos < finalityBoundNanos) {
-      throw new NovaraException(
-          "the cancel on disconnect timeout must be at least %d ns, but is %d"
-              .formatted(finalityBoundNanos, disconnectTimeoutNanos));
-    }
-    record.clearFirms();
-    if (disconnectFirms.length > 0) {
-      publishFirms();
-    }
-  }
-
-  /** Returns whether the venue has yet to confirm that the firms' registrations are final. */
-  boolean isRegistering() {
-    return isRegistering;
+  DisconnectRegistration getRegistration() {
+    return registration;
   }
 
   long getHeartbeatIntervalNanos() {
@@ -87,9 +60,7 @@ final class LaneSession {
     nextHeartbeatNanos = nowNanos + getHeartbeatIntervalNanos();
     record.publishHeartbeat(nowNanos);
     record.publishEventStep(eventStep);
-    if (disconnectFirms.length > 0) {
-      checkRegistration();
-    }
+    registration.checkConfirmation();
 
     if (finality.isCurrent() && finality.hasHeartbeat(nowNanos, getHeartbeatTimeoutNanos())) {
       connectionState = ConnectionState.CONNECTED;
@@ -103,23 +74,5 @@ final class LaneSession {
         }
       }
     }
-  }
-
-  private void publishFirms() {
-    record.publishDisconnectTimeout(disconnectTimeoutNanos);
-    for (int firm : disconnectFirms) {
-      record.setCancelOnDisconnect(firm, true);
-    }
-    requestId = Math.max(record.getRegistrationRequestId(), record.getConfirmedRequestId()) + 1;
-    record.publishRegistrationRequestId(requestId);
-    isRegistering = true;
-  }
-
-  /** Also repeats the request if the repair of a damaged lane file has erased it. */
-  private void checkRegistration() {
-    if (record.getRegistrationRequestId() != requestId) {
-      publishFirms();
-    }
-    isRegistering = record.getConfirmedRequestId() != requestId;
   }
 }

@@ -183,7 +183,8 @@ final class CallbackLedger implements LaneListener {
     int type = StepBatch.unpackType(result.header());
     return ScriptedVenue.VENUE.getLane(result.getFirm()) == lane
         && type != OrderType.MALFORMED
-        && type != OrderType.DISCONNECT_CANCEL;
+        && type != OrderType.DISCONNECT_CANCEL
+        && type != OrderType.CONTROL;
   }
 
   private boolean isOwnEvent(Event event) {

@@ -445,6 +445,27 @@ final class LaneClientTest {
   }
 
   @Test
+  void runningClientChangesItsRegistrationsAndStaysConnected() {
+    Duration timeout = Duration.ofNanos(FINALITY_BOUND_NANOS);
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(timeout, 0, 2);
+    send(maker, createOrder(1, SELL));
+    send(maker, request.setOrder(2, 1, LIMIT, SELL, 100, 1));
+    runTicks(BOUND_TICKS, maker);
+    client.setCancelOnDisconnect(timeout, 0);
+    runTicks(BOUND_TICKS, maker);
+    assertThat(client.isCancelOnDisconnectPending()).isTrue();
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+    venue.finalizeAll();
+    runTicks(BOUND_TICKS, maker);
+    assertThat(client.isCancelOnDisconnectPending()).isFalse();
+
+    runTicks(5 * BOUND_TICKS);
+
+    assertThat(venue.log.getRestingOrderCount()).as("orders of firm 2").isOne();
+  }
+
+  @Test
   void refusesCancelOnDisconnectForAnotherLanesFirm() {
     LaneClientOptions options = createOptions().setCancelOnDisconnect(Duration.ofSeconds(1), 1);
     assertThatThrownBy(() -> new RecordedClient(venue, 0, options))

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -124,7 +125,11 @@ final class LaneFilesTest {
         Files.copy(input, directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
       }
     }
-    // Version 2 of the event files only adds fields that may be 0.
+    // Version 2 of the event files only adds fields that may be 0, and 512 bytes before the rings.
+    byte[] events = Files.readAllBytes(directory.resolve("lane-0.events"));
+    byte[] widenedEvents = Arrays.copyOf(Arrays.copyOf(events, 640), events.length + 512);
+    System.arraycopy(events, 640, widenedEvents, 1152, events.length - 640);
+    Files.write(directory.resolve("lane-0.events"), widenedEvents);
     writeWord(directory.resolve("finality"), 8, 2);
     List<String> lines = new ArrayList<>();
     var listener =

@@ -22,7 +22,7 @@ import java.nio.file.Path;
  * finality       offset 0    magic, version, laneCount, seatCount, ringCapacity, epochCapacity
  *                offset 128  one {@link FinalityRecord} per seat, then the {@link EpochExtents}
  * lane-N.events  offset 0    lane N's {@link SessionRecord}
- *                offset 640  one {@link EventRing} per seat
+ *                offset 1152 one {@link EventRing} per seat
  * </pre>
  */
 public final class EventFiles implements AutoCloseable {

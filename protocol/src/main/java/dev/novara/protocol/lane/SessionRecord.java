@@ -8,15 +8,15 @@ import dev.novara.protocol.Limits;
  *
  * <pre>
  * offset 0    heartbeat: any value that changes while the client runs
- * offset 8    disconnect timeout in ns for the named firms, or -1 to end their registrations
+ * offset 8    disconnect timeout in ns
  * offset 16   the first step whose events the client has not consumed, or 0
  * offset 24   request id, which the client increases after it has named firms
  * offset 32   the request id whose registrations are final; the active sequencer writes it
- * offset 128  one bit per firm that the client names for cancel on disconnect
+ * offset 128  two bits per firm: 0 not named, 1 cancel on disconnect, 2 end its registration
  * </pre>
  */
 public final class SessionRecord {
-  /** The timeout that ends the registrations of the named firms. */
+  /** What {@link #getDisconnectTimeoutNanos} returns for a firm whose registration is to end. */
   public static final long END_REGISTRATION = -1;
 
   private static final int HEARTBEAT_OFFSET = 0;
@@ -25,7 +25,11 @@ public final class SessionRecord {
   private static final int REQUEST_ID_OFFSET = 24;
   private static final int CONFIRMED_ID_OFFSET = 32;
   private static final int FIRMS_OFFSET = 128;
-  static final int SIZE_BYTES = FIRMS_OFFSET + Limits.MAX_FIRMS / Byte.SIZE;
+  private static final int FIRM_BITS = 2;
+  private static final long FIRM_MASK = 3;
+  private static final long ENABLED = 1;
+  private static final long DISABLED = 2;
+  static final int SIZE_BYTES = FIRMS_OFFSET + Limits.MAX_FIRMS * FIRM_BITS / Byte.SIZE;
 
   private final SharedMemory memory;
   private final long address;
@@ -43,14 +47,15 @@ public final class SessionRecord {
     memory.putLongRelease(address + HEARTBEAT_OFFSET, heartbeat);
   }
 
-  /** Returns the timeout if the record names {@code firm}, and otherwise 0. */
+  /** Returns the timeout that the client asks for {@code firm}, or 0 if it does not name it. */
   public long getDisconnectTimeoutNanos(int firm) {
-    if (!isCancelOnDisconnect(firm)) {
-      return 0;
+    long firmState = getFirmState(firm);
+    if (firmState != ENABLED) {
+      return firmState == DISABLED ? END_REGISTRATION : 0;
     }
     long timeoutNanos = memory.getLongAcquire(address + TIMEOUT_OFFSET);
     // A new client clears the bits of other firms before it writes its timeout.
-    return isCancelOnDisconnect(firm) ? timeoutNanos : 0;
+    return getFirmState(firm) == ENABLED ? timeoutNanos : 0;
   }
 
   public long getRegistrationRequestId() {
@@ -69,15 +74,6 @@ public final class SessionRecord {
     memory.putLongRelease(address + CONFIRMED_ID_OFFSET, requestId);
   }
 
-  /** Names no firm. */
-  public void clearFirms() {
-    for (int firm = 0; firm < Limits.MAX_FIRMS; firm += Long.SIZE) {
-      if (memory.getLong(getFirmAddress(firm)) != 0) {
-        memory.putLongRelease(getFirmAddress(firm), 0);
-      }
-    }
-  }
-
   public void publishDisconnectTimeout(long timeoutNanos) {
     memory.putLongRelease(address + TIMEOUT_OFFSET, timeoutNanos);
   }
@@ -90,16 +86,28 @@ public final class SessionRecord {
     memory.putLongRelease(address + EVENT_STEP_OFFSET, step);
   }
 
-  private boolean isCancelOnDisconnect(int firm) {
-    return (memory.getLongAcquire(getFirmAddress(firm)) & 1L << firm) != 0;
+  /** Stops naming any firm. */
+  public void clearFirms() {
+    for (int offset = FIRMS_OFFSET; offset < SIZE_BYTES; offset += Long.BYTES) {
+      if (memory.getLong(address + offset) != 0) {
+        memory.putLongRelease(address + offset, 0);
+      }
+    }
   }
 
+  /** Names {@code firm}, to register it or to end its registration. */
   public void setCancelOnDisconnect(int firm, boolean isEnabled) {
-    long otherFirms = memory.getLong(getFirmAddress(firm)) & ~(1L << firm);
-    memory.putLongRelease(getFirmAddress(firm), otherFirms | (isEnabled ? 1L << firm : 0));
+    int shift = firm * FIRM_BITS;
+    long otherFirms = memory.getLong(getFirmAddress(firm)) & ~(FIRM_MASK << shift);
+    memory.putLongRelease(
+        getFirmAddress(firm), otherFirms | (isEnabled ? ENABLED : DISABLED) << shift);
+  }
+
+  private long getFirmState(int firm) {
+    return memory.getLongAcquire(getFirmAddress(firm)) >>> (firm * FIRM_BITS) & FIRM_MASK;
   }
 
   private long getFirmAddress(int firm) {
-    return address + FIRMS_OFFSET + (long) (firm / Long.SIZE) * Long.BYTES;
+    return address + FIRMS_OFFSET + (long) (firm * FIRM_BITS / Long.SIZE) * Long.BYTES;
   }
 }
