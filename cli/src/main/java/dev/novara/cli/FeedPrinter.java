@@ -1,25 +1,18 @@
 package dev.novara.cli;
 
-import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
-import java.io.PrintStream;
 
-/** Prints feed records as CSV rows. No field needs quoting. A hidden or unused field is empty. */
-final class FeedPrinter implements FeedListener {
+/** Prints feed records as CSV rows. A hidden or unused field is empty. */
+final class FeedPrinter extends RecordPrinter {
   private static final String HEADER =
       "step,epoch,record,firm,client_order_id,side,price,quantity,target_order_id,"
-          + "result,traded,removed,resting,maker_firm,maker_order_id\n";
+          + "result,traded,removed,resting,maker_firm,maker_order_id,time";
 
-  private final PrintStream output;
-  private final long lastStep;
-  private final StringBuilder rows = new StringBuilder(HEADER);
-
-  FeedPrinter(PrintStream output, long lastStep) {
-    this.output = output;
-    this.lastStep = lastStep;
+  FeedPrinter(long firstStep, long lastStep) {
+    super(HEADER, firstStep, lastStep);
   }
 
   @Override
@@ -64,25 +57,11 @@ final class FeedPrinter implements FeedListener {
         formatNonzero(event.getMakerOrderId()));
   }
 
-  /** Writes the pending rows, and returns false if the output is closed. */
-  boolean flush() {
-    output.append(rows);
-    rows.setLength(0);
-    return !output.checkError();
-  }
-
   private void appendRow(FeedRecord feedRecord, String... fields) {
     if (feedRecord.getStep() <= lastStep) {
       rows.append(feedRecord.getStep()).append(',').append(feedRecord.getEpoch()).append(',');
-      rows.append(String.join(",", fields)).append('\n');
+      rows.append(String.join(",", fields)).append(',');
+      rows.append(timeFormat.formatTime(feedRecord.getTimeMicros())).append('\n');
     }
-  }
-
-  private static String formatFirm(int firm) {
-    return firm == FeedRecord.HIDDEN_FIRM ? "" : Integer.toString(firm);
-  }
-
-  private static String formatNonzero(long value) {
-    return value == 0 ? "" : Long.toString(value);
   }
 }

@@ -54,7 +54,11 @@ public final class Main {
           OrdersCommand.class,
           CertificateCommand.class,
           VerifyCommand.class,
+          TradesCommand.class,
+          SnapshotCommand.class,
           PruneCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           InspectCommand.class,
           ExportCommand.class);
 

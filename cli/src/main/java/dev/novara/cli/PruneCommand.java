@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
       "Moves old log segments to each running replica's archive directory. It deletes nothing.",
       "It archives only segments that the snapshots of three synced replicas cover.",
       "Feeds and certificates are no longer available for their steps.",
+      "'trades --directory' and 'export' still read them.",
       "Exits with 1 if a replica could not be pruned."
     })
 final class PruneCommand implements Callable<Integer> {
@@ -72,7 +73,7 @@ final class PruneCommand implements Callable<Integer> {
             .toList();
     if (statuses.size() < Limits.QUORUM_SIZE) {
       throw new NovaraException(
-          "cannot prune: %d synced replicas report a snapshot, but %d are required"
+          "cannot prune: %d synced replicas report a snapshot, but %d are required; run 'novara snapshot'"
               .formatted(statuses.size(), Limits.QUORUM_SIZE));
     }
     return statuses.get(Limits.QUORUM_SIZE - 1);

@@ -1,9 +1,11 @@
 package dev.novara.cli;
 
 import dev.novara.protocol.NovaraException;
+import dev.novara.replica.storage.ArchiveDisk;
 import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.StoredLog;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Parameters;
@@ -19,6 +21,21 @@ final class ReplicaDirectoryParameter {
   private Path directory = Path.of("");
 
   Disk openDisk() {
+    return openDisk(directory);
+  }
+
+  StoredLog openLogWithArchive() {
+    return openLogWithArchive(directory);
+  }
+
+  static StoredLog openLogWithArchive(Path directory) {
+    Disk disk = openDisk(directory);
+    Path archive = directory.resolve(FileSystemDisk.ARCHIVE_NAME);
+    return new StoredLog(
+        Files.exists(archive) ? new ArchiveDisk(disk, new FileSystemDisk(archive)) : disk);
+  }
+
+  static Disk openDisk(Path directory) {
     if (!Files.isDirectory(directory)) {
       throw new NovaraException(directory + " is not a directory");
     }

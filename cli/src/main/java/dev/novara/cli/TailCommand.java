@@ -1,8 +1,6 @@
 package dev.novara.cli;
 
-import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.FeedFilter;
 import java.util.concurrent.Callable;
@@ -19,7 +17,6 @@ import picocli.CommandLine.Option;
     })
 final class TailCommand implements Callable<Integer> {
   private static final int DEFAULT_STEP_COUNT = 10;
-  private static final long WAIT_NANOS = 100_000_000;
 
   @Mixin private FeedAccess.Options options = new FeedAccess.Options();
 
@@ -59,30 +56,9 @@ final class TailCommand implements Callable<Integer> {
         fromStep != null
             ? fromStep
             : Math.max(1, Math.min(lastStep, finalStep) - DEFAULT_STEP_COUNT + 1);
-    var printer = new FeedPrinter(System.out, lastStep);
-    try (FeedClient client = access.openClient(printer)) {
-      client.subscribe(firstStep, isOwnLaneOnly ? FeedFilter.OWN_LANE : FeedFilter.ALL);
-      printRecords(client, printer, lastStep, 2 * access.config().replicas().size());
-    }
+    new FeedPrinter(firstStep, lastStep)
+        .printSubscription(
+            access, isOwnLaneOnly ? FeedFilter.OWN_LANE : FeedFilter.ALL, isFollowing);
     return 0;
-  }
-
-  private void printRecords(
-      FeedClient client, FeedPrinter printer, long lastStep, int maxFailureCount) {
-    boolean hasWarned = false;
-    while (printer.flush() && client.getCompleteStep() < lastStep) {
-      client.poll(WAIT_NANOS);
-      boolean isUnavailable = client.getFailureCount() >= maxFailureCount;
-      if (isUnavailable && !hasWarned) {
-        String message =
-            "no replica serves step %d: %s"
-                .formatted(client.getCompleteStep() + 1, client.getLastFailure());
-        if (!isFollowing) {
-          throw new NovaraException(message);
-        }
-        System.err.println("novara: " + message + "; retrying");
-      }
-      hasWarned = isUnavailable;
-    }
   }
 }

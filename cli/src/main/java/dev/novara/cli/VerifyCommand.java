@@ -58,10 +58,11 @@ final class VerifyCommand implements Callable<Integer> {
   /** Describes a verified certificate. */
   static String describeCertificate(Certificate certificate) {
     StepStatement statement = certificate.statement();
+    String time = new StepTimeFormat().formatTime(statement.timeMicros());
     return """
     step %d of epoch %d is final in cluster %016x
     block    %d, hash %s
-    request  firm=%d client_order_id=%d type=%s side=%s price=%d quantity=%d target_order_id=%d self_trade_prevention=%b
+    %s%s
     votes    %s
     """
         .formatted(
@@ -70,16 +71,36 @@ final class VerifyCommand implements Callable<Integer> {
             statement.clusterId(),
             statement.blockIndex(),
             statement.blockHash(),
-            statement.firm(),
-            statement.clientOrderId(),
-            FeedNames.getTypeName(statement.type()),
-            FeedNames.getRequestSideName(statement.type(), statement.flags()),
-            statement.price(),
-            statement.quantity(),
-            statement.targetOrderId(),
-            (statement.flags() & OrderFlags.SELF_TRADE_PREVENTION) != 0,
+            time.isEmpty() ? "" : "time     " + time + "\n",
+            statement.isMakerFill() ? describeFill(statement) : describeRequest(statement),
             certificate.votes().stream()
                 .map(vote -> "replica" + vote.replicaIndex())
                 .collect(joining(", ")));
+  }
+
+  private static String describeFill(StepStatement statement) {
+    return "fill     maker_firm=%d maker_order_id=%d side=%s price=%d quantity=%d"
+        .formatted(
+            statement.firm(),
+            statement.clientOrderId(),
+            FeedNames.getSideName(statement.flags()),
+            statement.price(),
+            statement.quantity());
+  }
+
+  private static String describeRequest(StepStatement statement) {
+    int flags = statement.flags();
+    return "request  firm=%d client_order_id=%d type=%s side=%s price=%d quantity=%d target_order_id=%d self_trade_prevention=%b%s%s"
+        .formatted(
+            statement.firm(),
+            statement.clientOrderId(),
+            FeedNames.getTypeName(statement.type()),
+            FeedNames.getRequestSideName(statement.type(), flags),
+            statement.price(),
+            statement.quantity(),
+            statement.targetOrderId(),
+            (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0,
+            (flags & OrderFlags.POST_ONLY) == 0 ? "" : " post_only=true",
+            (flags & OrderFlags.KEEP_QUANTITY) == 0 ? "" : " keep_quantity=true");
   }
 }

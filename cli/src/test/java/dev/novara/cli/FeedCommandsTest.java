@@ -34,13 +34,13 @@ class FeedCommandsTest {
       runCommand("order", "--firm=1", "--side=buy", "--price=101", "--quantity=7").assertSuccess();
 
       assertThat(runCommand("tail", "--lane=1", "--to=2").assertSuccess().lines().skip(1))
-          .map(row -> row.replaceFirst(",\\d+,", ",EPOCH,"))
+          .map(FeedCommandsTest::removeEpochAndTime)
           .containsExactly(
               "1,EPOCH,limit,,,sell,100,5,,resting,,,,,",
               "2,EPOCH,limit,1,1,buy,101,7,,resting,5,,,,",
               "2,EPOCH,trade,1,1,sell,100,5,,,,,,,");
       assertThat(runCommand("tail", "--key-of-firm=3", "--to=2").assertSuccess().lines().skip(1))
-          .map(row -> row.replaceFirst(",\\d+,", ",EPOCH,"))
+          .map(FeedCommandsTest::removeEpochAndTime)
           .containsExactly(
               "1,EPOCH,limit,,,sell,100,5,,resting,,,,,",
               "2,EPOCH,limit,,,buy,101,2,,resting,,,,,",
@@ -59,6 +59,23 @@ class FeedCommandsTest {
               "\"client_order_id\":\"9223372036854775807\"");
       runCommand("order", "--type=mass_cancel").assertUserError("maximum client order id");
       runCommand("certificate", "--step=2", "--lane=1", "--output", certificate).assertSuccess();
+      assertThat(
+              runCommand(
+                      "certificate",
+                      "--step=2",
+                      "--key-of-firm=0",
+                      "--maker-firm=0",
+                      "--maker-order-id=1",
+                      "-o",
+                      directory.resolve("fill.cert"))
+                  .assertSuccess())
+          .contains(
+              "time     ", "fill     maker_firm=0 maker_order_id=1 side=sell price=100 quantity=5");
+      assertThat(runCommand("trades", "--key-of-firm=0", "--firm=0").assertSuccess())
+          .hasLineCount(2)
+          .endsWith("Z,100,5,buy,,,0,1\n");
+      runCommand("trades", "--key-of-firm=0", "--firm=1").assertUserError("does not cover firm 1");
+      runCommand("trades", "--to=1000").assertUserError("step 1000", "the final step is");
       assertThat(runCommand("prune").assertSuccess()).contains("replica4: archived segments: 0");
       Files.copy(
           cluster.getConfig().keyDirectory().resolve("public.keys"),
@@ -95,6 +112,11 @@ class FeedCommandsTest {
   private static StatusResult createResult(ReplicaState state, long snapshotBlockIndex) {
     return new StatusResult(
         0, new ReplicaStatus(state, true, 1, 0, 0, 0, 1, 0, 0, snapshotBlockIndex), "");
+  }
+
+  private static String removeEpochAndTime(String row) {
+    return row.replaceFirst(",\\d+,", ",EPOCH,")
+        .replaceFirst(",[-0-9]{10}T[:0-9]{8}\\.\\d{6}Z$", "");
   }
 
   private CommandResult runCommand(Object... arguments) {

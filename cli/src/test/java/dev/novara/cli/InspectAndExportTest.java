@@ -4,8 +4,11 @@ import static dev.novara.cli.CommandResult.runNovara;
 import static dev.novara.replica.storage.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.FileSystemDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,42 +17,65 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class InspectAndExportTest {
-  private static final Path FIXTURE =
-      Path.of(System.getProperty("novara.home"), "replica/src/test/resources/fixtures/replica-v1");
+  static final String TRADES =
+      """
+      step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id
+      4,,101,4,buy,3,1,0,1
+      9,,100,3,sell,2,2,1,3
+      10,,101,4,buy,3,3,0,1
+      10,,102,2,buy,3,3,2,1
+      15,,102,2,sell,3,4,2,3
+      15,,100,2,sell,3,4,1,3
+      20,,110,1,buy,1,5,0,9007199254740993
+      """;
 
-  @TempDir private Path directory;
+  @TempDir private Path clusterDirectory;
+  private Path directory;
 
   @BeforeEach
-  void copyFixture() throws IOException {
-    for (String name : new FileSystemDisk(FIXTURE).listFiles()) {
-      Files.copy(FIXTURE.resolve(name), directory.resolve(name));
-    }
+  void unpackFixture() throws IOException {
+    Version1Cluster.unpackFiles(clusterDirectory);
+    directory = clusterDirectory.resolve("data/replica0");
   }
 
   @Test
   void readsIntactDirectory() {
     assertThat(runNovara("inspect", directory).assertSuccess())
         .contains(
-            "3 of cluster 1122334455667788",
-            "blocks 1 to 16, last step 842",
-            "7 from block 9, step 422",
-            "after step 773",
-            "intact");
-    assertThat(runNovara("export", directory, "--from", 425, "--to", 427).assertSuccess())
+            "0 of cluster 7dc2470490c51df8", "last step 20", "step 13", "after step 20", "intact");
+    assertThat(runNovara("export", directory, "--from", 8, "--to", 12).assertSuccess())
         .isEqualTo(
             """
-        step,epoch,firm,type,client_order_id,side,price,quantity,target_order_id,self_trade_prevention
-        425,7,5,reduce,43,,,512,141,
-        426,7,6,replace,43,,1,1024,142,true
-        427,7,7,mass_cancel,43,,,,,true
+        step,epoch,firm,type,client_order_id,side,price,quantity,target_order_id,self_trade_prevention,post_only,keep_quantity,time,result,removed,traded,resting
+        8,1,1,replace,3,,100,9,1,,,,,resting,8,0,9
+        9,2,2,ioc,2,sell,100,3,,,,,,filled,0,3,0
+        10,2,3,market,3,buy,,6,,,,,,filled,0,6,0
+        11,2,3,limit,1,buy,50,1,,,,,,duplicate_id,0,0,0
+        12,2,2,limit,3,buy,102,2,,true,,,,resting,0,0,2
         """);
+    assertThat(runNovara("trades", "--directory", directory).assertSuccess()).isEqualTo(TRADES);
+    assertThat(
+            runNovara("trades", "--directory", directory, "--from", 11, "--firm", 1)
+                .assertSuccess()
+                .lines()
+                .skip(1))
+        .containsExactly("15,,100,2,sell,3,4,1,3", "20,,110,1,buy,1,5,0,9007199254740993");
+  }
+
+  @Test
+  void rangeThatIsNotAllThereIsAnError() throws IOException {
+    runNovara("export", directory, "--to", 21).assertUserError("step 21", "is 20");
+    runNovara("trades", "--directory", directory, "--from", 22).assertUserError("step 22", "is 20");
+    Files.delete(directory.resolve("0000000000000000001.segment"));
+    runNovara("export", directory, "--from", 1).assertUserError("steps 1 to 20 are missing");
+    runNovara("trades", "--directory", directory).assertUserError("steps 1 to 20 are missing");
   }
 
   @Test
   void reportsAndSkipsDamageWithoutWriting() throws IOException {
     Path segment = directory.resolve("0000000000000000001.segment");
     byte[] content = Files.readAllBytes(segment);
-    content[2 * PAGE_BYTES + 300] ^= 1;
+    flipBitOfBlock(content, 4);
     Files.write(segment, content);
     Files.delete(directory.resolve("metadata"));
     List<String> names = new FileSystemDisk(directory).listFiles();
@@ -59,20 +85,44 @@ class InspectAndExportTest {
 
     assertThat(inspection.exitCode()).isEqualTo(1);
     assertThat(inspection.output())
-        .contains("\"metadata\":null", "block 4 in ", "\"step_count\":831");
+        .contains("\"metadata\":null", "block 4 in ", "\"step_count\":19");
     assertThat(export.exitCode()).isEqualTo(1);
     assertThat(export.errorOutput()).hasLineCount(1).contains("block 4 in ");
     assertThat(export.output())
-        .hasLineCount(832)
-        .contains("\n1,3,", "\n13,3,")
-        .doesNotContain("\n2,3,");
+        .hasLineCount(20)
+        .contains(
+            "\n2,1,2,limit,1,sell,102,7,,,,,,resting,0,0,7\n4,1,3,limit,1,buy,101,4,,,,,,,,,\n");
+    runNovara("trades", "--directory", directory).assertUserError("block 4 in ");
     assertThat(segment).hasBinaryContent(content);
     assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
   }
 
   @Test
+  void damagedDirectoryLeavesNoBackup() throws IOException {
+    Path segment = directory.resolve("0000000000000000001.segment");
+    byte[] content = Files.readAllBytes(segment);
+    flipBitOfBlock(content, 4);
+    Files.write(segment, content);
+    Path backup = clusterDirectory.resolve("backup");
+
+    runNovara("backup", directory, "-o", backup).assertUserError("is not intact", "block 4");
+
+    assertThat(new FileSystemDisk(backup).listFiles()).isEmpty();
+  }
+
+  /** Each of the fixture's blocks is alone on its page, after the header of its group. */
+  private static void flipBitOfBlock(byte[] segment, long blockIndex) {
+    ByteBuffer buffer = ByteBuffer.wrap(segment).order(ByteOrder.LITTLE_ENDIAN);
+    int offset = 68;
+    while (buffer.getLong(offset + BlockHeader.BLOCK_INDEX_OFFSET) != blockIndex) {
+      offset += PAGE_BYTES;
+    }
+    segment[offset + BlockHeader.BYTES] ^= 1;
+  }
+
+  @Test
   void refusesDirectoryWithoutReplicaState() throws IOException {
-    runNovara("inspect", Files.createDirectory(directory.resolve("other")))
+    runNovara("inspect", Files.createDirectory(clusterDirectory.resolve("other")))
         .assertUserError("holds no replica metadata");
   }
 }

@@ -70,7 +70,7 @@ public final class ClusterFormatter {
   public static void checkIsEmpty(Path directory) {
     if (!isEmpty(directory)) {
       throw new NovaraException(
-          "replica directory " + directory + " is not empty, and format never overwrites");
+          "replica directory " + directory + " is not empty, and is never overwritten");
     }
   }
 

@@ -118,12 +118,31 @@ public final class FeedQueries implements AutoCloseable {
    * to the timeout for the step to become final. A lane may ask only about its own firms' steps.
    */
   public Certificate getCertificate(long step, KeyDirectory keys) {
-    var collector = new VoteCollector(step, keys, channels);
-    collectVotes(step, collector, () -> collector.findCertificate() != null);
+    return collectCertificate(new FeedRequest(FeedRequest.VOTE, 0, 0, step, 0), keys);
+  }
+
+  /**
+   * As {@link #getCertificate}, for the trade in which {@code step} filled the resting order {@code
+   * makerOrderId} of {@code makerFirm}. The certificate does not name the taker. For an old step
+   * the replicas first replay their logs from a snapshot, so allow a long timeout.
+   */
+  public Certificate getFillCertificate(
+      long step, int makerFirm, long makerOrderId, KeyDirectory keys) {
+    Ranges.checkRange("makerFirm", makerFirm, 0, Limits.MAX_FIRMS - 1);
+    return collectCertificate(
+        new FeedRequest(FeedRequest.FILL_VOTE, makerFirm, 0, step, makerOrderId), keys);
+  }
+
+  private Certificate collectCertificate(FeedRequest request, KeyDirectory keys) {
+    var collector = new VoteCollector(request, keys, channels);
+    collectVotes(request, collector, () -> collector.findCertificate() != null);
     Certificate certificate = collector.findCertificate();
     if (certificate == null) {
       throw new FeedException(
-          "no quorum of votes for step " + step + ": " + joinFailures(collector.getRemaining()));
+          "no quorum of votes for step "
+              + request.step()
+              + ": "
+              + joinFailures(collector.getRemaining()));
     }
     return certificate;
   }
@@ -133,8 +152,9 @@ public final class FeedQueries implements AutoCloseable {
    * timeout, by replica index. Equal block hashes prove that the logs are equal up to that block.
    */
   public Map<Integer, StepStatement> getStatements(long step, KeyDirectory keys) {
-    var collector = new VoteCollector(step, keys, channels);
-    collectVotes(step, collector, () -> false);
+    var request = new FeedRequest(FeedRequest.VOTE, 0, 0, step, 0);
+    var collector = new VoteCollector(request, keys, channels);
+    collectVotes(request, collector, () -> false);
     return collector.getStatements();
   }
 
@@ -149,13 +169,24 @@ public final class FeedQueries implements AutoCloseable {
         bytes -> FeedMessages.decodeFully("segment count", bytes, ByteBuffer::getInt));
   }
 
+  /**
+   * Makes one replica start a snapshot at or after {@code minStep}, and returns the block index
+   * that {@link ReplicaStatus#snapshotBlockIndex} will reach. Only the operator may call it.
+   */
+  public long requestSnapshot(int replicaIndex, long minStep) {
+    return queryInOrder(
+        List.of(channels.get(replicaIndex)),
+        new FeedRequest(FeedRequest.SNAPSHOT, 0, 0, minStep, 0),
+        bytes -> FeedMessages.decodeFully("block index", bytes, ByteBuffer::getLong));
+  }
+
   @Override
   public void close() {
     network.close();
   }
 
-  private void collectVotes(long step, VoteCollector collector, BooleanSupplier isSufficient) {
-    var request = new FeedRequest(FeedRequest.VOTE, 0, 0, step, 0);
+  private void collectVotes(
+      FeedRequest request, VoteCollector collector, BooleanSupplier isSufficient) {
     startQueries(request);
     long deadlineNanos = clock.nanoTime() + timeoutNanos;
     while (collector.canReceiveVotes()

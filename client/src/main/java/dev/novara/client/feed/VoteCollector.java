@@ -4,6 +4,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.certificate.Certificate;
 import dev.novara.protocol.certificate.StepStatement;
+import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.net.KeyDirectory;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies the replicas' votes for one step as they arrive. */
 final class VoteCollector {
-  private final long step;
+  private final FeedRequest request;
   private final KeyDirectory keys;
   private final List<QueryChannel> remaining;
   private final Map<Integer, StepStatement> statements = new TreeMap<>();
   private final Map<Integer, Certificate.Vote> votes = new TreeMap<>();
 
-  VoteCollector(long step, KeyDirectory keys, List<QueryChannel> channels) {
-    this.step = step;
+  VoteCollector(FeedRequest request, KeyDirectory keys, List<QueryChannel> channels) {
+    this.request = request;
     this.keys = keys;
     remaining = new ArrayList<>(channels);
   }
@@ -58,14 +59,23 @@ final class VoteCollector {
     return null;
   }
 
+  private boolean isRequested(StepStatement statement) {
+    boolean isFill = request.type() == FeedRequest.FILL_VOTE;
+    return statement.step() == request.step()
+        && statement.isMakerFill() == isFill
+        && (!isFill
+            || (statement.firm() == request.option()
+                && statement.clientOrderId() == request.argument()));
+  }
+
   private boolean addVote(QueryChannel channel) {
     try {
       Certificate part = Certificate.decode(channel.getResult());
       part.verifySignatures(keys);
-      if (part.statement().step() != step
+      if (!isRequested(part.statement())
           || part.votes().size() != 1
           || part.votes().getFirst().replicaIndex() != channel.getReplicaIndex()) {
-        throw new FeedException("the vote is for another step or from another replica");
+        throw new FeedException("the vote is for another step or order, or from another replica");
       }
       statements.put(channel.getReplicaIndex(), part.statement());
       votes.put(channel.getReplicaIndex(), part.votes().getFirst());

@@ -59,6 +59,11 @@ public final class BlockDecoder {
   /** As {@code decodeSteps}, and also provides {@link StepBatch#getTimeMicros}. */
   public void decodeTimedSteps(BlockHeader block, StepBatch steps) {
     decodeSteps(block, steps);
+    decodeTimes(block, steps);
+  }
+
+  /** Adds the times to {@code steps}. Call it at most once, directly after decoding them. */
+  public void decodeTimes(BlockHeader block, StepBatch steps) {
     if (steps.getCount() > 0) {
       requireNonNull(stepDecoder).decodeTimes(block, steps.claimTimesMicros(steps.getCount()));
     }

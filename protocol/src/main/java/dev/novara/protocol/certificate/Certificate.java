@@ -17,7 +17,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 public record Certificate(StepStatement statement, List<Vote> votes) {
   static final int SIGNATURE_BYTES = 64;
   private static final int VOTE_BYTES = 1 + SIGNATURE_BYTES;
-  public static final int MAX_BYTES = StepStatement.BYTES + Limits.REPLICA_COUNT * VOTE_BYTES;
+  public static final int MAX_BYTES = StepStatement.MAX_BYTES + Limits.REPLICA_COUNT * VOTE_BYTES;
 
   /** One replica's signature. */
   @SuppressWarnings("ArrayRecordComponent") // Votes are never compared.
@@ -45,8 +45,9 @@ public record Certificate(StepStatement statement, List<Vote> votes) {
   }
 
   public byte[] encode() {
-    byte[] bytes = new byte[StepStatement.BYTES + votes.size() * VOTE_BYTES];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).put(statement.encode());
+    byte[] message = statement.encode();
+    byte[] bytes = new byte[message.length + votes.size() * VOTE_BYTES];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).put(message);
     votes.forEach(vote -> buffer.put((byte) vote.replicaIndex).put(vote.signature));
     return bytes;
   }

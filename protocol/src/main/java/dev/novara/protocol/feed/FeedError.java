@@ -10,7 +10,8 @@ public enum FeedError {
   PRUNED("the step was pruned"),
   OVERLOADED("the replica has too many requests in progress"),
   STORAGE_FAILURE("the replica cannot read or change its files"),
-  KEY_REVOKED("the key was revoked; ask the operator for its replacement");
+  KEY_REVOKED("the key was revoked; ask the operator for its replacement"),
+  NO_SUCH_FILL("the step did not fill that resting order");
 
   private final String description;
 

@@ -21,7 +21,7 @@ import org.agrona.MutableDirectBuffer;
  * </pre>
  */
 public final class FeedMessages {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
   public static final int HEADER_BYTES = 8;
 
   /** The longest message that a replica sends. */

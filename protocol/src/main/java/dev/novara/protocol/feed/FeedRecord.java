@@ -6,7 +6,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A flyweight over one record of the feed: seven little-endian words.
+ * A flyweight over one record of the feed: eight little-endian words.
  *
  * <pre>
  * word  bits   {@link FeedStep}          {@link FeedEvent}
@@ -20,12 +20,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 4            price, quantity           price, quantity
  * 5            result detail             record index in its step, from 1
  * 6            epoch, removed level      epoch, resting level of a completion
+ * 7            time                      time
  * </pre>
  *
  * A level is a price, with the side in bit 31.
  */
 public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
-  public static final int WORD_COUNT = 7;
+  public static final int WORD_COUNT = 8;
   public static final int BYTES = WORD_COUNT * Long.BYTES;
 
   public static final int STEP_WORD = 0;
@@ -35,6 +36,7 @@ public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
   public static final int PRICE_QUANTITY_WORD = 4;
   public static final int DETAIL_WORD = 5;
   public static final int EPOCH_WORD = 6;
+  public static final int TIME_WORD = 7;
 
   public static final int KIND_STEP = 0;
 
@@ -89,6 +91,11 @@ public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
 
   public final int getEpoch() {
     return (int) getWord(EPOCH_WORD);
+  }
+
+  /** Returns the step's UTC time in microseconds since 1970, or 0 if version 0.1 logged it. */
+  public final long getTimeMicros() {
+    return getWord(TIME_WORD);
   }
 
   /** Returns {@link #KIND_STEP}, or the {@code EventBatch} kind of an event. */

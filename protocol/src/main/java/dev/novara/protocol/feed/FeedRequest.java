@@ -34,6 +34,14 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
   /** Archives the segments up to block {@code argument}, and returns their count as i32. */
   public static final int PRUNE = 6;
 
+  /** Starts a snapshot at or after {@code step}, and returns its least block index as i64. */
+  public static final int SNAPSHOT = 7;
+
+  /**
+   * As VOTE, for the fill of firm {@code option}'s resting order {@code argument} in {@code step}.
+   */
+  public static final int FILL_VOTE = 8;
+
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);
     FeedMessages.checkLength(length == BYTES, length);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +68,42 @@ class CertificateTest {
   }
 
   @Test
+  void signaturesCoverTheTimeAndTheSubject(@TempDir Path directory) {
+    KeyDirectory newKeys = KeyDirectory.create(directory, 1, 1);
+    var fill =
+        new StepStatement(
+            newKeys.getClusterId(),
+            3,
+            17,
+            BlockHash.ZERO,
+            9,
+            5,
+            0,
+            1,
+            42,
+            0,
+            100,
+            7,
+            1L << 50,
+            true);
+    byte[] encoded =
+        new Certificate(
+                fill,
+                IntStream.range(0, 3)
+                    .mapToObj(index -> VoteSigner.load(newKeys, index).signStatement(fill))
+                    .toList())
+            .encode();
+    Certificate.decode(encoded).verify(newKeys);
+    assertThat(Certificate.decode(encoded).statement()).isEqualTo(fill);
+    for (int bit = 0; bit < StepStatement.MAX_BYTES * Byte.SIZE; bit++) {
+      byte[] altered = encoded.clone();
+      altered[bit / 8] ^= (byte) (1 << (bit % 8));
+      assertThatThrownBy(() -> Certificate.decode(altered).verify(newKeys))
+          .isInstanceOf(NovaraException.class);
+    }
+  }
+
+  @Test
   void twoVotesFail() {
     assertInvalid(certificate.votes().subList(0, 2), "has 2 votes, but needs 3");
   }
@@ -100,9 +137,9 @@ class CertificateTest {
     assertThatThrownBy(() -> Certificate.decode(Arrays.copyOf(bytes, bytes.length - 1)))
         .isInstanceOf(MalformedDataException.class);
     byte[] newer = bytes.clone();
-    newer[8] = 2;
+    newer[8] = 3;
     assertThatThrownBy(() -> Certificate.decode(newer))
-        .hasMessageContainingAll("version 2", "version 1");
+        .hasMessageContainingAll("version 3", "version 2");
   }
 
   private static void assertInvalid(List<Vote> votes, String reason) {

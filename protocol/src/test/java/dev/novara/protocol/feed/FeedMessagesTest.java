@@ -10,7 +10,7 @@ import java.util.function.Function;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-/** Fixtures of version 1, with a distinct value in every field. */
+/** Fixtures of version 2, with a distinct value in every field. */
 class FeedMessagesTest {
   @Test
   void requestMatchesFixture() {
@@ -18,11 +18,11 @@ class FeedMessagesTest {
     var buffer = new UnsafeBuffer(new byte[FeedRequest.BYTES]);
     request.encode(buffer);
     assertFixture(
-        "01 04 0302 05000000 0600000000000000 0700000000000000",
+        "02 04 0302 05000000 0600000000000000 0700000000000000",
         request,
         buffer.byteArray(),
         bytes -> FeedRequest.decode(new UnsafeBuffer(bytes), 0, bytes.length));
-    buffer.putByte(0, (byte) 2);
+    buffer.putByte(0, (byte) 1);
     assertThatThrownBy(() -> FeedRequest.decode(buffer, 0, FeedRequest.BYTES))
         .hasMessageContainingAll("version 2", "version 1");
   }
@@ -90,7 +90,7 @@ class FeedMessagesTest {
         new UnsafeBuffer(
             parseHex(
                 "0900000000000000 2b01 0600 02 01 0000 0b00000000000000 0c00000000000000"
-                    + "64000000 03000000 0400000000000000 05000000 00000000")),
+                    + "64000000 03000000 0400000000000000 05000000 00000000 0d00000000000000")),
         0);
     assertThat(
             new long[] {
@@ -100,9 +100,10 @@ class FeedMessagesTest {
               event.getMakerSide(),
               event.getTakerOrderId(),
               event.getMakerOrderId(),
-              event.getRecordIndex()
+              event.getRecordIndex(),
+              event.getTimeMicros()
             })
-        .containsExactly(299, 6, 2, 1, 11, 12, 4);
+        .containsExactly(299, 6, 2, 1, 11, 12, 4, 13);
   }
 
   @Test
@@ -112,7 +113,7 @@ class FeedMessagesTest {
     assertThat(Arrays.toString(FeedError.values()))
         .isEqualTo(
             "[UNSUPPORTED_VERSION, INVALID_REQUEST, FORBIDDEN, NOT_SYNCED, NOT_FINAL, PRUNED,"
-                + " OVERLOADED, STORAGE_FAILURE, KEY_REVOKED]");
+                + " OVERLOADED, STORAGE_FAILURE, KEY_REVOKED, NO_SUCH_FILL]");
   }
 
   private static <T> void assertFixture(

@@ -2,14 +2,12 @@ package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepListener;
-import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.ChainCursor;
 import dev.novara.protocol.block.LogPosition;
-import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.LogReader;
@@ -33,8 +31,8 @@ final class BookFollower implements AutoCloseable {
     this.directory = directory;
     this.ring = ring;
     writer = new RecordWriter(ring);
-    recorder = new Recorder(writer);
     book = new OrderBook(venue);
+    recorder = new ResultRecorder(book, writer);
     reader = directory.getLog().newReader();
   }
 
@@ -116,13 +114,14 @@ final class BookFollower implements AutoCloseable {
 
   /** Applies and records the whole block, which may hold more records than the ring. */
   void recordBlock() {
+    decoder.decodeTimes(block, steps);
     applyBlock(writer);
     publishRecords();
   }
 
   /** Applies the whole block, and passes its results to {@code sink}. */
   void applyBlock(ResultSink sink) {
-    book.applyAll(steps, new Recorder(sink));
+    book.applyAll(steps, new ResultRecorder(book, sink));
     nextStepIndex = steps.getCount();
   }
 
@@ -132,6 +131,9 @@ final class BookFollower implements AutoCloseable {
       book.resume();
       recorder.onResume(nextStepIndex - 1);
     } else {
+      if (nextStepIndex == 0) {
+        decoder.decodeTimes(block, steps);
+      }
       long[] words = steps.getWords();
       int offset = nextStepIndex * StepBatch.WORDS_PER_STEP;
       int code =
@@ -154,35 +156,5 @@ final class BookFollower implements AutoCloseable {
   public void close() {
     reader.close();
     book.close();
-  }
-
-  private final class Recorder implements StepListener {
-    private final ResultSink sink;
-
-    Recorder(ResultSink sink) {
-      this.sink = sink;
-    }
-
-    @Override
-    public void onStep(int index, int resultCode, long resultDetail) {
-      int removedPrice = book.getRemovedPrice();
-      int removedLevel =
-          removedPrice == 0 ? 0 : FeedRecord.packLevel(book.getRemovedSide(), removedPrice);
-      sink.addStep(index, resultCode, resultDetail, removedLevel);
-      onResume(index);
-    }
-
-    @Override
-    public void onResume(int index) {
-      long[] words = book.getEvents().getWords();
-      int endOffset = book.getEvents().getCount() * EventBatch.WORDS_PER_EVENT;
-      for (int offset = 0; offset < endOffset; offset += EventBatch.WORDS_PER_EVENT) {
-        sink.addEvent(
-            words[offset + EventBatch.HEADER_WORD],
-            words[offset + EventBatch.TAKER_ORDER_ID_WORD],
-            words[offset + EventBatch.MAKER_ORDER_ID_WORD],
-            words[offset + EventBatch.PRICE_QUANTITY_WORD]);
-      }
-    }
   }
 }

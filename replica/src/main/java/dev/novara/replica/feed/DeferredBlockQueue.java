@@ -88,7 +88,7 @@ final class DeferredBlockQueue implements ResultSink, AutoCloseable {
       return;
     }
     header.wrap(buffer, getOffset(block.startPosition));
-    writer.beginBlock(header, decoder.decodeSteps(header));
+    writer.beginBlock(header, decoder.decodeTimedSteps(header));
     int stepIndex = 0;
     for (long position = block.startPosition + header.getLength(); position < block.endPosition; ) {
       int offset = getOffset(position);

@@ -17,6 +17,7 @@ final class FeedRecordRing implements AutoCloseable {
   static final long NOT_FOUND = -1;
 
   private final int capacity;
+  private final long allocationAddress;
   private final long address;
   private long writePosition;
   private long writeLimit;
@@ -33,7 +34,9 @@ final class FeedRecordRing implements AutoCloseable {
       throw new IllegalArgumentException("capacity must be a power of two from 64: " + capacity);
     }
     this.capacity = capacity;
-    address = UnsafeApi.allocateMemory((long) capacity * FeedRecord.BYTES);
+    allocationAddress = UnsafeApi.allocateMemory((capacity + 1L) * FeedRecord.BYTES);
+    // Each record is one cache line.
+    address = BitUtil.align(allocationAddress, (long) FeedRecord.BYTES);
   }
 
   int getCapacity() {
@@ -57,7 +60,7 @@ final class FeedRecordRing implements AutoCloseable {
     writePosition++;
     writeLimit = writePosition;
     oldestPosition = writePosition;
-    append(firstStep - 1, -1L, 0, 0, 0, 0, 0);
+    append(firstStep - 1, -1L, 0, 0, 0, 0, 0, 0);
     publish(firstStep - 1);
   }
 
@@ -68,7 +71,8 @@ final class FeedRecordRing implements AutoCloseable {
       long otherOrderId,
       long priceQuantity,
       long detail,
-      long epochWord) {
+      long epochWord,
+      long timeMicros) {
     if (writePosition == writeLimit) {
       writeLimit += capacity - getRetainedCount();
       oldestPosition = Math.max(oldestPosition, writeLimit - capacity);
@@ -83,6 +87,7 @@ final class FeedRecordRing implements AutoCloseable {
     UnsafeApi.putLong(recordAddress + 32, priceQuantity);
     UnsafeApi.putLong(recordAddress + 40, detail);
     UnsafeApi.putLong(recordAddress + 48, epochWord);
+    UnsafeApi.putLong(recordAddress + 56, timeMicros);
   }
 
   /** Publishes the appended records, which include all those of {@code lastCompleteStep}. */
@@ -147,7 +152,7 @@ final class FeedRecordRing implements AutoCloseable {
   public void close() {
     if (!isClosed) {
       isClosed = true;
-      UnsafeApi.freeMemory(address);
+      UnsafeApi.freeMemory(allocationAddress);
     }
   }
 

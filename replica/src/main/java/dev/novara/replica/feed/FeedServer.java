@@ -162,17 +162,22 @@ final class FeedServer implements Agent, Network.Handler {
       throw new RequestRefusedException(keyError);
     }
     if (request.type() == FeedRequest.SUBSCRIBE) {
+      refuseUnless(
+          session.subscription == null || session.subscription.getSearch() == null,
+          FeedError.OVERLOADED);
       session.subscription = null;
-      session.subscription =
-          new Subscription(
-              session.sender,
-              session.access,
-              request,
-              settings.heartbeatIntervalNanos(),
-              clock.nanoTime());
+      session.subscription = createSubscription(session, request);
       return;
     }
     refuseUnless(!session.hasQuery(), FeedError.OVERLOADED);
+    if (request.type() == FeedRequest.FILL_VOTE) {
+      refuseUnless(session.subscription == null, FeedError.OVERLOADED);
+      FillSearch search = queries.startFillSearch(request, session.access);
+      session.subscription = createSubscription(session, search.createSubscriptionRequest());
+      session.subscription.redirectTo(search);
+      session.setQuery(request, search.getQuery());
+      return;
+    }
     // Only this result can be large, so one per principal bounds the memory of unread results.
     refuseUnless(
         request.type() != FeedRequest.ORDERS
@@ -180,6 +185,15 @@ final class FeedServer implements Agent, Network.Handler {
                 .noneMatch(other -> other.hasOrdersQuery() && other.client.equals(session.client)),
         FeedError.OVERLOADED);
     session.setQuery(request, queries.startQuery(request, session.access));
+  }
+
+  private Subscription createSubscription(FeedSession session, FeedRequest request) {
+    return new Subscription(
+        session.sender,
+        session.access,
+        request,
+        settings.heartbeatIntervalNanos(),
+        clock.nanoTime());
   }
 
   private void collectSubscription(FeedSession session) {
@@ -192,7 +206,13 @@ final class FeedServer implements Agent, Network.Handler {
       subscription.fail(FeedError.NOT_SYNCED);
     }
     FeedError error = subscription.getError();
-    if (error == null) {
+    FillSearch search = subscription.getSearch();
+    if (search != null && (search.isEnded() || error != null)) {
+      session.subscription = null;
+      if (error != null && !search.isEnded()) {
+        search.getQuery().fail(error);
+      }
+    } else if (error == null) {
       subscriptions.add(subscription);
     } else {
       session.sender.sendError(error, subscription.getRequestId());

@@ -28,12 +28,7 @@ final class FirmAccess {
   }
 
   boolean ownsFirm(int firm) {
-    return switch (client.role()) {
-      case OPERATOR -> true;
-      case LANE -> venue.getLane(firm) == client.index();
-      case FIRM -> firm == client.index();
-      case REPLICA, SEQUENCER -> false;
-    };
+    return client.coversFirm(firm, venue);
   }
 
   /** A MALFORMED step and some control steps belong to no firm, although their firm field is 0. */

@@ -15,6 +15,7 @@ import dev.novara.protocol.certificate.StepStatement;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.Depth;
 import dev.novara.protocol.feed.FeedError;
+import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.OpenOrders;
@@ -150,8 +151,20 @@ final class QueryService implements Agent, AutoCloseable {
         refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
         yield diskQueries.submitQuery(new Query(0, () -> pruneSegments(request.argument())));
       }
+      case FeedRequest.SNAPSHOT -> {
+        refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
+        yield diskQueries.submitQuery(new Query(0, this::requestSnapshot));
+      }
       default -> throw new RequestRefusedException(FeedError.INVALID_REQUEST);
     };
+  }
+
+  /** Starts a FILL_VOTE, whose query runs once a subscription has passed the step's records. */
+  FillSearch startFillSearch(FeedRequest request, FirmAccess access) {
+    refuseUnless(isServing(), FeedError.NOT_SYNCED);
+    refuseUnless(access.ownsFirm(request.option()), FeedError.FORBIDDEN);
+    refuseUnless(request.step() <= applier.getAppliedStep(), FeedError.NOT_FINAL);
+    return new FillSearch(request, diskQueries, this::encodeFillVote);
   }
 
   private ReplicaStatus getStatus() {
@@ -215,7 +228,7 @@ final class QueryService implements Agent, AutoCloseable {
 
   private byte[] encodeVote(long step, FirmAccess access) {
     BlockHeader block = readFinalBlock(step);
-    StepBatch steps = decoder.decodeSteps(block);
+    StepBatch steps = decoder.decodeTimedSteps(block);
     int index = Math.toIntExact(step - block.getFirstStep());
     refuseUnless(
         access.ownsStep(steps.getWords()[index * StepBatch.WORDS_PER_STEP], steps.getPrice(index)),
@@ -233,7 +246,41 @@ final class QueryService implements Agent, AutoCloseable {
             steps.getClientOrderId(index),
             steps.getTargetOrderId(index),
             steps.getPrice(index),
-            steps.getQuantity(index));
+            steps.getQuantity(index),
+            steps.getTimeMicros(index),
+            false);
+    return signStatement(statement);
+  }
+
+  private byte[] encodeFillVote(FillSearch search) {
+    FeedEvent trade = search.getTrade();
+    BlockHeader block = readFinalBlock(trade.getStep());
+    return signStatement(
+        new StepStatement(
+            signer.getClusterId(),
+            block.getEpoch(),
+            block.getBlockIndex(),
+            block.getHash(),
+            trade.getStep(),
+            trade.getMakerFirm(),
+            0,
+            trade.getMakerSide(),
+            trade.getMakerOrderId(),
+            0,
+            trade.getPrice(),
+            trade.getQuantity(),
+            trade.getTimeMicros(),
+            true));
+  }
+
+  private byte[] requestSnapshot() {
+    byte[] result = new byte[Long.BYTES];
+    FeedMessages.wrapBytes(result).putLong(directory.getLog().getFinalBlockIndex());
+    applier.requestSnapshot();
+    return result;
+  }
+
+  private byte[] signStatement(StepStatement statement) {
     return new Certificate(statement, List.of(signer.signStatement(statement))).encode();
   }
 

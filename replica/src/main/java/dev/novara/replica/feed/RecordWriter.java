@@ -10,10 +10,12 @@ import dev.novara.protocol.feed.FeedRecord;
 final class RecordWriter implements ResultSink {
   private final FeedRecordRing ring;
 
+  private StepBatch timedSteps = new StepBatch(0);
   private long[] stepWords = new long[0];
   private long firstStep;
   private long epoch;
   private long step;
+  private long timeMicros;
   private long recordIndex;
   private int stepOffset;
   private int stepRemovedLevel;
@@ -22,7 +24,9 @@ final class RecordWriter implements ResultSink {
     this.ring = ring;
   }
 
+  /** {@code steps} must have times when the first step is added. */
   void beginBlock(BlockHeader block, StepBatch steps) {
+    timedSteps = steps;
     stepWords = steps.getWords();
     firstStep = block.getFirstStep();
     epoch = block.getEpoch();
@@ -33,6 +37,7 @@ final class RecordWriter implements ResultSink {
     long[] words = stepWords;
     int offset = index * StepBatch.WORDS_PER_STEP;
     step = firstStep + index;
+    timeMicros = timedSteps.getTimeMicros(index);
     recordIndex = 0;
     stepOffset = offset;
     stepRemovedLevel = removedLevel;
@@ -43,7 +48,8 @@ final class RecordWriter implements ResultSink {
         words[offset + StepBatch.TARGET_ORDER_ID_WORD],
         words[offset + StepBatch.PRICE_QUANTITY_WORD],
         resultDetail,
-        (long) removedLevel << 32 | epoch);
+        (long) removedLevel << 32 | epoch,
+        timeMicros);
   }
 
   @Override
@@ -58,7 +64,8 @@ final class RecordWriter implements ResultSink {
         makerOrderId,
         priceQuantity,
         ++recordIndex,
-        restingLevel << 32 | epoch);
+        restingLevel << 32 | epoch,
+        timeMicros);
   }
 
   /** A replace rests on the side of its target. */

@@ -32,6 +32,7 @@ final class Subscription {
   private final int requestId;
   private final FeedFilter filter;
   private final long heartbeatIntervalNanos;
+  private @Nullable FillSearch search;
   private long nextStep;
   private long nextRecordIndex;
   private @Nullable FeedRecordRing ring;
@@ -67,6 +68,15 @@ final class Subscription {
     detachedNanos = nowNanos;
     finalitySentNanos = nowNanos - heartbeatIntervalNanos;
     recordsSentNanos = finalitySentNanos;
+  }
+
+  /** Passes the records to {@code fillSearch} instead of the client. */
+  void redirectTo(FillSearch fillSearch) {
+    search = fillSearch;
+  }
+
+  @Nullable FillSearch getSearch() {
+    return search;
   }
 
   int getRequestId() {
@@ -142,7 +152,7 @@ final class Subscription {
   int sendFinality(long finalStep, EpochHistory history, boolean hasSequencer, long nowNanos) {
     boolean isChanged = finalStep != sentFinalStep || history.entries().size() > sentEpochCount;
     long intervalNanos = heartbeatIntervalNanos / (isChanged ? NOTICES_PER_HEARTBEAT : 1);
-    if (nowNanos - finalitySentNanos < intervalNanos) {
+    if (search != null || nowNanos - finalitySentNanos < intervalNanos) {
       return 0;
     }
     MutableDirectBuffer buffer = sender.getBuffer();
@@ -206,7 +216,9 @@ final class Subscription {
             && nowNanos - recordsSentNanos >= heartbeatIntervalNanos / NOTICES_PER_HEARTBEAT;
     if (length > RECORDS_OFFSET || isProgressDue) {
       buffer.putLong(STEP_OFFSET, progressStep, LITTLE_ENDIAN);
-      if (!sender.sendMessage(FeedMessages.RECORDS, 0, requestId, length)) {
+      if (search != null) {
+        search.scanRecords(buffer, length);
+      } else if (!sender.sendMessage(FeedMessages.RECORDS, 0, requestId, length)) {
         return 0;
       }
       sentProgressStep = Math.max(sentProgressStep, progressStep);

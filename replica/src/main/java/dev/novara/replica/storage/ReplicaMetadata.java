@@ -54,7 +54,10 @@ public final class ReplicaMetadata {
 
   /** Creates the file atomically. */
   static StoredCopies createFile(Disk disk, ReplicaIdentity identity, boolean isEmpty) {
-    var initial = new MetadataRecord(1, identity, 0, 0, isEmpty, false);
+    return createFile(disk, new MetadataRecord(1, identity, 0, 0, isEmpty, false));
+  }
+
+  static StoredCopies createFile(Disk disk, MetadataRecord initial) {
     var buffer = new PageBuffer(disk, FILE_BYTES);
     encodeSlot(initial, buffer);
     String temporaryName = FileNames.METADATA + FileNames.TEMPORARY_SUFFIX;

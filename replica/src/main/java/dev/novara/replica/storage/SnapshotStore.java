@@ -5,6 +5,7 @@ import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,13 @@ public final class SnapshotStore {
   }
 
   private final Disk disk;
-  private final long clusterId;
+  private final @Nullable Long clusterId;
   private final int chunkBytes;
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private volatile LongSupplier firstBlockIndexSupplier = () -> 1;
 
-  SnapshotStore(Disk disk, long clusterId, StorageSettings settings) {
+  /** A store without {@code clusterId} reads any cluster's snapshots, and writes none. */
+  SnapshotStore(Disk disk, @Nullable Long clusterId, StorageSettings settings) {
     this.disk = disk;
     this.clusterId = clusterId;
     chunkBytes = Math.min(MAX_CHUNK_BYTES, settings.maxGroupBytes());
@@ -144,7 +146,7 @@ public final class SnapshotStore {
   }
 
   long getClusterId() {
-    return clusterId;
+    return Objects.requireNonNull(clusterId);
   }
 
   int getChunkBytes() {
@@ -155,8 +157,19 @@ public final class SnapshotStore {
     return FileNames.formatName(blockIndex, FileNames.SNAPSHOT_SUFFIX);
   }
 
+  /** Opens the oldest intact snapshot that ends at or after {@code minBlockIndex}. */
+  @Nullable SnapshotFile openOldestFrom(long minBlockIndex) {
+    return openFirstIntact(
+        listSnapshots().reversed().stream().filter(index -> index >= minBlockIndex).toList(),
+        Long.MAX_VALUE);
+  }
+
   private @Nullable SnapshotFile openNewestAtOrBefore(long step) {
-    for (long blockIndex : listSnapshots()) {
+    return openFirstIntact(listSnapshots(), step);
+  }
+
+  private @Nullable SnapshotFile openFirstIntact(List<Long> blockIndexes, long step) {
+    for (long blockIndex : blockIndexes) {
       try {
         SnapshotFile snapshot = openSnapshot(blockIndex, step);
         if (snapshot != null) {

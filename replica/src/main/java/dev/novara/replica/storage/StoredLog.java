@@ -1,8 +1,13 @@
 package dev.novara.replica.storage;
 
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
+import java.util.OptionalLong;
 
 /** A read-only view of a directory's log that tolerates damage. It takes no lock. */
 public final class StoredLog {
@@ -22,26 +27,17 @@ public final class StoredLog {
     chain = SegmentChain.read(disk);
   }
 
-  /**
-   * Visits the blocks from the one that holds {@code fromStep}, or all blocks if it is 0 or
-   * archived.
-   */
-  public void visitBlocks(long fromStep, Visitor visitor) {
+  /** Visits the blocks after {@code blockIndex}, or all blocks if the next one was archived. */
+  public void visitBlocks(long blockIndex, Visitor visitor) {
     if (chain.report().outcome() == Outcome.DAMAGED) {
       visitor.onDefect(chain.report().description());
     }
     try (LogReader reader = newReader()) {
-      boolean isSeekNeeded =
-          !chain.segments().isEmpty() && fromStep > chain.segments().getFirst().base().lastStep();
+      reader.seekBlock(Math.max(blockIndex, getBase().blockIndex()) + 1);
       for (boolean hasMore = true; hasMore; ) {
         try {
-          if (isSeekNeeded) {
-            isSeekNeeded = false;
-            hasMore = reader.seekStep(fromStep);
-          } else {
-            BlockHeader block = reader.readFlushedBlock();
-            hasMore = block != null && visitor.onBlock(block);
-          }
+          BlockHeader block = reader.readFlushedBlock();
+          hasMore = block != null && visitor.onBlock(block);
         } catch (LogDamageException exception) {
           visitor.onDefect(String.valueOf(exception.getMessage()));
           reader.skipDamage();
@@ -53,6 +49,109 @@ public final class StoredLog {
                   + exception.getMessage());
         }
       }
+    }
+  }
+
+  /** Returns the end of the blocks before the first stored one. */
+  public LogPosition getBase() {
+    return chain.segments().isEmpty() ? LogPosition.START : chain.segments().getFirst().base();
+  }
+
+  /** Returns the last step of the last readable block. */
+  public long findLastStep() {
+    if (chain.segments().isEmpty()) {
+      return 0;
+    }
+    Segment segment = chain.segments().getLast();
+    try (var reader = new SegmentReader(disk, null)) {
+      reader.openSegment(segment);
+      GroupHeader group = reader.seekGroup(_ -> true);
+      long lastStep = group == null ? segment.base().lastStep() : group.firstStep() - 1;
+      for (BlockHeader block = reader.readBlock(); block != null; block = reader.readBlock()) {
+        lastStep = block.getLastStep();
+      }
+      return lastStep;
+    }
+  }
+
+  /** Returns false for a log of format version 1, which does not store what is final. */
+  public boolean recordsFinality() {
+    return !chain.segments().isEmpty() && !isVersion1(chain.segments().getLast());
+  }
+
+  /** Returns the last step that the replica had stored as final. */
+  public long findFinalStep() {
+    long blockIndex = findFinalBlockIndex();
+    if (blockIndex <= getBase().blockIndex()) {
+      return getBase().lastStep();
+    }
+    try (LogReader reader = newReader()) {
+      reader.seekBlock(blockIndex);
+      BlockHeader block = reader.readFlushedBlock();
+      return block == null ? findLastStep() : block.getLastStep();
+    }
+  }
+
+  /** Returns the settings in the metadata, or else those of the first block. */
+  public VenueSettings readVenueSettings() {
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    if (stored != null) {
+      return stored.newest().identity().venue();
+    }
+    try (LogReader reader = newReader()) {
+      BlockHeader block = reader.readFlushedBlock();
+      if (block == null || !block.isEpochStart()) {
+        throw new NovaraException(disk.getLocation() + " has no valid metadata");
+      }
+      return BlockDecoder.decodeVenueSettings(block);
+    }
+  }
+
+  /** Returns the snapshots, for reading only. */
+  public SnapshotStore openSnapshots() {
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    return new SnapshotStore(
+        disk,
+        stored == null ? null : stored.newest().identity().clusterId(),
+        StorageSettings.DEFAULT);
+  }
+
+  /** Returns the first step whose result a snapshot and the stored blocks give, if there is one. */
+  public OptionalLong findFirstReplayableStep() {
+    if (getBase().blockIndex() == 0) {
+      return OptionalLong.of(1);
+    }
+    try (SnapshotFile snapshot = openSnapshots().openOldestFrom(getBase().blockIndex())) {
+      return snapshot == null
+          ? OptionalLong.empty()
+          : OptionalLong.of(snapshot.getPrefix().position().lastStep() + 1);
+    }
+  }
+
+  // A segment's record counts only up to its successor's base: later blocks were truncated.
+  private long findFinalBlockIndex() {
+    long blockIndex = 0;
+    long limit = Long.MAX_VALUE;
+    try (var reader = new SegmentReader(disk, null)) {
+      for (Segment segment : chain.segments().reversed()) {
+        if (blockIndex >= limit) {
+          break;
+        }
+        reader.openSegment(segment);
+        GroupHeader group = reader.seekGroup(_ -> true);
+        blockIndex =
+            Math.max(blockIndex, group == null ? 0 : Math.min(limit, group.getFinalBlockIndex()));
+        limit = segment.base().blockIndex();
+      }
+    }
+    return blockIndex;
+  }
+
+  private boolean isVersion1(Segment segment) {
+    try (Disk.File file = disk.open(segment.getFileName(), Disk.Mode.READ);
+        var buffer = new PageBuffer(disk, Disk.PAGE_BYTES)) {
+      buffer.read(file, 0, Disk.PAGE_BYTES);
+      return RecordFrame.getVersion(buffer.getBytes(), 0) == RecordFrame.OLDEST_VERSION;
     }
   }
 

@@ -160,7 +160,9 @@ class FeedQueriesTest extends FeedFixture {
                 row.orderId(),
                 0,
                 row.price(),
-                row.quantity()));
+                row.quantity(),
+                GeneratedLog.getTimeMicros(row.step()),
+                false));
     assertThat(certificate.votes())
         .extracting(Certificate.Vote::replicaIndex)
         .containsExactly(1, 3, 4);

@@ -71,7 +71,7 @@ class FeedRecordRingTest {
 
   private void appendStep(long step, int eventCount) {
     for (int index = 0; index <= eventCount; index++) {
-      ring.append(step, index == 0 ? 0 : EVENT_HEADER, 0, 0, 0, index, step);
+      ring.append(step, index == 0 ? 0 : EVENT_HEADER, 0, 0, 0, index, step, 0);
     }
     ring.publish(step);
   }

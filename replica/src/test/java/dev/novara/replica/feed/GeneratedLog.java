@@ -73,6 +73,11 @@ final class GeneratedLog implements AutoCloseable {
     startEpoch();
   }
 
+  /** Three steps share each time, as those of one round do. */
+  static long getTimeMicros(long step) {
+    return 1_800_000_000_000_000L + step / 3 * 7;
+  }
+
   long getLastStep() {
     return book.getLastStep();
   }
@@ -210,6 +215,8 @@ final class GeneratedLog implements AutoCloseable {
       sealBlock();
     }
     steps.add(firm, type, flags, id, price, quantity, targetId);
+    steps.getWords()[(steps.getCount() - 1) * StepBatch.WORDS_PER_STEP] |=
+        (getLastStep() + 1) << StepBatch.TIMESTAMP_SHIFT;
     int code =
         book.apply(
             StepBatch.packHeader(firm, type, flags),
@@ -262,7 +269,8 @@ final class GeneratedLog implements AutoCloseable {
   }
 
   void sealBlock() {
-    addBlock(encoder.encodeSteps(steps, 0, steps.getCount(), buffer, 0));
+    addBlock(
+        encoder.encodeSteps(steps, 0, steps.getCount(), GeneratedLog::getTimeMicros, buffer, 0));
     steps.setCount(0);
   }
 

@@ -6,6 +6,7 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.feed.FeedEvent;
+import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.replica.feed.GeneratedLog.EventRow;
 import dev.novara.replica.feed.GeneratedLog.Row;
@@ -28,6 +29,7 @@ final class RecordingSubscriber implements FeedListener {
 
   @Override
   public void onStep(FeedStep step) {
+    checkTime(step);
     step.reportLevelChanges(this::changeLevel);
     addRow(
         new StepRow(
@@ -47,6 +49,7 @@ final class RecordingSubscriber implements FeedListener {
 
   @Override
   public void onEvent(FeedEvent event) {
+    checkTime(event);
     event.reportLevelChanges(this::changeLevel);
     addRow(
         new EventRow(
@@ -78,6 +81,13 @@ final class RecordingSubscriber implements FeedListener {
   private void changeLevel(int side, int price, int quantityDelta) {
     levelsBySide.get(side).merge(price, (long) quantityDelta, Long::sum);
     levelsBySide.get(side).remove(price, 0L);
+  }
+
+  private static void checkTime(FeedRecord feedRecord) {
+    if (feedRecord.getTimeMicros() != GeneratedLog.getTimeMicros(feedRecord.getStep())) {
+      throw new AssertionError(
+          "step " + feedRecord.getStep() + " has the time " + feedRecord.getTimeMicros());
+    }
   }
 
   private void addRow(Row row) {

@@ -1,5 +1,6 @@
 package dev.novara.protocol.net;
 
+import dev.novara.protocol.VenueSettings;
 import java.util.Locale;
 
 /** The authenticated identity of a process. */
@@ -44,5 +45,15 @@ public record Principal(Role role, int index) {
     return role == Role.OPERATOR && index == 0
         ? "operator"
         : role.name().toLowerCase(Locale.ROOT) + index;
+  }
+
+  /** Returns whether this principal's key shows the orders of {@code firm}. */
+  public boolean coversFirm(int firm, VenueSettings venue) {
+    return switch (role) {
+      case OPERATOR -> true;
+      case LANE -> venue.getLane(firm) == index;
+      case FIRM -> firm == index;
+      case REPLICA, SEQUENCER -> false;
+    };
   }
 }

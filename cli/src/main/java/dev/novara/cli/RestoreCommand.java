@@ -1,0 +1,98 @@
+package dev.novara.cli;
+
+import dev.novara.cli.config.Members;
+import dev.novara.cli.config.Role;
+import dev.novara.cli.launch.ClusterFormatter;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.net.Principal;
+import dev.novara.replica.storage.Disk;
+import dev.novara.replica.storage.FileSystemDisk;
+import dev.novara.replica.storage.ReplicaBackup;
+import dev.novara.replica.storage.ReplicaIdentity;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = {
+      "Creates replica directories from a backup of any one replica. It never overwrites.",
+      "Restore all five before you start any. Every step after the backup is lost.",
+      "To replace one replica, do not restore: start it on an empty directory."
+    })
+final class RestoreCommand implements Runnable {
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
+
+  @Mixin private ConfigOption configOption = new ConfigOption();
+
+  @Parameters(paramLabel = "BACKUP", description = "A directory that 'novara backup' wrote.")
+  private Path backupDirectory = Path.of("");
+
+  @Option(
+      names = "--replica",
+      paramLabel = "INDEX",
+      description = "Creates this replica's directory. Default: all five, on this host.")
+  private List<Integer> replicaIndexes = new ArrayList<>();
+
+  @Override
+  public void run() {
+    ClusterConfig config = configOption.readConfig();
+    Disk backup = ReplicaDirectoryParameter.openDisk(backupDirectory);
+    List<Integer> indexes =
+        replicaIndexes.isEmpty()
+            ? IntStream.range(0, Limits.REPLICA_COUNT).boxed().toList()
+            : replicaIndexes;
+    indexes.forEach(index -> Members.getMember(config, Role.REPLICA, index));
+    checkDirectories(config, indexes);
+    FeedAccess access =
+        FeedAccess.load(config, Principal.ofReplica(indexes.getFirst()), PEER_TIMEOUT);
+    checkNoReplicaRuns(access);
+    for (int index : indexes) {
+      Path directory = config.replicas().get(index).directory();
+      var identity = new ReplicaIdentity(access.keys().getClusterId(), index, config.venue());
+      long lastStep = ReplicaBackup.restoreBackup(backup, new FileSystemDisk(directory), identity);
+      System.out.println("Restored " + directory + " up to step " + lastStep + ".");
+    }
+  }
+
+  private static void checkDirectories(ClusterConfig config, List<Integer> indexes) {
+    List<Path> directories =
+        indexes.stream().map(index -> config.replicas().get(index).directory()).toList();
+    if (directories.stream().distinct().count() < directories.size()) {
+      throw new NovaraException(
+          "the replicas are on separate hosts: run 'restore --replica INDEX' on each");
+    }
+    directories.forEach(ClusterFormatter::checkIsEmpty);
+    for (ClusterConfig.Sequencer sequencer : config.sequencers()) {
+      if (Files.exists(LaneDirectory.getControlPath(sequencer.laneDirectory()))) {
+        throw new NovaraException(
+            "lane_directory %s holds epochs of the lost history: stop the sequencers and guards, and delete it"
+                .formatted(sequencer.laneDirectory()));
+      }
+    }
+  }
+
+  /** A restored replica votes at once, although it has forgotten its later votes. */
+  private static void checkNoReplicaRuns(FeedAccess access) {
+    try (FeedQueries queries = access.openQueries()) {
+      for (FeedQueries.StatusResult result : queries.getStatuses()) {
+        if (result.status() != null) {
+          throw new NovaraException(
+              "cannot restore while replica%d runs; to replace one replica, start it on an empty directory instead"
+                  .formatted(result.replicaIndex()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.novara.replica.feed;
+
+import dev.novara.book.OrderBook;
+import dev.novara.book.StepListener;
+import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.feed.FeedRecord;
+
+/** Passes a book's results and events to a sink. */
+final class ResultRecorder implements StepListener {
+  private final OrderBook book;
+  private final ResultSink sink;
+
+  ResultRecorder(OrderBook book, ResultSink sink) {
+    this.book = book;
+    this.sink = sink;
+  }
+
+  @Override
+  public void onStep(int index, int resultCode, long resultDetail) {
+    int removedPrice = book.getRemovedPrice();
+    int removedLevel =
+        removedPrice == 0 ? 0 : FeedRecord.packLevel(book.getRemovedSide(), removedPrice);
+    sink.addStep(index, resultCode, resultDetail, removedLevel);
+    onResume(index);
+  }
+
+  @Override
+  public void onResume(int index) {
+    long[] words = book.getEvents().getWords();
+    int endOffset = book.getEvents().getCount() * EventBatch.WORDS_PER_EVENT;
+    for (int offset = 0; offset < endOffset; offset += EventBatch.WORDS_PER_EVENT) {
+      sink.addEvent(
+          words[offset + EventBatch.HEADER_WORD],
+          words[offset + EventBatch.TAKER_ORDER_ID_WORD],
+          words[offset + EventBatch.MAKER_ORDER_ID_WORD],
+          words[offset + EventBatch.PRICE_QUANTITY_WORD]);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.novara.replica.feed;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import dev.novara.book.OrderBook;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.block.BlockDecoder;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.ChainCursor;
+import dev.novara.protocol.feed.FeedEvent;
+import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.feed.FeedStep;
+import dev.novara.replica.storage.LogPrefix;
+import dev.novara.replica.storage.StoredLog;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Derives the operator's feed records from a replica's files, without the replica. */
+public final class StoredFeed implements AutoCloseable {
+  private static final int RING_CAPACITY = 64;
+
+  private final StoredLog log;
+  private final OrderBook book;
+  private final FeedRecordRing ring = new FeedRecordRing(RING_CAPACITY);
+  private final RecordWriter writer = new RecordWriter(ring);
+  private final BlockDecoder decoder = new BlockDecoder();
+  private final ChainCursor cursor = new ChainCursor();
+
+  public StoredFeed(StoredLog log) {
+    this.log = log;
+    book = new OrderBook(log.readVenueSettings());
+  }
+
+  /**
+   * Passes the records of the steps in the range to {@code listener} until it returns false. After
+   * a defect, results are unknown: steps then have the result code 0, and no events.
+   *
+   * @param firstStep at least {@link StoredLog#findFirstReplayableStep}
+   */
+  public void readRecords(
+      long firstStep,
+      long lastStep,
+      Predicate<FeedRecord> listener,
+      Consumer<String> defectListener) {
+    if (firstStep > lastStep) {
+      return;
+    }
+    LogPrefix prefix = log.openSnapshots().loadNewestAtOrBefore(firstStep - 1, book::readSnapshot);
+    if (prefix == null) {
+      book.reset();
+      prefix = LogPrefix.EMPTY;
+    }
+    cursor.setPosition(prefix.position());
+    var pass = new Pass(firstStep, lastStep, listener, defectListener);
+    log.visitBlocks(cursor.getBlockIndex(), pass);
+    if (pass.hasResults && pass.isListening && cursor.getLastStep() < lastStep) {
+      throw new NovaraException(
+          "the readable blocks end at step %d, before step %d"
+              .formatted(cursor.getLastStep(), lastStep));
+    }
+  }
+
+  @Override
+  public void close() {
+    ring.close();
+    book.close();
+  }
+
+  private final class Pass implements StoredLog.Visitor, ResultSink {
+    private final long firstStep;
+    private final long lastStep;
+    private final Predicate<FeedRecord> listener;
+    private final Consumer<String> defectListener;
+    private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[FeedRecord.BYTES]);
+    private final FeedStep step = new FeedStep();
+    private final FeedEvent event = new FeedEvent();
+    private boolean hasResults = true;
+    private boolean isListening = true;
+
+    Pass(
+        long firstStep,
+        long lastStep,
+        Predicate<FeedRecord> listener,
+        Consumer<String> defectListener) {
+      this.firstStep = firstStep;
+      this.lastStep = lastStep;
+      this.listener = listener;
+      this.defectListener = defectListener;
+      step.wrap(buffer, 0);
+      event.wrap(buffer, 0);
+    }
+
+    @Override
+    public boolean onBlock(BlockHeader block) {
+      if (hasResults && !cursor.isFollowedBy(block)) {
+        throw new MalformedDataException("it does not follow block " + cursor.getBlockIndex());
+      }
+      cursor.advanceTo(block);
+      StepBatch steps = decoder.decodeTimedSteps(block);
+      writer.beginBlock(block, steps);
+      if (!hasResults) {
+        for (int index = 0; index < steps.getCount(); index++) {
+          addStep(index, 0, 0, 0);
+        }
+      } else if (block.getLastStep() < firstStep) {
+        book.applyAll(steps);
+      } else {
+        book.applyAll(steps, new ResultRecorder(book, this));
+      }
+      return isListening && block.getLastStep() < lastStep;
+    }
+
+    @Override
+    public void onDefect(String description) {
+      hasResults = false;
+      defectListener.accept(description);
+    }
+
+    @Override
+    public void addStep(int index, int resultCode, long resultDetail, int removedLevel) {
+      writer.addStep(index, resultCode, resultDetail, removedLevel);
+      passLastRecord(step);
+    }
+
+    @Override
+    public void addEvent(long header, long takerOrderId, long makerOrderId, long priceQuantity) {
+      writer.addEvent(header, takerOrderId, makerOrderId, priceQuantity);
+      passLastRecord(event);
+    }
+
+    private void passLastRecord(FeedRecord flyweight) {
+      for (int index = 0; index < FeedRecord.WORD_COUNT; index++) {
+        buffer.putLong(
+            index * Long.BYTES, ring.getWord(ring.getWritePosition() - 1, index), LITTLE_ENDIAN);
+      }
+      if (isListening && flyweight.getStep() >= firstStep && flyweight.getStep() <= lastStep) {
+        isListening = listener.test(flyweight);
+      }
+    }
+  }
+}
