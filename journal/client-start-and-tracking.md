@@ -12,9 +12,9 @@ Three faults, each reproduced on release 0.1.0 with real processes, 300 fills an
 
 ## The start of a new client
 
-The report blamed the order of two stores in `FinalityPublisher`. That order is needed, and changing it would not have been
-enough: a restarted sequencer publishes each earlier position that it learns from restarted replicas. The cause is that a
-client took a true but old position for the present. A seat now stamps its record while it serves, or while three synced
+`FinalityPublisher` stores the epochs before the final step, and the client read the record in between. That order is needed,
+and it is not the only way to an old position: a starting sequencer also publishes that of a replica that was cut off. The cause
+is that a client took a true but old position for the present. A seat now stamps its record while it serves, or while three synced
 replicas hear the sequencer of its last final epoch.
 
 Without a state file, the first two trials look alike to the client. One expects no exception, and the other no silence.
@@ -51,6 +51,15 @@ revoked later. `ClientStartTest` has that case. The state file keeps 4,096 epoch
 
 `LaneTrackerRandomTest` compares orders, positions and every checkpoint with the log, through kills, reboots, failovers and
 listeners that throw.
+
+| Planted bug | Caught by |
+|---|---|
+| Every heartbeat calls its record current | `ClientStartScenarioTest`, once the sequencer first reaches a replica that was cut off. Two versions with restarted replicas missed it: I had assumed that those report an old final step, and they report none. |
+| Epoch ids without the boot ids | `ClientRebootTest` |
+| A replay ends before its probe | `ClientStartTest`, `LaneTrackerRandomTest` |
+| Events apply to an order that was queried after them | `LaneTrackerRandomTest` |
+| A checkpoint includes the fills of its own step | `LaneTrackerRandomTest` |
+| The depth book treats all pages as of the last step | `DepthBookTest` |
 
 ## The depth book
 

@@ -144,6 +144,28 @@ final class ClientState {
     }
   }
 
+  /** Refuses a file whose pages are of different ages, as they can be after a crash of the host. */
+  void checkOpenEntries() {
+    boolean isIntact = true;
+    for (long index = events.head; index < receivedEventEnd && isIntact; index++) {
+      long entry = events.getEntryAddress(index);
+      isIntact =
+          UnsafeApi.getLong(entry + OrderEvent.SEQUENCE_OFFSET) == index
+              && events.getEpoch(index) > 0;
+    }
+    long previousSequence = Long.MIN_VALUE;
+    for (long index = results.head; index < results.deliveredEnd && isIntact; index++) {
+      long sequence = UnsafeApi.getLong(results.getEntryAddress(index) + Response.SEQUENCE_OFFSET);
+      isIntact =
+          sequence > previousSequence && sequence < answeredEnd && results.getEpoch(index) > 0;
+      previousSequence = sequence;
+    }
+    if (!isIntact) {
+      throw new NovaraException(
+          "the state file's open results are damaged, as after a crash of its host: name a resume step");
+    }
+  }
+
   /** Drops all that is open, and moves the event position to {@code point}. */
   void resumeAt(ResumePoint point) {
     long boundId = getWord(CLUSTER_ID_OFFSET);

@@ -107,6 +107,7 @@ public final class LaneClient implements AutoCloseable {
       }
       state.resumeAt(options.resumePoint);
     }
+    state.checkOpenEntries();
     finality.readRecords();
     attachment = new LaneAttachment(state, memory, nowNanos);
     channel = attachment.getChannel();

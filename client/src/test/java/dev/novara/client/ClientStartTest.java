@@ -8,6 +8,7 @@ import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.feed.FeedStep;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -202,6 +203,20 @@ final class ClientStartTest implements LaneListener {
     fillOrder();
     settle();
     assertThat(lines).containsExactly("FINAL 1", "FILL at 2");
+  }
+
+  @Test
+  void refusesAStateWhoseCursorsAreNewerThanItsEntries() {
+    restOrder();
+    byte[] oldBytes = state.toArray(ValueLayout.JAVA_BYTE);
+    client.offer(createOrder());
+    pollClient();
+    int cursorBytes = 448;
+    state.asSlice(cursorBytes).copyFrom(MemorySegment.ofArray(oldBytes).asSlice(cursorBytes));
+    assertThatThrownBy(() -> openClient(createOptions())).hasMessageContaining("crash of its host");
+    lines.clear();
+    resumeClient(ResumePoint.ofStep(2));
+    assertThat(lines).containsExactly("REPLAYED 2");
   }
 
   @Test

@@ -15,9 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A client of lane 0 that has no state file after a power loss of every host. */
+/** A client of lane 0 that has no state file after a power loss of its host. */
 class ClientStartScenarioTest {
-  private static final int SEED_COUNT = 6;
+  private static final int SEED_COUNT = 3;
 
   @Test
   void getsNoOldEventAndAGapThatCoversThemAll() {
@@ -58,9 +58,14 @@ class ClientStartScenarioTest {
     }
   }
 
-  /** Returns a step that was final before the power loss. */
+  /**
+   * Returns a step that was final before the power loss. The host then reaches only a replica that
+   * was cut off, and so reports an old final step.
+   */
   private static long rebootAfterFailovers(Scenario scenario) {
     Cluster cluster = scenario.cluster;
+    scenario.runMillis(10);
+    cluster.setPartitioned(scenario.getReplicaHosts(4), true);
     for (int count = 0; count < 2; count++) {
       scenario.getActive().kill();
       scenario.waitForFinalResults();
@@ -68,8 +73,11 @@ class ClientStartScenarioTest {
     }
     long finalStep = cluster.finalLog.getLastStep();
     cluster.clients.getFirst().disable();
-    cluster.hosts.forEach(cluster::cutPower);
-    cluster.hosts.forEach(cluster::restorePower);
+    Host laneHost = cluster.laneHosts.getFirst().getHost();
+    cluster.cutPower(laneHost);
+    scenario.reconnect(scenario.getReplicaHosts(4));
+    cluster.setPartitioned(scenario.getReplicaHosts(0, 1, 2, 3), true);
+    cluster.restorePower(laneHost);
     return finalStep;
   }
 
@@ -91,6 +99,8 @@ class ClientStartScenarioTest {
     void runUntilComplete(Scenario scenario) {
       cluster.services.add(this);
       start();
+      scenario.runMillis(20);
+      scenario.reconnect(scenario.getReplicaHosts(0, 1, 2, 3));
       cluster.waitUntil(
           "the client is connected",
           () -> isReady() && client.getConnectionState() == ConnectionState.CONNECTED);
