@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * The membership, timeouts and sizes of the replication protocol. All other values derive from
  * these.
  *
- * @param electionTimeoutNanos how long a replica hears no heartbeat before it gives its pre-vote
+ * @param electionTimeoutNanos how long a replica receives no heartbeat before it gives its pre-vote
  * @param startDelayNanos how long, times its index, a sequencer waits before it stands for election
  *     if it has never seen an active sequencer
  * @param sealNanos how long a step may wait for more steps to share its block

@@ -56,7 +56,10 @@ final class Election {
   private final ElectionQuorum quorum = new ElectionQuorum();
   private boolean isConfirming;
 
-  /** Requests the grants. A replica that still hears {@code replacedEpoch} grants all the same. */
+  /**
+   * Requests the grants. A replica that still receives heartbeats of {@code replacedEpoch} grants
+   * all the same.
+   */
   Election(
       ConsensusSettings settings,
       ReplicaSession[] sessions,
@@ -99,7 +102,7 @@ final class Election {
     session.setLastBlockIndex(response.lastBlockIndex());
   }
 
-  /** Confirmations vouch only for the grants that preceded their request. */
+  /** Confirmations apply only to the grants that preceded their request. */
   private boolean isTooLateToGrant() {
     return isConfirming;
   }
@@ -173,15 +176,15 @@ final class Election {
   }
 
   /** Returns the index of the granter with the highest log. The election must be won. */
-  int findDonorIndex() {
-    int donorIndex = -1;
+  int findMostAdvancedIndex() {
+    int bestIndex = -1;
     for (int index = 0; index < ballots.length; index++) {
       if (ballots[index].hasReached(Stage.GRANTED)
-          && (donorIndex < 0 || ballots[index].log.isAheadOf(ballots[donorIndex].log))) {
-        donorIndex = index;
+          && (bestIndex < 0 || ballots[index].log.isAheadOf(ballots[bestIndex].log))) {
+        bestIndex = index;
       }
     }
-    return donorIndex;
+    return bestIndex;
   }
 
   /**
@@ -197,7 +200,7 @@ final class Election {
   }
 
   LogSummary findHighestLog() {
-    return ballots[findDonorIndex()].log;
+    return ballots[findMostAdvancedIndex()].log;
   }
 
   /** Returns whether the replica's current boot granted before the confirmation round. */

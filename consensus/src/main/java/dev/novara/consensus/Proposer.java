@@ -263,7 +263,7 @@ public final class Proposer {
     acceptsDataLoss = false;
     adopted = chosen;
     follower.setTarget(chosen, cycleNanos);
-    follower.preferSource(won.findDonorIndex());
+    follower.preferSource(won.findMostAdvancedIndex());
     replicator = new Replicator(settings, sessions, log, writer, won, epoch, chosen, cycleNanos);
     election = null;
     changeRole(Role.RECOVERING, "the election is confirmed");
@@ -444,7 +444,7 @@ public final class Proposer {
 
   /**
    * Returns whether the log's final position is that of a running venue. After a restart it can be
-   * any earlier one, until this sequencer serves or hears from the replicas of one that does.
+   * any earlier one, until this sequencer serves or the replicas report one that does.
    */
   public boolean isFinalPositionCurrent() {
     return isServing()

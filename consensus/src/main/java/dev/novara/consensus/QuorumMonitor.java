@@ -71,7 +71,7 @@ final class QuorumMonitor {
     return syncedCount;
   }
 
-  /** Returns the count of synced replicas that hear an active sequencer. */
+  /** Returns the count of synced replicas that receive heartbeats of an active sequencer. */
   int getFollowingCount() {
     return followingCount;
   }

@@ -13,7 +13,7 @@ public final class SequencerReport {
   /** The sender's clock, which orders the copies that several replicas relay. */
   private long reportNanos;
 
-  private long heardNanos;
+  private long lastMessageNanos;
   private boolean isKnown;
   private long appliedStep;
   private long lastStep;
@@ -41,7 +41,7 @@ public final class SequencerReport {
       return false;
     }
     reportNanos = report.reportNanos();
-    heardNanos = nowNanos;
+    lastMessageNanos = nowNanos;
     isKnown = true;
     setProgress(report.state(), report.epoch(), report.appliedStep(), report.syncedCount());
     setLog(report.lastStep(), report.finalStep());
@@ -102,7 +102,7 @@ public final class SequencerReport {
 
   /** Returns whether the sequencer was heard recently. Otherwise the other values are outdated. */
   public boolean isPresent(long nowNanos) {
-    return isKnown && nowNanos - heardNanos <= timeoutNanos;
+    return isKnown && nowNanos - lastMessageNanos <= timeoutNanos;
   }
 
   /** Returns whether the sequencer neither stands for an epoch nor has won one. */

@@ -340,7 +340,7 @@ public final class Voter {
     return silenceNanos >= settings.electionTimeoutNanos();
   }
 
-  /** Returns whether this replica hears no sequencer and could store a promise. */
+  /** Returns whether this replica receives no heartbeats and could store a promise. */
   boolean isPreVoteGiven() {
     return isSequencerSilent() && !storage.isDiskFull();
   }
@@ -350,7 +350,7 @@ public final class Voter {
     return phase == Phase.CONFLICTING;
   }
 
-  /** Returns whether this replica votes for a sequencer that it hears. */
+  /** Returns whether this replica votes for a sequencer whose heartbeats it receives. */
   public boolean hasSequencer() {
     return phase == Phase.JOINED && !isSequencerSilent();
   }

@@ -84,7 +84,11 @@ final class RowSender implements LaneListener {
     }
     long[] words = steps.readPage((row - 1) / StepFile.PAGE_STEP_COUNT).getWords();
     int offset = (int) ((row - 1) % StepFile.PAGE_STEP_COUNT) * StepBatch.WORDS_PER_STEP;
-    request.setWords(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
+    request.setWords(
+        words[offset],
+        words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+        words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+        words[offset + StepBatch.PRICE_QUANTITY_WORD]);
     if (client.offer(request) != OfferResult.ENQUEUED) {
       return 0;
     }

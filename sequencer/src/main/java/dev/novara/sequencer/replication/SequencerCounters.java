@@ -14,7 +14,7 @@ import org.agrona.concurrent.status.AtomicCounter;
 
 /** The counters that the replication thread writes. */
 final class SequencerCounters {
-  /** The value of {@code replica_view_state} for a replica that is not heard. */
+  /** The value of {@code replica_view_state} for a replica that has sent no recent message. */
   private static final int ABSENT_STATE = -1;
 
   private final long finalityBoundNanos;
