@@ -58,7 +58,12 @@ groups:
         expr: sum(increase(novara_lane_file_restores_total[5m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: A client changed the size of a lane file.
+          summary: A client truncated a lane file, or punched a hole in it.
+      - alert: NovaraLaneDetached
+        expr: max(novara_lane_detached) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A lane is not served, because its files are damaged repeatedly or their tmpfs is full.
       - alert: NovaraRepeatedElections
         expr: max(changes(novara_epoch[10m])) > 3
         labels: {severity: warning}

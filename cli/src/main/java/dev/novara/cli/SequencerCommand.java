@@ -2,7 +2,6 @@ package dev.novara.cli;
 
 import dev.novara.cli.config.Role;
 import dev.novara.consensus.ClusterConfig;
-import dev.novara.protocol.runtime.BusErrors;
 import dev.novara.sequencer.SequencerProcess;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,8 +20,6 @@ public class SequencerCommand extends ServeCommand {
 
   @Override
   AutoCloseable startProcess(ClusterConfig config, int index) {
-    // A client can truncate its lane files. The guards then restore their size.
-    BusErrors.retryFaultingAccesses();
     return SequencerProcess.start(config, index, this::decorateNetwork, acceptsDataLoss);
   }
 }

@@ -17,6 +17,7 @@ import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ResourceStack;
+import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import dev.novara.sequencer.round.PipelineSettings;
@@ -68,9 +69,10 @@ public final class SequencerProcess implements AutoCloseable {
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     Credentials credentials = keys.loadCredentials(Principal.ofSequencer(index));
     String name = "sequencer" + index;
-    LaneSeat lanes = openLanes(name);
-    new FinalityPublisher(lanes.eventFiles(), lanes.seat()).bindCluster(keys.getClusterId());
+    LaneDirectory laneDirectory = lockSeat();
     Counters counters = Counters.create(config.getCountersPath(name));
+    LaneSeat lanes = openLanes(laneDirectory, name, counters);
+    new FinalityPublisher(lanes.eventFiles(), lanes.seat()).bindCluster(keys.getClusterId());
     AsyncEventLog eventLog = resources.add(new AsyncEventLog(SequencerProcess.class));
     var settings = ConsensusSettings.from(config);
     OrderBook book = resources.add(new OrderBook(config.venue()));
@@ -115,15 +117,23 @@ public final class SequencerProcess implements AutoCloseable {
     counters.markReady();
   }
 
-  private LaneSeat openLanes(String name) {
+  private LaneDirectory lockSeat() {
+    Path directory = member.laneDirectory();
+    LaneDirectory lanes = resources.add(ResponderFiles.openLanes(config, member.host(), directory));
+    resources.add(LaneDirectory.lockSeat(directory, config.getSeat(index)));
+    return lanes;
+  }
+
+  private LaneSeat openLanes(LaneDirectory lanes, String name, Counters counters) {
     Path directory = member.laneDirectory();
     int seat = config.getSeat(index);
-    LaneDirectory lanes = resources.add(ResponderFiles.openLanes(config, member.host(), directory));
-    resources.add(LaneDirectory.lockSeat(directory, seat));
+    LaneFileMappings mappings =
+        resources.add(
+            new LaneFileMappings(directory, lanes.getControl().getSettings(), seat, counters));
     return new LaneSeat(
         lanes.getControl(),
-        lanes.mapAllLanes(),
-        resources.add(EventFiles.open(directory)),
+        mappings.getRequestAddresses(),
+        resources.add(EventFiles.open(directory, mappings.getEventAddresses())),
         seat,
         ResponderFiles.createTrace(config, name));
   }

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 
 /** Truncates a file of one lane under its running client, and follows the runbook for that. */
 final class LaneTruncator {
-  /** A guard that is starting needs several seconds on a loaded host. */
+  /** A sequencer that is starting needs several seconds on a loaded host. */
   private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(30);
 
   private final AuditCluster cluster;
@@ -26,8 +26,8 @@ final class LaneTruncator {
   }
 
   /**
-   * Returns a description, once a guard has restored the size. The lane's recorder is then stopped
-   * and has no state file.
+   * Returns a description, once a sequencer has restored the size. The lane's recorder is then
+   * stopped and has no state file.
    */
   String truncateFile(ManagedProcess recorder, RandomGenerator random)
       throws IOException, InterruptedException {
@@ -35,12 +35,12 @@ final class LaneTruncator {
     Path laneDirectory = cluster.getClusterFile().getLaneDirectories().getFirst();
     Path path =
         laneDirectory.resolve("lane-" + lane + (random.nextBoolean() ? ".requests" : ".events"));
-    // The first two guards are on the first lane directory.
-    if (cluster.guards.stream().limit(2).noneMatch(ManagedProcess::isRunning)
+    // The first two sequencers are on the first lane directory.
+    if (cluster.sequencers.stream().limit(2).noneMatch(ManagedProcess::isRunning)
         || !Files.exists(laneDirectory.resolve("control"))
         || !Files.exists(path)) {
       recorder.stop(false);
-      return recorder.getName() + " (only killed: no guard runs)";
+      return recorder.getName() + " (only killed: no sequencer runs)";
     }
     long sizeBytes = Files.size(path);
     long truncatedBytes = random.nextBoolean() ? 0 : random.nextLong(sizeBytes);
@@ -52,7 +52,7 @@ final class LaneTruncator {
       Thread.sleep(5);
     }
     if (Files.size(path) != sizeBytes) {
-      findings.addViolation(Promise.RECOVERY, "no guard restored the size of " + path);
+      findings.addViolation(Promise.RECOVERY, "no sequencer restored the size of " + path);
     }
     findings.addCount("truncated lane files", 1);
     // A client that survives keeps writing to the zeroed file meanwhile.

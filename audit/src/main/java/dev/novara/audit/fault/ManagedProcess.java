@@ -146,8 +146,8 @@ final class ManagedProcess {
   }
 
   /**
-   * Restarts a process that exited by itself. Only a start on a full disk or on a truncated lane
-   * file may cause that.
+   * Restarts a process that exited by itself. Only a start on a full disk, or a client's start on a
+   * truncated lane file may cause that.
    */
   void restartIfExited() throws IOException {
     Process current = process;
@@ -163,8 +163,10 @@ final class ManagedProcess {
 
   private boolean hasRefusedTruncatedFile() throws IOException {
     String log = Files.readString(logFile, StandardCharsets.ISO_8859_1).strip();
-    return log.substring(log.lastIndexOf('\n') + 1)
-        .matches(".*/lane-\\d+\\.\\w+ has \\d+ bytes, but must have .*");
+    return !name.startsWith("sequencer")
+        && log.substring(log.lastIndexOf('\n') + 1)
+            .matches(
+                ".*(/lane-\\d+\\.\\w+ has \\d+ bytes, but must have|lane \\d+ is detached) .*");
   }
 
   /** Returns whether the process exited with code 0 within the timeout. */

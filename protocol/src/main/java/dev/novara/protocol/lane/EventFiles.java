@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.protocol.IoErrors;
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.runtime.MappedFile;
@@ -77,9 +76,11 @@ public final class EventFiles implements AutoCloseable {
         file -> writeHeader(file.getAddress(), settings));
   }
 
-  /** Maps all files, for a sequencer. */
-  public static EventFiles open(Path directory) {
-    return openLanes(directory, 0, Limits.MAX_LANES, true);
+  /** Maps the finality file, for a sequencer that has mapped the lanes' files itself. */
+  public static EventFiles open(Path directory, long[] laneAddresses) {
+    EventFiles files = openLanes(directory, 0, 0, true);
+    System.arraycopy(laneAddresses, 0, files.laneAddresses, 0, laneAddresses.length);
+    return files;
   }
 
   /** Maps the finality file read-only and the file of {@code lane}, for a client. */
@@ -131,7 +132,7 @@ public final class EventFiles implements AutoCloseable {
   }
 
   /** Returns the size that each lane's file in {@code directory} must have. */
-  static long readLaneFileBytes(Path directory) {
+  public static long readLaneFileBytes(Path directory) {
     Path path = getFinalityPath(directory);
     try (MappedFile file = MappedFile.open(path, false)) {
       return getLaneFileBytes(readHeader(path, file));

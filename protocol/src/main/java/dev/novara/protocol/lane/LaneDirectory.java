@@ -75,6 +75,11 @@ public final class LaneDirectory implements AutoCloseable {
     return directory.resolve("lane-" + laneIndex + "." + extension);
   }
 
+  /** Returns the file that exists while the sequencer of {@code seat} does not serve the lane. */
+  public static Path getDetachedMarkerPath(Path directory, int laneIndex, int seat) {
+    return getLanePath(directory, laneIndex, "detached-" + seat);
+  }
+
   /** Fails if another process holds {@code seat}. A paused process keeps its seat. */
   public static ProcessLock lockSeat(Path directory, int seat) {
     return ProcessLock.acquire(
@@ -93,16 +98,16 @@ public final class LaneDirectory implements AutoCloseable {
       throw new NovaraException(
           "the lane index must be from 0 to " + (laneCount - 1) + ", but is " + laneIndex);
     }
+    for (int seat = 0; seat < settings.seatCount(); seat++) {
+      Path markerPath = getDetachedMarkerPath(directory, laneIndex, seat);
+      if (Files.exists(markerPath)) {
+        throw new NovaraException(
+            "lane %d is detached (%s): stop what modifies its files, free space on their file system, and retry"
+                .formatted(laneIndex, markerPath));
+      }
+    }
     return map(
         getLanePath(directory, laneIndex, "requests"), true, LaneLayout.getSizeBytes(settings));
-  }
-
-  public long[] mapAllLanes() {
-    long[] addresses = new long[control.getSettings().venue().laneCount()];
-    for (int laneIndex = 0; laneIndex < addresses.length; laneIndex++) {
-      addresses[laneIndex] = mapLane(laneIndex);
-    }
-    return addresses;
   }
 
   @Override

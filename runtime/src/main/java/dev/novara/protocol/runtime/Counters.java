@@ -7,11 +7,13 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.UnsupportedVersionException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.status.AtomicCounter;
@@ -69,7 +71,10 @@ public final class Counters {
     this.allocator = allocator;
   }
 
-  /** Creates or replaces the file at {@code path}, which stays mapped until the process exits. */
+  /**
+   * Creates or clears the file at {@code path}, which stays mapped until the process exits.
+   * Clearing needs no space, so a process can restart on a full file system.
+   */
   public static Counters create(Path path) {
     try {
       PrivateDirectories.createDirectories(path.toAbsolutePath().resolve("..").normalize());
@@ -78,16 +83,20 @@ public final class Counters {
     }
     long processId = ProcessHandle.current().pid();
     long startTicks = ProcessStat.read(processId).orElseThrow().startTicks();
-    MappedFile.create(
-        path,
-        FILE_BYTES,
+    Consumer<MappedFile> initializer =
         file -> {
+          file.getSegment().asSlice(VALUES_OFFSET).fill((byte) 0);
+          VarHandle.releaseFence();
           file.getSegment().set(JAVA_LONG, 0, MAGIC);
           file.getSegment().set(JAVA_LONG, VERSION_OFFSET, FORMAT_VERSION);
           file.getSegment().set(JAVA_LONG, PROCESS_ID_OFFSET, processId);
           file.getSegment().set(JAVA_LONG, START_TICKS_OFFSET, startTicks);
-        });
+        };
+    if (path.toFile().length() != FILE_BYTES) {
+      MappedFile.create(path, FILE_BYTES, initializer);
+    }
     MappedFile file = MappedFile.open(path, true);
+    initializer.accept(file);
     return new Counters(new CountersManager(wrapMetadata(file), wrapValues(file))::newCounter);
   }
 
@@ -111,13 +120,14 @@ public final class Counters {
         throw new NovaraException(
             path + " has " + segment.byteSize() + " bytes, expected " + FILE_BYTES);
       }
+      // A new process writes its id after it has cleared the values.
+      long processId = segment.get(JAVA_LONG, PROCESS_ID_OFFSET);
+      long startTicks = segment.get(JAVA_LONG, START_TICKS_OFFSET);
+      VarHandle.acquireFence();
       Map<String, Long> values = new LinkedHashMap<>();
       new CountersReader(wrapMetadata(file), wrapValues(file))
           .forEach((long value, int _, String name) -> values.put(name, value));
-      return new Snapshot(
-          segment.get(JAVA_LONG, PROCESS_ID_OFFSET),
-          segment.get(JAVA_LONG, START_TICKS_OFFSET),
-          values);
+      return new Snapshot(processId, startTicks, values);
     }
   }
 

@@ -3,14 +3,11 @@ package dev.novara.sequencer.round;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.LaneDirectory;
-import dev.novara.protocol.lane.LaneFileRestorer;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ProcessLock;
 import java.nio.file.Path;
-import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** A running guard, with its lock, mappings and threads. */
@@ -18,7 +15,6 @@ public final class GuardProcess implements AutoCloseable {
   private final AgentThreads threads = new AgentThreads();
   private final ProcessLock lock;
   private final LaneDirectory lanes;
-  private final LaneFileRestorer restorer;
 
   private GuardProcess(ClusterConfig config, int index) {
     ClusterConfig.Guard settings = config.guards().get(index);
@@ -29,17 +25,12 @@ public final class GuardProcess implements AutoCloseable {
     lock = ProcessLock.acquire(directory.resolve("guard-" + slot + ".lock"), name);
     Counters counters = Counters.create(config.getCountersPath(name));
     CommitTrace trace = ResponderFiles.createTrace(config, name);
-    restorer = new LaneFileRestorer(directory, lanes.getControl().getSettings(), counters);
     RoundWarmUp.runGuard();
     var guard = new Guard(lanes.getControl(), slot, SystemNanoClock.INSTANCE, counters, trace);
     if (config.isFreezeForecastEnabled() && config.idleMode() == IdleMode.SPIN && slot == 0) {
       guard.enableForecast(new FreezeForecast(lanes.getControl()));
     }
     threads.start(guard, config.idleMode().createIdleStrategy(), settings.cpu());
-    threads.start(
-        restorer,
-        new SleepingIdleStrategy(LaneFileRestorer.POLL_INTERVAL_NANOS),
-        CpuAffinity.UNPINNED);
     counters.markReady();
   }
 
@@ -50,7 +41,6 @@ public final class GuardProcess implements AutoCloseable {
   @Override
   public void close() {
     threads.close();
-    restorer.close();
     lanes.close();
     lock.close();
   }

@@ -84,7 +84,7 @@ final class FinalityPublisherTest {
   @Test
   void theFinalityFileGrowsWithTheEpochs(@TempDir Path directory) {
     EventFiles.create(directory, new EventSettings(1, 2, 8, 8));
-    try (EventFiles writer = EventFiles.open(directory);
+    try (EventFiles writer = EventFiles.open(directory, new long[0]);
         EventFiles earlyReader = EventFiles.openLane(directory, 0)) {
       EpochHistory history = EpochHistory.EMPTY;
       for (int epoch = 1; epoch <= 100; epoch++) {

@@ -1,0 +1,142 @@
+package dev.novara.protocol.runtime;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.NovaraException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
+import java.nio.file.Path;
+
+/**
+ * An address range that shows either a shared file or private zeroed memory, and that can change
+ * between the two while other threads access it. It starts detached. No method raises SIGBUS,
+ * whatever the state of the file.
+ */
+public final class DetachableMapping implements AutoCloseable {
+  private static final int PROT_READ_WRITE = 3;
+  private static final int MAP_PRIVATE_FIXED_ANONYMOUS = 0x32;
+  private static final int MREMAP_MAYMOVE_FIXED = 3;
+  private static final int MADV_POPULATE_WRITE = 23;
+  private static final MethodHandle MMAP =
+      Libc.findFunction(
+          "mmap",
+          FunctionDescriptor.of(
+              JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+  private static final MethodHandle MREMAP =
+      Libc.findFunction(
+          "mremap",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG),
+          Linker.Option.firstVariadicArg(4));
+  private static final MethodHandle MADVISE =
+      Libc.findFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+  private final ResourceStack resources = new ResourceStack();
+  private final long sizeBytes;
+  private final FileChannel channel;
+  private final long address;
+
+  /** A second mapping, which always shows the file. Only the kernel accesses it. */
+  private final long fileAddress;
+
+  public DetachableMapping(Path path, long sizeBytes) {
+    this.sizeBytes = sizeBytes;
+    try {
+      channel = resources.add(FileChannel.open(path, READ, WRITE, NOFOLLOW_LINKS));
+      Arena arena = resources.add(Arena.ofShared());
+      address = channel.map(MapMode.READ_WRITE, 0, sizeBytes, arena).address();
+      fileAddress = channel.map(MapMode.READ_WRITE, 0, sizeBytes, arena).address();
+    } catch (IOException exception) {
+      resources.close();
+      throw IoErrors.createException("cannot map " + path, exception);
+    }
+    detachFile();
+    if (!populateRange(address, 1)) {
+      resources.close();
+      throw new NovaraException("cannot map " + path + ": it needs Linux 5.14 or later");
+    }
+  }
+
+  public long getAddress() {
+    return address;
+  }
+
+  /** Discards what the range shows, and makes it private zeroed memory. */
+  public void detachFile() {
+    long result;
+    try {
+      result =
+          (long)
+              MMAP.invokeExact(
+                  address, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_FIXED_ANONYMOUS, -1, 0L);
+    } catch (Throwable throwable) {
+      throw new IllegalStateException("the downcall of mmap failed", throwable);
+    }
+    checkAddress("mmap", result);
+  }
+
+  /** Discards what the range shows, and makes it show the file. */
+  public void attachFile() {
+    long result;
+    try {
+      // With an old size of 0, mremap duplicates a shared mapping.
+      result = (long) MREMAP.invokeExact(fileAddress, 0L, sizeBytes, MREMAP_MAYMOVE_FIXED, address);
+    } catch (Throwable throwable) {
+      throw new IllegalStateException("the downcall of mremap failed", throwable);
+    }
+    checkAddress("mremap", result);
+  }
+
+  /** Allocates and maps every page of the range. Returns false if an access would raise SIGBUS. */
+  public boolean populatePages() {
+    return populateRange(address, sizeBytes);
+  }
+
+  /**
+   * Restores the file's size and fills its holes, and returns false if that fails. Another process
+   * that is modifying the file can block this call.
+   */
+  public boolean repairFile() {
+    try {
+      long foundBytes = channel.size();
+      if (foundBytes < sizeBytes) {
+        channel.write(ByteBuffer.allocate(1), sizeBytes - 1);
+      } else if (foundBytes > sizeBytes) {
+        channel.truncate(sizeBytes);
+      }
+      return populateRange(fileAddress, sizeBytes);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** No thread may use the address afterwards. */
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void checkAddress(String functionName, long result) {
+    if (result != address) {
+      throw new IllegalStateException(functionName + " cannot replace " + sizeBytes + " bytes");
+    }
+  }
+
+  private static boolean populateRange(long start, long lengthBytes) {
+    try {
+      return (int) MADVISE.invokeExact(start, lengthBytes, MADV_POPULATE_WRITE) == 0;
+    } catch (Throwable throwable) {
+      throw new IllegalStateException("the downcall of madvise failed", throwable);
+    }
+  }
+}

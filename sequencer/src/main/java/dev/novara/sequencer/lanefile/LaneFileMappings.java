@@ -1,0 +1,88 @@
+package dev.novara.sequencer.lanefile;
+
+import dev.novara.protocol.lane.EventFiles;
+import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.runtime.AgentThreads;
+import dev.novara.protocol.runtime.BusErrors;
+import dev.novara.protocol.runtime.Counters;
+import dev.novara.protocol.runtime.DetachableMapping;
+import dev.novara.protocol.runtime.ModificationWatcher;
+import dev.novara.protocol.runtime.ResourceStack;
+import dev.novara.protocol.runtime.WakeUpSignal;
+import java.nio.file.Path;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.CompositeAgent;
+import org.agrona.concurrent.NoOpIdleStrategy;
+
+/**
+ * A sequencer's mappings of the files that clients can write, with the two threads that keep their
+ * addresses accessible. It takes over the process's handling of SIGBUS.
+ */
+public final class LaneFileMappings implements AutoCloseable {
+  /** Counts the repairs of a lane's files. */
+  public static final String RESTORES = "lane_file_restores_total";
+
+  /** Is 1 while a lane is detached. */
+  public static final String DETACHED = "lane_detached";
+
+  private static final long RESTORER_INTERVAL_NANOS = 100_000_000;
+
+  private final ResourceStack resources = new ResourceStack();
+  private final ModificationWatcher watcher = resources.add(new ModificationWatcher());
+  private final Int2IntHashMap lanesByWatchId = new Int2IntHashMap(-1);
+  private final Path directory;
+  private final long[] requestAddresses;
+  private final long[] eventAddresses;
+
+  /** The caller must hold the lock of {@code seat}. A lane that cannot be repaired is detached. */
+  public LaneFileMappings(Path directory, LaneSettings settings, int seat, Counters counters) {
+    this.directory = directory;
+    requestAddresses = new long[settings.venue().laneCount()];
+    eventAddresses = new long[requestAddresses.length];
+    resources.closeOnFailure(() -> openLanes(settings, seat, counters));
+  }
+
+  public long[] getRequestAddresses() {
+    return requestAddresses;
+  }
+
+  public long[] getEventAddresses() {
+    return eventAddresses;
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void openLanes(LaneSettings settings, int seat, Counters counters) {
+    long eventBytes = EventFiles.readLaneFileBytes(directory);
+    var lanes = new MappedLane[requestAddresses.length];
+    var restorers = new Agent[lanes.length];
+    for (int lane = 0; lane < lanes.length; lane++) {
+      DetachableMapping requests = mapFile(lane, "requests", LaneLayout.getSizeBytes(settings));
+      DetachableMapping events = mapFile(lane, "events", eventBytes);
+      requestAddresses[lane] = requests.getAddress();
+      eventAddresses[lane] = events.getAddress();
+      lanes[lane] = new MappedLane(requests, events);
+      restorers[lane] = new LaneFileRestorer(lanes[lane], directory, lane, seat, counters);
+    }
+    var signal = new WakeUpSignal(RESTORER_INTERVAL_NANOS);
+    AgentThreads threads = resources.add(new AgentThreads());
+    threads.startWithShortSlice(new CompositeAgent(restorers), signal);
+    threads.startWithShortSlice(
+        new LaneFileMonitor(lanes, watcher, lanesByWatchId, signal::signal),
+        NoOpIdleStrategy.INSTANCE);
+    BusErrors.retryFaultingAccesses();
+  }
+
+  private DetachableMapping mapFile(int lane, String extension, long sizeBytes) {
+    Path path = LaneDirectory.getLanePath(directory, lane, extension);
+    DetachableMapping mapping = resources.add(new DetachableMapping(path, sizeBytes));
+    lanesByWatchId.put(watcher.watchFile(path), lane);
+    return mapping;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.novara.sequencer.lanefile;
+
+import dev.novara.protocol.runtime.BusErrors;
+import dev.novara.protocol.runtime.ModificationWatcher;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.concurrent.Agent;
+
+/**
+ * Detects damage to lane files, detaches a lane that is damaged repeatedly, and ends the process
+ * after a SIGBUS that no such damage explains.
+ *
+ * <p>It must run while another thread is faulting. So it allocates nothing, accesses no mapped
+ * file, and leaves the calls that a client can block to the {@link LaneFileRestorer}. It counts
+ * time in its own ticks, so a pause of the process is one tick.
+ */
+final class LaneFileMonitor implements Agent {
+  private static final int TICK_MILLIS = 10;
+  private static final long TICK_NANOS = TICK_MILLIS * 1_000_000L;
+  private static final int WINDOW_TICKS = 1_000;
+
+  /** A truncation and its repair by each sequencer are separate modifications. */
+  private static final int MAX_MODIFICATIONS_PER_WINDOW = 16;
+
+  /** Damage explains the signals within this many ticks before or after it. */
+  private static final int GRACE_TICKS = 100;
+
+  /** Limits the CPU time that a client can cause with modifications of a detached lane. */
+  private static final long BACK_OFF_NANOS = 1_000_000;
+
+  private static final long NO_TICK = -1;
+
+  private final MappedLane[] lanes;
+  private final ModificationWatcher watcher;
+  private final Int2IntHashMap lanesByWatchId;
+  private final Runnable restorerSignal;
+  private final IntConsumer eventListener = this::onModification;
+  private final int[] modificationCounts;
+  private long tickNanos = System.nanoTime();
+  private long tick;
+  private long lastDamageTick = -GRACE_TICKS;
+  private long unexplainedSignalTick = NO_TICK;
+  private boolean hasNewDamage;
+
+  LaneFileMonitor(
+      MappedLane[] lanes,
+      ModificationWatcher watcher,
+      Int2IntHashMap lanesByWatchId,
+      Runnable restorerSignal) {
+    this.lanes = lanes;
+    this.watcher = watcher;
+    this.lanesByWatchId = lanesByWatchId;
+    this.restorerSignal = restorerSignal;
+    modificationCounts = new int[lanes.length];
+  }
+
+  /** Blocks for up to one tick. */
+  @Override
+  public int doWork() {
+    hasNewDamage = false;
+    int eventCount = watcher.pollEvents(TICK_MILLIS, eventListener);
+    long nowNanos = System.nanoTime();
+    if (nowNanos - tickNanos >= TICK_NANOS) {
+      tickNanos = nowNanos;
+      advanceTick();
+    }
+    if (hasNewDamage) {
+      restorerSignal.run();
+    } else if (eventCount > 0) {
+      LockSupport.parkNanos(BACK_OFF_NANOS);
+    }
+    return eventCount;
+  }
+
+  @Override
+  public String roleName() {
+    return "lane-monitor";
+  }
+
+  private void onModification(int watchId) {
+    if (watchId != ModificationWatcher.OVERFLOW) {
+      recordDamage(lanesByWatchId.get(watchId));
+      return;
+    }
+    for (MappedLane lane : lanes) {
+      lane.markModified();
+    }
+  }
+
+  private void recordDamage(int laneIndex) {
+    MappedLane lane = lanes[laneIndex];
+    lane.markModified();
+    if (lane.isDetached()) {
+      return;
+    }
+    hasNewDamage = true;
+    lastDamageTick = tick;
+    unexplainedSignalTick = NO_TICK;
+    if (++modificationCounts[laneIndex] > MAX_MODIFICATIONS_PER_WINDOW) {
+      lane.detachFiles();
+    }
+  }
+
+  private void advanceTick() {
+    if (++tick % WINDOW_TICKS == 0) {
+      Arrays.fill(modificationCounts, 0);
+    }
+    if (BusErrors.consumeSignal()) {
+      if (tick - lastDamageTick > GRACE_TICKS && unexplainedSignalTick == NO_TICK) {
+        unexplainedSignalTick = tick;
+      }
+      // The kernel reports a truncation only when it has ended, and the repair may be blocked.
+      for (int laneIndex = 0; laneIndex < lanes.length; laneIndex++) {
+        if (!lanes[laneIndex].isDetached() && !lanes[laneIndex].populatePages()) {
+          recordDamage(laneIndex);
+        }
+      }
+    }
+    if (unexplainedSignalTick != NO_TICK && tick - unexplainedSignalTick >= GRACE_TICKS) {
+      System.err.println(
+          "novara: SIGBUS, and no lane file is damaged; check the other mapped files");
+      BusErrors.terminateProcess();
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.novara.sequencer.lanefile;
+
+import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.runtime.Counters;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.status.AtomicCounter;
+
+/**
+ * Repairs one lane's files after a modification, and detaches the lane if it cannot. It attaches a
+ * detached lane once its files have been unmodified for {@link #QUIET_NANOS} and can be repaired.
+ */
+final class LaneFileRestorer implements Agent {
+  static final long QUIET_NANOS = 5_000_000_000L;
+
+  /** A repair also fails if it overlaps the next truncation. */
+  private static final int REPAIR_ATTEMPT_COUNT = 3;
+
+  private static final System.Logger LOGGER = System.getLogger(LaneFileRestorer.class.getName());
+
+  private final MappedLane lane;
+  private final int laneIndex;
+  private final Path markerPath;
+  private final AtomicCounter restoreCounter;
+  private final AtomicCounter detachedCounter;
+  private long quietStartNanos;
+
+  /** Attaches the lane if its files can be repaired. */
+  LaneFileRestorer(MappedLane lane, Path directory, int laneIndex, int seat, Counters counters) {
+    this.lane = lane;
+    this.laneIndex = laneIndex;
+    markerPath = LaneDirectory.getDetachedMarkerPath(directory, laneIndex, seat);
+    restoreCounter = counters.getCounter(LaneFileMappings.RESTORES, "lane", laneIndex);
+    detachedCounter = counters.getCounter(LaneFileMappings.DETACHED, "lane", laneIndex);
+    if (lane.repairFiles()) {
+      attachLane();
+    } else {
+      reportDetachment();
+    }
+  }
+
+  /** Returns 0, so that a client cannot keep this agent from sleeping. */
+  @Override
+  public int doWork() {
+    boolean isModified = lane.consumeModification();
+    if (isModified && !lane.isDetached()) {
+      repairLane();
+    }
+    if (!lane.isDetached()) {
+      return 0;
+    }
+    if (detachedCounter.get() == 0) {
+      reportDetachment();
+    } else if (isModified) {
+      quietStartNanos = System.nanoTime();
+    } else if (System.nanoTime() - quietStartNanos >= QUIET_NANOS) {
+      quietStartNanos = System.nanoTime();
+      if (lane.repairFiles()) {
+        attachLane();
+        LOGGER.log(Level.INFO, "lane " + laneIndex + " is attached again");
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public String roleName() {
+    return "lane-restorer";
+  }
+
+  private void repairLane() {
+    for (int attempt = 0; attempt < REPAIR_ATTEMPT_COUNT; attempt++) {
+      if (lane.repairFiles() && lane.populatePages()) {
+        if (restoreCounter.incrementRelease() == 0) {
+          LOGGER.log(
+              Level.WARNING,
+              "restored a file of lane %d after a write, truncation or hole; %s counts repeats"
+                  .formatted(laneIndex, LaneFileMappings.RESTORES));
+        }
+        return;
+      }
+    }
+    lane.detachFiles();
+  }
+
+  /** The monitor handles any damage since the repair. */
+  private void attachLane() {
+    lane.attachFiles();
+    var unused = lane.populatePages();
+    try {
+      Files.deleteIfExists(markerPath);
+    } catch (IOException exception) {
+      LOGGER.log(Level.WARNING, "cannot delete " + markerPath + ": " + exception);
+    }
+    detachedCounter.setRelease(0);
+  }
+
+  /** The marker keeps a new client from opening a lane on which it would miss its fills. */
+  private void reportDetachment() {
+    quietStartNanos = System.nanoTime();
+    try {
+      Files.write(markerPath, new byte[0]);
+    } catch (IOException exception) {
+      LOGGER.log(Level.WARNING, "cannot create " + markerPath + ": " + exception);
+    }
+    detachedCounter.setRelease(1);
+    var unused = lane.populatePages();
+    LOGGER.log(
+        Level.WARNING,
+        "lane %d is detached: its files are modified repeatedly, or their file system is full"
+            .formatted(laneIndex));
+  }
+}
