@@ -3,7 +3,6 @@ package dev.novara.book;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.runtime.Libc;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
@@ -17,11 +16,9 @@ import org.agrona.UnsafeApi;
  * <pre>
  *   0  null record
  *  64  header: the scalar fields below
- * 192  pending totals of the PriceTrie
- *      UnlinkQueue
- *      StepRecords
- *      firm records
- *      regions that {@link Layout} assigns, starting with the LevelCache
+ * 192  top page of the PriceTree
+ *      StepRecords, FirmTable, and the lists of RoundChanges
+ *      regions that {@link Layout} assigns, ending with the orders
  * </pre>
  *
  * <p>The structures are static functions of the base address, not objects. The compiled code then
@@ -30,41 +27,38 @@ import org.agrona.UnsafeApi;
 final class BookMemory implements AutoCloseable {
   static final long NULL = 0;
 
-  // Fields of BookState and UndoLog.
+  // Fields of BookState.
   static final int RANK_BOUNDS = 64;
   static final int COMMITTED_RANK_BOUNDS = 72;
-  static final int ORDER_CAPACITY = 80;
-  static final int UNDO_START = 84;
-  static final int UNDO_END = 88;
+  static final int BEST_ORDERS = 80;
+  static final int ORDER_CAPACITY = 88;
 
   // Fields of OrderStore.
   static final int ORDER_COUNT = 92;
   static final int FREE_ORDER = 96;
-  static final int REMOVED_HEAD = 100;
-  static final int REMOVED_TAIL = 104;
-  static final int ORDER_BUCKETS = 112;
+  static final int FIRST_ORDER = 100;
 
-  // Fields of PriceTrie.
-  static final int NODE_BUCKETS = 128;
-  static final int NODE_COUNT = 156;
-  static final int FREE_NODE = 160;
-  static final int RETAINED_QUEUE = 164;
-  static final int RETAINED_MASK = 168;
-  static final int RETAINED_LIMIT = 172;
-  static final int RETAINED_HEAD = 176;
-  static final int RETAINED_TAIL = 180;
+  // Fields of RoundChanges.
+  static final int ADDITION_END = 104;
+  static final int INDEXED_END = 108;
+  static final int REMOVAL_END = 112;
+  static final int FULL_LEAF_END = 116;
 
-  static final int LEVEL_CACHE_MASK = 144;
+  // Fields of PassiveSteps.
+  static final int MIN_PASSIVE_PRICE = 120;
+  static final int MAX_PASSIVE_PRICE = 124;
 
-  // Fields of UnlinkQueue.
-  static final int UNLINK_END = 108;
+  // Fields of BucketTable.
+  static final int HASH_MULTIPLIER = 128;
+  static final int HASH_SHIFT = 136;
+  static final int BUCKETS = 140;
 
-  static final int PENDING_TOTALS = 192;
-  static final int UNLINK_QUEUE = PENDING_TOTALS + PriceTrie.PENDING_BYTES;
-  static final int STEP_RECORDS = UNLINK_QUEUE + UnlinkQueue.REGION_BYTES;
+  static final int TOP_PAGE = 192;
+  static final int STEP_RECORDS = TOP_PAGE + PriceTree.TOP_ENTRY_COUNT * PriceTree.ENTRY_BYTES;
   static final int FIRM_RECORDS = STEP_RECORDS + StepRecords.REGION_BYTES;
-  static final int FIRM_ORDER_COUNTS = FIRM_RECORDS + OrderStore.FIRM_REGION_BYTES;
-  static final int FIRST_REGION = FIRM_ORDER_COUNTS + Limits.MAX_FIRMS * Integer.BYTES;
+  static final int ADDITIONS = FIRM_RECORDS + FirmTable.REGION_BYTES;
+  static final int FULL_LEAVES = ADDITIONS + RoundChanges.INT_LIST_BYTES;
+  static final int REMOVALS = FULL_LEAVES + RoundChanges.INT_LIST_BYTES + 1024;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int HUGE_PAGE_BYTES = 2 << 20;
@@ -72,7 +66,11 @@ final class BookMemory implements AutoCloseable {
 
   /** Assigns offsets to regions before the memory is allocated. */
   static final class Layout {
-    private int sizeBytes = FIRST_REGION;
+    private int sizeBytes = REMOVALS;
+
+    Layout(int maxRemovalCount) {
+      reserveRegion(maxRemovalCount, Long.BYTES);
+    }
 
     /** Returns the offset of a new region, which starts on a cache line. */
     int reserveRegion(int recordCount, int recordBytes) {
@@ -110,14 +108,6 @@ final class BookMemory implements AutoCloseable {
 
   static void putReference(long base, long offset, long reference) {
     UnsafeApi.putInt(base + offset, (int) reference);
-  }
-
-  /** Links {@code recordCount} zeroed records into a list through their field {@code linkField}. */
-  static void linkRecords(long base, long first, int recordCount, int recordBytes, int linkField) {
-    long last = first + (recordCount - 1L) * recordBytes;
-    for (long record = first; record < last; record += recordBytes) {
-      putReference(base, record + linkField, record + recordBytes);
-    }
   }
 
   long getBaseAddress() {

@@ -14,11 +14,13 @@ final class BookQueries {
 
   static List<PriceLevel> getDepth(long base, int side, int maxLevelCount) {
     List<PriceLevel> levels = new ArrayList<>();
-    long level = BookState.findBestLevel(base, side);
-    while (level != NULL && levels.size() < maxLevelCount) {
-      levels.add(
-          new PriceLevel(PriceTrie.getPrice(base, level), PriceTrie.getQuantity(base, level)));
-      level = BookState.findNextLevel(base, side, level);
+    long[] totals = new long[PriceTree.DIGIT_MASK + 1];
+    long order = BookState.findBestOrder(base, side);
+    while (order != NULL && levels.size() < maxLevelCount) {
+      int price = OrderStore.getPrice(base, order);
+      PriceTree.copyTotals(base, 0, price, price, totals);
+      levels.add(new PriceLevel(price, totals[price & PriceTree.DIGIT_MASK]));
+      order = BookState.findOrderBehind(base, side, price);
     }
     return levels;
   }
@@ -27,8 +29,8 @@ final class BookQueries {
     List<RestingOrder> openOrders = new ArrayList<>();
     long sentinel = OrderStore.getFirmSentinel(firm);
     long start = OrderStore.findOrder(base, firm, afterOrderId);
-    long order = OrderStore.getNextOfFirm(base, sentinel, start == NULL ? sentinel : start);
-    while (order != sentinel && openOrders.size() < maxCount) {
+    long order = OrderStore.findNextOfFirm(base, start == NULL ? sentinel : start);
+    while (order != NULL && openOrders.size() < maxCount) {
       long id = OrderStore.getId(base, order);
       if (id > afterOrderId) {
         int side = OrderStore.getSide(base, order);
@@ -36,7 +38,7 @@ final class BookQueries {
         openOrders.add(
             new RestingOrder(firm, id, side, price, OrderStore.getQuantity(base, order)));
       }
-      order = OrderStore.getNextOfFirm(base, sentinel, order);
+      order = OrderStore.findNextOfFirm(base, order);
     }
     return openOrders;
   }
@@ -45,11 +47,11 @@ final class BookQueries {
     long hash = mixHash(0, lastStep);
     for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
       if (controls.hasFirm(firm)) {
-        hash = mixHash(hash, OrderStore.getLastId(base, firm));
+        hash = mixHash(hash, FirmTable.getLastId(FirmTable.getRecord(base, firm)));
       }
     }
     for (int side = BUY; side <= SELL; side++) {
-      long order = BookState.findFirstOrder(base, side);
+      long order = BookState.findBestOrder(base, side);
       for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
         hash = mixHash(hash, OrderStore.getFirm(base, order) * 2L + side);
         hash = mixHash(hash, OrderStore.getId(base, order));

@@ -51,7 +51,7 @@ final class BookSnapshot {
     output.writeInt(OrderStore.getOrderCount(base));
     controls.write(output);
     for (int side = BUY; side <= SELL; side++) {
-      long order = BookState.findFirstOrder(base, side);
+      long order = BookState.findBestOrder(base, side);
       for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
         output.writeShort(OrderStore.getFirm(base, order));
         output.writeByte(side);
@@ -61,10 +61,9 @@ final class BookSnapshot {
       }
     }
     for (int firm : listFirms(controls)) {
-      output.writeLong(OrderStore.getLastId(base, firm));
-      long sentinel = OrderStore.getFirmSentinel(firm);
-      long order = OrderStore.getNextOfFirm(base, sentinel, sentinel);
-      for (; order != sentinel; order = OrderStore.getNextOfFirm(base, sentinel, order)) {
+      output.writeLong(FirmTable.getLastId(FirmTable.getRecord(base, firm)));
+      long order = OrderStore.findFirstOfFirm(base, firm);
+      for (; order != NULL; order = OrderStore.findNextOfFirm(base, order)) {
         output.writeLong(OrderStore.getId(base, order));
       }
       output.writeLong(0);
@@ -72,9 +71,11 @@ final class BookSnapshot {
     output.flush();
   }
 
-  /** Loads the snapshot into the empty book at {@code base}, and returns its last step. */
-  static long read(long base, VenueSettings settings, VenueControls controls, InputStream stream)
+  /** Loads the snapshot into the empty {@code state}, and returns its last step. */
+  static long read(
+      BookState state, VenueSettings settings, VenueControls controls, InputStream stream)
       throws IOException {
+    long base = state.getBaseAddress();
     var input = new DataInputStream(new BufferedInputStream(stream, BUFFER_BYTES));
     try {
       int version = readFormat(input, settings);
@@ -87,6 +88,7 @@ final class BookSnapshot {
       }
       for (int index = 0; index < orderCount; index++) {
         readOrder(input, base, controls);
+        state.commit();
       }
       long listedCount = 0;
       for (int firm : listFirms(controls)) {
@@ -133,7 +135,6 @@ final class BookSnapshot {
         controls.hasFirm(firm) && side <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
     require(BookState.tryAddOrder(base, firm, id, side, price, quantity), "a bid crosses an ask");
-    BookState.commit(base);
   }
 
   /**
@@ -143,7 +144,7 @@ final class BookSnapshot {
   private static int readFirm(DataInputStream input, long base, int firm) throws IOException {
     long lastId = input.readLong();
     require(lastId >= 0, "a firm's last id is negative");
-    OrderStore.setLastId(base, firm, lastId);
+    FirmTable.setLastId(FirmTable.getRecord(base, firm), lastId);
     int listedCount = 0;
     long previousId = 0;
     for (long id = input.readLong(); id != 0; id = input.readLong()) {

@@ -1,5 +1,8 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.BUCKETS;
+import static dev.novara.book.BookMemory.HASH_MULTIPLIER;
+import static dev.novara.book.BookMemory.HASH_SHIFT;
 import static dev.novara.book.BookMemory.getReference;
 import static dev.novara.book.BookMemory.putReference;
 import static org.agrona.UnsafeApi.getInt;
@@ -11,20 +14,15 @@ import java.util.SplittableRandom;
 import org.agrona.BitUtil;
 
 /**
- * The bucket array of a chained hash table. A bucket refers to its newest record. The table is
- * named by the offset of its descriptor in the header.
+ * The bucket array of the chained hash table of order ids. A bucket refers to its newest order.
  *
- * <p>The hash is multiply-add-shift with a random multiplier, chosen so that consecutive keys are 1
- * to 1.25 buckets apart. A firm's recent ids, or the prices around the spread, then share cache
- * lines and never collide. The random fraction spreads larger strides over the whole table.
+ * <p>The hash is multiply-add-shift with a random multiplier, chosen so that consecutive ids are 1
+ * to 1.25 buckets apart. A firm's recent ids then share cache lines and never collide. The random
+ * fraction spreads larger strides over the whole table.
  */
 final class BucketTable {
-  private static final int MULTIPLIER = 0;
-  private static final int SHIFT = 8;
-  private static final int REGION = 12;
-
-  /** 2^64 divided by the golden ratio, which starts the namespaces far apart. */
-  private static final long NAMESPACE_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  /** 2^64 divided by the golden ratio, which starts the firms far apart. */
+  private static final long FIRM_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final int bucketCount;
   private final int region;
@@ -34,19 +32,22 @@ final class BucketTable {
     region = layout.reserveRegion(bucketCount, Integer.BYTES);
   }
 
-  void initialize(long base, int table, long seed) {
+  void initialize(long base, long seed) {
     int shift = Long.SIZE - Integer.numberOfTrailingZeros(bucketCount);
     long oneBucket = 1L << shift;
     long fraction = new SplittableRandom(seed).nextLong(oneBucket / 4);
-    putLong(base + table + MULTIPLIER, oneBucket | fraction | 1);
-    putInt(base + table + SHIFT, shift);
-    putReference(base, table + REGION, region);
+    putLong(base + HASH_MULTIPLIER, oneBucket | fraction | 1);
+    putInt(base + HASH_SHIFT, shift);
+    putReference(base, BUCKETS, region);
   }
 
-  /** Returns the offset of the bucket of {@code key}. Each {@code namespace} hashes differently. */
-  static long getBucket(long base, int table, long key, long namespace) {
-    long hash = key * getLong(base + table + MULTIPLIER) + namespace * NAMESPACE_MULTIPLIER;
-    long index = hash >>> getInt(base + table + SHIFT);
-    return getReference(base, table + REGION) + index * Integer.BYTES;
+  static long getBucketCount(long base) {
+    return 1L << -getInt(base + HASH_SHIFT);
+  }
+
+  /** Returns the offset of the bucket. */
+  static long getBucket(long base, long firm, long id) {
+    long hash = id * getLong(base + HASH_MULTIPLIER) + firm * FIRM_MULTIPLIER;
+    return getReference(base, BUCKETS) + (hash >>> getInt(base + HASH_SHIFT)) * Integer.BYTES;
   }
 }

@@ -1,16 +1,16 @@
 package dev.novara.book;
 
 import static dev.novara.book.BookMemory.NULL;
-import static dev.novara.book.PriceTrie.DIGIT_BITS;
-import static dev.novara.book.PriceTrie.DIGIT_MASK;
+import static dev.novara.book.PriceTree.DIGIT_BITS;
+import static dev.novara.book.PriceTree.DIGIT_MASK;
 
 /**
  * Decides in bounded increments whether a fill-or-kill order can trade in full. It changes nothing.
  *
- * <p>It adds up the trie's totals over the price range, which visits at most ten inner nodes. With
- * self-trade prevention the firm's own orders do not count, and the trie has no totals by firm. Two
- * scans then alternate until either decides: one subtracts the firm's orders from the total, and
- * one adds up the other firms' orders in priority order.
+ * <p>It adds up the {@link PriceTree}'s totals over the price range, which visits at most ten
+ * pages. With self-trade prevention the firm's own orders do not count, and the tree has no totals
+ * by firm. Two scans then alternate until either decides: one subtracts the firm's orders from the
+ * total, and one adds up the other firms' orders in priority order.
  */
 final class FillCheck {
   enum Verdict {
@@ -22,7 +22,10 @@ final class FillCheck {
   /** Reading this many totals costs about as much as one fill. */
   private static final int TOTALS_PER_WORK_UNIT = 6;
 
+  private static final int TOP_HEIGHT = PriceTree.TOP_SHIFT / DIGIT_BITS;
+
   private final long base;
+  private final long[] totals = new long[DIGIT_MASK + 1];
 
   private int firm;
   private int makerSide;
@@ -48,23 +51,21 @@ final class FillCheck {
     this.base = base;
   }
 
-  /** Starts the check of an order on {@code side} that crosses {@code bestLevel}. */
+  /** Starts the check of an order on {@code side} that crosses {@code bestOrder}. */
   void start(
-      int firm, int side, int price, int quantity, boolean excludesOwnOrders, long bestLevel) {
-    PriceTrie.flushTotals(base);
+      int firm, int side, int price, int quantity, boolean excludesOwnOrders, long bestOrder) {
     this.firm = firm;
     this.excludesOwnOrders = excludesOwnOrders;
     makerSide = side ^ 1;
     minRank = BookState.getRank(makerSide, price);
     requiredQuantity = quantity;
-    int bestPrice = PriceTrie.getPrice(base, bestLevel);
-    startKey = Integer.toUnsignedLong(PriceTrie.getLevelKey(Math.min(price, bestPrice)));
-    endKey = Integer.toUnsignedLong(PriceTrie.getLevelKey(Math.max(price, bestPrice))) + 1;
+    int bestPrice = OrderStore.getPrice(base, bestOrder);
+    startKey = Math.min(price, bestPrice);
+    endKey = Math.max(price, bestPrice) + 1L;
     height = 0;
     rangeQuantity = 0;
-    long sentinel = OrderStore.getFirmSentinel(firm);
-    firmCursor = OrderStore.getNextOfFirm(base, sentinel, sentinel);
-    queueCursor = BookState.getFirstOrder(base, bestLevel);
+    firmCursor = excludesOwnOrders ? OrderStore.findFirstOfFirm(base, firm) : NULL;
+    queueCursor = bestOrder;
     otherFirmsQuantity = 0;
     verdict = Verdict.UNDECIDED;
   }
@@ -76,7 +77,7 @@ final class FillCheck {
   /** Does one increment of an undecided check, and returns its cost in units of work. */
   int advance() {
     if (startKey < endKey) {
-      int workUnits = sumNextNode();
+      int workUnits = sumNextPage();
       if (rangeQuantity >= requiredQuantity && !excludesOwnOrders) {
         verdict = Verdict.FILL;
       } else if (rangeQuantity < requiredQuantity && startKey == endKey) {
@@ -91,9 +92,9 @@ final class FillCheck {
     return 1;
   }
 
-  /** Sums the keys at one end of the range that share a parent. */
-  private int sumNextNode() {
-    while (((startKey | endKey) & DIGIT_MASK) == 0 && height < PriceTrie.MAX_SUM_HEIGHT) {
+  /** Sums the keys at one end of the range that share a page. */
+  private int sumNextPage() {
+    while (((startKey | endKey) & DIGIT_MASK) == 0 && height < TOP_HEIGHT) {
       startKey >>= DIGIT_BITS;
       endKey >>= DIGIT_BITS;
       height++;
@@ -109,21 +110,19 @@ final class FillCheck {
       firstKey = lastKey & ~DIGIT_MASK;
       endKey = firstKey;
     }
-    long children =
-        PriceTrie.getBitmap(base, PriceTrie.findNode(base, (int) (firstKey >> DIGIT_BITS)));
-    children &= -1L << firstKey & -1L >>> ~lastKey;
+    PriceTree.copyTotals(base, height * DIGIT_BITS, (int) firstKey, (int) lastKey, totals);
     long sufficientQuantity = excludesOwnOrders ? Long.MAX_VALUE : requiredQuantity;
     int readCount = 0;
-    for (; children != 0 && rangeQuantity < sufficientQuantity; children &= children - 1) {
-      int key = ((int) firstKey & ~DIGIT_MASK) | Long.numberOfTrailingZeros(children);
-      rangeQuantity += PriceTrie.getQuantity(base, PriceTrie.findNode(base, key));
-      readCount++;
+    for (long key = firstKey; key <= lastKey && rangeQuantity < sufficientQuantity; key++) {
+      long total = totals[(int) key & DIGIT_MASK];
+      rangeQuantity += total;
+      readCount += Long.signum(total);
     }
     return 1 + readCount / TOTALS_PER_WORK_UNIT;
   }
 
   private void scanOwnOrder() {
-    if (firmCursor == OrderStore.getFirmSentinel(firm)) {
+    if (firmCursor == NULL) {
       verdict = Verdict.FILL;
       return;
     }
@@ -133,7 +132,7 @@ final class FillCheck {
     if (rangeQuantity < requiredQuantity) {
       verdict = Verdict.KILL;
     }
-    firmCursor = OrderStore.getNextOfFirm(base, OrderStore.getFirmSentinel(firm), firmCursor);
+    firmCursor = OrderStore.findNextOfFirm(base, firmCursor);
   }
 
   private void scanQueuedOrder() {

@@ -38,6 +38,7 @@ final class Matcher {
   private boolean restsRemainder;
   private int remainingQuantity;
   private int tradedQuantity;
+  private int workUnits;
 
   Matcher(long base, EventBatch events, VenueControls controls) {
     this.controls = controls;
@@ -48,6 +49,11 @@ final class Matcher {
 
   boolean isPending() {
     return phase != Phase.IDLE;
+  }
+
+  /** Returns the units of work of all steps so far, modulo 2^32. */
+  int getWorkUnits() {
+    return workUnits;
   }
 
   int getTradedQuantity() {
@@ -62,8 +68,8 @@ final class Matcher {
     restsRemainder = type == OrderType.LIMIT || type == OrderType.POST_ONLY;
     limitPrice = price;
     remainingQuantity = quantity;
-    long level = BookState.findCrossedLevel(base, side, limitPrice);
-    if (level == NULL) {
+    long maker = BookState.findCrossedOrder(base, side, limitPrice);
+    if (maker == NULL) {
       // An order that crosses needs no such check: it has a remainder only after removing a maker.
       return restsRemainder && BookState.getFreeOrderCount(base) == 0
           ? ResultCode.BOOK_FULL
@@ -73,10 +79,10 @@ final class Matcher {
       return ResultCode.WOULD_CROSS;
     }
     if (type == OrderType.FOK) {
-      fillCheck.start(firm, side, limitPrice, quantity, preventsSelfTrade, level);
+      fillCheck.start(firm, side, limitPrice, quantity, preventsSelfTrade, maker);
       return checkFill();
     }
-    return trade(level, WORK_BUDGET);
+    return trade(maker, WORK_BUDGET);
   }
 
   /** Cancels the firm's resting orders by ascending id, and returns the result code. */
@@ -92,7 +98,7 @@ final class Matcher {
     int resultCode =
         switch (resumedPhase) {
           case CHECKING_FILL -> checkFill();
-          case TRADING -> trade(BookState.findCrossedLevel(base, side, limitPrice), WORK_BUDGET);
+          case TRADING -> trade(BookState.findCrossedOrder(base, side, limitPrice), WORK_BUDGET);
           case CANCELING -> cancelFirmOrders();
           case IDLE -> throw new IllegalStateException("resume requires a pending step");
         };
@@ -122,24 +128,27 @@ final class Matcher {
       if (budget <= 0) {
         return suspend(Phase.CHECKING_FILL);
       }
-      budget -= fillCheck.advance();
+      int units = fillCheck.advance();
+      budget -= units;
+      workUnits += units;
     }
     return fillCheck.getVerdict() == FillCheck.Verdict.FILL
-        ? trade(BookState.findCrossedLevel(base, side, limitPrice), budget)
+        ? trade(BookState.findCrossedOrder(base, side, limitPrice), budget)
         : ResultCode.ACCEPTED;
   }
 
-  /** Trades from the crossed {@code level} onward. */
-  private int trade(long level, int budget) {
-    long maker = BookState.getFirstOrder(base, level);
-    while (maker != NULL) {
+  /** Trades from the crossed order {@code firstMaker} onward. */
+  private int trade(long firstMaker, int budget) {
+    for (long maker = firstMaker;
+        maker != NULL;
+        maker = BookState.findCrossedOrder(base, side, limitPrice)) {
       if (budget-- <= 0) {
         return suspend(Phase.TRADING);
       }
       if (preventsSelfTrade && OrderStore.getFirm(base, maker) == firm) {
         cancelMaker(maker);
       } else {
-        int quantity = BookState.takeQuantity(base, maker, remainingQuantity);
+        int quantity = OrderStore.takeQuantity(base, maker, remainingQuantity);
         addMakerEvent(EventBatch.TRADE, maker, quantity);
         controls.recordTrade(OrderStore.getPrice(base, maker));
         tradedQuantity += quantity;
@@ -147,12 +156,6 @@ final class Matcher {
         if (remainingQuantity == 0) {
           return ResultCode.FILLED;
         }
-      }
-      // A removed order keeps its links.
-      maker = OrderStore.getNextInLevel(base, level, maker);
-      if (maker == level) {
-        level = BookState.findCrossedLevel(base, side, limitPrice);
-        maker = BookState.getFirstOrder(base, level);
       }
     }
     return finishOrder();
@@ -169,23 +172,23 @@ final class Matcher {
   }
 
   private int cancelFirmOrders() {
-    long sentinel = OrderStore.getFirmSentinel(firm);
-    long order = OrderStore.getNextOfFirm(base, sentinel, sentinel);
-    for (int budget = WORK_BUDGET; order != sentinel; budget--) {
+    long order = OrderStore.findFirstOfFirm(base, firm);
+    for (int budget = WORK_BUDGET; order != NULL; budget--) {
       if (budget == 0) {
         return suspend(Phase.CANCELING);
       }
       cancelMaker(order);
-      order = OrderStore.getNextOfFirm(base, sentinel, order);
+      order = OrderStore.findNextOfFirm(base, order);
     }
     return ResultCode.ACCEPTED;
   }
 
   private void cancelMaker(long maker) {
-    addMakerEvent(EventBatch.CANCEL, maker, BookState.takeQuantity(base, maker, Integer.MAX_VALUE));
+    addMakerEvent(EventBatch.CANCEL, maker, OrderStore.removeOrder(base, maker));
   }
 
   private void addMakerEvent(int kind, long maker, int quantity) {
+    workUnits++;
     events.add(
         kind,
         step,

@@ -26,8 +26,8 @@ public final class OrderBook implements AutoCloseable {
   /** The most events that one step or one call of {@link #resume} adds. */
   public static final int MAX_EVENTS_PER_CALL = Matcher.WORK_BUDGET + 1;
 
-  /** The words that {@link #copyResults} writes for each step. */
-  public static final int WORDS_PER_RESULT = 2;
+  /** {@link #applyStaged} returns after this much work in steps that are not passive. */
+  private static final int WORK_UNITS_PER_CALL = 16;
 
   /** Steps between commits in {@link #applyAll}. Short rounds reuse records while still cached. */
   private static final int BULK_ROUND_STEPS = 64;
@@ -42,6 +42,7 @@ public final class OrderBook implements AutoCloseable {
   private final Matcher matcher;
   private final StepRules rules;
   private final Prefetcher prefetcher;
+  private final PassiveLimits passiveLimits;
 
   private long committedStep;
 
@@ -53,8 +54,8 @@ public final class OrderBook implements AutoCloseable {
   private long resultRecord;
 
   /**
-   * Allocates 110 to 140 bytes for each order of capacity. The hash seed is random so that a firm
-   * cannot choose colliding ids or prices. It affects only the memory layout.
+   * Allocates 120 to 140 bytes for each order of capacity. The hash seed is random so that a firm
+   * cannot choose colliding ids. It affects only the memory layout.
    */
   public OrderBook(VenueSettings settings) {
     this(settings, ThreadLocalRandom.current().nextLong());
@@ -63,11 +64,13 @@ public final class OrderBook implements AutoCloseable {
   OrderBook(VenueSettings settings, long hashSeed) {
     this.settings = settings;
     controls = new VenueControls(settings);
-    state = new BookState(settings, hashSeed);
+    state = new BookState(settings.bookCapacity(), hashSeed);
     base = state.getBaseAddress();
     events = new EventBatch(getMaxEventsPerRound(settings));
     matcher = new Matcher(base, events, controls);
-    rules = new StepRules(base, matcher, controls);
+    passiveLimits = new PassiveLimits(base, controls);
+    rules = new StepRules(base, matcher, controls, passiveLimits);
+    reset();
     prefetcher = new Prefetcher(base);
     resultRecord = StepRecords.getRecord(base, 0);
   }
@@ -96,42 +99,49 @@ public final class OrderBook implements AutoCloseable {
    * returns true.
    */
   public int apply(long header, long clientOrderId, long targetOrderId, long priceQuantity) {
-    long record = getFreeRecord(1);
+    checkRoom(1);
+    long record = StepRecords.getRecord(base, appliedCount);
     StepRecords.setInput(record, header, clientOrderId, targetOrderId, priceQuantity);
-    hashSteps(record, 1);
+    stage(1);
     applyStaged(stagedCount);
     resultRecord = record;
     return StepRecords.getResultCode(record);
   }
 
-  /**
-   * Copies the steps at indexes {@code fromStep} to {@code toStep - 1} of a {@link StepBatch} word
-   * array, and loads the memory that they will use. They follow the round's applied steps, and
-   * replace its other staged steps. A commit or a rollback discards those that are not applied.
-   */
-  public void stage(long[] words, int fromStep, int toStep) {
-    int count = toStep - fromStep;
-    long first = getFreeRecord(count);
-    StepRecords.copyInputs(words, fromStep, count, first);
-    hashSteps(first, count);
-    prefetcher.prefetch(first, StepRecords.getRecord(base, stagedCount));
+  /** Returns the first of the round's {@link #MAX_STEPS_PER_ROUND} {@link StepRecords}. */
+  public long getFirstRecord() {
+    return StepRecords.getRecord(base, 0);
   }
 
   /**
-   * Applies staged steps until the round has {@code roundStepCount} steps or one is PENDING, and
-   * returns the round's step count.
+   * Takes the inputs of the {@code count} records after the round's applied ones as its next steps,
+   * and loads the memory that they will use. A commit or a rollback discards those that are not
+   * applied, and leaves the inputs of all records as they are.
+   */
+  public void stage(int count) {
+    checkRoom(count);
+    stagedCount = appliedCount + count;
+    prefetcher.prepareSteps(
+        StepRecords.getRecord(base, appliedCount),
+        StepRecords.getRecord(base, stagedCount),
+        state.getPageCount());
+  }
+
+  /**
+   * Applies staged steps until the round has {@code roundStepCount} steps, and returns the round's
+   * step count. It returns earlier after a PENDING step, and after steps that did much matching, so
+   * that the caller can check its deadline.
    */
   public int applyStaged(int roundStepCount) {
     Objects.checkIndex(roundStepCount, stagedCount + 1);
+    int workUnitEnd = matcher.getWorkUnits() + WORK_UNITS_PER_CALL;
     while (!isPending() && applyPassiveSteps(roundStepCount)) {
       applyNextStep();
+      if (matcher.getWorkUnits() - --workUnitEnd >= 0) {
+        break;
+      }
     }
     return appliedCount;
-  }
-
-  /** Writes the result code and the result detail of each step since the last commit. */
-  public void copyResults(long[] results) {
-    StepRecords.copyResults(StepRecords.getRecord(base, 0), appliedCount, results);
   }
 
   /** Returns the quantity that the last {@link #apply} traded, unless it was a DUPLICATE_ID. */
@@ -193,20 +203,12 @@ public final class OrderBook implements AutoCloseable {
 
   /** Makes the steps since the last commit permanent. */
   public void commit() {
-    BookState.commit(base);
+    state.commit();
     controls.commit();
+    passiveLimits.refresh();
     committedStep += appliedCount;
     appliedCount = 0;
     stagedCount = 0;
-  }
-
-  /** Commits, and makes the staged steps that are not applied the first of the next round. */
-  public void commitKeepingStaged() {
-    int keptCount = Math.max(stagedCount - appliedCount, 0);
-    StepRecords.moveRecords(
-        StepRecords.getRecord(base, appliedCount), keptCount, StepRecords.getRecord(base, 0));
-    commit();
-    stagedCount = keptCount;
   }
 
   /** Reverts the steps since the last commit, and removes their events. */
@@ -222,7 +224,8 @@ public final class OrderBook implements AutoCloseable {
     events.setCount(eventCount);
     matcher.abort();
     controls.rollback();
-    BookState.rollback(base, appliedCount);
+    state.rollback(appliedCount);
+    passiveLimits.refresh();
     appliedCount = 0;
   }
 
@@ -236,7 +239,9 @@ public final class OrderBook implements AutoCloseable {
     events.setCount(0);
     for (int start = 0; start < steps.getCount(); ) {
       commit();
-      stage(steps.getWords(), start, Math.min(start + BULK_ROUND_STEPS, steps.getCount()));
+      int count = Math.min(BULK_ROUND_STEPS, steps.getCount() - start);
+      StepRecords.copyFromWords(steps.getWords(), start, count, getFirstRecord());
+      stage(count);
       start += applyBulkRound(start, listener);
       if (isPending()) {
         completeLongOrder(start - 1, listener);
@@ -255,7 +260,7 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns the firm's last applied client order id, or 0. */
   public long getLastOrderId(int firm) {
-    return controls.hasFirm(firm) ? OrderStore.getLastId(base, firm) : 0;
+    return controls.hasFirm(firm) ? FirmTable.getLastId(FirmTable.getRecord(base, firm)) : 0;
   }
 
   /** Returns the best {@code maxLevelCount} levels of {@code side}, best first. */
@@ -298,11 +303,12 @@ public final class OrderBook implements AutoCloseable {
   public void readSnapshot(InputStream input) throws IOException {
     reset();
     try {
-      committedStep = BookSnapshot.read(base, settings, controls, input);
+      committedStep = BookSnapshot.read(state, settings, controls, input);
     } catch (IOException | RuntimeException exception) {
       reset();
       throw exception;
     }
+    passiveLimits.invalidateAll();
     commit();
   }
 
@@ -314,6 +320,7 @@ public final class OrderBook implements AutoCloseable {
     events.setCount(0);
     committedStep = 0;
     appliedCount = 0;
+    passiveLimits.invalidateAll();
     commit();
   }
 
@@ -326,33 +333,24 @@ public final class OrderBook implements AutoCloseable {
     return base;
   }
 
-  /** Returns the record after the applied ones, if {@code count} more steps may follow. */
-  private long getFreeRecord(int count) {
+  int getPageCount() {
+    return state.getPageCount();
+  }
+
+  private void checkRoom(int stepCount) {
     if (isPending()) {
       throw new IllegalStateException(
           "cannot apply a step while step " + getLastStep() + " is pending");
     }
-    if (count > MAX_STEPS_PER_ROUND - appliedCount) {
+    if (stepCount < 0 || stepCount > MAX_STEPS_PER_ROUND - appliedCount) {
       throw new IllegalStateException("a round exceeds " + MAX_STEPS_PER_ROUND + " steps");
     }
-    stagedCount = appliedCount;
-    return StepRecords.getRecord(base, appliedCount);
-  }
-
-  private void hashSteps(long first, int count) {
-    long end = StepRecords.getRecord(base, appliedCount + count);
-    long record = Prefetcher.hashIds(base, first, end, Limits.MAX_FIRMS);
-    if (record != end) {
-      int firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
-      throw new IllegalStateException("firm " + firm + " is not below " + Limits.MAX_FIRMS);
-    }
-    stagedCount += count;
   }
 
   /** Returns true if the round still has fewer than {@code roundStepCount} steps. */
   private boolean applyPassiveSteps(int roundStepCount) {
-    int count = Math.min(roundStepCount - appliedCount, PassiveSteps.getMaxStepCount(base));
-    if (count > 0 && controls.isInitial()) {
+    int count = Math.min(roundStepCount - appliedCount, passiveLimits.getMaxStepCount());
+    if (count > 0) {
       long first = StepRecords.getRecord(base, appliedCount);
       long end = StepRecords.getRecord(base, appliedCount + count);
       appliedCount = StepRecords.getIndex(base, PassiveSteps.applySteps(base, first, end));

@@ -2,35 +2,29 @@ package dev.novara.book;
 
 import static dev.novara.book.BookMemory.getReference;
 import static dev.novara.book.StepRecords.RECORD_BYTES;
-import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
-import static dev.novara.protocol.runtime.UncheckedArrays.putInt;
 
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 
 /**
- * Hashes the ids of staged steps, and loads the cache lines that the steps will use. Java has no
- * prefetch instruction, and a load that misses blocks retirement. Each pass is therefore a loop of
- * a few instructions without data-dependent branches, so that all its misses fit in the reorder
- * buffer and overlap.
+ * Finds the hash chains of the staged steps' targets, and loads the cache lines that the steps will
+ * use. Java has no prefetch instruction, and a load that misses blocks retirement. Each pass is
+ * therefore a loop of a few instructions without data-dependent branches, so that all its misses
+ * fit in the reorder buffer and overlap.
  */
 final class Prefetcher {
-  // Sets of types. Type 0 is the highest bit.
+  /** A set of types. Type 0 is the highest bit. */
   private static final int TARGETING_TYPES =
       Integer.reverse(1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.REPLACE);
-  private static final int RESTING_TYPES =
-      Integer.reverse(1 << OrderType.LIMIT | 1 << OrderType.POST_ONLY | 1 << OrderType.REPLACE);
 
-  /** Above this many nodes, the price levels no longer stay in the cache. */
-  private static final int WIDE_NODE_COUNT = 6000;
+  /** Above this many pages, the leaves no longer stay in the cache. */
+  private static final int WIDE_PAGE_COUNT = 128;
 
-  private static final int LOADED_HEIGHTS = 3;
+  /** Above one order for this many buckets, a target is often not the first of its chain. */
+  private static final int CROWDED_BUCKETS_PER_ORDER = 4;
 
   private final long base;
-
-  // A step adds at most LOADED_HEIGHTS nodes and one target, so the indexes are in range.
-  private final int[] nodeOffsets = new int[LOADED_HEIGHTS * OrderBook.MAX_STEPS_PER_ROUND];
-  private final int[] targetOffsets = new int[OrderBook.MAX_STEPS_PER_ROUND];
+  private final long crowdedOrderCount;
 
   /** Keeps the compiler from removing the loads. An overwritten sum would not. */
   @SuppressWarnings("UnusedVariable")
@@ -38,82 +32,75 @@ final class Prefetcher {
 
   Prefetcher(long base) {
     this.base = base;
+    crowdedOrderCount = BucketTable.getBucketCount(base) / CROWDED_BUCKETS_PER_ORDER;
   }
 
-  /**
-   * Stores the buckets of the records before {@code end}. A step that adds no order, or has no
-   * target, gets the null record for that bucket. Returns the first record whose firm is not below
-   * {@code firmCount}, or else {@code end}.
-   */
-  static long hashIds(long base, long first, long end, long firmCount) {
-    long record = first;
-    for (; record != end; record += RECORD_BYTES) {
-      long header = StepRecords.getHeader(record);
-      long firm = header & OrderStore.FIRM_MASK;
-      if (firm >= firmCount) {
-        break;
-      }
-      int bucket = (int) OrderStore.getBucket(base, firm, StepRecords.getOrderId(record));
-      int targetBucket = (int) OrderStore.getBucket(base, firm, StepRecords.getTargetId(record));
-      StepRecords.setBucket(record, bucket & getTypeMask(RESTING_TYPES, header));
-      StepRecords.setTargetBucket(record, targetBucket & getTypeMask(TARGETING_TYPES, header));
+  /** Sets the target of each record before {@code end} to the start of its chain, or to NULL. */
+  void prepareSteps(long first, long end, int pageCount) {
+    hashIds(base, first, end);
+    long sum = loadTargets(base, first, end);
+    if (OrderStore.getOrderCount(base) > crowdedOrderCount) {
+      sum += loadSuccessors(base, first, end);
     }
-    return record;
+    if (pageCount > WIDE_PAGE_COUNT) {
+      findLeaves(base, first, end);
+      sum += loadLeaves(base, first, end);
+    }
+    checksum += sum;
   }
 
-  void prefetch(long first, long end) {
-    checksum +=
-        PriceTrie.getNodeCount(base) > WIDE_NODE_COUNT
-            ? loadOrdersAndLevels(first, end)
-            : loadOrders(base, first, end);
+  /** A step without a target gets the bucket of its own id, which the commit will change. */
+  private static void hashIds(long base, long first, long end) {
+    for (long record = first; record != end; record += RECORD_BYTES) {
+      long header = StepRecords.getHeader(record);
+      int targetMask = TARGETING_TYPES << StepBatch.unpackType(header) >> (Integer.SIZE - 1);
+      long id = StepRecords.selectId(record, targetMask);
+      StepRecords.setTarget(record, targetMask);
+      StepRecords.setScratch(record, BucketTable.getBucket(base, StepBatch.unpackFirm(header), id));
+    }
   }
 
-  /** Loads each step's buckets, and the order that is probably its target. */
-  private static long loadOrders(long base, long first, long end) {
+  private static long loadTargets(long base, long first, long end) {
     long sum = 0;
     for (long record = first; record != end; record += RECORD_BYTES) {
-      sum += getReference(base, StepRecords.getBucket(record));
-      sum += OrderStore.touchOrder(base, getReference(base, StepRecords.getTargetBucket(record)));
+      long order =
+          getReference(base, StepRecords.getScratch(record)) & StepRecords.getTarget(record);
+      StepRecords.setTarget(record, order);
+      sum += OrderStore.touchOrder(base, order);
     }
     return sum;
   }
 
-  /** Also loads the three lowest nodes of each new order's price, and the targets' nodes. */
-  private long loadOrdersAndLevels(long first, long end) {
-    int[] nodes = nodeOffsets;
-    int[] targets = targetOffsets;
-    long nodeCount = 0;
-    long targetCount = 0;
+  /** Skips the first order of each chain if it has another id. */
+  private static long loadSuccessors(long base, long first, long end) {
+    long sum = 0;
     for (long record = first; record != end; record += RECORD_BYTES) {
-      long header = StepRecords.getHeader(record);
-      int key = PriceTrie.getLevelKey(StepRecords.getPrice(record));
-      for (int height = 0; height < LOADED_HEIGHTS; height++) {
-        int bucket = (int) PriceTrie.getBucket(base, key >>> (height * PriceTrie.DIGIT_BITS));
-        putInt(nodes, nodeCount + height, bucket);
-      }
-      nodeCount += LOADED_HEIGHTS & getTypeMask(RESTING_TYPES, header);
-      putInt(targets, targetCount, (int) StepRecords.getTargetBucket(record));
-      targetCount -= getTypeMask(TARGETING_TYPES, header);
-    }
-    for (long index = 0; index != nodeCount; index++) {
-      putInt(nodes, index, (int) getReference(base, getInt(nodes, index)));
-    }
-    long sum = loadOrders(base, first, end);
-    for (long index = 0; index != nodeCount; index++) {
-      sum += PriceTrie.touchNode(base, getInt(nodes, index));
-    }
-    for (long index = 0; index != targetCount; index++) {
-      long target = getReference(base, getInt(targets, index));
-      sum += PriceTrie.touchAncestors(base, OrderStore.getLevel(base, target));
-    }
-    for (long index = 0; index != nodeCount; index += LOADED_HEIGHTS) {
-      sum += PriceTrie.touchLastOrder(base, getInt(nodes, index));
+      long order = StepRecords.getTarget(record);
+      long difference = OrderStore.getId(base, order) ^ StepRecords.getTargetId(record);
+      order +=
+          (OrderStore.getNextInChain(base, order) - order) & ((difference | -difference) >> 63);
+      StepRecords.setTarget(record, order);
+      sum += OrderStore.touchOrder(base, order);
     }
     return sum;
   }
 
-  /** Returns all ones if the step's type is in the set {@code types}, or else 0. */
-  private static int getTypeMask(int types, long header) {
-    return types << StepBatch.unpackType(header) >> (Integer.SIZE - 1);
+  /** Finds the leaf of each step's probable target, or else that of its own price. */
+  private static void findLeaves(long base, long first, long end) {
+    for (long record = first; record != end; record += RECORD_BYTES) {
+      int targetPrice = OrderStore.getPrice(base, StepRecords.getTarget(record));
+      int ownPrice = StepRecords.getPrice(record) & Integer.MAX_VALUE & ((targetPrice - 1) >> 31);
+      StepRecords.setScratch(record, PriceTree.findLeaf(base, targetPrice | ownPrice));
+    }
+  }
+
+  /** Also loads each leaf's newest order, to which a new order is linked. */
+  private static long loadLeaves(long base, long first, long end) {
+    long sum = 0;
+    for (long record = first; record != end; record += RECORD_BYTES) {
+      long newest = getReference(base, StepRecords.getScratch(record) + PriceTree.PREVIOUS);
+      sum += PriceTree.getFirst(base, newest);
+    }
+    return sum;
   }
 }

@@ -7,27 +7,24 @@ import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
 
 import dev.novara.protocol.StepBatch;
-import dev.novara.protocol.runtime.UncheckedArrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * The steps of the current round. A record is named by its absolute address, and has two parts at a
- * constant distance, so that a loop over the records needs one register.
+ * The steps of the current round. A record is named by its absolute address, which {@link
+ * OrderBook#getFirstRecord} gives, so that a round fills and reads the records without a copy. It
+ * has two parts at a constant distance, so that a loop over the records needs one register.
  *
  * <pre>
  * input   0  the four words of a StepBatch entry
  *
- * output  0  result detail               20  undo operand
- *         8  the firm's earlier last id  24  hash bucket of the step's own id
- *        16  result code                 28  hash bucket of its target; then the target
+ * output  0  result detail               20  target, or the start of its hash chain
+ *         8  the firm's earlier last id  24  scratch of the Prefetcher
+ *        16  result code
  * </pre>
- *
- * <p>The undo operand is the order that a passive step added, or NULL. For any other step it is the
- * negated end of the {@link UndoLog} before that step.
  */
-final class StepRecords {
-  static final int RECORD_BYTES = StepBatch.WORDS_PER_STEP * Long.BYTES;
+public final class StepRecords {
+  public static final int RECORD_BYTES = StepBatch.WORDS_PER_STEP * Long.BYTES;
 
   /** The extra half page keeps stores to outputs from aliasing with loads of the next inputs. */
   private static final int OUTPUT = OrderBook.MAX_STEPS_PER_ROUND * RECORD_BYTES + 2048;
@@ -41,13 +38,65 @@ final class StepRecords {
   private static final int DETAIL = OUTPUT;
   private static final int EARLIER_ID = OUTPUT + 8;
   private static final int RESULT_CODE = OUTPUT + 16;
-  private static final int UNDO_OPERAND = OUTPUT + 20;
-  private static final int BUCKET = OUTPUT + 24;
-  private static final int TARGET = OUTPUT + 28;
+  private static final int TARGET = OUTPUT + 20;
+  private static final int SCRATCH = OUTPUT + 24;
 
   private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
   private StepRecords() {}
+
+  public static void setInput(
+      long record, long header, long orderId, long targetId, long priceQuantity) {
+    putLong(record, header);
+    putLong(record + ORDER_ID, orderId);
+    putLong(record + TARGET_ID, targetId);
+    putLong(record + PRICE, priceQuantity);
+  }
+
+  /** Copies the inputs of {@code count} consecutive records to a {@link StepBatch} word array. */
+  public static void copyToWords(long firstRecord, int count, long[] words, int toStep) {
+    UnsafeApi.copyMemory(
+        null,
+        firstRecord,
+        words,
+        getArrayOffset(words, toStep, count),
+        (long) count * RECORD_BYTES);
+  }
+
+  /** Copies {@code count} steps of a {@link StepBatch} word array to consecutive records. */
+  public static void copyFromWords(long[] words, int fromStep, int count, long firstRecord) {
+    UnsafeApi.copyMemory(
+        words,
+        getArrayOffset(words, fromStep, count),
+        null,
+        firstRecord,
+        (long) count * RECORD_BYTES);
+  }
+
+  public static long getHeader(long record) {
+    return getLong(record);
+  }
+
+  public static long getOrderId(long record) {
+    return getLong(record + ORDER_ID);
+  }
+
+  public static long getTargetId(long record) {
+    return getLong(record + TARGET_ID);
+  }
+
+  public static long getPriceQuantity(long record) {
+    return getLong(record + PRICE);
+  }
+
+  public static int getResultCode(long record) {
+    return getInt(record + RESULT_CODE);
+  }
+
+  /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
+  public static long getDetail(long record) {
+    return getLong(record + DETAIL);
+  }
 
   static long getRecord(long base, long index) {
     return base + STEP_RECORDS + index * RECORD_BYTES;
@@ -57,52 +106,9 @@ final class StepRecords {
     return (int) ((record - base - STEP_RECORDS) >>> Integer.numberOfTrailingZeros(RECORD_BYTES));
   }
 
-  /** Copies {@code count} steps of a {@link StepBatch} word array to consecutive records. */
-  static void copyInputs(long[] words, int fromStep, int count, long firstRecord) {
-    Objects.checkFromIndexSize(fromStep, count, words.length / StepBatch.WORDS_PER_STEP);
-    UnsafeApi.copyMemory(
-        words,
-        ARRAY_OFFSET + (long) fromStep * RECORD_BYTES,
-        null,
-        firstRecord,
-        (long) count * RECORD_BYTES);
-  }
-
-  /** Writes the result code and the detail of {@code count} consecutive records. */
-  static void copyResults(long firstRecord, int count, long[] results) {
-    long end = (long) count * OrderBook.WORDS_PER_RESULT;
-    Objects.checkFromToIndex(0, end, results.length);
-    long record = firstRecord;
-    for (long offset = 0; offset != end; offset += OrderBook.WORDS_PER_RESULT) {
-      UncheckedArrays.putLong(results, offset, getResultCode(record));
-      UncheckedArrays.putLong(results, offset + 1, getDetail(record));
-      record += RECORD_BYTES;
-    }
-  }
-
-  /** Moves both parts of {@code count} records. The ranges may overlap. */
-  static void moveRecords(long sourceRecord, int count, long targetRecord) {
-    UnsafeApi.copyMemory(sourceRecord, targetRecord, (long) count * RECORD_BYTES);
-    UnsafeApi.copyMemory(sourceRecord + OUTPUT, targetRecord + OUTPUT, (long) count * RECORD_BYTES);
-  }
-
-  static void setInput(long record, long header, long orderId, long targetId, long priceQuantity) {
-    putLong(record, header);
-    putLong(record + ORDER_ID, orderId);
-    putLong(record + TARGET_ID, targetId);
-    putLong(record + PRICE, priceQuantity);
-  }
-
-  static long getHeader(long record) {
-    return getLong(record);
-  }
-
-  static long getOrderId(long record) {
-    return getLong(record + ORDER_ID);
-  }
-
-  static long getTargetId(long record) {
-    return getLong(record + TARGET_ID);
+  /** Returns the target's id if {@code targetMask} is all ones, and the step's own if it is 0. */
+  static long selectId(long record, long targetMask) {
+    return getLong(record + ORDER_ID + (targetMask & (TARGET_ID - ORDER_ID)));
   }
 
   static int getPrice(long record) {
@@ -111,10 +117,6 @@ final class StepRecords {
 
   static int getQuantity(long record) {
     return getInt(record + QUANTITY);
-  }
-
-  static long getDetail(long record) {
-    return getLong(record + DETAIL);
   }
 
   static void setDetail(long record, long detail) {
@@ -129,42 +131,34 @@ final class StepRecords {
     putLong(record + EARLIER_ID, id);
   }
 
-  static int getResultCode(long record) {
-    return getInt(record + RESULT_CODE);
-  }
-
-  static long getUndoOperand(long record) {
-    return getInt(record + UNDO_OPERAND);
-  }
-
-  static void setResult(long record, int resultCode, long undoOperand) {
+  static void setResultCode(long record, int resultCode) {
     putInt(record + RESULT_CODE, resultCode);
-    putInt(record + UNDO_OPERAND, (int) undoOperand);
   }
 
   static long getTarget(long record) {
     return getInt(record + TARGET);
   }
 
+  static void setTarget(long record, long target) {
+    putInt(record + TARGET, (int) target);
+  }
+
   /** Records that the step removed {@code quantity} from the order {@code target}. */
   static void setRemoved(long record, long target, long quantity) {
-    putInt(record + TARGET, (int) target);
+    setTarget(record, target);
     setDetail(record, quantity << Integer.SIZE);
   }
 
-  static long getBucket(long record) {
-    return getInt(record + BUCKET);
+  static long getScratch(long record) {
+    return getInt(record + SCRATCH);
   }
 
-  static void setBucket(long record, int bucket) {
-    putInt(record + BUCKET, bucket);
+  static void setScratch(long record, long reference) {
+    putInt(record + SCRATCH, (int) reference);
   }
 
-  static long getTargetBucket(long record) {
-    return getInt(record + TARGET);
-  }
-
-  static void setTargetBucket(long record, int bucket) {
-    putInt(record + TARGET, bucket);
+  private static long getArrayOffset(long[] words, int stepIndex, int count) {
+    Objects.checkFromIndexSize(stepIndex, count, words.length / StepBatch.WORDS_PER_STEP);
+    return ARRAY_OFFSET + (long) stepIndex * RECORD_BYTES;
   }
 }

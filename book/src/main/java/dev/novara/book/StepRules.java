@@ -15,9 +15,11 @@ final class StepRules {
   private final long base;
   private final Matcher matcher;
   private final VenueControls controls;
+  private final PassiveLimits passiveLimits;
 
-  StepRules(long base, Matcher matcher, VenueControls controls) {
+  StepRules(long base, Matcher matcher, VenueControls controls, PassiveLimits passiveLimits) {
     this.controls = controls;
+    this.passiveLimits = passiveLimits;
     this.base = base;
     this.matcher = matcher;
   }
@@ -26,12 +28,13 @@ final class StepRules {
   int applyStep(long record, long step) {
     long header = StepRecords.getHeader(record);
     int firm = StepBatch.unpackFirm(header);
-    long lastId = OrderStore.getLastId(base, firm);
+    long firmRecord = FirmTable.getRecord(base, firm);
+    long lastId = FirmTable.getLastId(firmRecord);
     long orderId = StepRecords.getOrderId(record);
     int type = StepBatch.unpackType(header);
     StepRecords.setEarlierId(record, lastId);
     StepRecords.setDetail(record, 0);
-    long undoEnd = UndoLog.getEnd(base);
+
     int resultCode;
     if (type == OrderType.CONTROL) {
       resultCode = applyControl(record, step, firm);
@@ -47,10 +50,10 @@ final class StepRules {
       StepRecords.setDetail(record, lastId);
       resultCode = ResultCode.DUPLICATE_ID;
     } else {
-      OrderStore.setLastId(base, firm, orderId);
+      FirmTable.setLastId(firmRecord, orderId);
       resultCode = applyRequest(record, step, firm, type, StepBatch.unpackFlags(header));
     }
-    StepRecords.setResult(record, resultCode, -undoEnd);
+    StepRecords.setResultCode(record, resultCode);
     return resultCode;
   }
 
@@ -64,8 +67,9 @@ final class StepRules {
     if (kind == null || resultCode != ResultCode.ACCEPTED) {
       return resultCode;
     }
+    passiveLimits.invalidate(kind, firm);
     if (kind == ControlKind.RESET_IDS || (kind == ControlKind.ADD_FIRM && !existed)) {
-      OrderStore.setLastId(base, firm, 0);
+      FirmTable.setLastId(FirmTable.getRecord(base, firm), 0);
     }
     return kind.cancelsOrders() ? matcher.startMassCancel(step, firm, 0) : resultCode;
   }
@@ -98,8 +102,8 @@ final class StepRules {
       side = OrderStore.getSide(base, target);
       quantity = OrderFlags.getOrderQuantity(flags, quantity, OrderStore.getQuantity(base, target));
     }
-    long oppositeLevel = BookState.findBestLevel(base, side ^ SELL);
-    int oppositePrice = oppositeLevel == NULL ? 0 : PriceTrie.getPrice(base, oppositeLevel);
+    // The null record has the price 0.
+    int oppositePrice = OrderStore.getPrice(base, BookState.findBestOrder(base, side ^ SELL));
     int rejection =
         controls.checkOrder(
             firm,
@@ -108,7 +112,7 @@ final class StepRules {
             price,
             quantity,
             oppositePrice,
-            OrderStore.getFirmOrderCount(base, firm),
+            FirmTable.getOrderCount(base, firm),
             OrderStore.getOrderCount(base));
     if (rejection != 0) {
       return rejection;
@@ -117,18 +121,14 @@ final class StepRules {
       price = controls.getMarketLimitPrice(side, oppositePrice);
     } else if (type == OrderType.REPLACE) {
       if ((flags & OrderFlags.POST_ONLY) != 0
-          && BookState.findCrossedLevel(base, side, price) != NULL) {
+          && BookState.findCrossedOrder(base, side, price) != NULL) {
         return ResultCode.WOULD_CROSS;
       }
       reduceTarget(record, firm, Integer.MAX_VALUE);
       type = OrderType.LIMIT;
       flags = (flags & SELF_TRADE_PREVENTION) | side;
     }
-    if (type == OrderType.LIMIT
-        && BookState.getFreeOrderCount(base) > 0
-        && BookState.tryAddOrder(base, firm, orderId, flags & SELL, price, quantity)) {
-      return ResultCode.RESTING;
-    }
+
     int resultCode = matcher.startOrder(step, firm, orderId, type, flags, price, quantity);
     StepRecords.setDetail(record, StepRecords.getDetail(record) | matcher.getTradedQuantity());
     return resultCode;
@@ -139,7 +139,7 @@ final class StepRules {
     if (target == NULL) {
       return ResultCode.UNKNOWN_ORDER;
     }
-    StepRecords.setRemoved(record, target, BookState.takeQuantity(base, target, quantity));
+    StepRecords.setRemoved(record, target, OrderStore.takeQuantity(base, target, quantity));
     return ResultCode.ACCEPTED;
   }
 }

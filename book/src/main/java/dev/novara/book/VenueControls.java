@@ -136,18 +136,6 @@ public final class VenueControls {
     return (int) getEffectiveMaximum(firm, VenueLimit.MAX_REQUEST_RATE);
   }
 
-  /**
-   * No price from this to {@link #getMaxPrice} is rejected. Both change only in control steps and
-   * in {@link #recordTrade}. The range is empty while a band has had no trade.
-   */
-  public int getMinPrice() {
-    return Math.max(getPriceLimit(SELL), getCertainBandEdge(SELL));
-  }
-
-  public int getMaxPrice() {
-    return Math.min(getPriceLimit(BUY), getCertainBandEdge(BUY));
-  }
-
   /** Returns the count of resting orders below which no order is rejected with BOOK_FULL. */
   public int getUnreservedCapacity() {
     long reservedForOthers = (long) getFirmReserve() * (getFirmCount() - 1);
@@ -182,11 +170,6 @@ public final class VenueControls {
   /** Returns ACCEPTED or the rejection of {@link #getCommittedControlStep}. */
   public int getCommittedControlResult() {
     return (int) committedOutcome & 0xFF;
-  }
-
-  /** Returns whether every word has its initial value, so that {@link #checkOrder} passes all. */
-  boolean isInitial() {
-    return nonZeroWordCount == 0;
   }
 
   /**
@@ -466,7 +449,7 @@ public final class VenueControls {
   }
 
   /** Returns MAX_PRICE for a buy and MIN_PRICE for a sell. */
-  private int getPriceLimit(int side) {
+  int getPriceLimit(int side) {
     long value = getVenueLimit(side == BUY ? VenueLimit.MAX_PRICE : VenueLimit.MIN_PRICE);
     return value > VenueLimit.NONE ? (int) value : getExtremePrice(side);
   }

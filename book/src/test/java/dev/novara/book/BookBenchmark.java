@@ -18,7 +18,6 @@ public final class BookBenchmark {
   private static final int CHUNKS_PER_SLICE = 600;
   private static final int ROUNDS_PER_CHUNK = 5;
   private static final int CHUNK_STEPS = ROUNDS_PER_CHUNK * ROUND_STEPS;
-  private static final long[] RESULTS = new long[ROUND_STEPS * OrderBook.WORDS_PER_RESULT];
 
   private BookBenchmark() {}
 
@@ -60,10 +59,14 @@ public final class BookBenchmark {
   /** Applies the steps from {@code startIndex} to {@code endIndex - 1} as one round. */
   static void applyRound(OrderBook book, long[] words, int startIndex, int endIndex) {
     while (startIndex < endIndex) {
-      book.stage(words, startIndex, endIndex);
-      int count = book.applyStaged(endIndex - startIndex);
-      book.copyResults(RESULTS);
-      startIndex += count;
+      int count = endIndex - startIndex;
+      StepRecords.copyFromWords(words, startIndex, count, book.getFirstRecord());
+      book.stage(count);
+      int appliedCount;
+      do {
+        appliedCount = book.applyStaged(count);
+      } while (appliedCount < count && !book.isPending());
+      startIndex += appliedCount;
       book.commit();
       if (book.isPending()) {
         completeLongOrder(book);

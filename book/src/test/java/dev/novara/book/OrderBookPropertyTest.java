@@ -109,12 +109,6 @@ class OrderBookPropertyTest {
           reference.commit();
         }
         StepResult expected = reference.apply(step);
-        if (expected.code() == ResultCode.PRICE_BAND && step.type() != OrderType.MARKET) {
-          VenueControls controls = book.getControls();
-          assertThat(step.price() < controls.getMinPrice() || step.price() > controls.getMaxPrice())
-              .as("%s is outside the range that is never rejected", step)
-              .isTrue();
-        }
         StepResult firstResponse = StepResult.startStep(book, step);
         steps.add(step);
         firstResponses.add(firstResponse);

@@ -10,7 +10,9 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
-import dev.novara.protocol.VenueSettings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongCounterMap;
@@ -88,55 +90,62 @@ class OrderBookShapeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 64, 20_000})
-  void trendingPricesFreeTheirNodes(int priceStride) {
-    int capacity = 10;
-    try (var driver = new BookDriver(capacity)) {
-      for (int index = 0; index < 100_000; index++) {
-        driver.applyLimit(0, SELL, 1 + index * priceStride, 1);
-        driver.applyLimit(1, BUY, 1 + index * priceStride, 1);
+  @ValueSource(ints = {1, 64, 4096, 1 << 18})
+  void trendingPricesFreeTheirPages(int priceStride) {
+    int clusterSize = PriceTree.MAX_LEAF_ORDERS + 1;
+    try (var driver = new BookDriver(ORDER_COUNT)) {
+      for (int index = 0; index < 4000; index++) {
+        for (int count = 0; count < clusterSize; count++) {
+          driver.applyLimit(0, SELL, 1 + index * priceStride, 1);
+        }
+        driver.applyLimit(1, BUY, 1 + index * priceStride, clusterSize);
       }
       assertThat(driver.book.getRestingOrderCount()).isZero();
-      // As many empty levels as the capacity are retained, each with up to six ancestors.
-      assertThat(PriceTrie.getNodeCount(driver.book.getBaseAddress())).isLessThan(7 * capacity);
+      assertThat(driver.book.getPageCount()).isBetween(4, 40);
     }
   }
 
+  /** Each cluster needs a page at every height, and leaves too many orders for an early merge. */
   @Test
-  void levelWithAPendingTotalFreesItsAncestors() {
-    int capacity = 2;
-    try (var driver = new BookDriver(capacity)) {
-      // Multiples of this price share a pending entry, and the prices from 4096 use another.
-      int priceStride = 1 << 20;
-      for (int index = 2; index < 1000; index++) {
-        driver.applyLimit(0, SELL, index * priceStride, 1);
-        // This flushes the order's quantity, so that only its cancel is pending at the release.
-        addAndCancelOrder(driver, priceStride);
-        driver.applyCancel(0, driver.book.getLastOrderId(0));
-        for (int price = 4096; price <= 4096 + capacity; price++) {
-          addAndCancelOrder(driver, price);
+  void pagesAreReclaimedWhenClustersHaveUsedThemAll() {
+    int clusterSize = PriceTree.MAX_LEAF_ORDERS + 1;
+    int keptCount = PriceTree.MAX_LEAF_ORDERS / 2 + 1;
+    int clusterCount = 100;
+    try (var driver = new BookDriver(clusterCount * keptCount + clusterSize)) {
+      for (int cluster = 0; cluster < clusterCount; cluster++) {
+        for (int index = 0; index < clusterSize; index++) {
+          driver.applyLimit(0, SELL, (cluster << 24) + 1 + index % 3, 1);
+        }
+        long lastId = driver.book.getLastOrderId(0);
+        for (int index = keptCount; index < clusterSize; index++) {
+          driver.applyCancel(0, lastId--);
         }
       }
-      assertThat(driver.book.getRestingOrderCount()).isZero();
-      assertThat(PriceTrie.getNodeCount(driver.book.getBaseAddress())).isLessThan(7 * capacity);
+      List<RestingOrder> byPriority = new ArrayList<>(driver.book.getOpenOrders(0));
+      byPriority.sort(Comparator.comparingInt(RestingOrder::price));
+      assertThat(byPriority).hasSize(clusterCount * keptCount);
+      for (RestingOrder order : byPriority) {
+        driver.applyOrder(1, OrderType.MARKET, BUY, 0, 1);
+        long base = driver.book.getBaseAddress();
+        assertThat(OrderStore.findOrder(base, 0, order.clientOrderId())).isZero();
+      }
     }
   }
 
   @Test
-  void roundWithMoreCancelsThanTheUnlinkQueueHoldsRollsBack() {
-    int cancelCount = 2 * UnlinkQueue.MAX_ORDERS_PER_ROUND;
+  void roundOfCancelsRollsBack() {
+    int cancelCount = OrderBook.MAX_STEPS_PER_ROUND;
     try (BookDriver driver = createAsks(0)) {
       var cancels = new StepBatch(cancelCount);
       for (int targetId = 1; targetId <= cancelCount; targetId++) {
         cancels.add(0, OrderType.CANCEL, 0, ORDER_COUNT + targetId, 0, 0, targetId);
       }
       long hash = driver.book.computeStateHash();
-
-      driver.book.stage(cancels.getWords(), 0, cancelCount);
+      StepRecords.copyFromWords(cancels.getWords(), 0, cancelCount, driver.book.getFirstRecord());
+      driver.book.stage(cancelCount);
       driver.book.applyStaged(cancelCount);
       assertThat(driver.book.getRestingOrderCount()).isEqualTo(ORDER_COUNT - cancelCount);
       driver.book.rollback();
-
       assertThat(driver.book.computeStateHash()).isEqualTo(hash);
     }
   }
@@ -177,17 +186,10 @@ class OrderBookShapeTest {
           .forEach(
               stride ->
                   assertThat(
-                          computeMeanProbes(index -> OrderStore.getBucket(base, 0, index * stride)))
+                          computeMeanProbes(
+                              index -> BucketTable.getBucket(base, 0, index * stride)))
                       .as("id stride %d", stride)
                       .isLessThan(10));
-      for (int stride : new int[] {1, 5, 64, 100, 4096, 32_768}) {
-        assertThat(
-                computeMeanProbes(
-                    index ->
-                        PriceTrie.getBucket(base, PriceTrie.getLevelKey((int) index * stride))))
-            .as("price stride %d", stride)
-            .isLessThan(10);
-      }
     }
   }
 
@@ -198,13 +200,13 @@ class OrderBookShapeTest {
 
   @Test
   void largestBooksFitTheirMemoryLimits() {
-    assertThat(computeSizeBytes(10_000_000)).isLessThan(1050 << 20);
-    assertThat(computeSizeBytes(Limits.MAX_BOOK_CAPACITY)).isLessThan(1700 << 20);
-    assertThat(computeSizeBytes(100)).isLessThan(416 << 10);
+    assertThat(computeSizeBytes(10_000_000)).isLessThan(1300 << 20);
+    assertThat(computeSizeBytes(Limits.MAX_BOOK_CAPACITY)).isLessThan(1850 << 20);
+    assertThat(computeSizeBytes(100)).isLessThan(400 << 10);
   }
 
   private static int computeSizeBytes(int capacity) {
-    return new BookState.Regions(new VenueSettings(1, Limits.MAX_FIRMS, capacity)).getSizeBytes();
+    return new BookState.Regions(capacity).getSizeBytes();
   }
 
   /** Returns the mean position of a key in its chain, given the bucket of each key's index. */

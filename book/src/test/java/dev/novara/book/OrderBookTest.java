@@ -145,30 +145,25 @@ class OrderBookTest {
   }
 
   @Test
-  void stageRefusesAnUnknownFirmAndChangesNothing() {
-    long hash = book.computeStateHash();
+  void firmBeyondTheLimitIsRejectedAndChangesNoOtherFirm() {
     for (int firm : new int[] {Limits.MAX_FIRMS, 0xFFFF}) {
-      var steps = new StepBatch(1);
-      steps.add(firm, OrderType.LIMIT, BUY, 1, 100, 1, 0);
-      assertThatIllegalStateException()
-          .isThrownBy(() -> book.stage(steps.getWords(), 0, 1))
-          .withMessageContaining("firm " + firm);
+      assertThat(Step.createLimit(firm, 1, BUY, 100, 1).applyTo(book))
+          .isEqualTo(ResultCode.INVALID_FIRM);
     }
-    assertThat(book.computeStateHash()).isEqualTo(hash);
+    assertThat(book.getLastOrderId(0)).isZero();
+    assertThat(book.getRestingOrderCount()).isZero();
   }
 
   @Test
-  void stageAcceptsAnyWordsOfAKnownFirmAndChangesNothing() {
+  void stageAcceptsAnyWordsAndChangesNothing() {
     try (var generator = new FlowGenerator(FlowShape.parse("resting=1e4,mid=1e9,spread=1e7"))) {
       generator.generatePreload();
       OrderBook wideBook = generator.getBook();
       long hash = wideBook.computeStateHash();
       long[] words = new SplittableRandom(1).longs(400_000).toArray();
-      for (int offset = 0; offset < words.length; offset += StepBatch.WORDS_PER_STEP) {
-        words[offset] &= ~0xFF00L;
-      }
       for (int step = 0; step < 90_000; step += 1000) {
-        wideBook.stage(words, step, step + 1000);
+        StepRecords.copyFromWords(words, step, 1000, wideBook.getFirstRecord());
+        wideBook.stage(1000);
       }
       assertThat(wideBook.computeStateHash()).isEqualTo(hash);
     }
