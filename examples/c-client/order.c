@@ -19,7 +19,7 @@
 #include <sys/stat.h>
 #include <time.h>
 
-#define CONTROL_SIGNATURE UINT64_C(0x000000014C54434E)
+#define CONTROL_SIGNATURE UINT64_C(0x000000024C54434E)
 #define FINALITY_MAGIC UINT64_C(0x544E564541564F4E)
 #define TIMEOUT_NANOS INT64_C(30000000000)
 #define TAG_MASK UINT64_C(0xFFFFFF)
@@ -118,6 +118,7 @@ static struct lane open_lane(const char *directory, uint64_t firm) {
 /* A client that polls all the time should read the notification instead. */
 static struct decision read_decision(const struct lane *lane) {
   for (;;) {
+    uint64_t base_ticks = load_word(lane->control, 768) / 32;
     uint64_t word = load_word(lane->control, 8192);
     struct decision decision = {.seat = word & 3, .epoch = INT32_MAX};
     if (decision.seat != NO_SEAT) {
@@ -131,9 +132,8 @@ static struct decision read_decision(const struct lane *lane) {
       }
       decision.committed_step = base_step + (((word >> 2) - base_step) & 0xFFFFF);
     }
-    int64_t now_ticks = read_clock() / 32;
-    int64_t offset_ticks = (int64_t)(word - ((uint64_t)now_ticks << 22)) >> 22;
-    decision.cutoff_nanos = (now_ticks + offset_ticks) * 32;
+    uint64_t offset_ticks = (word - (base_ticks << 22)) >> 22;
+    decision.cutoff_nanos = (int64_t)(base_ticks + offset_ticks) * 32;
     return decision;
   }
 }

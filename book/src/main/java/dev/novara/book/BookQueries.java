@@ -12,10 +12,16 @@ import java.util.List;
 final class BookQueries {
   private BookQueries() {}
 
-  static List<PriceLevel> getDepth(long base, int side, int maxLevelCount) {
+  static List<PriceLevel> getDepth(long base, int side, int afterPrice, int maxLevelCount) {
     List<PriceLevel> levels = new ArrayList<>();
     long[] totals = new long[PriceTree.DIGIT_MASK + 1];
     long order = BookState.findBestOrder(base, side);
+    if (order != NULL
+        && afterPrice > 0
+        && BookState.getRank(side, afterPrice)
+            <= BookState.getRank(side, OrderStore.getPrice(base, order))) {
+      order = BookState.findOrderBehind(base, side, afterPrice);
+    }
     while (order != NULL && levels.size() < maxLevelCount) {
       int price = OrderStore.getPrice(base, order);
       PriceTree.copyTotals(base, 0, price, price, totals);

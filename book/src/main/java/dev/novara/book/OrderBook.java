@@ -265,7 +265,12 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns the best {@code maxLevelCount} levels of {@code side}, best first. */
   public List<PriceLevel> getDepth(int side, int maxLevelCount) {
-    return BookQueries.getDepth(base, side, maxLevelCount);
+    return getDepth(side, 0, maxLevelCount);
+  }
+
+  /** Returns the next levels with a worse price than {@code afterPrice}, or the best if it is 0. */
+  public List<PriceLevel> getDepth(int side, int afterPrice, int maxLevelCount) {
+    return BookQueries.getDepth(base, side, afterPrice, maxLevelCount);
   }
 
   /** Returns the firm's resting orders by ascending id. */

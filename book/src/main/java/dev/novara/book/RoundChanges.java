@@ -76,7 +76,7 @@ final class RoundChanges {
       item -= Long.BYTES;
       long removal = getLong(base + item);
       OrderStore.restoreQuantity(
-          base, (int) (removal & ~ORDER_STAYS), (int) (removal >>> Integer.SIZE));
+          base, removal & (Integer.MAX_VALUE - ORDER_STAYS), (int) (removal >>> Integer.SIZE));
     }
     for (long item = getReference(base, ADDITION_END); item != ADDITIONS; ) {
       item -= Integer.BYTES;

@@ -73,6 +73,10 @@ public final class StepRecords {
         (long) count * RECORD_BYTES);
   }
 
+  public static void setHeader(long record, long header) {
+    putLong(record, header);
+  }
+
   public static long getHeader(long record) {
     return getLong(record);
   }

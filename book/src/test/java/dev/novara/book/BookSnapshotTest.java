@@ -88,7 +88,7 @@ class BookSnapshotTest {
         readSnapshot(bytes);
         assertThat(writeSnapshot(book)).isEqualTo(bytes);
       } catch (NovaraException exception) {
-        assertThat(book.getControls().computeHash() == 0).isTrue();
+        assertThat(book.getControls().computeHash()).isZero();
       }
       assertThat(book.computeStateHash()).isNotEqualTo(originalHash);
     }

@@ -218,11 +218,6 @@ class OrderBookShapeTest {
         .orElseThrow();
   }
 
-  private static void addAndCancelOrder(BookDriver driver, int price) {
-    driver.applyLimit(1, SELL, price, 1);
-    driver.applyCancel(1, driver.book.getLastOrderId(1));
-  }
-
   /** Returns a book in which firm 0 offers one unit at each of {@code 1 + index * priceStride}. */
   private static BookDriver createAsks(int priceStride) {
     var driver = new BookDriver(2 * ORDER_COUNT);

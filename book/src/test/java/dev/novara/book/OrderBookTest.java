@@ -132,10 +132,7 @@ class OrderBookTest {
   }
 
   @Test
-  void overlongRoundAndUnknownFirmAreRefused() {
-    assertThatIllegalStateException()
-        .isThrownBy(() -> Step.createCancel(Limits.MAX_FIRMS, 1, 1).applyTo(book))
-        .withMessageContaining("firm " + Limits.MAX_FIRMS);
+  void overlongRoundIsRefused() {
     for (int id = 1; id <= OrderBook.MAX_STEPS_PER_ROUND; id++) {
       Step.createCancel(0, id, 1).applyTo(book);
     }

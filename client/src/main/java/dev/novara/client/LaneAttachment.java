@@ -1,7 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.lane.DecisionWord;
+import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.LaneLayout;
 
 /** Relates the sequence numbers of a state file, new or used, to those of the lane it opens. */
@@ -11,10 +11,10 @@ final class LaneAttachment {
   private final RequestChannel channel;
   private final boolean needsRecovery;
 
-  LaneAttachment(ClientState state, LaneMemory memory, long nowNanos) {
+  LaneAttachment(ClientState state, LaneMemory memory) {
     this.state = state;
     generation = memory.control().getGeneration();
-    RequestChannel newChannel = createChannel(memory, -1, nowNanos);
+    RequestChannel newChannel = createChannel(memory, -1);
     long unreceivedCount = state.getPublishedEnd() - state.getReceivedEnd();
     // If another client has sent requests since, this state's slots may be overwritten.
     boolean isResuming =
@@ -25,11 +25,11 @@ final class LaneAttachment {
                 <= unreceivedCount;
     channel =
         isResuming
-            ? createChannel(memory, state.getReceivedEnd() - state.sequenceOffset, nowNanos)
+            ? createChannel(memory, state.getReceivedEnd() - state.sequenceOffset)
             : newChannel;
     needsRecovery = !isResuming && state.getCommitCount() > 0 && unreceivedCount != 0;
     if (isResuming) {
-      completeInterruptedPublish(memory.control(), nowNanos);
+      completeInterruptedPublish(memory.control());
     } else if (state.getCommitCount() == 0) {
       state.generation = generation;
       state.answeredEnd = channel.getNextSequence();
@@ -55,18 +55,17 @@ final class LaneAttachment {
     state.sequenceOffset = state.getPublishedEnd() - channel.getNextSequence();
   }
 
-  private static RequestChannel createChannel(
-      LaneMemory memory, long firstUndelivered, long nowNanos) {
+  private static RequestChannel createChannel(LaneMemory memory, long firstUndelivered) {
     return new RequestChannel(
-        memory.control(), memory.lane(), memory.laneAddress(), firstUndelivered, nowNanos);
+        memory.control(), memory.lane(), memory.laneAddress(), firstUndelivered);
   }
 
   /**
    * Fills the slots of requests that the state records, but a crash kept from the lane. Their
    * timestamps precede the cutoff, so they are answered BUSY.
    */
-  private void completeInterruptedPublish(ControlBlock control, long nowNanos) {
-    long timestampNanos = DecisionWord.getCutoffNanos(control.readDecision(), nowNanos);
+  private void completeInterruptedPublish(ControlBlock control) {
+    long timestampNanos = new DecisionReader(control).getCutoffNanos();
     while (channel.getNextSequence() + state.sequenceOffset < state.getPublishedEnd()) {
       if (channel.stage(timestampNanos, 0, 0, 0, 0, 0) == RequestChannel.CLOSED_INTERVAL) {
         timestampNanos -= control.getSettings().boundNanos();

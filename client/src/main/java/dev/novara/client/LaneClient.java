@@ -109,7 +109,7 @@ public final class LaneClient implements AutoCloseable {
     }
     state.checkOpenEntries();
     finality.readRecords();
-    attachment = new LaneAttachment(state, memory, nowNanos);
+    attachment = new LaneAttachment(state, memory);
     channel = attachment.getChannel();
     sender = new RequestSender(state, channel, settings.ringCapacity());
     if (attachment.needsRecovery() || options.resumePoint != null) {

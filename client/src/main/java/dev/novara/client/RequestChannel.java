@@ -42,7 +42,7 @@ final class RequestChannel {
   private final SharedMemory memory;
   private final ControlBlock control;
   private final DecisionReader decision;
-  private final int laneIndex;
+
   private final int indexMask;
   private final int boundNanos;
   private final long tailAddress;
@@ -76,12 +76,11 @@ final class RequestChannel {
    * @param firstUndelivered the stored sequence from which responses are delivered again, or -1 to
    *     start after the last published request
    */
-  RequestChannel(
-      ControlBlock control, int laneIndex, long laneAddress, long firstUndelivered, long nowNanos) {
+  RequestChannel(ControlBlock control, int laneIndex, long laneAddress, long firstUndelivered) {
     this.control = control;
-    this.laneIndex = laneIndex;
+
     memory = control.getMemory();
-    decision = new DecisionReader(control, nowNanos);
+    decision = new DecisionReader(control);
     LaneSettings settings = control.getSettings();
     indexMask = settings.ringCapacity() - 1;
     boundNanos = settings.boundNanos();
@@ -168,7 +167,7 @@ final class RequestChannel {
 
   /** Delivers at most {@code limit} first responses, and returns their count. */
   int poll(long nowNanos, ResponseHandler handler, int limit) {
-    boolean hasAdvanced = decision.pollNotification(nowNanos) || hasUnseenDecision;
+    boolean hasAdvanced = decision.pollNotification() || hasUnseenDecision;
     hasUnseenDecision = false;
     if (deliveredEnd == publishedEnd) {
       return 0;
@@ -176,11 +175,11 @@ final class RequestChannel {
     long oldestNanos = timestamps[(int) deliveredEnd & indexMask];
     if (oldestNanos > decision.getCutoffNanos() && nowNanos - oldestNanos > boundNanos) {
       // The responder may have stopped between its compare-and-set and its notification.
-      decision.readDecision(nowNanos);
+      decision.readDecision();
       hasAdvanced = true;
     }
     if (hasAdvanced) {
-      hintedEnd = publishedEnd - ((publishedEnd - control.readCursorHint(laneIndex)) & 0xFF);
+
       prefetchSlots();
     }
     long firstSequence = deliveredEnd;
@@ -259,17 +258,23 @@ final class RequestChannel {
   /** A request that is enqueued while the sequencer and all guards are stopped would be late. */
   private boolean hasResponder(long nowNanos) {
     long oldestCutoffNanos = nowNanos - boundNanos - (boundNanos >> 2);
-    if (decision.getCutoffNanos() < oldestCutoffNanos && decision.pollNotification(nowNanos)) {
+    if (decision.getCutoffNanos() < oldestCutoffNanos && decision.pollNotification()) {
       hasUnseenDecision = true;
     }
     return decision.getCutoffNanos() >= oldestCutoffNanos;
   }
 
+  /** Loads the slots of the requests that the last round probably swept. */
   private void prefetchSlots() {
+    long sweepNanos = Math.max(control.readSweepNanos(), decision.getCutoffNanos());
     long sum = 0;
-    for (long sequence = deliveredEnd; sequence < hintedEnd; sequence++) {
+    long sequence = deliveredEnd;
+    for (;
+        sequence < publishedEnd && timestamps[(int) sequence & indexMask] <= sweepNanos;
+        sequence++) {
       sum += memory.getLong(getSlotAddress(sequence) + RESPONSE_OFFSET);
     }
+    hintedEnd = sequence;
     prefetchSink = sum;
   }
 

@@ -45,28 +45,7 @@ class DecisionWordInterleavingTest {
 
   @Test
   void wokenSequencerDoesNotDisturbItsSuccessor() {
-    new InterleavingExplorer().explore(MAX_PREEMPTIONS, memory -> createTakeover(memory, false));
-
-    assertThat(observedEpochs).contains(List.of(1, 2), List.of(0, 2), List.of(1, 1), List.of(1, 0));
-  }
-
-  @Test
-  void guardAndPipelineAgreeOnEveryRequestWhileItsSlotIsReused() {
-    new InterleavingExplorer().explore(MAX_PREEMPTIONS, this::createPipelineGuardRace);
-
-    assertThat(observedEpochs).contains(List.of(1, 1), List.of(0, 1), List.of(1, 0));
-  }
-
-  @Test
-  void roundThatIsReadDuringACommitAppliesNoAnsweredRequest() {
-    new InterleavingExplorer().explore(MAX_PREEMPTIONS, this::createOverlappedRounds);
-
-    assertThat(observedEpochs).contains(List.of(1, 1), List.of(1, 0, 1), List.of(0, 0, 1));
-  }
-
-  @Test
-  void wokenPipelineDoesNotDisturbItsSuccessor() {
-    new InterleavingExplorer().explore(MAX_PREEMPTIONS, memory -> createTakeover(memory, true));
+    new InterleavingExplorer().explore(MAX_PREEMPTIONS, this::createTakeover);
 
     assertThat(observedEpochs).contains(List.of(1, 2), List.of(0, 2), List.of(1, 1), List.of(1, 0));
   }
@@ -104,40 +83,6 @@ class DecisionWordInterleavingTest {
         () -> checkLoggedSteps(lanes, sequencer, client, 2));
   }
 
-  private Execution createPipelineGuardRace(SharedMemory memory) {
-    var lanes = new LaneFixture(memory, SETTINGS);
-    LaneFixture.Sequencer sequencer = startSequencer(lanes);
-    sequencer.startPipeline();
-    LaneFixture.Client client = sendFirstRequest(lanes);
-    return new Execution(
-        List.of(() -> sequencer.runDutyCycles(4), () -> resend(lanes, client), lanes::expireBound),
-        () -> checkLoggedSteps(lanes, sequencer, client, 4));
-  }
-
-  /** The egress thread has the first request's round, while the ingress thread reads the second. */
-  private Execution createOverlappedRounds(SharedMemory memory) {
-    var lanes =
-        new LaneFixture(memory, new LaneSettings(VENUE, 1, LaneFixture.BOUND_NANOS, 10_000_000, 2));
-    LaneFixture.Sequencer sequencer = startSequencer(lanes);
-    sequencer.startPipeline();
-    LaneFixture.Client client = sendFirstRequest(lanes);
-    sequencer.runDutyCycles(1);
-    client.sendOrders(1);
-    Runnable commitBothRounds =
-        () -> {
-          sequencer.pipeline.getEgressAgent().doWork();
-          sequencer.engine.doWork();
-          sequencer.pipeline.getEgressAgent().doWork();
-        };
-    return new Execution(
-        List.of(
-            commitBothRounds,
-            sequencer.pipeline.getIngressAgent()::doWork,
-            () -> resend(lanes, client),
-            lanes::expireBound),
-        () -> checkLoggedSteps(lanes, sequencer, client, 4));
-  }
-
   private void checkLoggedSteps(
       LaneFixture lanes,
       LaneFixture.Sequencer sequencer,
@@ -152,12 +97,10 @@ class DecisionWordInterleavingTest {
     checkSteps(answers, 1, logged);
   }
 
-  private Execution createTakeover(SharedMemory memory, boolean isPipelined) {
+  private Execution createTakeover(SharedMemory memory) {
     var lanes = new LaneFixture(memory, SETTINGS);
     LaneFixture.Sequencer first = startSequencer(lanes);
-    if (isPipelined) {
-      first.startPipeline();
-    }
+
     secondBook.reset();
     LaneFixture.Sequencer second = lanes.new Sequencer(1, secondBook, 64);
     LaneFixture.Client client = sendFirstRequest(lanes);
@@ -168,12 +111,11 @@ class DecisionWordInterleavingTest {
           second.runDutyCycles(1);
         };
     return new Execution(
-        List.of(
-            () -> first.runDutyCycles(isPipelined ? 4 : 2), takeOver, () -> resend(lanes, client)),
+        List.of(() -> first.runDutyCycles(2), takeOver, () -> resend(lanes, client)),
         () -> {
           second.runDutyCycles(1);
           List<Answer> answers = collectAnswers(lanes, client);
-          first.runDutyCycles(isPipelined ? 5 : 1);
+          first.runDutyCycles(1);
           assertThat(first.engine.isActive()).isFalse();
           checkSteps(answers, 1, first.drainOrderIds());
           checkSteps(answers, 2, second.drainOrderIds());
@@ -188,7 +130,7 @@ class DecisionWordInterleavingTest {
     LaneFixture.Sequencer restarted = lanes.new Sequencer(0, firstBook, 64);
     Runnable read =
         () -> {
-          var reader = new DecisionReader(lanes.control, lanes.clock.nanoTime());
+          var reader = new DecisionReader(lanes.control);
           assertThat(List.of((long) reader.getEpoch(), reader.getCommittedStep()))
               .isIn(List.of(1L, 1L << 20), List.of((long) Integer.MAX_VALUE, 0L), List.of(2L, 0L));
         };

@@ -106,9 +106,9 @@ final class LaneFilesTest {
   @Test
   void refusesAControlFileOfAnotherVersion() throws IOException {
     writeWord(directory.resolve("control"), 0, 7L << 32 | 0x4C54434E);
-    assertThatThrownBy(() -> openLane(0)).hasMessageContainingAll("version 7", "version 1");
+    assertThatThrownBy(() -> openLane(0)).hasMessageContainingAll("version 7", "version 2");
     assertThatThrownBy(() -> LaneDirectory.prepare(directory, SETTINGS))
-        .hasMessageContainingAll("version 7", "version 1");
+        .hasMessageContainingAll("version 7", "version 2");
   }
 
   @Test

@@ -11,9 +11,7 @@ import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.AdmissionGate;
 import dev.novara.sequencer.round.Guard;
-import dev.novara.sequencer.round.PipelineSettings;
 import dev.novara.sequencer.round.RoundEngine;
-import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.sequencer.round.StepQueue;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -69,9 +67,7 @@ final class LaneFixture {
 
     Client(int laneIndex, long firstUndelivered) {
       this.laneIndex = laneIndex;
-      channel =
-          new RequestChannel(
-              control, laneIndex, laneAddresses[laneIndex], firstUndelivered, clock.nanoTime());
+      channel = new RequestChannel(control, laneIndex, laneAddresses[laneIndex], firstUndelivered);
     }
 
     /** Sends a request of the lane's first firm under the next id, unless the ring is full. */
@@ -120,7 +116,6 @@ final class LaneFixture {
     final AdmissionGate gate = new AdmissionGate();
     final StepQueue queue;
     final RoundEngine engine;
-    RoundPipeline pipeline;
 
     Sequencer(int seat, OrderBook book, int queueCapacity) {
       queue = new StepQueue(queueCapacity);
@@ -129,24 +124,10 @@ final class LaneFixture {
       gate.setStepLimit(Long.MAX_VALUE);
     }
 
-    /** Adds a pipeline, and starts it with a request of lane 0 that the closed gate refuses. */
-    void startPipeline() {
-      pipeline = engine.addPipeline(new PipelineSettings(0, 0), _ -> true);
-      gate.setStepLimit(0);
-      clock.advance(200);
-      new Client(0, -1).sendOrders(1);
-      engine.doWork();
-      gate.setStepLimit(Long.MAX_VALUE);
-      runDutyCycles(2);
-    }
-
-    /** Runs {@code count} duty cycles of each of the sequencer's agents. */
+    /** Runs {@code count} duty cycles of the engine. */
     void runDutyCycles(int count) {
       for (int index = 0; index < count; index++) {
-        if (pipeline != null) {
-          pipeline.getIngressAgent().doWork();
-          pipeline.getEgressAgent().doWork();
-        }
+
         engine.doWork();
       }
     }

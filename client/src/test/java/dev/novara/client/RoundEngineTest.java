@@ -279,7 +279,7 @@ class RoundEngineTest {
   @Test
   void pausedClientExtendsAStepFieldThatWrapped() {
     long staleWord = lanes.control.readDecision();
-    var pausedReader = new DecisionReader(lanes.control, lanes.clock.nanoTime());
+    var pausedReader = new DecisionReader(lanes.control);
     clients.get(1).sendOrders(1);
     while (book.getLastStep() < 2L * DecisionWord.STEP_RANGE + 5) {
       client.sendOrders(20);
@@ -291,7 +291,7 @@ class RoundEngineTest {
     lanes.control.writeNotification(staleWord);
 
     assertThat(clients.get(1).countApplied()).isEqualTo(1);
-    pausedReader.readDecision(lanes.clock.nanoTime());
+    pausedReader.readDecision();
     assertThat(pausedReader.getCommittedStep()).isEqualTo(book.getLastStep());
   }
 

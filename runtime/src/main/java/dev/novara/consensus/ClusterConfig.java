@@ -60,8 +60,7 @@ public record ClusterConfig(
    * A sequencer, active or standby.
    *
    * @param cpus the CPUs of the round, encoder and replication threads, where a thread without an
-   *     entry is not pinned; then optionally those of an ingress and an egress thread, or one for
-   *     both
+   *     entry is not pinned
    */
   public record Sequencer(String host, Path laneDirectory, List<Integer> cpus) {
     public int getRoundCpu() {
@@ -74,14 +73,6 @@ public record ClusterConfig(
 
     public int getReplicationCpu() {
       return getCpu(2);
-    }
-
-    public int getIngressCpu() {
-      return getCpu(3);
-    }
-
-    public int getEgressCpu() {
-      return getCpu(4);
     }
 
     private int getCpu(int threadIndex) {

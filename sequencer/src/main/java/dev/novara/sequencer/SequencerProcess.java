@@ -20,9 +20,7 @@ import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ReplicationAgent;
-import dev.novara.sequencer.round.PipelineSettings;
 import dev.novara.sequencer.round.ResponderFiles;
-import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.sequencer.round.ScratchRound;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -30,7 +28,6 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
-import org.agrona.concurrent.CompositeAgent;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
 
@@ -80,7 +77,7 @@ public final class SequencerProcess implements AutoCloseable {
         resources.add(networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.REPLICATION)));
     if (config.idleMode() == IdleMode.SPIN) {
       long startNanos = System.nanoTime();
-      SequencerWarmUp.run(hasPipeline());
+      SequencerWarmUp.run();
       eventLog.log("warmed up in %d ms", (System.nanoTime() - startNanos) / 1_000_000);
     }
     var node =
@@ -106,9 +103,7 @@ public final class SequencerProcess implements AutoCloseable {
       node.getProposer().acceptDataLoss();
     }
     AgentThreads threads = resources.add(new AgentThreads());
-    if (hasPipeline()) {
-      startPipelineThreads(threads, node, lanes);
-    }
+
     threads.start(
         node.getRoundAgent(), config.idleMode().createIdleStrategy(), member.getRoundCpu());
     startHelperThread(threads, node.getEncoderAgent(), member.getEncoderCpu());
@@ -136,28 +131,6 @@ public final class SequencerProcess implements AutoCloseable {
         resources.add(EventFiles.open(directory, mappings.getEventAddresses())),
         seat,
         ResponderFiles.createTrace(config, name));
-  }
-
-  private boolean hasPipeline() {
-    return config.idleMode() == IdleMode.SPIN && member.getIngressCpu() != CpuAffinity.UNPINNED;
-  }
-
-  private void startPipelineThreads(AgentThreads threads, SequencerNode node, LaneSeat lanes) {
-    var lagMonitor = new StandbyLagMonitor(lanes.eventFiles(), lanes.seat());
-    var idleStrategy = new StandbyIdleStrategy(node.getRoundAgent()::isActive);
-    RoundPipeline pipeline =
-        node.getEngine()
-            .addPipeline(
-                PipelineSettings.DEFAULT,
-                nowNanos -> idleStrategy.areThreadsPolling() && !lagMonitor.isLagging(nowNanos));
-    Agent ingress = pipeline.getIngressAgent();
-    Agent egress = pipeline.getEgressAgent();
-    if (member.getEgressCpu() == CpuAffinity.UNPINNED) {
-      threads.start(new CompositeAgent(egress, ingress), idleStrategy, member.getIngressCpu());
-    } else {
-      threads.start(ingress, idleStrategy, member.getIngressCpu());
-      threads.start(egress, idleStrategy, member.getEgressCpu());
-    }
   }
 
   /** A thread without a CPU of its own sleeps when idle, because it shares one with others. */

@@ -43,13 +43,13 @@ final class SequencerWarmUp {
     encoder.encodeEpochStart(1, VENUE, block, 0);
   }
 
-  static void run(boolean hasPipeline) {
+  static void run() {
     ElectionWarmUp.run();
     try (Arena arena = Arena.ofConfined();
         var book = new OrderBook(VENUE)) {
       var eventSettings = new EventSettings(VENUE.laneCount(), 1, EVENT_RING_CAPACITY, 8);
       var warmUp = new SequencerWarmUp(book, EventFiles.allocate(arena, eventSettings));
-      RoundWarmUp.run(warmUp::processRound, hasPipeline);
+      RoundWarmUp.run(warmUp::processRound);
     }
   }
 

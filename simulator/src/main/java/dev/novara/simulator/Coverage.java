@@ -15,7 +15,7 @@ public final class Coverage {
     LONG_ORDERS,
     FINAL_CONTROLS,
     LOST_ROUNDS,
-    PIPELINED_ROUNDS,
+
     ELECTIONS,
     GUARD_COMMITS,
     FINAL_EPOCHS,

@@ -3,13 +3,11 @@ package dev.novara.simulator;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.sequencer.round.PipelineSettings;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The topology, sizes and timing of one run. Buffers are tiny so that they wrap and fill. The
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param offerProbability the chance that a client offers a batch in one duty cycle
  * @param maxPreemptionWeight the most access weight that a process uses between two preemptions
  * @param limits those of the cluster file
- * @param pipelineSettings null if the sequencers have no pipeline
  */
 record Profile(
     VenueSettings venue,
@@ -41,8 +38,7 @@ record Profile(
     long maxFlushNanos,
     long maxPreemptionWeight,
     long maxPreemptionNanos,
-    Map<VenueLimit, Long> limits,
-    @Nullable PipelineSettings pipelineSettings) {
+    Map<VenueLimit, Long> limits) {
 
   static final long MILLISECOND = 1_000_000;
   static final int BOUND_NANOS = 500_000;
@@ -51,9 +47,6 @@ record Profile(
   static final long FEED_TIMEOUT_NANOS = 20 * MILLISECOND;
   private static final long START_DELAY_NANOS = 5 * MILLISECOND;
   private static final long SEAL_NANOS = 250_000;
-
-  private static final PipelineSettings CONSTANT_PIPELINE = new PipelineSettings(0, 0);
-  private static final PipelineSettings INTERMITTENT_PIPELINE = new PipelineSettings(1, 1);
 
   private static final Map<VenueLimit, Long> PROTECTIVE_LIMITS =
       new EnumMap<>(
@@ -93,8 +86,7 @@ record Profile(
         choose(random, 20_000L, 200_000L, 800_000L),
         choose(random, 1_000L, 8_000L, 8_000L, 1_000_000L),
         choose(random, 50_000L, 400_000L),
-        choose(random, Map.of(), Map.of(), PROTECTIVE_LIMITS),
-        random.nextBoolean() ? null : choose(random, CONSTANT_PIPELINE, INTERMITTENT_PIPELINE));
+        choose(random, Map.of(), Map.of(), PROTECTIVE_LIMITS));
   }
 
   /** Returns the profile of the scripted scenarios: three lanes and little random delay. */
@@ -119,8 +111,7 @@ record Profile(
         200_000,
         20_000,
         20_000,
-        Map.of(),
-        null);
+        Map.of());
   }
 
   ConsensusSettings createConsensusSettings(List<InetSocketAddress> replicaAddresses) {

@@ -9,12 +9,9 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.LaneSeat;
 import dev.novara.sequencer.SequencerNode;
-import dev.novara.sequencer.round.PipelineSettings;
 import dev.novara.sequencer.round.RoundCounters;
-import dev.novara.sequencer.round.RoundPipeline;
 import dev.novara.simulator.Violation.Kind;
 import java.util.SplittableRandom;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A production sequencer. */
@@ -107,10 +104,6 @@ final class SequencerService extends Service {
           environment.coverage().add(Coverage.Event.ELECTIONS, getProposer().getElectionCount());
           instance = null;
         });
-    PipelineSettings pipelineSettings = environment.profile().pipelineSettings();
-    if (pipelineSettings != null) {
-      startPipeline(process, node.getEngine().addPipeline(pipelineSettings, _ -> true));
-    }
     process.startAgent(
         node.getRoundAgent(),
         () -> holdsEpoch() ? SimulatedProcess.SPINNING_NANOS : SimulatedProcess.POLLING_NANOS);
@@ -123,16 +116,6 @@ final class SequencerService extends Service {
         },
         SimulatedProcess.POLLING_NANOS);
     process.setSuspensionListener(this::checkQuorumRules);
-  }
-
-  private void startPipeline(SimulatedProcess process, RoundPipeline pipeline) {
-    LongSupplier idleNanos =
-        () -> holdsEpoch() ? SimulatedProcess.SPINNING_NANOS / 2 : SimulatedProcess.SLEEPING_NANOS;
-    process.startAgent(pipeline.getIngressAgent(), idleNanos);
-    process.startAgent(pipeline.getEgressAgent(), idleNanos);
-    process.addExitAction(
-        () ->
-            environment.coverage().add(Coverage.Event.PIPELINED_ROUNDS, pipeline.getRoundCount()));
   }
 
   private void checkQuorumRules() {

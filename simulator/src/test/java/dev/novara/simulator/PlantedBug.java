@@ -43,11 +43,9 @@ enum PlantedBug {
   KEEP_REVOKED_STEPS(
       "consensus.LogFollower", "discardAfter", replaceCall("restartAfter", CodeBuilder::pop2)),
   SKIP_BOOK_ROLLBACK(
-      "sequencer.round.RoundBuffer", "rollBack", replaceCall("rollback", CodeBuilder::pop)),
+      "sequencer.round.RoundEngine", "commit", replaceCall("rollback", CodeBuilder::pop)),
   KEEP_ROLLED_BACK_RESPONSES(
-      "sequencer.round.RoundBuffer",
-      "rollBack",
-      replaceField("appliedCount", code -> code.pop().iconst_0())),
+      "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
   CONTROL_ANSWERED_BEFORE_FINAL(
       "sequencer.control.OperatorRequests",

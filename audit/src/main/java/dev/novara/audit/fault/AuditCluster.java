@@ -7,14 +7,11 @@ import dev.novara.audit.check.Findings;
 import dev.novara.audit.fault.ProxyNetwork.Route;
 import dev.novara.audit.record.ClusterFile;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -30,8 +27,6 @@ final class AuditCluster implements AutoCloseable {
    *
    * @param hasSecondHost adds a sequencer and a guard on a second lane directory
    * @param isSpinning uses the pinned layout and the real bounds, and no proxies
-   * @param hasPipeline widens the bound, and gives the spinning sequencers ingress and egress
-   *     threads
    * @param hasTruncatedLane gives the last lane a recorder of its own, for {@link LaneTruncator}
    */
   record Settings(
@@ -43,10 +38,8 @@ final class AuditCluster implements AutoCloseable {
       int recorderCount,
       boolean hasSecondHost,
       boolean isSpinning,
-      boolean hasPipeline,
       boolean hasTruncatedLane) {}
 
-  private static final int PIPELINE_BOUND_MICROS = 20;
   private static final Path HOME = Path.of(System.getProperty("novara.home"));
 
   final List<ManagedProcess> replicas = new ArrayList<>();
@@ -62,7 +55,7 @@ final class AuditCluster implements AutoCloseable {
   private final Findings findings;
   private final ClusterFile clusterFile;
   private final Path sharedMemoryDirectory;
-  private final Map<Long, Long> pipelinedRoundsByProcessId = new HashMap<>();
+
   private final Thread shutdownHook = new Thread(this::releaseResources);
 
   /** Formats the cluster in {@code directory}, and starts nothing. */
@@ -90,15 +83,6 @@ final class AuditCluster implements AutoCloseable {
     root.put("snapshot_interval_steps", settings.snapshotIntervalSteps());
     if (!settings.isSpinning()) {
       root.put("election_timeout_ms", settings.electionTimeoutMillis());
-    }
-    if (settings.hasPipeline()) {
-      root.put("bound_us", PIPELINE_BOUND_MICROS);
-      for (JsonNode sequencer : root.required("sequencer")) {
-        sequencer
-            .withArrayProperty("cpus")
-            .add(getClientCpu(settings.recorderCount() + 1))
-            .add(getClientCpu(settings.recorderCount()));
-      }
     }
     if (settings.hasSecondHost()) {
       for (String role : List.of("sequencer", "guard")) {
@@ -159,24 +143,6 @@ final class AuditCluster implements AutoCloseable {
    */
   List<ManagedProcess> getCheckedRecorders() {
     return recorders.subList(0, settings.recorderCount());
-  }
-
-  /** Notes the running sequencers' counts of pipelined rounds, which a restart would reset. */
-  void samplePipelinedRounds() {
-    if (!settings.hasPipeline()) {
-      return;
-    }
-    Path countersDirectory =
-        clusterFile.resolvePath(clusterFile.root().required("counters_directory"));
-    for (ManagedProcess sequencer : sequencers) {
-      var counters = Counters.read(countersDirectory.resolve(sequencer.getName() + ".counters"));
-      pipelinedRoundsByProcessId.put(
-          counters.processId(), counters.getValue("pipelined_rounds_total"));
-    }
-  }
-
-  long getPipelinedRoundCount() {
-    return pipelinedRoundsByProcessId.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private void startRecorder(int index, int cpu, long seed, String load, String... options)

@@ -82,7 +82,7 @@ final class FaultInjector {
         millis < WAVE_MILLIS && !kinds.isEmpty();
         millis += (long) (random.nextExponential() * meanGapMillis)) {
       runUntil(millis);
-      cluster.samplePipelinedRounds();
+
       FaultKind kind = choose(kinds, random);
       long faultMillis =
           random.nextBoolean() ? random.nextLong(20, 500) : random.nextLong(500, WAVE_MILLIS);

@@ -40,9 +40,6 @@ public final class RunCommand implements Callable<Integer> {
   /** The busiest lanes fall short of their share, so a burst reaches about 40M requests/s. */
   private static final String SPINNING_LOAD = "1000:900,1000000:1000,60000000:100";
 
-  /** Keeps the load above the rate that starts the pipeline for a third of the time. */
-  private static final String PIPELINE_LOAD = "1000:300,1000000:500,12000000:350,60000000:50";
-
   @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: 1.")
   private long firstSeed = 1;
 
@@ -60,12 +57,6 @@ public final class RunCommand implements Callable<Integer> {
       description =
           "Pinned threads, the real bounds, and bursts of 40M requests/s. It needs CPUs 0 to N-1, N >= 16, and has no network faults.")
   private boolean isSpinning;
-
-  @Option(
-      names = "--pipeline",
-      description =
-          "With --spin: a bound of 20 us, and ingress and egress threads. It needs 32 CPUs.")
-  private boolean hasPipeline;
 
   @Option(
       names = "--duration-s",
@@ -99,9 +90,6 @@ public final class RunCommand implements Callable<Integer> {
           "--spin needs 16 CPUs, but "
               + Runtime.getRuntime().availableProcessors()
               + " are allowed");
-    }
-    if (hasPipeline && !(isSpinning && Runtime.getRuntime().availableProcessors() >= 32)) {
-      throw new NovaraException("--pipeline needs --spin and 32 CPUs");
     }
     int failureCount = 0;
     for (long seed = firstSeed; seed < firstSeed + runCount; seed++) {
@@ -137,20 +125,11 @@ public final class RunCommand implements Callable<Integer> {
     if (isSpinning) {
       int clientCpuCount = Runtime.getRuntime().availableProcessors() >= 32 ? 16 : 4;
       return new AuditCluster.Settings(
-          49,
-          300,
-          1_000_000,
-          0,
-          2_000_000,
-          clientCpuCount - (hasPipeline ? 2 : 0),
-          false,
-          true,
-          hasPipeline,
-          hasTruncatedLane);
+          49, 300, 1_000_000, 0, 2_000_000, clientCpuCount, false, true, hasTruncatedLane);
     }
     if (isShort) {
       return new AuditCluster.Settings(
-          4, 20, 2_000, 500, 20_000, 2, false, false, false, hasTruncatedLane);
+          4, 20, 2_000, 500, 20_000, 2, false, false, hasTruncatedLane);
     }
     return new AuditCluster.Settings(
         6,
@@ -161,7 +140,6 @@ public final class RunCommand implements Callable<Integer> {
         3,
         seed % 3 == 0,
         false,
-        false,
         hasTruncatedLane);
   }
 
@@ -169,9 +147,7 @@ public final class RunCommand implements Callable<Integer> {
     if (load != null) {
       return load;
     }
-    if (hasPipeline) {
-      return PIPELINE_LOAD;
-    }
+
     return isSpinning ? SPINNING_LOAD : isShort ? SHORT_LOAD : RecordCommand.DEFAULT_LOAD;
   }
 
@@ -261,13 +237,6 @@ public final class RunCommand implements Callable<Integer> {
       }
       FaultInjector.log("checking");
       check.check(recordDirectory, outages, observers, cluster.getTruncatedLane());
-      if (hasPipeline) {
-        cluster.samplePipelinedRounds();
-        findings.addCount("pipelined rounds", cluster.getPipelinedRoundCount());
-        if (cluster.getPipelinedRoundCount() == 0) {
-          findings.addViolation(Promise.RECOVERY, "no round was pipelined despite --pipeline");
-        }
-      }
     }
   }
 }

@@ -68,7 +68,7 @@ final class BenchLauncher {
 
   private Report runOnFreshCluster() throws IOException {
     int boundNanos = getBoundNanos(ClusterConfig.DEFAULT_BOUND_NANOS);
-    CpuLayout layout = CpuLayout.chooseForLocalCluster().adaptToBound(boundNanos);
+    CpuLayout layout = CpuLayout.chooseForLocalCluster();
     CpuPlan cpus =
         chooseCpus(
             layout.spareCpus(),

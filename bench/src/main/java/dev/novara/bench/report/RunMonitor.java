@@ -120,7 +120,7 @@ public final class RunMonitor implements AutoCloseable {
   }
 
   private void monitorRun() {
-    var decision = new DecisionReader(lanes.getControl(), System.nanoTime());
+    var decision = new DecisionReader(lanes.getControl());
     int phaseIndex = -1;
     long phaseEndOffset = 0;
     try {
@@ -129,7 +129,7 @@ public final class RunMonitor implements AutoCloseable {
         while (nowNanos - phaseEndOffset >= startNanos && phaseIndex < phases.size() - 1) {
           phaseEndOffset += phases.get(++phaseIndex).getDurationNanos();
         }
-        decision.pollNotification(nowNanos);
+        decision.pollNotification();
         if (phaseIndex >= 0 && decision.getSeat() != DecisionWord.NO_SEAT) {
           long stepCount = decision.getCommittedStep() - readFinalStep();
           maxUnfinalizedSteps[phaseIndex] = Math.max(maxUnfinalizedSteps[phaseIndex], stepCount);

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,8 @@ public final class ClusterFile {
   private static final int MAX_ELECTION_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_PORT = 65_535;
   private static final int MAX_SEQUENCERS = 16;
-  private static final int SEQUENCER_THREAD_COUNT = 3;
+
+  /** Three are used. Cluster files of release 0.1.0 can name two more. */
   private static final int MAX_SEQUENCER_THREADS = 5;
 
   private ClusterFile() {}
@@ -125,11 +125,6 @@ public final class ClusterFile {
     Sequencer {
       checkCpus("cpus", cpus);
       checkRange("the length of cpus", cpus == null ? 0 : cpus.size(), 0, MAX_SEQUENCER_THREADS);
-      if (cpus != null
-          && cpus.size() > SEQUENCER_THREAD_COUNT
-          && Set.copyOf(cpus).size() != cpus.size()) {
-        throw new NovaraException("cpus must be distinct if it has over 3 entries, but is " + cpus);
-      }
     }
 
     ClusterConfig.Sequencer createConfig() {
@@ -176,14 +171,6 @@ public final class ClusterFile {
     for (int index = 0; index < guards.size(); index++) {
       ClusterConfig.Guard guard = guards.get(index).createConfig();
       claimCpu(keysByResource, guard.host(), guard.cpu(), "guard[" + index + "].cpu");
-    }
-    // Sequencers may share these two CPUs, because a standby does not use them.
-    for (int index = 0; index < sequencers.size(); index++) {
-      ClusterConfig.Sequencer sequencer = sequencers.get(index).createConfig();
-      for (int cpu : List.of(sequencer.getIngressCpu(), sequencer.getEgressCpu())) {
-        claimCpu(
-            new HashMap<>(keysByResource), sequencer.host(), cpu, "sequencer[" + index + "].cpus");
-      }
     }
   }
 

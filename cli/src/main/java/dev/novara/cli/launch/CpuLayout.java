@@ -6,7 +6,6 @@ import dev.novara.protocol.runtime.IdleMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Assigns the CPUs of one host to the processes of a cluster. An empty list means no pinning.
@@ -30,14 +29,6 @@ public record CpuLayout(
 
   /** The fewest CPUs on which a sequencer host with remote replicas spins. */
   public static final int MIN_SEQUENCER_HOST_CPUS = 8;
-
-  /** Under a tighter bound, the pipeline gains little or loses. See journal/topologies.md. */
-  private static final int MIN_PIPELINE_BOUND_NANOS = 20_000;
-
-  private static final int PIPELINE_CPU_COUNT = 2;
-
-  /** Fewer lane clients cannot offer the load at which the pipeline starts. */
-  private static final int MIN_PIPELINE_CLIENT_CPUS = 6;
 
   private static final int SLEEP_BOUND_NANOS = 20_000_000;
   private static final int SLEEP_FINALITY_BOUND_NANOS = 250_000_000;
@@ -80,27 +71,6 @@ public record CpuLayout(
         List.of(),
         List.of(),
         List.of());
-  }
-
-  /**
-   * Returns the layout for {@code boundNanos}. Under a wide bound, two spare CPUs go to the ingress
-   * and egress threads of whichever sequencer is active.
-   */
-  public CpuLayout adaptToBound(int boundNanos) {
-    if (boundNanos < MIN_PIPELINE_BOUND_NANOS
-        || spareCpus.size() < PIPELINE_CPU_COUNT + MIN_PIPELINE_CLIENT_CPUS) {
-      return this;
-    }
-    List<Integer> pipelineCpus = spareCpus.subList(0, PIPELINE_CPU_COUNT);
-    return new CpuLayout(
-        idleMode,
-        sequencerCpus.stream()
-            .map(cpus -> Stream.concat(cpus.stream(), pipelineCpus.stream()).toList())
-            .toList(),
-        guardCpus,
-        replicaCpus,
-        backgroundCpus,
-        spareCpus.subList(PIPELINE_CPU_COUNT, spareCpus.size()));
   }
 
   /** Returns the default bound: the product's if threads spin, else one that a scheduler keeps. */

@@ -145,8 +145,6 @@ class ClusterFileTest {
           "192.0.2.11"      | "192.0.2.10"             | replica[0].port and replica[1].port both name
           cpu = 7           | cpu = 6                  | sequencer[0].cpus and guard[0].cpu both name CPU 6 of 192.0.2.1
           cpus = [6, 5, 4]  | cpus = 6                 | sequencer[0].cpus must be an array, but is 6
-          cpus = [6, 5, 4]  | cpus = [6, 5, 4, 4]      | sequencer[0]: cpus must be distinct if it has over 3 entries
-          cpus = [6, 5, 4]  | cpus = [6, 5, 4, 9, 7]   | guard[0].cpu and sequencer[0].cpus both name CPU 7 of 192.0.2.1
           novara/lanes      | novara/other             | the count of guards on lane_directory 192.0.2.1:/run/novara/other must be from 1 to 4, but is 0
           """)
   void refusesAnInvalidFileInOneLine(String original, String replacement, String expectedMessage) {

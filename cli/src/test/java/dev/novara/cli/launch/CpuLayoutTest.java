@@ -37,18 +37,6 @@ class CpuLayoutTest {
     assertThat(layout.spareCpus()).containsExactly(5, 6, 7);
   }
 
-  @Test
-  void givesTwoSpareCpusToThePipelineOnlyUnderAWideBound() {
-    CpuLayout layout = CpuLayout.chooseForLocalCluster(CpuList.parse("0-31"));
-    CpuLayout smallLayout = CpuLayout.chooseForSequencerHost(CpuList.parse("0-11"));
-
-    assertThat(layout.adaptToBound(20_000).sequencerCpus())
-        .containsExactly(List.of(13, 12, 11, 16, 17), List.of(10, 9, 8, 16, 17));
-    assertThat(CpuList.format(layout.adaptToBound(20_000).spareCpus())).isEqualTo("18-31");
-    assertThat(layout.adaptToBound(ClusterConfig.DEFAULT_BOUND_NANOS)).isEqualTo(layout);
-    assertThat(smallLayout.adaptToBound(20_000)).isEqualTo(smallLayout);
-  }
-
   private static void checkLayout(
       CpuLayout layout, List<Integer> allowedCpus, int minimumCpuCount) {
     assertThat(layout.isDedicated()).isEqualTo(allowedCpus.size() >= minimumCpuCount);

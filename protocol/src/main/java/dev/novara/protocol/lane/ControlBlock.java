@@ -9,8 +9,9 @@ import dev.novara.protocol.VenueSettings;
  * <pre>
  *    0  magic and format version; generation; boot id; then the LaneSettings, a word each
  *  512  closed interval of the freeze forecast
+ *  768  base time: a cutoff that once won, in full
  * 1024  per seat, 256 bytes apart: epoch, base step
- * 4096  notification: a copy of a recent decision word, then one cursor hint byte per lane
+ * 4096  notification: a copy of a recent decision word, then the hints of the last round
  * 8192  decision word
  * </pre>
  *
@@ -18,18 +19,25 @@ import dev.novara.protocol.VenueSettings;
  */
 public final class ControlBlock {
   public static final int SIZE_BYTES = 3 * 4096;
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final long MAGIC = 0x4C54434EL;
   private static final int GENERATION_OFFSET = 8;
   private static final int BOOT_ID_OFFSET = 16;
   private static final int SETTINGS_OFFSET = 24;
   private static final int CLOSED_INTERVAL_OFFSET = 512;
+  private static final int BASE_TIME_OFFSET = 768;
   private static final int SEATS_OFFSET = 1024;
   private static final int SEAT_STRIDE = 256;
   private static final int NOTIFICATION_OFFSET = 4096;
   private static final int HINTS_OFFSET = NOTIFICATION_OFFSET + Long.BYTES;
   private static final int DECISION_OFFSET = 8192;
+
+  /** The hints are the start of the round's sweep, with a {@link SheddingCause} in the low bits. */
+  private static final int CAUSE_MASK = 3;
+
+  /** Far below the 39 hours after which a cutoff wraps. */
+  private static final long BASE_TIME_INTERVAL_NANOS = 1L << 40;
 
   private final SharedMemory memory;
   private final long address;
@@ -80,6 +88,7 @@ public final class ControlBlock {
     memory.putLong(address + GENERATION_OFFSET, generation);
     memory.putLong(address + BOOT_ID_OFFSET, bootId);
     long word = DecisionWord.pack(nowNanos, 0, DecisionWord.NO_SEAT);
+    memory.putLong(address + BASE_TIME_OFFSET, nowNanos);
     memory.putLong(address + DECISION_OFFSET, word);
     memory.putLong(address + NOTIFICATION_OFFSET, word);
     memory.putLongRelease(address, (long) FORMAT_VERSION << 32 | MAGIC);
@@ -122,17 +131,30 @@ public final class ControlBlock {
     memory.putLongRelease(address + NOTIFICATION_OFFSET, word);
   }
 
-  /** Returns the low byte of the lane's last swept tail. No result depends on it. */
-  public int readCursorHint(int laneIndex) {
-    return (int)
-            (memory.getLong(address + HINTS_OFFSET + (laneIndex & -Long.BYTES))
-                >>> (laneIndex << 3))
-        & 0xFF;
+  /** Returns a time that is not after the cutoff of a decision word that is read later. */
+  public long readBaseNanos() {
+    return memory.getLongAcquire(address + BASE_TIME_OFFSET);
   }
 
-  /** Writes the hints of the eight lanes from {@code firstLaneIndex}, lowest byte first. */
-  public void writeCursorHints(int firstLaneIndex, long hints) {
-    memory.putLong(address + HINTS_OFFSET + firstLaneIndex, hints);
+  /** Keeps the base time recent. {@code cutoffNanos} is that of a word that has won. */
+  public void updateBaseNanos(long cutoffNanos) {
+    if (cutoffNanos - readBaseNanos() > BASE_TIME_INTERVAL_NANOS) {
+      memory.putLongRelease(address + BASE_TIME_OFFSET, cutoffNanos);
+    }
+  }
+
+  /** Returns when the last round with requests read the tails. No result depends on it. */
+  public long readSweepNanos() {
+    return memory.getLong(address + HINTS_OFFSET) | CAUSE_MASK;
+  }
+
+  /** Returns the {@link SheddingCause} of the last round with requests. */
+  public int readSheddingCause() {
+    return (int) memory.getLong(address + HINTS_OFFSET) & CAUSE_MASK;
+  }
+
+  public void writeHints(long sweepNanos, int sheddingCause) {
+    memory.putLong(address + HINTS_OFFSET, (sweepNanos & ~CAUSE_MASK) | sheddingCause);
   }
 
   public int readSeatEpoch(int seat) {

@@ -9,19 +9,21 @@ public final class DecisionReader {
   private long cutoffNanos;
   private long committedStep;
 
-  public DecisionReader(ControlBlock control, long nowNanos) {
+  public DecisionReader(ControlBlock control) {
     this.control = control;
-    readDecision(nowNanos);
+    readDecision();
   }
 
   /** Advances the view if the notification is newer, and returns whether it did. */
-  public boolean pollNotification(long nowNanos) {
+  public boolean pollNotification() {
     long word = control.readNotification();
     if (word == notification) {
       return false;
     }
     notification = word;
-    long advanceNanos = DecisionWord.getCutoffNanos(word, nowNanos) - cutoffNanos;
+    long advanceNanos =
+        DecisionWord.getEarliestCutoffNanos(word, cutoffNanos - DecisionWord.STEP_RANGE)
+            - cutoffNanos;
     if (advanceNanos <= 0) {
       return false;
     }
@@ -32,18 +34,19 @@ public final class DecisionReader {
       cutoffNanos += advanceNanos;
       committedStep = DecisionWord.getStep(word, committedStep);
     } else {
-      readDecision(nowNanos);
+      readDecision();
     }
     return true;
   }
 
   /** Reads the decision word itself, which takes its cache line from the sequencer. */
-  public void readDecision(long nowNanos) {
+  public void readDecision() {
+    long baseNanos = control.readBaseNanos();
     long word = control.readDecision();
     while (true) {
       int namedSeat = DecisionWord.getSeat(word);
       if (namedSeat == DecisionWord.NO_SEAT) {
-        adopt(word, Integer.MAX_VALUE, 0, nowNanos);
+        adopt(word, Integer.MAX_VALUE, 0, baseNanos);
         return;
       }
       int seatEpoch = control.readSeatEpoch(namedSeat);
@@ -52,7 +55,7 @@ public final class DecisionReader {
       if (DecisionWord.getSeat(word) == namedSeat
           && control.readSeatBaseStep(namedSeat) == baseStep
           && control.readSeatEpoch(namedSeat) == seatEpoch) {
-        adopt(word, seatEpoch, baseStep, nowNanos);
+        adopt(word, seatEpoch, baseStep, baseNanos);
         return;
       }
     }
@@ -76,10 +79,10 @@ public final class DecisionReader {
     return committedStep;
   }
 
-  private void adopt(long word, int seatEpoch, long baseStep, long nowNanos) {
+  private void adopt(long word, int seatEpoch, long baseStep, long baseNanos) {
     seat = DecisionWord.getSeat(word);
     epoch = seatEpoch;
-    cutoffNanos = DecisionWord.getCutoffNanos(word, nowNanos);
+    cutoffNanos = DecisionWord.getEarliestCutoffNanos(word, baseNanos);
     committedStep = DecisionWord.getStep(word, baseStep);
   }
 }

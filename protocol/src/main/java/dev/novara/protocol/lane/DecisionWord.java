@@ -22,6 +22,11 @@ public final class DecisionWord {
 
   private static final int TICK_SHIFT = 5;
   private static final int CUTOFF_SHIFT = 22;
+  private static final long TICK_MASK = -1L >>> CUTOFF_SHIFT;
+
+  /** A cutoff leads the clock by at most the ticks that back-to-back decisions add. */
+  private static final int MAX_LEAD_NANOS = 1 << 20;
+
   private static final int STEP_SHIFT = 2;
   private static final long STEP_MASK = STEP_RANGE - 1;
 
@@ -40,10 +45,24 @@ public final class DecisionWord {
     return pack(cutoffNanos, word >>> STEP_SHIFT, getSeat(word));
   }
 
-  /** Returns the cutoff, which must be within 19 hours of {@code nowNanos}. */
-  public static long getCutoffNanos(long word, long nowNanos) {
-    long nowTicks = toTicks(nowNanos);
-    return (nowTicks + ((word - (nowTicks << CUTOFF_SHIFT)) >> CUTOFF_SHIFT)) << TICK_SHIFT;
+  /**
+   * Returns the cutoff for a responder, whose clock read {@code nowNanos} should follow its load of
+   * the word. The result is exact for 39 hours. After that it is later than the true cutoff, which
+   * only sheds more.
+   */
+  public static long getLatestCutoffNanos(long word, long nowNanos) {
+    long maxTicks = toTicks(nowNanos + MAX_LEAD_NANOS);
+    return (maxTicks - ((maxTicks - (word >>> CUTOFF_SHIFT)) & TICK_MASK)) << TICK_SHIFT;
+  }
+
+  /**
+   * Returns the cutoff for a client, given a time that is not after it. The result is exact within
+   * 39 hours of {@code baseNanos}. Beyond that it is earlier than the true cutoff, so it never
+   * answers an open request.
+   */
+  public static long getEarliestCutoffNanos(long word, long baseNanos) {
+    long minTicks = toTicks(baseNanos);
+    return (minTicks + (((word >>> CUTOFF_SHIFT) - minTicks) & TICK_MASK)) << TICK_SHIFT;
   }
 
   /** Returns the step, which must be less than {@link #STEP_RANGE} above {@code baseStep}. */

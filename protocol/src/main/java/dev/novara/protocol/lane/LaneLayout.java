@@ -45,6 +45,8 @@ public final class LaneLayout {
   private static final long CANCEL_MASK = (long) TAG_MASK << TAG_BITS;
   private static final int TAIL_PAGE_BYTES = 4096;
   private static final int MAX_SLACK_TICKS = 0xFFFF;
+  public static final long SLACK_MASK = (long) MAX_SLACK_TICKS << 24;
+
   private static final long CANCEL_TYPES =
       1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.MASS_CANCEL;
 
@@ -112,8 +114,9 @@ public final class LaneLayout {
         | sequence << TAG_SHIFT;
   }
 
-  public static boolean hasSlack(long header) {
-    return (header & (long) MAX_SLACK_TICKS << 24) != 0;
+  /** Returns whether a request of {@code type} can only remove quantity. */
+  public static boolean isCancel(int type) {
+    return (CANCEL_TYPES >>> type & 1) != 0;
   }
 
   public static int getSlackNanos(long header) {

@@ -89,7 +89,7 @@ public final class LaneMonitor {
         lane -> sessions[lane].getHeartbeat(),
         () -> sumCounters(requestCounters),
         nanos ->
-            Math.abs(nanos - DecisionWord.getCutoffNanos(control.readNotification(), nanos))
+            Math.abs(nanos - DecisionWord.getLatestCutoffNanos(control.readNotification(), nanos))
                 <= maxAgeNanos,
         nowNanos);
   }

@@ -54,13 +54,13 @@ final class DecisionWriter {
 
   void reload() {
     word = control.readDecision();
-    cutoffNanos = DecisionWord.getCutoffNanos(word, clock.nanoTime());
+    cutoffNanos = DecisionWord.getLatestCutoffNanos(word, clock.nanoTime());
   }
 
   /** Adopts the notification if it is newer than the known word. */
   void pollNotification(long nowNanos) {
     long notification = control.readNotification();
-    long notifiedNanos = DecisionWord.getCutoffNanos(notification, nowNanos);
+    long notifiedNanos = DecisionWord.getLatestCutoffNanos(notification, nowNanos);
     if (notifiedNanos > cutoffNanos) {
       word = notification;
       cutoffNanos = notifiedNanos;
@@ -81,12 +81,13 @@ final class DecisionWriter {
     ageNanos = commitNanos - cutoffNanos;
     boolean isWon = found == word;
     word = isWon ? proposal : found;
-    cutoffNanos = DecisionWord.getCutoffNanos(word, commitNanos);
+    cutoffNanos = DecisionWord.getLatestCutoffNanos(word, commitNanos);
     return isWon;
   }
 
   /** Announces the word that {@link #tryCommit} just won. */
   void announce(long step, int epoch) {
+    control.updateBaseNanos(cutoffNanos);
     control.writeNotification(word);
     if (trace != null) {
       trace.append(cutoffNanos, commitNanos, step, epoch);

@@ -6,17 +6,13 @@ import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TAG_SHIFT;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
-import static dev.novara.sequencer.round.RoundTiming.FULL_SHARE;
-import static dev.novara.sequencer.round.RoundTiming.SHARE_BITS;
 import static java.util.Objects.requireNonNull;
 
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
-import java.util.Arrays;
 
 /**
  * Reads the lanes' tails, and selects which of the new requests a round reads. The others are shed
@@ -31,6 +27,9 @@ import java.util.Arrays;
 final class LaneSweeper {
   /** A round is lengthened for this many requests of each lane, but not for more. */
   private static final int FAIR_TURN_COUNT = 4;
+
+  /** In a lengthened round, the cutoff has probably answered a lane's requests before this many. */
+  private static final int OPEN_REQUEST_COUNT = 8;
 
   private static final int LANE_SHIFT = 32;
 
@@ -51,7 +50,7 @@ final class LaneSweeper {
 
   private final long[] tailAddresses;
   private final long[] ringAddresses;
-  private final byte[] cursorHints = new byte[Limits.MAX_LANES];
+
   private final long[] receivedCounts;
   private final long[] countedTails;
 
@@ -63,7 +62,7 @@ final class LaneSweeper {
   private int activeLaneCount;
   private int rotation;
 
-  /** Keeps the load of {@link #loadNextSlot} from being optimized away. */
+  /** Keeps the load of {@link #loadLastSlot} from being optimized away. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
@@ -96,8 +95,21 @@ final class LaneSweeper {
     System.arraycopy(tailWords, 0, countedTails, 0, laneCount);
   }
 
-  /** Moves every cursor to its lane's tail, and returns whether any lane has new requests. */
-  boolean readTails() {
+  /**
+   * Moves every cursor to its lane's tail, and returns the count of new requests on the lanes whose
+   * newest one follows {@code cutoffNanos}.
+   */
+  int sweepLanes(long cutoffNanos) {
+    readTails();
+    long openLanes =
+        markOpenLanes(requireNonNull(tailWords), requireNonNull(previousTailWords), cutoffNanos);
+    if (openLanes == 0) {
+      return 0;
+    }
+    return listOpenLanes(openLanes);
+  }
+
+  private void readTails() {
     long[] words = previousTailWords;
     previousTailWords = tailWords;
     tailWords = words;
@@ -107,30 +119,25 @@ final class LaneSweeper {
       words[lane] = memory.getLong(addresses[lane]);
     }
     memory.acquireFence();
-    return !Arrays.equals(words, previousTailWords);
   }
 
-  /**
-   * Finds the lanes with new requests after {@code cutoffNanos}, and returns the count of their new
-   * requests.
-   */
-  int findOpenLanes(long cutoffNanos) {
+  private int listOpenLanes(long laneMask) {
     long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
     // The first lane rotates, so that no lane index is favoured in the last, incomplete turn.
     rotation += GOLDEN_RATIO_INCREMENT;
     int firstLane = (int) ((Integer.toUnsignedLong(rotation) * laneCount) >>> 32);
-    long openLanes = Long.rotateRight(markOpenLanes(words, previousWords, cutoffNanos), firstLane);
+    long openLanes = Long.rotateRight(laneMask, firstLane);
     activeLaneCount = Long.bitCount(openLanes);
     long[] queue = requireNonNull(entries);
-    byte[] hints = cursorHints;
+
     long pendingTotal = 0;
     for (long offset = 0; openLanes != 0; openLanes &= openLanes - 1, offset += ENTRY_WORDS) {
       int lane = (Long.numberOfTrailingZeros(openLanes) + firstLane) & (Long.SIZE - 1);
       long word = getLong(words, lane);
       long previous = getLong(previousWords, lane);
       long pending = (word - previous) & TAG_MASK;
-      hints[lane] = (byte) word;
+
       putLong(queue, offset, previous << TAG_SHIFT | (long) lane << LANE_SHIFT | pending);
       putLong(queue, offset + 1, word);
       pendingTotal += pending;
@@ -139,24 +146,22 @@ final class LaneSweeper {
   }
 
   /**
-   * Narrows the requests of an overloaded round to those worth reading, and returns how many of
-   * them are in the first {@link #FAIR_TURN_COUNT} turns. A lane loses the requests that are
-   * probably answered already. If it still has more than {@code share}, it starts at a cancel.
-   *
-   * @param openShare as {@link RoundTiming#getOpenShare} returns it
+   * Narrows the requests of a round that has time for only {@code capacity} of them, and returns
+   * how many are in the first {@link #FAIR_TURN_COUNT} turns. A lane keeps its newest requests. If
+   * those are more than its equal share, it starts at a cancel.
    */
-  int narrowRequests(int openShare, int share) {
+  int narrowRequests(int capacity) {
     long[] queue = requireNonNull(entries);
-    int maxDistance = ringCapacity;
+    int share = Math.ceilDiv(capacity, activeLaneCount);
+    int maxDistance =
+        Math.min(ringCapacity, Math.max(OPEN_REQUEST_COUNT, capacity - activeLaneCount + 1));
     int demand = 0;
     for (long offset = 0, end = (long) activeLaneCount * ENTRY_WORDS;
         offset != end;
         offset += ENTRY_WORDS) {
       long key = getLong(queue, offset);
       int pending = (int) key;
-      int stored = Math.min(pending, maxDistance);
-      int openCount = 1 + (((stored - 1) * openShare + FULL_SHARE / 4) >> SHARE_BITS);
-      int distance = Math.max(openCount, Math.min(stored, share));
+      int distance = Math.min(pending, maxDistance);
       int skipCount = LaneLayout.findFirstCancel(getLong(queue, offset + 1), distance);
       distance -=
           skipCount & (~((distance - skipCount - share) | (CANCEL_MASK_BITS - distance)) >> 31);
@@ -168,7 +173,7 @@ final class LaneSweeper {
 
   /**
    * Selects at most {@code limit} requests, stores their slot addresses and keys in {@code
-   * requests}, which has the layout of {@link RequestSlots}, and returns their count.
+   * requests}, which has the layout of {@link RoundBuffer}, and returns their count.
    */
   int selectRequests(int limit, long[] requests) {
     long[] queue = requireNonNull(entries);
@@ -182,7 +187,9 @@ final class LaneSweeper {
       long key = getLong(queue, offset);
       long slot =
           getLong(rings, getLaneIndex(key)) + ((key >>> TAG_SHIFT) & indexMask) * SLOT_BYTES;
-      RequestSlots.setRequest(requests, offset * (RequestSlots.WORDS / ENTRY_WORDS), slot, key);
+      long requestOffset = offset * (RoundBuffer.REQUEST_WORDS / ENTRY_WORDS);
+      putLong(requests, requestOffset, slot);
+      putLong(requests, requestOffset + RoundBuffer.KEY, key);
       key += KEY_INCREMENT;
       putLong(queue, end, key);
       end += (-(int) key >> 31) & ENTRY_WORDS;
@@ -190,19 +197,10 @@ final class LaneSweeper {
     return (int) offset / ENTRY_WORDS;
   }
 
-  int getActiveLaneCount() {
-    return activeLaneCount;
-  }
-
-  /** Keeps the address translation of the lane's next slot cached. */
-  void loadNextSlot(int lane) {
-    prefetchSink =
-        memory.getLong(ringAddresses[lane] + (tailWords[lane] & (ringCapacity - 1)) * SLOT_BYTES);
-  }
-
-  /** Returns for each lane the low byte of its last swept tail. */
-  byte[] getCursorHints() {
-    return cursorHints;
+  /** Keeps the address translation of the lane's slots cached. The next slot is the client's. */
+  void loadLastSlot(int lane) {
+    long index = (tailWords[lane] - 1) & (ringCapacity - 1);
+    prefetchSink = memory.getLong(ringAddresses[lane] + index * SLOT_BYTES);
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */

@@ -33,15 +33,30 @@ final class RecordRing {
 
   /** Producer: appends the first {@code count} records of {@code source}, which must fit. */
   void write(long[] source, int count) {
-    long tail = cursors.getPlain(PRODUCER_TAIL_INDEX);
-    int index = (int) tail & (capacity - 1);
+    int index = getWriteIndex();
     int firstWordCount = Math.min(count, capacity - index) * wordsPerRecord;
     System.arraycopy(source, 0, words, index * wordsPerRecord, firstWordCount);
     if (index + count > capacity) {
       System.arraycopy(source, firstWordCount, words, 0, count * wordsPerRecord - firstWordCount);
     }
-    cursors.setPlain(PRODUCER_TAIL_INDEX, tail + count);
-    cursors.setRelease(TAIL_INDEX, tail + count);
+    publish(count);
+  }
+
+  /** Producer: returns the array, in which it may fill free records itself. */
+  long[] getWords() {
+    return words;
+  }
+
+  /** Producer: returns the index of the first free record. */
+  int getWriteIndex() {
+    return (int) cursors.getPlain(PRODUCER_TAIL_INDEX) & (capacity - 1);
+  }
+
+  /** Producer: appends the next {@code count} records, which it has filled. */
+  void publish(int count) {
+    long tail = cursors.getPlain(PRODUCER_TAIL_INDEX) + count;
+    cursors.setPlain(PRODUCER_TAIL_INDEX, tail);
+    cursors.setRelease(TAIL_INDEX, tail);
   }
 
   /** Consumer: returns the count of unread records. */

@@ -15,7 +15,7 @@ public final class RoundCounters {
   public static final String BUSY = "busy_total";
 
   public static final String ROUNDS = "rounds_total";
-  public static final String PIPELINED_ROUNDS = "pipelined_rounds_total";
+
   public static final String LOST_ROUNDS = "lost_rounds_total";
 
   /** Applied requests that were answered after the bound, and the longest time that one took. */
@@ -55,13 +55,13 @@ public final class RoundCounters {
   private final AtomicCounter[] laneRequestCounters;
   private final AtomicCounter[] laneBusyCounters;
   private final AtomicCounter roundCounter;
-  private final AtomicCounter pipelinedRoundCounter;
+
   private final AtomicCounter lostRoundCounter;
   private final AtomicCounter lateCounter;
   private final AtomicCounter maxCounter;
   private long laneBusyTotal;
   private long roundCount;
-  private long pipelinedRoundCount;
+
   private long lostRoundCount;
   private long lateCount;
   private long maxResponseNanos;
@@ -78,7 +78,7 @@ public final class RoundCounters {
       laneBusyCounters[lane] = counters.getCounter(LANE_BUSY, "lane", lane);
     }
     roundCounter = counters.getCounter(ROUNDS);
-    pipelinedRoundCounter = counters.getCounter(PIPELINED_ROUNDS);
+
     lostRoundCounter = counters.getCounter(LOST_ROUNDS);
     lateCounter = counters.getCounter(LATE_RESPONSES);
     maxCounter = counters.getCounter(RESPONSE_MAX);
@@ -88,14 +88,12 @@ public final class RoundCounters {
     busyCounts[getIndex(cause)] += count;
   }
 
-  void recordRound(boolean isWon) {
+  void recordRound(boolean isWon, int stepCount) {
     roundCount++;
-    lostRoundCount += isWon ? 0 : 1;
-  }
-
-  void recordPipelinedRound(boolean isWon) {
-    pipelinedRoundCount++;
-    recordRound(isWon);
+    if (!isWon) {
+      lostRoundCount++;
+      addBusy(BusyCause.ROLLBACK, stepCount);
+    }
   }
 
   void recordResponse(long latencyNanos, int boundNanos) {
@@ -118,14 +116,14 @@ public final class RoundCounters {
     }
   }
 
-  void publishLane(int lane, long receivedCount, long appliedCount) {
+  private void publishLane(int lane, long receivedCount, long appliedCount) {
     laneRequestCounters[lane].setRelease(receivedCount);
     long busyCount = receivedCount - appliedCount;
     laneBusyTotal += busyCount - laneBusyCounters[lane].getPlain();
     laneBusyCounters[lane].setRelease(busyCount);
   }
 
-  void publishTotals() {
+  private void publishTotals() {
     long unexplainedCount = laneBusyTotal;
     for (long count : busyCounts) {
       unexplainedCount -= count;
@@ -135,7 +133,7 @@ public final class RoundCounters {
       busyCounters[index].setRelease(busyCounts[index]);
     }
     roundCounter.setRelease(roundCount);
-    pipelinedRoundCounter.setRelease(pipelinedRoundCount);
+
     lostRoundCounter.setRelease(lostRoundCount);
     lateCounter.setRelease(lateCount);
     maxCounter.setRelease(maxResponseNanos);

@@ -1,12 +1,15 @@
 package dev.novara.sequencer.round;
 
 import dev.novara.book.OrderBook;
+import dev.novara.book.StepRecords;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
+import dev.novara.protocol.lane.SheddingCause;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RoundCounters.BusyCause;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongPredicate;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -14,16 +17,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the active sequencer's rounds: sweep the lanes, admit what fits, match it, and commit with
  * one compare-and-set or roll back. Only {@link #requestVenueStep} may be called from a thread
- * other than the round thread.
+ * other than the round thread. The admission rule is in {@code docs/architecture.md}.
  */
 public final class RoundEngine implements Agent {
+  private enum State {
+    /** The engine uses neither the lanes nor the book. */
+    INACTIVE,
+    SERVING,
+    /** The last committed step is unfinished. It ends even if the lanes are lost meanwhile. */
+    LONG_ORDER
+  }
+
   /** A round that plans to end at its deadline loses too often to one slow cache miss. */
   private static final int RESPONSE_RESERVE_NANOS = 200;
 
   /** For this many steps, another clock read costs more than it saves. */
   private static final int UNCHECKED_STEPS = 8;
 
-  private static final int WARM_UP_INTERVAL_NANOS = 20_000;
   private static final int COUNTER_INTERVAL_NANOS = 200_000;
 
   private final OrderBook book;
@@ -33,38 +43,26 @@ public final class RoundEngine implements Agent {
   private final DecisionWriter decision;
   private final SeatWriter seatWriter;
   private final LaneSweeper sweeper;
+  private final FirmGate firmGate;
   private final RoundBuffer buffer;
   private final RoundCounters counters;
-  private final RoundCostModel costs = new RoundCostModel();
+  private final CacheWarmer warmer;
+  private final RoundPlanner planner = new RoundPlanner();
   private final RoundTiming timing;
-  private final RoundComponents components;
   private final int boundNanos;
   private final int maxRoundSteps;
 
   /** The words of the open request of {@link #requestVenueStep}. */
   private final AtomicReference<long @Nullable []> venueStep = new AtomicReference<>();
 
-  private @Nullable RoundPipeline pipeline;
-  private boolean isOwner;
-  private long nextWarmUpNanos;
-  private Runnable codeWarmUp = () -> {};
-  private int warmedFirm;
-  private long sweepNanos;
+  private State state = State.INACTIVE;
   private long nextCounterNanos;
 
-  /**
-   * Committed steps that wait in {@link #heldWords} until the last of them, a long order, has
-   * ended.
-   */
-  private int heldStepCount;
-
-  private long[] heldWords;
-
-  /**
-   * Committed steps of the buffer that are not in the queue yet. Under overload they wait for the
-   * next round's loads of its slots, which hide the cache misses of the queue's stores.
-   */
+  /** The count of the book's records that are committed but not in the queue yet. */
   private int unqueuedStepCount;
+
+  private long longOrderStartNanos;
+  private int lastGapNanos;
 
   /** The caller holds the lock of {@code seat}, and has mapped every lane. */
   public RoundEngine(
@@ -84,29 +82,13 @@ public final class RoundEngine implements Agent {
     this.counters = new RoundCounters(counters, laneAddresses.length);
     boundNanos = control.getSettings().boundNanos();
     timing = RoundTiming.forBound(boundNanos);
-    maxRoundSteps =
-        Math.min(
-            OrderBook.MAX_STEPS_PER_ROUND, queue.getCapacity() / OrderBook.MAX_EVENTS_PER_CALL);
+    maxRoundSteps = Math.min(OrderBook.MAX_STEPS_PER_ROUND, queue.getMaxRoundSteps());
     decision = new DecisionWriter(control, clock, counters, trace);
     seatWriter = new SeatWriter(control, seat, decision, clock);
     sweeper = new LaneSweeper(control, laneAddresses, seat, maxRoundSteps);
-    long[] appliedCounts = new long[laneAddresses.length];
-    buffer = new RoundBuffer(control.getMemory(), book, maxRoundSteps, appliedCounts);
-    heldWords = buffer.getWords();
-    components =
-        new RoundComponents(
-            control,
-            clock,
-            timing,
-            sweeper,
-            book,
-            decision,
-            seatWriter,
-            queue,
-            gate,
-            this.counters,
-            appliedCounts,
-            maxRoundSteps);
+    firmGate = new FirmGate(book.getControls(), boundNanos);
+    buffer = new RoundBuffer(control.getMemory(), book, firmGate, maxRoundSteps);
+    warmer = new CacheWarmer(book, sweeper);
   }
 
   /**
@@ -122,9 +104,10 @@ public final class RoundEngine implements Agent {
     }
     book.getEvents().setCount(0);
     venueStep.set(null);
+    firmGate.revokePermits();
     sweeper.skipToTails();
-    isOwner = seatWriter.tryTakeLanes();
-    return isOwner;
+    state = seatWriter.tryTakeLanes() ? State.SERVING : State.INACTIVE;
+    return isActive();
   }
 
   /**
@@ -132,16 +115,14 @@ public final class RoundEngine implements Agent {
    * takeover, call {@link #doWork} until it is false: a long order is completed first.
    */
   public boolean isActive() {
-    return isOwner || heldStepCount > 0 || (pipeline != null && pipeline.isRunning());
+    return state != State.INACTIVE;
   }
 
-  /** Admits no more requests than the pipeline has in flight. The guards answer from then on. */
+  /** Admits no more requests. The guards answer from then on. */
   public void deactivate() {
-    queueCommittedSteps();
-    isOwner = false;
-    if (pipeline == null || !pipeline.isRunning()) {
-      seatWriter.releaseLanes();
-    }
+    finishRound();
+    seatWriter.releaseLanes();
+    checkOwnership();
   }
 
   /**
@@ -158,70 +139,15 @@ public final class RoundEngine implements Agent {
 
   /** Sets what the idle engine runs to keep its code cached. Call it before the thread starts. */
   public void setCodeWarmUp(Runnable warmUp) {
-    codeWarmUp = warmUp;
-  }
-
-  /**
-   * Lets the engine hand its rounds to a pipeline under high load. Call it before the thread
-   * starts, and run each of the pipeline's agents on another thread.
-   *
-   * @param isPermitted whether the pipeline may run at a given time; the round thread calls it
-   */
-  public RoundPipeline addPipeline(PipelineSettings settings, LongPredicate isPermitted) {
-    pipeline = new RoundPipeline(components, settings, isPermitted);
-    return pipeline;
+    warmer.setCodeWarmUp(warmUp);
   }
 
   @Override
   public int doWork() {
-    if (pipeline != null && pipeline.isRunning()) {
-      return continuePipeline(pipeline);
+    if (state == State.SERVING) {
+      return serveLanes();
     }
-    if (heldStepCount > 0) {
-      return continueLongOrder();
-    }
-    if (!isOwner) {
-      return 0;
-    }
-    long startNanos = clock.nanoTime();
-    long ageNanos = startNanos - decision.getCutoffNanos();
-    if (ageNanos > timing.getStallAgeNanos()) {
-      recoverFromStall(startNanos);
-      return 1;
-    }
-    if (startNanos >= nextCounterNanos) {
-      nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
-      counters.publishNext(sweeper, components.appliedCounts());
-    }
-    long[] stepWords = venueStep.get();
-    if (stepWords != null && getStepAllowance() > 0) {
-      runVenueRound(stepWords);
-      return 1;
-    }
-    int pendingCount = sweeper.readTails() ? sweeper.findOpenLanes(decision.getCutoffNanos()) : 0;
-    long previousSweepNanos = sweepNanos;
-    sweepNanos = startNanos;
-    if (pendingCount > 0) {
-      nextWarmUpNanos = startNanos + WARM_UP_INTERVAL_NANOS;
-      runRound(previousSweepNanos, startNanos, pendingCount);
-      if (pipeline != null
-          && pipeline.recordEngineRound(pendingCount, startNanos)
-          && isOwner
-          && heldStepCount == 0) {
-        queueCommittedSteps();
-        pipeline.start(startNanos, decision.getCutoffNanos(), getStepAllowance());
-      }
-      return pendingCount;
-    }
-    queueCommittedSteps();
-    if (ageNanos > timing.getRefreshAgeNanos()) {
-      commit(startNanos - timing.getIdleAgeNanos(), 0);
-      if (startNanos >= nextWarmUpNanos) {
-        nextWarmUpNanos = startNanos + WARM_UP_INTERVAL_NANOS;
-        warmCaches();
-      }
-    }
-    return 0;
+    return state == State.LONG_ORDER ? continueLongOrder() : 0;
   }
 
   @Override
@@ -229,181 +155,188 @@ public final class RoundEngine implements Agent {
     return "round";
   }
 
-  private int continuePipeline(RoundPipeline runningPipeline) {
-    if (!isOwner || venueStep.get() != null) {
-      runningPipeline.requestStop();
+  private int serveLanes() {
+    long startNanos = clock.nanoTime();
+    long ageNanos = startNanos - decision.getCutoffNanos();
+    if (ageNanos > timing.stallAgeNanos()) {
+      finishRound();
+      recoverFromStall();
+      return 1;
     }
-    int workCount = runningPipeline.continueRounds();
-    if (runningPipeline.isRunning()) {
-      return workCount;
+    long[] stepWords = venueStep.get();
+    if (stepWords != null && getStepAllowance() > 0) {
+      runVenueRound(stepWords, startNanos);
+      return 1;
     }
-    sweepNanos = runningPipeline.getSweepNanos();
-    heldStepCount = runningPipeline.getHeldStepCount();
-    heldWords = runningPipeline.getHeldWords();
-    if (isOwner) {
-      checkOwnership();
+    int pendingCount = sweeper.sweepLanes(decision.getCutoffNanos());
+    if (pendingCount > 0) {
+      runRound(startNanos, pendingCount, stepWords == null ? getStepAllowance() : 0);
+      warmer.recordUse(startNanos);
     } else {
-      seatWriter.releaseLanes();
+      finishRound();
+      if (ageNanos > timing.refreshAgeNanos() && commit(startNanos - timing.idleAgeNanos(), 0)) {
+        warmer.warmIfDue(startNanos);
+      }
     }
-    return 1;
+    if (startNanos >= nextCounterNanos) {
+      nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
+      counters.publishNext(sweeper, buffer.getAppliedCounts());
+    }
+    return pendingCount;
   }
 
-  /** After 10 ms without this, a round takes over 10 us of cache and TLB misses, and loses. */
-  private void warmCaches() {
-    warmedFirm = (warmedFirm + 1) % book.getSettings().firmCount();
-    buffer.warmBook(warmedFirm);
-    sweeper.loadNextSlot(book.getSettings().getLane(warmedFirm));
-    codeWarmUp.run();
-  }
-
-  private void runRound(long previousSweepNanos, long startNanos, int pendingCount) {
-    int allowance = venueStep.get() == null ? getStepAllowance() : 0;
-    if (allowance <= 0) {
-      queueCommittedSteps();
-      counters.addBusy(BusyCause.FINALITY, pendingCount);
-      commit(startNanos - timing.visibilityNanos(), 0);
-      return;
-    }
+  private void runRound(long startNanos, int pendingCount, int allowance) {
     long cutoffNanos = decision.getCutoffNanos();
     long deadlineNanos = cutoffNanos + timing.commitAgeNanos() - RESPONSE_RESERVE_NANOS;
     int capacity =
-        costs.getRequestCapacity(Math.min(deadlineNanos - startNanos, timing.getRoundNanos()));
+        planner.getRequestCapacity(Math.min(deadlineNanos - startNanos, timing.roundNanos()));
+    boolean isGated = allowance < Math.min(capacity, pendingCount) && allowance < maxRoundSteps;
+    int limit = Math.min(capacity, allowance);
     int demand = 0;
-    if (pendingCount > Math.min(capacity, allowance)) {
-      int share = Math.ceilDiv(Math.min(capacity, allowance), sweeper.getActiveLaneCount());
-      demand =
-          sweeper.narrowRequests(
-              timing.getOpenShare(previousSweepNanos, cutoffNanos, startNanos), share);
-      capacity =
-          Math.max(
-              capacity, Math.min(demand, costs.getRequestCapacity(deadlineNanos - startNanos)));
+    if (pendingCount > limit && limit > 0) {
+      demand = Math.min(sweeper.narrowRequests(limit), allowance);
+      if (demand > limit) {
+        limit = Math.min(planner.getRequestCapacity(deadlineNanos - startNanos) * 5 / 4, allowance);
+      }
     }
-    int limit = Math.min(Math.min(capacity, allowance), pendingCount);
-    buffer.selectRequests(sweeper, limit);
-    queueCommittedSteps();
-    int expiredCount =
-        buffer.readRequests(cutoffNanos, startNanos + costs.predictRoundNanos(limit));
-    book.stage(buffer.getWords(), 0, buffer.getRequestCount());
+    int selectedCount = buffer.selectRequests(sweeper, limit);
+    buffer.loadSlots();
+    finishRound();
+    int requestCount =
+        buffer.copyRequests(
+            cutoffNanos, startNanos, startNanos + planner.predictRoundNanos(selectedCount));
+    book.stage(requestCount);
     long readNanos = clock.nanoTime();
-    applyUntil(readNanos, deadlineNanos);
-    buffer.writeResponses(seatWriter.getEpoch());
-    int stepCount = buffer.getAppliedCount();
-    costs.recordDemand(Math.min(demand, allowance));
-    long commitNanos = Math.min(deadlineNanos, readNanos + costs.predictApplyNanos(stepCount));
+    int stepCount = applyUntil(requestCount, readNanos, deadlineNanos);
+    buffer.writeResponses(stepCount, book.getLastStep() - stepCount, seatWriter.getEpoch());
+
+    planner.recordDemand(demand);
+    int shedCount = pendingCount - (selectedCount - requestCount) - stepCount;
+    seatWriter.setHints(
+        startNanos,
+        shedCount == 0
+            ? SheddingCause.NONE
+            : isGated ? SheddingCause.FINALITY : SheddingCause.OVERLOAD);
+    long commitNanos = Math.min(deadlineNanos, readNanos + planner.predictApplyNanos(stepCount));
+    long previousCommitNanos = decision.getCommitNanos();
     boolean isWon =
-        commit(timing.chooseCutoff(startNanos, commitNanos, costs.getDemandNanos()), stepCount);
-    if (isWon) {
-      buffer.recordLatencies(stepCount, decision, boundNanos, counters);
-    } else {
-      counters.addBusy(BusyCause.ROLLBACK, stepCount);
+        commit(
+            timing.chooseCutoff(startNanos, commitNanos, planner.getDemandNanos() + lastGapNanos),
+            stepCount);
+    lastGapNanos += (int) (Math.min(startNanos - previousCommitNanos, 800) - lastGapNanos) >> 3;
+    if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
+      buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
     }
-    if (demand == 0) {
-      queueCommittedSteps();
-    }
-    int shedCount = pendingCount - expiredCount - stepCount;
-    counters.recordRound(isWon);
-    counters.addBusy(
-        allowance < Math.min(capacity, maxRoundSteps) ? BusyCause.FINALITY : BusyCause.OVERLOAD,
-        shedCount);
-    costs.recordRound(
+    counters.recordRound(isWon, stepCount);
+    counters.addBusy(isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD, shedCount);
+    planner.recordRound(
         readNanos - startNanos,
         decision.getCommitNanos() - readNanos,
         stepCount,
         shedCount > 0 && capacity <= allowance);
+    finishRound();
   }
 
-  /** Applies the buffered requests, and reads the clock again if they might not all fit. */
-  private void applyUntil(long nowNanos, long deadlineNanos) {
-    int requestCount = buffer.getRequestCount();
-    int fittingCount = Math.max(1, costs.getStepCapacity(deadlineNanos - nowNanos));
+  /** Applies the staged requests that fit, and returns their count. */
+  private int applyUntil(int requestCount, long nowNanos, long deadlineNanos) {
+    int stepCount = 0;
+    int fittingCount = Math.max(1, planner.getStepCapacity(deadlineNanos - nowNanos));
     while (fittingCount > 0) {
       int partCount = Math.min(fittingCount, UNCHECKED_STEPS + 3 * fittingCount / 4);
-      int endIndex = Math.min(requestCount, buffer.getAppliedCount() + partCount);
-      if (!buffer.applyRequests(endIndex) || endIndex == requestCount) {
-        return;
+      stepCount = book.applyStaged(Math.min(requestCount, stepCount + partCount));
+      if (stepCount == requestCount || book.isPending()) {
+        break;
       }
-      fittingCount = costs.getStepCapacity(deadlineNanos - clock.nanoTime());
+      fittingCount = planner.getStepCapacity(deadlineNanos - clock.nanoTime());
     }
+    return stepCount;
   }
 
   /** Returns how many steps both replication and the queue can take now. */
   private int getStepAllowance() {
-    int freeCount = queue.getStepAllowance(maxRoundSteps, maxRoundSteps) - unqueuedStepCount;
+    int freeCount = queue.getFreeStepCount(maxRoundSteps + unqueuedStepCount) - unqueuedStepCount;
     return Math.clamp(gate.getStepLimit() - book.getLastStep(), 0, Math.max(freeCount, 0));
   }
 
   /** Commits the last {@code stepCount} steps of the book, or rolls them back. */
   private boolean commit(long proposedCutoffNanos, int stepCount) {
-    if (!seatWriter.tryCommit(
-        proposedCutoffNanos, book.getLastStep(), stepCount, sweeper.getCursorHints())) {
+    if (!seatWriter.tryCommit(proposedCutoffNanos, book.getLastStep(), stepCount)) {
       if (stepCount > 0) {
-        buffer.rollBack();
+        buffer.clearResponses();
+        book.rollback();
       }
       checkOwnership();
       return false;
     }
-    if (stepCount > 0) {
-      if (book.isPending()) {
-        queue.writeEvents(book.getEvents());
-        heldStepCount = stepCount;
-        heldWords = buffer.getWords();
-      } else {
-        unqueuedStepCount = stepCount;
-      }
+    unqueuedStepCount = stepCount;
+    if (book.isPending()) {
       book.commit();
+      queue.writeEvents(book.getEvents());
+      longOrderStartNanos = decision.getCommitNanos();
+      state = State.LONG_ORDER;
     }
     return true;
   }
 
-  private void queueCommittedSteps() {
-    if (unqueuedStepCount > 0) {
+  private void finishRound() {
+    if (unqueuedStepCount > 0 && state != State.LONG_ORDER) {
+      book.commit();
       queue.writeEvents(book.getEvents());
-      queue.writeSteps(buffer.getWords(), unqueuedStepCount);
+      queue.writeSteps(book.getFirstRecord(), unqueuedStepCount);
       unqueuedStepCount = 0;
     }
   }
 
-  /**
-   * Makes time for a full round, by adopting a guard's decision or by shedding the oldest requests.
-   */
-  private void recoverFromStall(long nowNanos) {
-    queueCommittedSteps();
+  /** Makes time for a round, by adopting a guard's decision or by shedding the oldest requests. */
+  private void recoverFromStall() {
     decision.reload();
     checkOwnership();
-    if (isOwner && nowNanos - decision.getCutoffNanos() > timing.getRefreshAgeNanos()) {
-      commit(nowNanos - timing.getIdleAgeNanos(), 0);
+    long nowNanos = clock.nanoTime();
+    if (seatWriter.isOwner() && nowNanos - decision.getCutoffNanos() > timing.refreshAgeNanos()) {
+      seatWriter.tryCommit(nowNanos - timing.idleAgeNanos(), book.getLastStep(), 0);
+      checkOwnership();
     }
   }
 
   private int continueLongOrder() {
-    if (isOwner) {
-      long nowNanos = clock.nanoTime();
-      if (nowNanos - decision.getCutoffNanos() > timing.getStallAgeNanos()) {
-        recoverFromStall(nowNanos);
-      }
+    long nowNanos = clock.nanoTime();
+    if (seatWriter.isOwner() && nowNanos - decision.getCutoffNanos() > timing.stallAgeNanos()) {
+      recoverFromStall();
     }
-    if (queue.getFreeEventCount(OrderBook.MAX_EVENTS_PER_CALL) < OrderBook.MAX_EVENTS_PER_CALL) {
+    if (!queue.hasRoomForResume()) {
       return 0;
     }
     boolean isComplete = book.resume();
     queue.writeEvents(book.getEvents());
     if (isComplete) {
-      queue.writeSteps(heldWords, heldStepCount);
-      heldStepCount = 0;
+      long header =
+          StepRecords.getHeader(
+              book.getFirstRecord() + (unqueuedStepCount - 1L) * StepRecords.RECORD_BYTES);
+      if (StepBatch.unpackType(header) <= OrderType.MASS_CANCEL) {
+        firmGate.chargeLongOrder(
+            StepBatch.unpackFirm(header), nowNanos - longOrderStartNanos, nowNanos);
+      }
+      state = State.SERVING;
+      finishRound();
+      checkOwnership();
     }
     return 1;
   }
 
-  private void runVenueRound(long[] stepWords) {
-    queueCommittedSteps();
-    buffer.applyVenueStep(stepWords);
+  private void runVenueRound(long[] words, long startNanos) {
+    finishRound();
+    buffer.selectRequests(sweeper, 0);
+    book.apply(words[0] | RoundBuffer.packTime(startNanos), words[1], words[2], words[3]);
     if (commit(Long.MIN_VALUE, 1)) {
-      queueCommittedSteps();
+      finishRound();
+      firmGate.revokePermits();
       venueStep.set(null);
     }
   }
 
   private void checkOwnership() {
-    isOwner &= seatWriter.isOwner();
+    if (state == State.SERVING && !seatWriter.isOwner()) {
+      state = State.INACTIVE;
+    }
   }
 }

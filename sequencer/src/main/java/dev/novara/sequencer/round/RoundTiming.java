@@ -8,12 +8,21 @@ package dev.novara.sequencer.round;
  * @param commitAgeNanos the age by which the sequencer plans to commit
  * @param visibilityNanos how long a request may take from its timestamp to the sequencer's cache
  *     without being shed
+ * @param roundNanos the longest round that sheds nothing, since a request that just misses a sweep
+ *     waits for that round and the next
+ * @param stallAgeNanos the age beyond which less than half a round fits
+ * @param refreshAgeNanos the age at which an idle sequencer moves the cutoff
+ * @param idleAgeNanos the age to which it moves it, which leaves slow senders that much time
  */
 record RoundTiming(
-    int guardAgeNanos, int guardStaggerNanos, int commitAgeNanos, int visibilityNanos) {
-  static final int SHARE_BITS = 8;
-  static final int FULL_SHARE = 1 << SHARE_BITS;
-
+    int guardAgeNanos,
+    int guardStaggerNanos,
+    int commitAgeNanos,
+    int visibilityNanos,
+    int roundNanos,
+    int stallAgeNanos,
+    int refreshAgeNanos,
+    int idleAgeNanos) {
   /** A guard's clock read and one cache-line transfer between dies, with their variance. */
   private static final int GUARD_MARGIN_NANOS = 500;
 
@@ -27,29 +36,28 @@ record RoundTiming(
   static RoundTiming forBound(int boundNanos) {
     if (boundNanos >= SLEEPING_BOUND_NANOS) {
       int unitNanos = boundNanos / 20;
-      return new RoundTiming(12 * unitNanos, unitNanos, 11 * unitNanos, 2 * unitNanos);
+      return divideWindow(12 * unitNanos, unitNanos, 11 * unitNanos, 2 * unitNanos);
     }
     int guardAgeNanos = boundNanos - GUARD_MARGIN_NANOS - (boundNanos - 5000) / 20;
-    return new RoundTiming(
+    return divideWindow(
         guardAgeNanos,
         GUARD_STAGGER_NANOS,
         guardAgeNanos - COMMIT_MARGIN_NANOS - (boundNanos - 5000) / 50,
         VISIBILITY_NANOS);
   }
 
-  /** A request that just misses a sweep waits for that round and the next. */
-  int getRoundNanos() {
-    return (commitAgeNanos - visibilityNanos) / 2;
-  }
-
-  /** Returns the age beyond which less than half a round fits. */
-  int getStallAgeNanos() {
-    return commitAgeNanos - getRoundNanos() / 2;
-  }
-
-  /** Returns the greatest age at which a round of full length can still start. */
-  int getRefreshAgeNanos() {
-    return commitAgeNanos - getRoundNanos();
+  private static RoundTiming divideWindow(
+      int guardAgeNanos, int guardStaggerNanos, int commitAgeNanos, int visibilityNanos) {
+    int roundNanos = (commitAgeNanos - visibilityNanos) / 2;
+    return new RoundTiming(
+        guardAgeNanos,
+        guardStaggerNanos,
+        commitAgeNanos,
+        visibilityNanos,
+        roundNanos,
+        commitAgeNanos - roundNanos / 2,
+        (int) ((long) commitAgeNanos * 1400 / 4400),
+        (int) ((long) commitAgeNanos * 900 / 4400));
   }
 
   /**
@@ -58,26 +66,9 @@ record RoundTiming(
    * that arrived since, because a longer round spreads its fixed costs over more steps.
    */
   long chooseCutoff(long sweepNanos, long commitNanos, long nextRoundNanos) {
-    long losslessNanos = Math.min(sweepNanos - visibilityNanos, commitNanos - getIdleAgeNanos());
+    long losslessNanos = Math.min(sweepNanos - visibilityNanos, commitNanos - idleAgeNanos);
     return Math.max(
         losslessNanos,
         commitNanos - Math.max(commitAgeNanos - nextRoundNanos, 3L * visibilityNanos / 2));
-  }
-
-  /**
-   * Returns the share of the requests between two sweeps that the cutoff has not answered, from 0
-   * to {@link #FULL_SHARE}.
-   */
-  int getOpenShare(long previousSweepNanos, long cutoffNanos, long sweepNanos) {
-    long openNanos = Math.max(sweepNanos - cutoffNanos, 0);
-    long intervalNanos = sweepNanos - previousSweepNanos;
-    return openNanos >= intervalNanos || openNanos > SLEEPING_BOUND_NANOS
-        ? FULL_SHARE
-        : (int) (openNanos * FULL_SHARE / intervalNanos);
-  }
-
-  /** After a short round the cutoff trails by this much, so that slow senders are not shed. */
-  int getIdleAgeNanos() {
-    return getRefreshAgeNanos() * 2 / 3;
   }
 }

@@ -14,7 +14,6 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles the serving path before a process serves, by running it on scratch lanes and a scratch
@@ -25,9 +24,6 @@ public final class RoundWarmUp {
 
   /** Wide enough that interpreted code completes its rounds. */
   private static final int BOUND_NANOS = 20_000_000;
-
-  /** The flow's load varies around these counts, so both the engine and the pipeline run rounds. */
-  private static final PipelineSettings PIPELINE_SETTINGS = new PipelineSettings(37, 18);
 
   private static final int ROUNDS_PER_PASS = 4000;
   private static final int MIN_PASS_COUNT = 6;
@@ -48,10 +44,9 @@ public final class RoundWarmUp {
    * Runs rounds until the compiler is idle, which takes about a second.
    *
    * @param consumer receives the steps and events, to warm up the code that follows the queue
-   * @param hasPipeline whether the sequencer has a {@link RoundPipeline}
    */
-  public static void run(BiConsumer<StepBatch, EventBatch> consumer, boolean hasPipeline) {
-    new RoundWarmUp().runRounds(consumer, hasPipeline);
+  public static void run(BiConsumer<StepBatch, EventBatch> consumer) {
+    new RoundWarmUp().runRounds(consumer);
   }
 
   /** Runs a guard on a scratch control block until the compiler is idle. */
@@ -92,7 +87,7 @@ public final class RoundWarmUp {
     }
   }
 
-  private void runRounds(BiConsumer<StepBatch, EventBatch> consumer, boolean hasPipeline) {
+  private void runRounds(BiConsumer<StepBatch, EventBatch> consumer) {
     try (var book = new OrderBook(VENUE);
         var lanes =
             new ScratchLanes(
@@ -113,8 +108,7 @@ public final class RoundWarmUp {
       var steps = new StepBatch(OrderBook.MAX_STEPS_PER_ROUND);
       var events = new EventBatch(OrderBook.MAX_STEPS_PER_ROUND);
       var rival = new DecisionWriter(lanes.getControl(), clock, Counters.createInMemory(), null);
-      RoundPipeline pipeline =
-          hasPipeline ? engine.addPipeline(PIPELINE_SETTINGS, _ -> true) : null;
+
       engine.activate(1);
       repeatUntilCompiled(
           () -> {
@@ -127,9 +121,9 @@ public final class RoundWarmUp {
                     DecisionWord.replaceCutoff(rival.getWord(), rival.getNextCutoff(0, 0)));
               }
               do {
-                runDutyCycles(engine, pipeline);
+                engine.doWork();
               } while (book.isPending());
-              runDutyCycles(engine, pipeline);
+              engine.doWork();
               while (queue.drain(steps, events) > 0) {
                 consumer.accept(steps, events);
                 steps.setCount(0);
@@ -137,14 +131,6 @@ public final class RoundWarmUp {
               }
             }
           });
-    }
-  }
-
-  private static void runDutyCycles(RoundEngine engine, @Nullable RoundPipeline pipeline) {
-    engine.doWork();
-    if (pipeline != null) {
-      pipeline.getIngressAgent().doWork();
-      pipeline.getEgressAgent().doWork();
     }
   }
 

@@ -2,30 +2,25 @@ package dev.novara.sequencer.round;
 
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.agrona.concurrent.NanoClock;
 
 /** A sequencer's writes to the control block: it takes the lanes, commits, and releases them. */
 final class SeatWriter {
-  private static final VarHandle HINT_WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   private final ControlBlock control;
   private final int seat;
-  private final int laneCount;
+
   private final DecisionWriter decision;
   private final NanoClock clock;
   private int epoch;
   private long baseStep;
+  private long sweepNanos;
+  private int sheddingCause;
 
   SeatWriter(ControlBlock control, int seat, DecisionWriter decision, NanoClock clock) {
     this.control = control;
     this.seat = seat;
     this.decision = decision;
     this.clock = clock;
-    laneCount = control.getSettings().venue().laneCount();
   }
 
   int getEpoch() {
@@ -68,19 +63,19 @@ final class SeatWriter {
     }
   }
 
-  /**
-   * Commits the {@code stepCount} steps that end at {@code step}, and returns whether that won.
-   *
-   * @param cursorHints as {@link LaneSweeper#getCursorHints} returns them
-   */
-  boolean tryCommit(long proposedCutoffNanos, long step, int stepCount, byte[] cursorHints) {
+  /** Sets what the next commits tell the clients beside the decision. */
+  void setHints(long newSweepNanos, int newSheddingCause) {
+    sweepNanos = newSweepNanos;
+    sheddingCause = newSheddingCause;
+  }
+
+  /** Commits the {@code stepCount} steps that end at {@code step}, and returns whether that won. */
+  boolean tryCommit(long proposedCutoffNanos, long step, int stepCount) {
     long cutoffNanos = decision.getNextCutoff(proposedCutoffNanos, stepCount);
     if (!decision.tryCommit(DecisionWord.pack(cutoffNanos, step, seat))) {
       return false;
     }
-    for (int lane = 0; lane < laneCount; lane += Long.BYTES) {
-      control.writeCursorHints(lane, (long) HINT_WORDS.get(cursorHints, lane));
-    }
+    control.writeHints(sweepNanos, sheddingCause);
     decision.announce(step, epoch);
     if (step - baseStep > DecisionWord.STEP_RANGE / 2) {
       baseStep = step;

@@ -1,6 +1,7 @@
 package dev.novara.sequencer.round;
 
 import dev.novara.book.OrderBook;
+import dev.novara.book.StepRecords;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 
@@ -52,41 +53,40 @@ public final class StepQueue {
     return steps.getReadableCount() == 0 && events.getReadableCount() == 0;
   }
 
-  int getCapacity() {
-    return capacity;
+  /** Returns the most steps whose events fit when the queue is empty. */
+  int getMaxRoundSteps() {
+    return capacity / OrderBook.MAX_EVENTS_PER_CALL;
   }
 
-  /** Returns how many steps fit with all their events, but no more than either argument. */
-  int getStepAllowance(int maxCount, long grantedCount) {
-    int freeCount =
-        Math.min(
-            getFreeStepCount(maxCount),
-            getFreeEventCount(maxCount * OrderBook.MAX_EVENTS_PER_CALL)
-                / OrderBook.MAX_EVENTS_PER_CALL);
-    return Math.clamp(grantedCount, 0, freeCount);
+  /** Returns how many steps fit with all their events, but no more than {@code maxCount}. */
+  int getFreeStepCount(int maxCount) {
+    return Math.min(
+        steps.getFreeCount(maxCount),
+        events.getFreeCount(maxCount * OrderBook.MAX_EVENTS_PER_CALL)
+            / OrderBook.MAX_EVENTS_PER_CALL);
   }
 
-  int getFreeStepCount(int requiredCount) {
-    return steps.getFreeCount(requiredCount);
+  boolean hasRoomForResume() {
+    return events.getFreeCount(OrderBook.MAX_EVENTS_PER_CALL) == OrderBook.MAX_EVENTS_PER_CALL;
   }
 
-  int getFreeEventCount(int requiredCount) {
-    return events.getFreeCount(requiredCount);
-  }
-
-  void writeSteps(long[] words, int count) {
-    steps.write(words, count);
+  /** Appends the inputs of {@code count} consecutive {@link StepRecords}. */
+  void writeSteps(long firstRecord, int count) {
+    int index = steps.getWriteIndex();
+    int firstCount = Math.min(count, capacity - index);
+    StepRecords.copyToWords(firstRecord, firstCount, steps.getWords(), index);
+    if (firstCount < count) {
+      long record = firstRecord + (long) firstCount * StepRecords.RECORD_BYTES;
+      StepRecords.copyToWords(record, count - firstCount, steps.getWords(), 0);
+    }
+    steps.publish(count);
   }
 
   /** Moves all of {@code batch} to the queue. */
   void writeEvents(EventBatch batch) {
-    writeEvents(batch.getWords(), batch.getCount());
-    batch.setCount(0);
-  }
-
-  void writeEvents(long[] words, int count) {
-    if (count > 0) {
-      events.write(words, count);
+    if (batch.getCount() > 0) {
+      events.write(batch.getWords(), batch.getCount());
+      batch.setCount(0);
     }
   }
 }

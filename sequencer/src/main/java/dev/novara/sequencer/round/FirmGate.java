@@ -1,0 +1,148 @@
+package dev.novara.sequencer.round;
+
+import dev.novara.book.VenueControls;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.runtime.UncheckedArrays;
+import java.util.Arrays;
+
+/**
+ * Decides whether a request reaches the book: it must be well formed, of a firm of its lane, within
+ * the firm's request rate, and not in a penalty for the firm's long orders. Neither the rate nor a
+ * penalty stops a cancel.
+ *
+ * <p>A firm that passes gets <i>permits</i> for its next requests, so the common check is one
+ * decrement. Rates and penalties depend on time, so they are not in the book, and a new sequencer
+ * starts them afresh.
+ */
+final class FirmGate {
+  /** What {@link #checkRequest} returns for a request that is answered BUSY. */
+  static final int SHED = -1;
+
+  /** Long orders hold all other requests up, and may take one part in this many of the time. */
+  private static final int LONG_ORDER_TIME_DIVISOR = 50;
+
+  /** A firm's long orders may take this many response bounds before it has a penalty. */
+  private static final int FREE_LONG_ORDER_BOUNDS = 40;
+
+  /** An entry has the lane in its low bits, and above them the count of permits minus 1. */
+  private static final int ONE_PERMIT = 1 << 8;
+
+  private static final int NO_PERMITS = -1;
+  private static final int MAX_PERMITS = 1 << 22;
+
+  /** A firm takes the permits of this part of a second at once. */
+  private static final int GRANTS_PER_SECOND = 1000;
+
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  /** The valid values of a header's type and its two lowest flags, as a bit set. */
+  private static final long COMMON_OPERATIONS =
+      0x0001_0001_0001_0001L * ((2 << OrderType.MASS_CANCEL) - (1 << OrderType.LIMIT));
+
+  private static final long RARE_HEADER_BITS =
+      StepBatch.packHeader(0xFFFF & -Limits.MAX_FIRMS, 0, OrderFlags.REPLACE_OPTIONS)
+          | LaneLayout.SLACK_MASK;
+
+  private final VenueControls controls;
+  private final long freePenaltyNanos;
+  private final int[] entries = new int[Limits.MAX_FIRMS];
+
+  /** For each firm, the time by which its rate has earned the permits that it took. */
+  private final long[] earnedNanos = new long[Limits.MAX_FIRMS];
+
+  private final long[] penaltyEndNanos = new long[Limits.MAX_FIRMS];
+
+  /** When the last penalty ends. Each starts after the others, so firms gain nothing together. */
+  private long lastPenaltyEndNanos = Long.MIN_VALUE;
+
+  FirmGate(VenueControls controls, int boundNanos) {
+    this.controls = controls;
+    freePenaltyNanos = (long) FREE_LONG_ORDER_BOUNDS * LONG_ORDER_TIME_DIVISOR * boundNanos;
+    Arrays.fill(earnedNanos, Long.MIN_VALUE);
+    Arrays.fill(penaltyEndNanos, Long.MIN_VALUE);
+    revokePermits();
+  }
+
+  /** Returns the argument of {@link #tryUsePermit}. */
+  int[] getEntries() {
+    return entries;
+  }
+
+  /** Returns true if the request passes. Otherwise {@link #checkRequest} decides. */
+  static boolean tryUsePermit(int[] entries, long header, long clientOrderId, long lane) {
+    long firm = header & (Limits.MAX_FIRMS - 1);
+    int entry = UncheckedArrays.getInt(entries, firm);
+    if ((header & RARE_HEADER_BITS) != 0
+        || (COMMON_OPERATIONS >>> (header >>> 16) & 1) == 0
+        || clientOrderId <= 0
+        || (entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) != (int) lane) {
+      return false;
+    }
+    UncheckedArrays.putInt(entries, firm, entry - ONE_PERMIT);
+    return true;
+  }
+
+  /** Returns 0 if the request passes, {@link #SHED}, or the code of its rejection. */
+  int checkRequest(long header, long clientOrderId, int lane, long nowNanos) {
+    int type = StepBatch.unpackType(header);
+    int firm = StepBatch.unpackFirm(header);
+    int validFlags = OrderFlags.ALL | (type == OrderType.REPLACE ? OrderFlags.REPLACE_OPTIONS : 0);
+    if (type < OrderType.LIMIT || type > OrderType.MASS_CANCEL) {
+      return ResultCode.INVALID_TYPE;
+    }
+    if ((StepBatch.unpackFlags(header) & ~validFlags) != 0) {
+      return ResultCode.INVALID_FLAGS;
+    }
+    if (clientOrderId < 1) {
+      return ResultCode.INVALID_ID;
+    }
+    if (controls.getLane(firm) != lane) {
+      return ResultCode.INVALID_FIRM;
+    }
+    if (entries[firm] < 0) {
+      boolean hasPenalty = nowNanos < penaltyEndNanos[firm];
+      int permitCount = hasPenalty ? 0 : takePermits(firm, nowNanos);
+      if (permitCount == 0) {
+        return LaneLayout.isCancel(type) ? 0 : hasPenalty ? SHED : ResultCode.RATE_LIMIT;
+      }
+      entries[firm] = (permitCount - 1) * ONE_PERMIT + lane;
+    }
+    entries[firm] -= ONE_PERMIT;
+    return 0;
+  }
+
+  /** Charges {@code firm} for a long order that ended at {@code nowNanos}. */
+  void chargeLongOrder(int firm, long durationNanos, long nowNanos) {
+    long penaltyNanos = durationNanos * LONG_ORDER_TIME_DIVISOR;
+    long endNanos = Math.max(penaltyEndNanos[firm], nowNanos - freePenaltyNanos) + penaltyNanos;
+    if (endNanos > nowNanos) {
+      endNanos = Math.max(lastPenaltyEndNanos, nowNanos) + (endNanos - nowNanos);
+      lastPenaltyEndNanos = endNanos;
+      entries[firm] = NO_PERMITS;
+    }
+    penaltyEndNanos[firm] = endNanos;
+  }
+
+  /** Makes each firm's next request read the controls again. */
+  void revokePermits() {
+    Arrays.fill(entries, NO_PERMITS);
+  }
+
+  /** The rate is a token bucket that holds the requests of one second. */
+  private int takePermits(int firm, long nowNanos) {
+    long rate = controls.getMaxRequestRate(firm);
+    if (rate == Integer.MAX_VALUE) {
+      return MAX_PERMITS;
+    }
+    long startNanos = Math.max(earnedNanos[firm], nowNanos - NANOS_PER_SECOND);
+    long count =
+        Math.min((nowNanos - startNanos) * rate / NANOS_PER_SECOND, 1 + rate / GRANTS_PER_SECOND);
+    earnedNanos[firm] = startNanos + count * NANOS_PER_SECOND / rate;
+    return (int) count;
+  }
+}
