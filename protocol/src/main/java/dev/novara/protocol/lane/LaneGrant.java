@@ -1,0 +1,94 @@
+package dev.novara.protocol.lane;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.joining;
+
+import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.UnsupportedVersionException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The record that a lane belongs to a user of this host. It is the properties file {@code
+ * laneN.grant} in the key directory, which unlike the lane directory outlives a reboot.
+ *
+ * @param firms the user's own firms, which are the only ones that may exist on the lane
+ */
+public record LaneGrant(int lane, String userName, int userId, List<Integer> firms) {
+  private static final int VERSION = 1;
+
+  public LaneGrant {
+    firms = firms.stream().distinct().sorted().toList();
+  }
+
+  /** Returns null if the lane is not granted. */
+  public static @Nullable LaneGrant read(Path keyDirectory, int lane) {
+    Path path = getPath(keyDirectory, lane);
+    var properties = new Properties();
+    try (InputStream input = Files.newInputStream(path)) {
+      properties.load(input);
+      int version = Integer.parseInt(properties.getProperty("version", ""));
+      if (version != VERSION) {
+        throw new UnsupportedVersionException(path.toString(), version, VERSION);
+      }
+      return new LaneGrant(
+          lane,
+          properties.getProperty("user", ""),
+          Integer.parseUnsignedInt(properties.getProperty("user_id", "")),
+          Stream.of(properties.getProperty("firms", "").split(",")).map(Integer::valueOf).toList());
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot read " + path, exception);
+    } catch (IllegalArgumentException exception) {
+      throw new NovaraException(
+          path + " is damaged: version, user_id and firms must be integers", exception);
+    }
+  }
+
+  /** Creates or replaces the file, atomically and durably. */
+  void write(Path keyDirectory) throws IOException {
+    var properties = new Properties();
+    properties.setProperty("version", Integer.toString(VERSION));
+    properties.setProperty("user", userName);
+    properties.setProperty("user_id", Integer.toUnsignedString(userId));
+    properties.setProperty("firms", formatFirms());
+    Path temporary = Files.createTempFile(keyDirectory, ".", ".tmp");
+    try (OutputStream output = Files.newOutputStream(temporary, WRITE, SYNC)) {
+      properties.store(output, null);
+    }
+    Files.move(temporary, getPath(keyDirectory, lane), ATOMIC_MOVE);
+    syncDirectory(keyDirectory);
+  }
+
+  void delete(Path keyDirectory) throws IOException {
+    Files.delete(getPath(keyDirectory, lane));
+    syncDirectory(keyDirectory);
+  }
+
+  public String formatFirms() {
+    return firms.stream().map(String::valueOf).collect(joining(","));
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path getPath(Path keyDirectory, int lane) {
+    return keyDirectory.resolve("lane" + lane + ".grant");
+  }
+}

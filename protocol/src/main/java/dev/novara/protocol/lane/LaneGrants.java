@@ -1,0 +1,129 @@
+package dev.novara.protocol.lane;
+
+import static dev.novara.protocol.runtime.AccessControlLists.NONE;
+import static dev.novara.protocol.runtime.AccessControlLists.READ;
+import static dev.novara.protocol.runtime.AccessControlLists.READ_WRITE;
+import static dev.novara.protocol.runtime.AccessControlLists.SEARCH;
+
+import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.AccessControlLists;
+import dev.novara.protocol.runtime.PrivateDirectories;
+import dev.novara.protocol.runtime.ProcessLock;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+
+/** Gives the user of each {@link LaneGrant} of this host access to that lane's files and key. */
+public final class LaneGrants {
+  private final Path keyDirectory;
+  private final List<Path> laneDirectories;
+
+  /** {@code laneDirectories} are those of this host. They need not exist yet. */
+  public LaneGrants(Path keyDirectory, List<Path> laneDirectories) {
+    this.keyDirectory = keyDirectory;
+    this.laneDirectories = laneDirectories;
+  }
+
+  /**
+   * Applies the stored grants to a prepared lane directory. A grant that fails is logged and leaves
+   * its lane closed, so that it cannot stop the venue.
+   */
+  public static void restoreGrants(Path keyDirectory, Path laneDirectory, int laneCount) {
+    for (int lane = 0; lane < laneCount; lane++) {
+      try {
+        LaneGrant grant = LaneGrant.read(keyDirectory, lane);
+        if (grant != null) {
+          setLaneAccess(laneDirectory, grant, READ_WRITE, true);
+        }
+      } catch (IOException | NovaraException exception) {
+        System.getLogger(LaneGrants.class.getName())
+            .log(Level.ERROR, "cannot restore the grant of lane " + lane + ": " + exception.getMessage());
+      }
+    }
+  }
+
+  /** Stores and applies {@code grant}, which may replace one of the same user. */
+  public void addGrant(LaneGrant grant) {
+    LaneGrant previous = LaneGrant.read(keyDirectory, grant.lane());
+    if (previous != null && previous.userId() != grant.userId()) {
+      throw new NovaraException(
+          "lane %d is granted to %s; run 'novara lane revoke' first"
+              .formatted(grant.lane(), previous.userName()));
+    }
+    try {
+      PrivateDirectories.checkOwnership(keyDirectory);
+      // Stored first, so that no access exists that a revocation would not find.
+      grant.write(keyDirectory);
+      setAccess(grant, true, true);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot grant lane " + grant.lane(), exception);
+    }
+  }
+
+  /** Removes {@code grant}. Files that its user's processes have open stay open. */
+  public void removeGrant(LaneGrant grant) {
+    boolean hasOtherLane =
+        IntStream.range(0, Limits.MAX_LANES)
+            .filter(lane -> lane != grant.lane())
+            .mapToObj(lane -> LaneGrant.read(keyDirectory, lane))
+            .filter(Objects::nonNull)
+            .anyMatch(other -> other.userId() == grant.userId());
+    try {
+      setAccess(grant, false, hasOtherLane);
+      grant.delete(keyDirectory);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot revoke lane " + grant.lane(), exception);
+    }
+  }
+
+  private void setAccess(LaneGrant grant, boolean hasLane, boolean hasAnyLane) throws IOException {
+    Path keyFile = KeyDirectory.open(keyDirectory).getKeyPath(Principal.ofLane(grant.lane()));
+    if (Files.exists(keyFile)) {
+      AccessControlLists.setUserPermissions(keyFile, grant.userId(), hasLane ? READ : NONE);
+    }
+    setDirectoryAccess(keyDirectory, grant, hasAnyLane);
+    for (Path directory : laneDirectories) {
+      if (Files.exists(LaneDirectory.getControlPath(directory))) {
+        setLaneAccess(directory, grant, hasLane ? READ_WRITE : NONE, hasAnyLane);
+      }
+    }
+  }
+
+  private static void setLaneAccess(
+      Path directory, LaneGrant grant, int lanePermissions, boolean hasAnyLane) throws IOException {
+    // The user cannot create files in the directory, so the lock file must exist.
+    Path lockPath = LaneDirectory.getLanePath(directory, grant.lane(), "lock");
+    if (Files.notExists(lockPath)) {
+      CloseHelper.close(ProcessLock.tryAcquire(lockPath));
+    }
+    for (String extension : List.of("requests", "events", "lock")) {
+      Path path = LaneDirectory.getLanePath(directory, grant.lane(), extension);
+      AccessControlLists.setUserPermissions(path, grant.userId(), lanePermissions);
+    }
+    for (Path path :
+        List.of(EventFiles.getFinalityPath(directory), LaneDirectory.getControlPath(directory))) {
+      AccessControlLists.setUserPermissions(path, grant.userId(), hasAnyLane ? READ : NONE);
+    }
+    setDirectoryAccess(directory, grant, hasAnyLane);
+  }
+
+  /** Includes the parent, which is private too if the same process created it. */
+  private static void setDirectoryAccess(Path directory, LaneGrant grant, boolean isSearchable)
+      throws IOException {
+    for (Path path : List.of(directory, directory.resolve(".."))) {
+      if (!Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+        AccessControlLists.setUserPermissions(path, grant.userId(), isSearchable ? SEARCH : NONE);
+      }
+    }
+  }
+}
