@@ -1,0 +1,131 @@
+package dev.novara.cli;
+
+import dev.novara.cli.config.Members;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
+import dev.novara.protocol.lane.LaneGrant;
+import dev.novara.protocol.lane.LaneGrants;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.AccessControlLists;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "lane", description = "Gives a lane to a user of this sequencer host, or takes it back.")
+final class LaneCommand {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The options of each subcommand. */
+  static final class LaneOptions {
+    @Mixin private ControlOptions control = new ControlOptions();
+
+    @Option(names = "--lane", required = true, paramLabel = "INDEX", description = "The lane.")
+    private int lane;
+
+    ClusterConfig readConfig() {
+      ClusterConfig config = control.readConfig();
+      Ranges.checkRange("--lane", lane, 0, config.venue().laneCount() - 1);
+      return config;
+    }
+  }
+
+  @Command(
+      name = "grant",
+      description = {
+        "Lets a user attach to the lane and read its key, now and after every reboot.",
+        "That user can act as every firm of the lane, so all of them must be its own."
+      })
+  void grantLane(
+      @Mixin LaneOptions options,
+      @Option(names = "--user", required = true, paramLabel = "NAME", description = "The user.") String userName,
+      @Option(names = "--firms", required = true, split = ",", paramLabel = "N", description = "The user's own firms on this lane, including any that you will add.") List<Integer> firms) {
+    ClusterConfig config = options.readConfig();
+    int userId =
+        AccessControlLists.findUserId(userName)
+            .orElseThrow(() -> new NovaraException("--user " + userName + " is no user of this host"));
+    if (getLocalLaneDirectories(config).isEmpty()) {
+      throw new NovaraException("no sequencer of the cluster file runs on this host");
+    }
+    var grant = new LaneGrant(options.lane, userName, userId, firms);
+    checkFirms(config, grant);
+    openGrants(config).addGrant(grant);
+    System.out.printf(
+        "Lane %d is granted to %s for firms %s.%n", grant.lane(), userName, grant.formatFirms());
+  }
+
+  @Command(
+      name = "revoke",
+      description = {
+        "Ends the grant, and replaces the lane's key.",
+        "A process of the user that is attached stays attached: end it."
+      })
+  void revokeLane(@Mixin LaneOptions options) {
+    ClusterConfig config = options.readConfig();
+    LaneGrant grant = LaneGrant.read(config.keyDirectory(), options.lane);
+    if (grant == null) {
+      throw new NovaraException("lane " + options.lane + " is not granted on this host");
+    }
+    openGrants(config).removeGrant(grant);
+    System.out.printf(
+        "%s can no longer open lane %d. End that user's processes, which keep what they have open.%n",
+        grant.userName(), grant.lane());
+    try {
+      KeyCommand.replaceKey(options.control, Principal.ofLane(grant.lane()));
+    } catch (NovaraException exception) {
+      throw new NovaraException(
+          "run 'novara key replace --lane %d', because the lane's key was not replaced: %s"
+              .formatted(grant.lane(), exception.getMessage()),
+          exception);
+    }
+  }
+
+  /** Refuses a firm whose lane is granted to a user that does not own it. */
+  static void checkNewFirm(ClusterConfig config, int firm) {
+    LaneGrant grant = LaneGrant.read(config.keyDirectory(), config.venue().getLane(firm));
+    if (grant != null && !grant.firms().contains(firm)) {
+      throw new NovaraException(
+          "firm %d would be on lane %d, whose user %s could act as it; choose another number, or list it in 'novara lane grant --firms'"
+              .formatted(firm, grant.lane(), grant.userName()));
+    }
+  }
+
+  static LaneGrants openGrants(ClusterConfig config) {
+    return new LaneGrants(config.keyDirectory(), getLocalLaneDirectories(config));
+  }
+
+  private static List<Path> getLocalLaneDirectories(ClusterConfig config) {
+    return config.sequencers().stream()
+        .filter(sequencer -> Members.isLocalHost(sequencer.host()))
+        .map(ClusterConfig.Sequencer::laneDirectory)
+        .distinct()
+        .toList();
+  }
+
+  private static void checkFirms(ClusterConfig config, LaneGrant grant) {
+    for (int firm : grant.firms()) {
+      Ranges.checkRange("--firms", firm, 0, Limits.MAX_FIRMS - 1);
+      if (config.venue().getLane(firm) != grant.lane()) {
+        throw new NovaraException(
+            "firm %d uses lane %d, not lane %d".formatted(firm, config.venue().getLane(firm), grant.lane()));
+      }
+    }
+    try (FeedQueries queries = FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT).openQueries()) {
+      List<Integer> otherFirms =
+          queries.getFirms(queries.getFinalStep()).stream()
+              .filter(firm -> config.venue().getLane(firm) == grant.lane())
+              .filter(firm -> !grant.firms().contains(firm))
+              .toList();
+      if (!otherFirms.isEmpty()) {
+        throw new NovaraException(
+            "lane %d also carries the firms %s, as which %s could act; --firms must name every firm of the lane"
+                .formatted(grant.lane(), otherFirms, grant.userName()));
+      }
+    }
+  }
+}

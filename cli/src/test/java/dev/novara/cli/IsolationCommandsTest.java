@@ -1,0 +1,142 @@
+package dev.novara.cli;
+
+import static dev.novara.cli.CommandResult.runNovara;
+import static dev.novara.protocol.runtime.AccessControlLists.READ;
+import static dev.novara.protocol.runtime.AccessControlLists.READ_WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.cli.config.Member;
+import dev.novara.cli.config.Members;
+import dev.novara.cli.config.Role;
+import dev.novara.cli.launch.CpuLayout;
+import dev.novara.cli.launch.LocalCluster;
+import dev.novara.cli.launch.LocalClusterOptions;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.AccessControlLists;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Lane 0 has the firms 0 and 2, and lane 1 the firms 1 and 3. */
+class IsolationCommandsTest {
+  private static final int USER_ID = AccessControlLists.findUserId("nobody").orElseThrow();
+
+  private static LocalCluster cluster;
+  private static ClusterConfig config;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        LocalCluster.start(
+            new LocalClusterOptions(new VenueSettings(2, 4, 1_000), CpuLayout.createSleeping()));
+    config = cluster.getConfig();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void addedFirmGetsAKeyThatCanBeReplacedAndRevoked() {
+    Principal firm = Principal.ofFirm(6);
+    runCommand("firm", "add", "--firm=6").assertSuccess();
+    FeedAccess firstKey = loadKey(firm);
+    queryOrders(firstKey, 6);
+
+    assertThat(runCommand("key", "replace", "--firm=6").assertSuccess()).contains("firm6.key");
+    FeedAccess secondKey = loadKey(firm);
+    queryOrders(secondKey, 6);
+    assertKeyIsRevoked(firstKey, 6);
+
+    runCommand("key", "revoke", "--firm=6").assertSuccess();
+    assertKeyIsRevoked(secondKey, 6);
+    queryOrders(loadKey(Principal.ofFirm(2)), 2);
+  }
+
+  @Test
+  void laneIsGrantedOnlyWholeSurvivesARebootAndIsRevoked() throws IOException {
+    Path laneDirectory = config.sequencers().getFirst().laneDirectory();
+    runCommand("firm", "add", "--firm=5").assertSuccess();
+    runCommand("lane", "grant", "--lane=1", "--user=nobody", "--firms=1,3")
+        .assertUserError("also carries the firms [5]");
+    assertThat(getPermissions(laneDirectory)).isEmpty();
+
+    runCommand("lane", "grant", "--lane=1", "--user=nobody", "--firms=1,3,5").assertSuccess();
+    Map<String, Integer> expectedPermissions =
+        Map.of(
+            "control", READ,
+            "finality", READ,
+            "lane-1.requests", READ_WRITE,
+            "lane-1.events", READ_WRITE,
+            "lane-1.lock", READ_WRITE);
+    assertThat(getPermissions(laneDirectory)).isEqualTo(expectedPermissions);
+    assertThat(getPermissions(config.keyDirectory())).isEqualTo(Map.of("lane1.key", READ));
+    runCommand("firm", "add", "--firm=7").assertUserError("lane 1", "nobody could act as it");
+
+    rebootSequencerHost(laneDirectory);
+    assertThat(getPermissions(laneDirectory)).isEqualTo(expectedPermissions);
+    assertThat(AccessControlLists.getUserPermissions(laneDirectory, USER_ID))
+        .isEqualTo(AccessControlLists.SEARCH);
+
+    FeedAccess grantedKey = loadKey(Principal.ofLane(1));
+    runCommand("lane", "revoke", "--lane=1").assertSuccess();
+    assertThat(getPermissions(laneDirectory)).isEmpty();
+    assertThat(getPermissions(config.keyDirectory())).isEmpty();
+    assertKeyIsRevoked(grantedKey, 1);
+    queryOrders(loadKey(Principal.ofLane(1)), 1);
+  }
+
+  private static void rebootSequencerHost(Path laneDirectory) {
+    List<Member> members =
+        Members.listAll(config).stream().filter(member -> member.role() != Role.REPLICA).toList();
+    members.forEach(cluster::kill);
+    IoUtil.delete(laneDirectory.toFile(), false);
+    members.forEach(cluster::restart);
+  }
+
+  /** Returns the user's permissions by file name, for the files to which it has any. */
+  private static Map<String, Integer> getPermissions(Path directory) throws IOException {
+    Map<String, Integer> permissions = new HashMap<>();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        permissions.put(
+            file.getFileName().toString(), AccessControlLists.getUserPermissions(file, USER_ID));
+      }
+    }
+    permissions.values().removeIf(value -> value == AccessControlLists.NONE);
+    return permissions;
+  }
+
+  private static void assertKeyIsRevoked(FeedAccess access, int firm) {
+    assertThatThrownBy(() -> queryOrders(access, firm)).hasMessageContaining("key was revoked");
+  }
+
+  private static void queryOrders(FeedAccess access, int firm) {
+    try (FeedQueries queries = access.openQueries()) {
+      assertThat(queries.getOpenOrders(firm, 0, queries.getFinalStep()).orders()).isEmpty();
+    }
+  }
+
+  private static FeedAccess loadKey(Principal holder) {
+    return FeedAccess.load(config, holder, Duration.ofMinutes(1));
+  }
+
+  private static CommandResult runCommand(Object... arguments) {
+    return runNovara(
+        Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.getConfigFile())).toArray());
+  }
+}
