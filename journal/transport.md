@@ -31,8 +31,35 @@ linkage. A replication network now connects to itself once at construction, and 
 
 I expected GCM's time to be the obstacle. It is not: five streams of 160 MB/s would cost 12% of a core. But `Cipher.init` rebuilds
 its state for every nonce, and 50,000 frames a second would be 40 MB/s of garbage in the sequencer, where a collection is a
-stall. Lane clients have the same rule. HMAC would cost 63% of a core and still allocates. Frames therefore go in the clear, and
-the docs say so. A construction of our own on allocation-free primitives was rejected as unreviewed cryptography.
+stall. Lane clients have the same rule. HMAC would cost 63% of a core and still allocates. The first release therefore sent frames in the clear.
+That was wrong: a proxy without a key changed a block's price from 777 to 1 and corrected the CRC, and the block became final.
+
+| Option for five replicas | Outcome |
+|---|---|
+| TLS 1.3 or AES-GCM from the JDK | No. At 40M steps/s they make 64 and 22 MB/s of garbage. |
+| Bouncy Castle's `HMac` over the frame and block headers only | Not built, although a prototype took only 2.6% of a core. The transport would parse messages before authenticating them, and blocks, which name every firm, would stay readable. |
+| One AES-CTR stream for each direction, and an HMAC for each frame, as in SSH | Chosen. The cipher is initialized once, so nothing allocates. |
+
+The HMAC is ten lines on the JDK's SHA-256, because `Mac` allocates its result and Bouncy Castle's digest has no intrinsics. A test
+compares each byte of the frames with the JDK's own `Cipher` and `Mac`. The HMAC covers the payload's digest rather than the payload, so
+the sequencer hashes a frame once when it sends the same bytes to several replicas. Three alternating runs, at a load of about 15:
+
+| Frame | Queueing for five, hashing each | The same, hashing once | Receiving one | Allocation |
+|---|---|---|---|---|
+| 64 B | 2.7-3.5 µs | 2.6-2.8 µs | 0.6-0.7 µs | 0 |
+| 64 KiB | 292-384 µs | 92-123 µs | 57-75 µs | 0 |
+
+At 70 MB/s, about 20M steps/s, that is 10-13% of the replication thread instead of 31-41%, and 6-8% of a replica's core. The replica's check
+of the block hashes is a second SHA-256 pass. It stays, because it also covers a peer's damaged disk and memory.
+
+An ephemeral key exchange would add forward secrecy, but puts about 0.5 ms of X25519 on the voting thread and in a client's poll. It was not built.
+
+## Host names and file descriptors
+
+Addresses were resolved once, at start-up. A lookup can block for seconds, so the polling thread cannot repeat it. Each connection attempt
+now uses the latest successful result, and starts a lookup on another thread at most once a second.
+
+A failed `accept` leaves the listener ready, so the thread spun when it had no file descriptor. It now ignores the listener for 100 ms.
 
 ## Copies and system calls
 

@@ -1,5 +1,6 @@
 package dev.novara.cli;
 
+import static org.awaitility.Awaitility.await;
 import static dev.novara.cli.CommandResult.runNovara;
 import static dev.novara.protocol.runtime.AccessControlLists.READ;
 import static dev.novara.protocol.runtime.AccessControlLists.READ_WRITE;
@@ -106,6 +107,7 @@ class IsolationCommandsTest {
     members.forEach(cluster::kill);
     IoUtil.delete(laneDirectory.toFile(), false);
     members.forEach(cluster::restart);
+ await().atMost(Duration.ofMinutes(2)).until(() -> cluster.findActiveSequencer().isPresent());
   }
 
   /** Returns the user's permissions by file name, for the files to which it has any. */
@@ -122,7 +124,8 @@ class IsolationCommandsTest {
   }
 
   private static void assertKeyIsRevoked(FeedAccess access, int firm) {
-    assertThatThrownBy(() -> queryOrders(access, firm)).hasMessageContaining("key was revoked");
+    // A replica that has not applied the revocation still accepts the key.
+    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThatThrownBy(() -> queryOrders(access, firm)).hasMessageContaining("key was revoked"));
   }
 
   private static void queryOrders(FeedAccess access, int firm) {
