@@ -1,10 +1,16 @@
 package dev.novara.cli;
 
+import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,10 +42,20 @@ final class FirmCommand {
     }
   }
 
-  @Command(name = "add", description = "Creates a firm. Its lane is its number modulo `lanes`.")
+  @Command(
+      name = "add",
+      description = "Creates a firm and its key. Its lane is its number modulo `lanes`.")
   void addFirm(@Mixin FirmOptions options) {
-    int lane = options.control.readConfig().venue().getLane(options.getFirm());
-    options.submitControl(ControlKind.ADD_FIRM, "exists on lane " + lane);
+    ClusterConfig config = options.control.readConfig();
+    int firm = options.getFirm();
+    LaneCommand.checkNewFirm(config, firm);
+    options.submitControl(ControlKind.ADD_FIRM, "exists on lane " + config.venue().getLane(firm));
+    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    Path keyFile = keys.getKeyPath(Principal.ofFirm(firm));
+    if (Files.notExists(keyFile)) {
+      keys.issueKeys(List.of(Principal.ofFirm(firm)), 0);
+    }
+    System.out.println("Its key is " + keyFile + ".");
   }
 
   @Command(name = "suspend", description = "Cancels the firm's orders, and rejects new ones.")

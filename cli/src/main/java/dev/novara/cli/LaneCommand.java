@@ -17,7 +17,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "lane", description = "Gives a lane to a user of this sequencer host, or takes it back.")
+@Command(
+    name = "lane",
+    description = "Gives a lane to a user of this sequencer host, or takes it back.")
 final class LaneCommand {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -43,12 +45,20 @@ final class LaneCommand {
       })
   void grantLane(
       @Mixin LaneOptions options,
-      @Option(names = "--user", required = true, paramLabel = "NAME", description = "The user.") String userName,
-      @Option(names = "--firms", required = true, split = ",", paramLabel = "N", description = "The user's own firms on this lane, including any that you will add.") List<Integer> firms) {
+      @Option(names = "--user", required = true, paramLabel = "NAME", description = "The user.")
+          String userName,
+      @Option(
+              names = "--firms",
+              required = true,
+              split = ",",
+              paramLabel = "N",
+              description = "The user's own firms on this lane, including any that you will add.")
+          List<Integer> firms) {
     ClusterConfig config = options.readConfig();
     int userId =
         AccessControlLists.findUserId(userName)
-            .orElseThrow(() -> new NovaraException("--user " + userName + " is no user of this host"));
+            .orElseThrow(
+                () -> new NovaraException("--user " + userName + " is no user of this host"));
     if (getLocalLaneDirectories(config).isEmpty()) {
       throw new NovaraException("no sequencer of the cluster file runs on this host");
     }
@@ -112,10 +122,12 @@ final class LaneCommand {
       Ranges.checkRange("--firms", firm, 0, Limits.MAX_FIRMS - 1);
       if (config.venue().getLane(firm) != grant.lane()) {
         throw new NovaraException(
-            "firm %d uses lane %d, not lane %d".formatted(firm, config.venue().getLane(firm), grant.lane()));
+            "firm %d uses lane %d, not lane %d"
+                .formatted(firm, config.venue().getLane(firm), grant.lane()));
       }
     }
-    try (FeedQueries queries = FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT).openQueries()) {
+    try (FeedQueries queries =
+        FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT).openQueries()) {
       List<Integer> otherFirms =
           queries.getFirms(queries.getFinalStep()).stream()
               .filter(firm -> config.venue().getLane(firm) == grant.lane())

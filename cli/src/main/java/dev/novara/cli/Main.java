@@ -43,6 +43,8 @@ public final class Main {
           HaltCommand.class,
           ResumeCommand.class,
           FirmCommand.class,
+          KeyCommand.class,
+          LaneCommand.class,
           SetLimitsCommand.class,
           StatusCommand.class,
           MetricsCommand.class,

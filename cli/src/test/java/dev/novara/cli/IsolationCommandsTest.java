@@ -1,11 +1,11 @@
 package dev.novara.cli;
 
-import static org.awaitility.Awaitility.await;
 import static dev.novara.cli.CommandResult.runNovara;
 import static dev.novara.protocol.runtime.AccessControlLists.READ;
 import static dev.novara.protocol.runtime.AccessControlLists.READ_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
@@ -107,7 +107,7 @@ class IsolationCommandsTest {
     members.forEach(cluster::kill);
     IoUtil.delete(laneDirectory.toFile(), false);
     members.forEach(cluster::restart);
- await().atMost(Duration.ofMinutes(2)).until(() -> cluster.findActiveSequencer().isPresent());
+    await().atMost(Duration.ofMinutes(2)).until(() -> cluster.findActiveSequencer().isPresent());
   }
 
   /** Returns the user's permissions by file name, for the files to which it has any. */
@@ -125,7 +125,12 @@ class IsolationCommandsTest {
 
   private static void assertKeyIsRevoked(FeedAccess access, int firm) {
     // A replica that has not applied the revocation still accepts the key.
-    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThatThrownBy(() -> queryOrders(access, firm)).hasMessageContaining("key was revoked"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> queryOrders(access, firm))
+                    .hasMessageContaining("key was revoked"));
   }
 
   private static void queryOrders(FeedAccess access, int firm) {
@@ -140,6 +145,7 @@ class IsolationCommandsTest {
 
   private static CommandResult runCommand(Object... arguments) {
     return runNovara(
-        Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.getConfigFile())).toArray());
+        Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.getConfigFile()))
+            .toArray());
   }
 }

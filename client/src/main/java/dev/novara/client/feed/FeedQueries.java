@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,7 +106,7 @@ public final class FeedQueries implements AutoCloseable {
 
   /**
    * Returns a firm's last applied id and its resting orders with ids above {@code afterOrderId},
-   * after {@code minStep} or a later step. A lane may ask only about its own firms.
+   * after {@code minStep} or a later step. A key permits only its own firms.
    */
   public OpenOrders getOpenOrders(int firm, long afterOrderId, long minStep) {
     Ranges.checkRange("firm", firm, 0, Limits.MAX_FIRMS - 1);
@@ -113,9 +114,16 @@ public final class FeedQueries implements AutoCloseable {
         new FeedRequest(FeedRequest.ORDERS, firm, 0, minStep, afterOrderId), OpenOrders::decode);
   }
 
+  /** Returns the firms that exist after {@code minStep} or a later step. Only for the operator. */
+  public List<Integer> getFirms(long minStep) {
+    return queryAny(
+        new FeedRequest(FeedRequest.FIRMS, 0, 0, minStep, 0),
+        bytes -> BitSet.valueOf(bytes).stream().boxed().toList());
+  }
+
   /**
    * Collects a quorum of votes for {@code step}, and verifies them with {@code keys}. It waits up
-   * to the timeout for the step to become final. A lane may ask only about its own firms' steps.
+   * to the timeout for the step to become final. A key permits only its own firms' steps.
    */
   public Certificate getCertificate(long step, KeyDirectory keys) {
     return collectCertificate(new FeedRequest(FeedRequest.VOTE, 0, 0, step, 0), keys);

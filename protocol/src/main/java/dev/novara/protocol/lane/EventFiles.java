@@ -239,7 +239,7 @@ public final class EventFiles implements AutoCloseable {
         + settings.seatCount() * EventRing.getSizeBytes(settings.ringCapacity());
   }
 
-  private static Path getFinalityPath(Path directory) {
+  static Path getFinalityPath(Path directory) {
     return directory.resolve("finality");
   }
 

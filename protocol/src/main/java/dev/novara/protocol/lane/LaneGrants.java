@@ -47,7 +47,9 @@ public final class LaneGrants {
         }
       } catch (IOException | NovaraException exception) {
         System.getLogger(LaneGrants.class.getName())
-            .log(Level.ERROR, "cannot restore the grant of lane " + lane + ": " + exception.getMessage());
+            .log(
+                Level.ERROR,
+                "cannot restore the grant of lane " + lane + ": " + exception.getMessage());
       }
     }
   }

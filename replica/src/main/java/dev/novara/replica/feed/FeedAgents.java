@@ -47,7 +47,7 @@ public final class FeedAgents implements AutoCloseable {
       Counters counters) {
     this.network = network;
     applier = new Applier(settings, venue, replicaIndex, directory, clock, counters);
-    queries = new QueryService(venue, directory, voter, applier, signer, clock);
+    queries = new QueryService(directory, voter, applier, signer, clock);
     for (int index = 0; index < settings.replaySlotCount(); index++) {
       replayers.add(new Replayer(settings.replayRingCapacity(), venue, directory, clock));
     }

@@ -4,9 +4,9 @@ import static dev.novara.replica.feed.RequestRefusedException.refuseUnless;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.VenueControls;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.StepBatch;
-import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
@@ -26,7 +26,9 @@ import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * applier's thread. Those that use the disk or a signature run in this agent's duty cycle.
  */
 final class QueryService implements Agent, AutoCloseable {
-  private final VenueSettings venue;
   private final ReplicaDirectory directory;
   private final VoterView voter;
   private final Applier applier;
@@ -47,13 +48,11 @@ final class QueryService implements Agent, AutoCloseable {
   private @Nullable LogReader reader;
 
   QueryService(
-      VenueSettings venue,
       ReplicaDirectory directory,
       VoterView voter,
       Applier applier,
       VoteSigner signer,
       NanoClock clock) {
-    this.venue = venue;
     this.directory = directory;
     this.voter = voter;
     this.applier = applier;
@@ -135,7 +134,7 @@ final class QueryService implements Agent, AutoCloseable {
         yield applier.getQueries().submitQuery(query);
       }
       case FeedRequest.ORDERS -> {
-        refuseUnless(option < venue.firmCount(), FeedError.INVALID_REQUEST);
+        refuseUnless(option < Limits.MAX_FIRMS, FeedError.INVALID_REQUEST);
         refuseUnless(access.ownsFirm(option), FeedError.FORBIDDEN);
         var query = new Query(finalStep, () -> encodeOpenOrders(option, request.argument()));
         yield applier.getQueries().submitQuery(query);
@@ -154,6 +153,10 @@ final class QueryService implements Agent, AutoCloseable {
       case FeedRequest.SNAPSHOT -> {
         refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
         yield diskQueries.submitQuery(new Query(0, this::requestSnapshot));
+      }
+      case FeedRequest.FIRMS -> {
+        refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
+        yield applier.getQueries().submitQuery(new Query(finalStep, this::encodeFirms));
       }
       default -> throw new RequestRefusedException(FeedError.INVALID_REQUEST);
     };
@@ -210,6 +213,7 @@ final class QueryService implements Agent, AutoCloseable {
 
   private byte[] encodeOpenOrders(int firm, long afterOrderId) {
     OrderBook book = applier.getBook();
+    refuseUnless(book.getControls().hasFirm(firm), FeedError.INVALID_REQUEST);
     List<OpenOrders.Order> orders =
         book.getOpenOrders(firm, afterOrderId, OpenOrders.MAX_ORDER_COUNT + 1).stream()
             .map(
@@ -224,6 +228,14 @@ final class QueryService implements Agent, AutoCloseable {
             count < orders.size(),
             orders.subList(0, count))
         .encode();
+  }
+
+  private byte[] encodeFirms() {
+    var firms = new BitSet();
+    IntStream.range(0, Limits.MAX_FIRMS)
+        .filter(applier.getBook().getControls()::hasFirm)
+        .forEach(firms::set);
+    return firms.toByteArray();
   }
 
   private byte[] encodeVote(long step, FirmAccess access) {

@@ -98,7 +98,8 @@ public final class AccessControlLists {
       mask |= (entry.tag & (USER | OWNING_GROUP | GROUP)) != 0 ? entry.permissions : 0;
     }
     entries.add(new Entry(MASK, mask, UNDEFINED_ID));
-    entries.sort(Comparator.comparing(Entry::tag).thenComparing(Entry::id, Integer::compareUnsigned));
+    entries.sort(
+        Comparator.comparing(Entry::tag).thenComparing(Entry::id, Integer::compareUnsigned));
     writeEntries(path, entries);
   }
 
@@ -108,7 +109,14 @@ public final class AccessControlLists {
       MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
       MemorySegment value = arena.allocate(MAX_ATTRIBUTE_BYTES);
       long length =
-          (long) call(GETXATTR, state, arena.allocateFrom(path.toString()), arena.allocateFrom(ATTRIBUTE), value, value.byteSize());
+          (long)
+              call(
+                  GETXATTR,
+                  state,
+                  arena.allocateFrom(path.toString()),
+                  arena.allocateFrom(ATTRIBUTE),
+                  value,
+                  value.byteSize());
       if (length >= 0) {
         ByteBuffer bytes = value.asSlice(0, length).asByteBuffer().order(LITTLE_ENDIAN);
         for (bytes.position(Integer.BYTES); bytes.hasRemaining(); ) {
@@ -135,7 +143,15 @@ public final class AccessControlLists {
         bytes.putShort((short) entry.tag).putShort((short) entry.permissions).putInt(entry.id);
       }
       int result =
-          (int) call(SETXATTR, state, arena.allocateFrom(path.toString()), arena.allocateFrom(ATTRIBUTE), value, value.byteSize(), 0);
+          (int)
+              call(
+                  SETXATTR,
+                  state,
+                  arena.allocateFrom(path.toString()),
+                  arena.allocateFrom(ATTRIBUTE),
+                  value,
+                  value.byteSize(),
+                  0);
       if (result != 0) {
         throw createException(path, state);
       }
@@ -150,7 +166,10 @@ public final class AccessControlLists {
   private static IOException createException(Path path, MemorySegment state) {
     var message = (MemorySegment) call(STRERROR, getErrno(state));
     return new IOException(
-        "access control list of " + path + ": " + message.reinterpret(Integer.MAX_VALUE).getString(0));
+        "access control list of "
+            + path
+            + ": "
+            + message.reinterpret(Integer.MAX_VALUE).getString(0));
   }
 
   private static Object call(MethodHandle function, Object... arguments) {

@@ -3,6 +3,7 @@ package dev.novara.sequencer.round;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.lane.LaneGrants;
 import dev.novara.protocol.lane.LaneSettings;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public final class ResponderFiles {
             config.boundNanos(),
             config.finalityBoundNanos());
     LaneDirectory.prepare(directory, settings);
+    LaneGrants.restoreGrants(config.keyDirectory(), directory, config.venue().laneCount());
     return LaneDirectory.openAsResponder(directory);
   }
 
