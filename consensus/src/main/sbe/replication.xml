@@ -27,11 +27,12 @@
       <validValue name="FINAL">1</validValue>
     </enum>
     <enum name="SequencerState" encodingType="uint8">
-      <validValue name="LAGGING">0</validValue>
-      <validValue name="WAITING">1</validValue>
-      <validValue name="READY">2</validValue>
-      <validValue name="ELECTING">3</validValue>
-      <validValue name="ACTIVE">4</validValue>
+      <validValue name="STARTING">0</validValue>
+      <validValue name="LAGGING">1</validValue>
+      <validValue name="WAITING">2</validValue>
+      <validValue name="READY">3</validValue>
+      <validValue name="ELECTING">4</validValue>
+      <validValue name="ACTIVE">5</validValue>
     </enum>
     <enum name="Stall" encodingType="uint8">
       <validValue name="NONE">0</validValue>

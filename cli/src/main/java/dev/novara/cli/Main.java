@@ -38,6 +38,7 @@ public final class Main {
           FormatCommand.class,
           ReplicaCommand.class,
           SequencerCommand.class,
+          TrainCommand.class,
           GuardCommand.class,
           HandoverCommand.class,
           HaltCommand.class,

@@ -1,6 +1,5 @@
 package dev.novara.consensus;
 
-import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.SequencerState;
 import dev.novara.protocol.Limits;
 
@@ -19,8 +18,9 @@ final class Candidacy {
   private final ElectionQuorum preVotes = new ElectionQuorum();
 
   private int highestEpoch;
+  private int lastOwnEpoch;
   private int replaceableEpoch;
-  private boolean hasSeenActiveSequencer;
+
   private boolean hasQuorum;
   private long quorumNanos;
   private long earliestNanos;
@@ -42,8 +42,6 @@ final class Candidacy {
 
   void onStatus(ReplicaSession session) {
     highestEpoch = Math.max(highestEpoch, session.getPromisedEpoch());
-    hasSeenActiveSequencer |=
-        session.getState() == ReplicaState.SYNCED && !session.isPreVoteGiven();
   }
 
   /** Counts a promise to {@code epoch} as a pre-vote, because its sequencer has stopped. */
@@ -75,7 +73,9 @@ final class Candidacy {
     if (!hasQuorum) {
       quorumNanos = nowNanos;
     }
-    hasQuorum = preVotes.isSufficient(acceptsDataLoss);
+    // A new cluster has no leader to replace, so its first one warms up before it stands.
+    boolean isEarly = highestEpoch == 0 && own.getState() == SequencerState.STARTING;
+    hasQuorum = preVotes.isSufficient(acceptsDataLoss) && !isEarly;
     return hasQuorum
         && !isPostponed(nowNanos)
         && nowNanos - quorumNanos >= computeDelayNanos(silentCount >= Limits.QUORUM_SIZE, nowNanos);
@@ -96,13 +96,13 @@ final class Candidacy {
     if (!preVotes.isConclusive()) {
       delayNanos += settings.getPresenceTimeoutNanos();
     }
-    if (!hasSeenActiveSequencer) {
+    if (highestEpoch == 0) {
       return delayNanos + sequencerIndex * settings.startDelayNanos();
     }
     if (replaceableEpoch > 0 && settings.getEpochOwner(replaceableEpoch) == sequencerIndex) {
       return 0;
     }
-    int ranksPerTimeout = own.getState() == SequencerState.LAGGING ? 1 : RANKS_PER_TIMEOUT;
+    int ranksPerTimeout = own.getState() == SequencerState.READY ? RANKS_PER_TIMEOUT : 1;
     for (int index = 0; index < reports.getCount(); index++) {
       SequencerReport other = reports.getReport(index);
       if (other.isPresent(nowNanos) && precedesOwn(other)) {
@@ -134,8 +134,8 @@ final class Candidacy {
   /** Returns the epoch of the next election. This process never uses it again. */
   int takeNextEpoch() {
     hasQuorum = false;
-    highestEpoch = settings.getNextEpoch(highestEpoch, sequencerIndex);
-    return highestEpoch;
+    lastOwnEpoch = settings.getNextEpoch(Math.max(highestEpoch, lastOwnEpoch), sequencerIndex);
+    return lastOwnEpoch;
   }
 
   void onEpochStartFinal() {

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
  * these.
  *
  * @param electionTimeoutNanos how long a replica receives no heartbeat before it gives its pre-vote
- * @param startDelayNanos how long, times its index, a sequencer waits before it stands for election
- *     if it has never seen an active sequencer
+ * @param startDelayNanos how long, times its index, a sequencer waits before it stands for the
+ *     first election of a cluster
  * @param sealNanos how long a step may wait for more steps to share its block
  * @param tailBytes the memory in which each sequencer and replica keeps the newest blocks
  */
@@ -82,6 +82,11 @@ public record ConsensusSettings(
    */
   public int getMaxStandbyLagSteps() {
     return getMaxUnfinalizedSteps() / 2;
+  }
+
+  /** Returns the steps that take about as long to replay as a snapshot takes to write and load. */
+  public long getSnapshotCostSteps() {
+    return Math.max(2L * getMaxUnfinalizedSteps(), venue.bookCapacity());
   }
 
   /**

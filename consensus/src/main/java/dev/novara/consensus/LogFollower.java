@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * log after an election. It rebuilds the log and the book if they hold revoked steps.
  */
 final class LogFollower implements LogFetcher.Listener {
-  /** Beyond this many full tails of lag, a snapshot is probably faster than the log. */
-  private static final long SNAPSHOT_LAG_FACTOR = 100;
+  /** The margin keeps a standby from loading snapshots in a row while the log grows fast. */
+  private static final long SNAPSHOT_LAG_FACTOR = 10;
 
   private final ConsensusSettings settings;
   private final ReplicaSession[] sessions;
@@ -157,7 +157,7 @@ final class LogFollower implements LogFetcher.Listener {
             tail.getLastBlockIndex() + 1,
             adopted == null && !isFetchingAhead ? FetchMode.FINAL : FetchMode.STORED,
             tail.getLastBlockIndex() == 0
-                || lagSteps > SNAPSHOT_LAG_FACTOR * settings.getMaxUnfinalizedSteps(),
+                || lagSteps > SNAPSHOT_LAG_FACTOR * settings.getSnapshotCostSteps(),
             nowNanos);
         return;
       }

@@ -56,6 +56,8 @@ public final class Proposer {
   private boolean acceptsDataLoss;
   private boolean isHandingOver;
   private boolean isRetired;
+  private boolean isWarmingUp;
+  private boolean hasCaughtUp;
   private long cycleNanos;
   private long roleNanos;
   private long heartbeatNanos;
@@ -94,6 +96,13 @@ public final class Proposer {
   /** Stops admitting, waits until every step is final, and leaves the election to a standby. */
   public void requestHandover() {
     isHandingOver = role != Role.STANDBY;
+  }
+
+  /**
+   * While it warms up, a sequencer stands only to replace another, and after those that are ready.
+   */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
   }
 
   /** Hands over, and never stands for election again. */
@@ -188,6 +197,9 @@ public final class Proposer {
     if (role != Role.STANDBY) {
       return isEpochStartFinal() ? SequencerState.ACTIVE : SequencerState.ELECTING;
     }
+    if (isWarmingUp) {
+      return SequencerState.STARTING;
+    }
     if (log.getFinalStep() - appliedStep > settings.getMaxUnfinalizedSteps()
         || !pipeline.isAdvancing(cycleNanos)) {
       return SequencerState.LAGGING;
@@ -214,6 +226,12 @@ public final class Proposer {
 
   private void runStandby() {
     follower.doWork(cycleNanos);
+    if (!hasCaughtUp
+        && isFinalPositionCurrent()
+        && log.getFinalStep() - ownReport.getAppliedStep() <= settings.getMaxStandbyLagSteps()) {
+      hasCaughtUp = true;
+      eventLog.log("can take over: the book is at step %d", ownReport.getAppliedStep());
+    }
     for (ReplicaSession session : sessions) {
       // After an election, only the new entries then remain to be sent.
       session.sendHistory(tail.getHistory(), writer);

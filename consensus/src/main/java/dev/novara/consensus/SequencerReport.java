@@ -22,7 +22,7 @@ public final class SequencerReport {
   private int clientCount;
   private int priority;
   private int syncedCount;
-  private SequencerState state = SequencerState.LAGGING;
+  private SequencerState state = SequencerState.STARTING;
   private Stall stall = Stall.NONE;
 
   SequencerReport(int sequencerIndex, long timeoutNanos) {
@@ -105,9 +105,13 @@ public final class SequencerReport {
     return isKnown && nowNanos - lastMessageNanos <= timeoutNanos;
   }
 
-  /** Returns whether the sequencer neither stands for an epoch nor has won one. */
-  public boolean isStandby() {
-    return state != SequencerState.ELECTING && state != SequencerState.ACTIVE;
+  /**
+   * Returns whether the sequencer has warmed up, and neither stands for an epoch nor has won one.
+   */
+  public boolean isStartedStandby() {
+    return state == SequencerState.LAGGING
+        || state == SequencerState.WAITING
+        || state == SequencerState.READY;
   }
 
   public int getSequencerIndex() {

@@ -23,6 +23,7 @@ final class FetchServer implements FetchHandler, AutoCloseable {
     final Connection connection;
     final DiskTransfer transfer;
     @Nullable Request waitingRequest;
+    boolean isSnapshotChecked;
     boolean isReadQueued;
     volatile boolean isReadComplete;
 
@@ -39,6 +40,7 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   private final LogRewriteLock rewriteLock;
   private final MessageWriter writer = new MessageWriter();
   private final List<Client> clients = new ArrayList<>();
+  private @Nullable SnapshotRefresher refresher;
 
   FetchServer(
       ReplicaDirectory directory,
@@ -53,6 +55,11 @@ final class FetchServer implements FetchHandler, AutoCloseable {
     this.rewriteLock = rewriteLock;
   }
 
+  /** Call it before the network thread runs. */
+  void setRefresher(SnapshotRefresher refresher) {
+    this.refresher = refresher;
+  }
+
   @Override
   public void onFetchRequest(
       Connection connection,
@@ -60,7 +67,9 @@ final class FetchServer implements FetchHandler, AutoCloseable {
       long firstBlockIndex,
       boolean isFinalOnly,
       boolean isSnapshotPreferred) {
-    getClient(connection).waitingRequest =
+    Client client = getClient(connection);
+    client.isSnapshotChecked = false;
+    client.waitingRequest =
         new BlockRequest(requestId, firstBlockIndex, isFinalOnly, isSnapshotPreferred);
   }
 
@@ -83,7 +92,7 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   }
 
   /** Sends the finished reads, and starts each waiting request that can be answered. */
-  void doWork(long finalBlockIndex) {
+  void doWork(long finalBlockIndex, long finalStep) {
     for (int index = 0; index < clients.size(); index++) {
       Client client = clients.get(index);
       if (client.isReadComplete) {
@@ -92,17 +101,28 @@ final class FetchServer implements FetchHandler, AutoCloseable {
         client.transfer.getResponse().sendTo(client.connection);
       }
       Request request = client.waitingRequest;
-      if (request != null && !client.isReadQueued && start(client, request, finalBlockIndex)) {
+      if (request != null
+          && !client.isReadQueued
+          && start(client, request, finalBlockIndex, finalStep)) {
         client.waitingRequest = null;
       }
     }
   }
 
-  private boolean start(Client client, Request request, long finalBlockIndex) {
+  private boolean start(Client client, Request request, long finalBlockIndex, long finalStep) {
     switch (request) {
       case BlockRequest blocks -> {
         if (blocks.isFinalOnly && blocks.firstBlockIndex > finalBlockIndex) {
           return false;
+        }
+        if (blocks.isSnapshotPreferred && refresher != null) {
+          if (!client.isSnapshotChecked) {
+            client.isSnapshotChecked = true;
+            refresher.refreshIfOld(finalBlockIndex, finalStep);
+          }
+          if (refresher.isAwaited(blocks.isFinalOnly)) {
+            return false;
+          }
         }
         serveBlocks(
             client, blocks, blocks.isFinalOnly ? finalBlockIndex : tail.getLastBlockIndex());
@@ -116,7 +136,11 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   }
 
   private void serveBlocks(Client client, BlockRequest request, long lastBlockIndex) {
-    if (request.firstBlockIndex >= tail.getBlocks().getFirstIndex()) {
+    boolean hasSnapshot =
+        request.isSnapshotPreferred
+            && refresher != null
+            && refresher.coversBlock(request.firstBlockIndex);
+    if (!hasSnapshot && request.firstBlockIndex >= tail.getBlocks().getFirstIndex()) {
       writer.beginFetchResponse(request.requestId);
       writer.addBlocks(tail.getBlocks(), request.firstBlockIndex, lastBlockIndex, batchBytes);
       writer.sendTo(client.connection);

@@ -8,6 +8,7 @@ import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.WakeUpSignal;
+import dev.novara.replica.feed.SnapshotSource;
 import dev.novara.replica.feed.VoterView;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.agrona.concurrent.SleepingIdleStrategy;
 
 /** The voting part of a replica: its agents, wired to a directory and a network. */
 public final class ReplicaNode implements AutoCloseable {
+  private final ConsensusSettings settings;
+  private final NanoClock clock;
   private final long idleNanos;
   private final WakeUpSignal flushSignal;
   private final WakeUpSignal readSignal;
@@ -42,6 +45,8 @@ public final class ReplicaNode implements AutoCloseable {
       ReplicaDirectory directory,
       Counters counters,
       EventLog eventLog) {
+    this.settings = settings;
+    this.clock = clock;
     idleNanos = settings.getHeartbeatIntervalNanos();
     flushSignal = new WakeUpSignal(idleNanos);
     readSignal = new WakeUpSignal(idleNanos);
@@ -68,6 +73,11 @@ public final class ReplicaNode implements AutoCloseable {
   /** Returns the voter, flush, read and maintenance agents, for a caller that runs them itself. */
   public List<Agent> getAgents() {
     return List.of(voterAgent, flushAgent, readAgent, maintenanceAgent);
+  }
+
+  /** Lets sequencers that start get a fresh snapshot. Call it before the agents run. */
+  public void setSnapshotSource(SnapshotSource source) {
+    fetchServer.setRefresher(new SnapshotRefresher(settings, clock, source));
   }
 
   public VoterView getVoterView() {

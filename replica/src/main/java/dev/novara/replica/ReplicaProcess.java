@@ -72,6 +72,7 @@ public final class ReplicaProcess implements AutoCloseable {
         resources.add(
             FeedAgents.create(
                 config, credentials, directory, node.getVoterView(), counters, networkDecorator));
+    node.setSnapshotSource(feed.getApplier());
     AgentThreads threads = resources.add(new AgentThreads());
     node.startThreads(threads);
     feed.startThreads(threads);

@@ -61,7 +61,7 @@ final class VoterAgent implements Agent, VoterView {
     }
     storage.submitBlocks();
     endpoint.doWork();
-    fetchServer.doWork(voter.getFinalBlockIndex());
+    fetchServer.doWork(voter.getFinalBlockIndex(), voter.getFinalStep());
     publishState();
     return workCount;
   }

@@ -8,6 +8,7 @@ import dev.novara.protocol.lane.FinalityRecord;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.ProcessMonitor;
 import dev.novara.sequencer.replication.FailureDetector;
+import dev.novara.sequencer.replication.ReplicationAgent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,17 +68,13 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
       FinalityRecord record = eventFiles.getFinalityRecord(config.getSeat(index));
       return counters
           .findProcess()
-          .flatMap(_ -> ProcessMonitor.open(counters.processId()))
+          .flatMap(_ -> ProcessMonitor.openThread(counters.processId(), ReplicationAgent.ROLE_NAME))
           .map(
               process ->
                   new Sibling(
                       process,
                       new SiblingWatch(
-                          record,
-                          process::hasExited,
-                          process::isStopped,
-                          settings.electionTimeoutNanos(),
-                          nowNanos)))
+                          record, process::getState, settings.electionTimeoutNanos(), nowNanos)))
           .orElse(null);
     } catch (NovaraException _) {
       // Without readable counters the replicas' detection applies, as for another host.

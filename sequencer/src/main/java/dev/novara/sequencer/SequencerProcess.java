@@ -4,6 +4,7 @@ import dev.novara.book.OrderBook;
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.EventLog;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.net.Credentials;
@@ -48,7 +49,7 @@ public final class SequencerProcess implements AutoCloseable {
   }
 
   /**
-   * Warms up sequencer {@code index}, and starts it as a standby.
+   * Starts sequencer {@code index} as a standby, and warms it up.
    *
    * @param acceptsDataLoss the operator's override: any three replicas may elect it once
    */
@@ -75,11 +76,7 @@ public final class SequencerProcess implements AutoCloseable {
     OrderBook book = resources.add(new OrderBook(config.venue()));
     Network network =
         resources.add(networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.REPLICATION)));
-    if (config.idleMode() == IdleMode.SPIN) {
-      long startNanos = System.nanoTime();
-      SequencerWarmUp.run();
-      eventLog.log("warmed up in %d ms", (System.nanoTime() - startNanos) / 1_000_000);
-    }
+
     var node =
         new SequencerNode(
             settings,
@@ -102,6 +99,8 @@ public final class SequencerProcess implements AutoCloseable {
     if (acceptsDataLoss) {
       node.getProposer().acceptDataLoss();
     }
+    node.getProposer().getOwnReport().setPriority(member.cpus().size());
+    node.getReplicationAgent().setWarmingUp(config.idleMode() == IdleMode.SPIN);
     AgentThreads threads = resources.add(new AgentThreads());
 
     threads.start(
@@ -109,7 +108,22 @@ public final class SequencerProcess implements AutoCloseable {
     startHelperThread(threads, node.getEncoderAgent(), member.getEncoderCpu());
     startHelperThread(threads, node.getReplicationAgent(), member.getReplicationCpu());
     resources.add(() -> waitForHandover(node.getReplicationAgent()));
+    if (config.idleMode() == IdleMode.SPIN) {
+      warmUp(node, eventLog);
+    }
     counters.markReady();
+  }
+
+  /** The sequencer already follows the log, and can take over if no other one can. */
+  private void warmUp(SequencerNode node, EventLog eventLog) {
+    long startNanos = System.nanoTime();
+    SequencerWarmUp.run();
+    if (!node.getRoundAgent().isActive()) {
+      // It empties the young generation. See journal/process-launch.md.
+      System.gc();
+    }
+    node.getReplicationAgent().setWarmingUp(false);
+    eventLog.log("warmed up in %d ms", (System.nanoTime() - startNanos) / 1_000_000);
   }
 
   private LaneDirectory lockSeat() {

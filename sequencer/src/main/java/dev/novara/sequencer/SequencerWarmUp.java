@@ -44,13 +44,13 @@ final class SequencerWarmUp {
   }
 
   static void run() {
-    ElectionWarmUp.run();
     try (Arena arena = Arena.ofConfined();
         var book = new OrderBook(VENUE)) {
       var eventSettings = new EventSettings(VENUE.laneCount(), 1, EVENT_RING_CAPACITY, 8);
       var warmUp = new SequencerWarmUp(book, EventFiles.allocate(arena, eventSettings));
       RoundWarmUp.run(warmUp::processRound);
     }
+    ElectionWarmUp.run();
   }
 
   private void processRound(StepBatch steps, EventBatch events) {

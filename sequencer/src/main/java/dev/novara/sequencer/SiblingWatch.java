@@ -1,13 +1,14 @@
 package dev.novara.sequencer;
 
 import dev.novara.protocol.lane.FinalityRecord;
+import dev.novara.protocol.runtime.ProcessMonitor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Decides whether a sequencer on the same lanes is down. Only time in which this process ran counts
- * against it, so a freeze of the whole host causes no election. Neither does a busy CPU that delays
- * one of its threads. See journal/failover.md.
+ * against it, so a freeze of the whole host causes no election. Neither does time in which its
+ * replication thread waits for a CPU or a disk. See journal/failover.md.
  */
 final class SiblingWatch {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -23,26 +24,23 @@ final class SiblingWatch {
   private static final int FROZEN_UNITS = 20;
 
   private final FinalityRecord record;
-  private final BooleanSupplier hasExited;
-  private final BooleanSupplier isStopped;
+  private final IntSupplier threadState;
   private final long unitNanos;
   private long checkNanos;
   private long nextCheckNanos;
   private long heartbeatNanos;
-  private long roundCycleCount;
+
   private long silentNanos;
   private boolean hasSeenExit;
   private boolean isPaused;
 
+  /**
+   * {@code threadState} is {@link ProcessMonitor#getState} of the thread that writes the heartbeat.
+   */
   SiblingWatch(
-      FinalityRecord record,
-      BooleanSupplier hasExited,
-      BooleanSupplier isStopped,
-      long electionTimeoutNanos,
-      long nowNanos) {
+      FinalityRecord record, IntSupplier threadState, long electionTimeoutNanos, long nowNanos) {
     this.record = record;
-    this.hasExited = hasExited;
-    this.isStopped = isStopped;
+    this.threadState = threadState;
     unitNanos = electionTimeoutNanos / UNITS_PER_TIMEOUT;
     checkNanos = nowNanos;
     nextCheckNanos = nowNanos;
@@ -58,22 +56,21 @@ final class SiblingWatch {
   private void check(long nowNanos) {
     long newHeartbeatNanos = record.getHeartbeatNanos();
     long overdueNanos = nowNanos - newHeartbeatNanos;
-    boolean isOverdue = overdueNanos >= 2 * CHECK_INTERVAL_NANOS;
-    long newCycleCount = isOverdue ? record.getRoundCycleCount() : roundCycleCount;
-    boolean isSilent = newHeartbeatNanos == heartbeatNanos && newCycleCount == roundCycleCount;
+    int state = overdueNanos < 2 * CHECK_INTERVAL_NANOS ? 'R' : threadState.getAsInt();
+    boolean isStopped = state == 'T' || state == 't';
+    // A thread of a frozen cgroup, or one that waits for a lock, sleeps.
+    boolean isSilent = newHeartbeatNanos == heartbeatNanos && (isStopped || state == 'S');
     silentNanos =
         isSilent
             ? silentNanos + Math.min(nowNanos - checkNanos, MAX_COUNTED_GAP_UNITS * unitNanos)
             : 0;
     heartbeatNanos = newHeartbeatNanos;
-    roundCycleCount = newCycleCount;
+
     checkNanos = nowNanos;
     nextCheckNanos =
         nowNanos
             + Math.max(CHECK_INTERVAL_NANOS, Math.min(overdueNanos / OVERDUE_DIVISOR, unitNanos));
-    hasSeenExit = isOverdue && hasExited.getAsBoolean();
-    isPaused =
-        silentNanos >= FROZEN_UNITS * unitNanos
-            || (silentNanos >= STOPPED_UNITS * unitNanos && isStopped.getAsBoolean());
+    hasSeenExit = state == ProcessMonitor.DEAD_STATE;
+    isPaused = silentNanos >= (isStopped ? STOPPED_UNITS : FROZEN_UNITS) * unitNanos;
   }
 }

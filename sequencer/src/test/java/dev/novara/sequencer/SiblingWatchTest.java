@@ -8,6 +8,8 @@ import dev.novara.protocol.lane.FinalityRecord;
 import java.lang.foreign.Arena;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SiblingWatchTest {
   private static final long MILLISECOND = 1_000_000;
@@ -15,23 +17,22 @@ final class SiblingWatchTest {
   @AutoClose private final Arena arena = Arena.ofShared();
   private final FinalityRecord record =
       EventFiles.allocate(arena, new EventSettings(1, 1, 8, 8)).getFinalityRecord(0);
-  private boolean hasExited;
-  private boolean isStopped;
+  private char state = 'R';
   private long nowNanos = 1L << 50;
   private final SiblingWatch watch =
-      new SiblingWatch(record, () -> hasExited, () -> isStopped, 50 * MILLISECOND, nowNanos);
+      new SiblingWatch(record, () -> state, 50 * MILLISECOND, nowNanos);
 
   @Test
   void anExitIsSeenWithinAMillisecond() {
     assertThat(runMillis(5, this::publishHeartbeat)).isFalse();
-    hasExited = true;
+    state = 'X';
     assertThat(runMillis(1, () -> {})).isTrue();
   }
 
   @Test
   void aStoppedProcessIsDownUntilItResumes() {
     runMillis(5, this::publishHeartbeat);
-    isStopped = true;
+    state = 'T';
     assertThat(runMillis(9, () -> {})).isFalse();
     assertThat(runMillis(3, () -> {})).isTrue();
     assertThat(runMillis(2, this::publishHeartbeat)).isFalse();
@@ -40,19 +41,23 @@ final class SiblingWatchTest {
   @Test
   void aFrozenProcessIsDownAfterTwentyMilliseconds() {
     runMillis(5, this::publishHeartbeat);
+    state = 'S';
     assertThat(runMillis(19, () -> {})).isFalse();
     assertThat(runMillis(3, () -> {})).isTrue();
   }
 
-  @Test
-  void oneDelayedThreadIsNoFailure() {
+  @ParameterizedTest
+  @ValueSource(chars = {'R', 'D'})
+  void aThreadThatWaitsForACpuOrADiskIsNoFailure(char waitingState) {
     runMillis(5, this::publishHeartbeat);
-    assertThat(runMillis(100, () -> record.publishRoundCycleCount(nowNanos))).isFalse();
+    state = waitingState;
+    assertThat(runMillis(100, () -> {})).isFalse();
   }
 
   @Test
   void aFreezeOfTheWholeHostIsNoFailure() {
     runMillis(5, this::publishHeartbeat);
+    state = 'S';
     runMillis(1, () -> {});
     nowNanos += 63L * 3_600_000 * MILLISECOND;
     assertThat(runMillis(10, () -> {})).isFalse();

@@ -124,6 +124,9 @@ final class ReplicaService extends Service {
             feedNetwork,
             process,
             counters);
+    if (environment.profile().snapshotIntervalSteps() != Integer.MAX_VALUE) {
+      node.setSnapshotSource(feed.getApplier());
+    }
     instance = new Instance(directory, node, feed, directory.getLog().newReader());
     process.addExitAction(this::closeInstance);
     node.getAgents().forEach(agent -> startAgent(process, agent));

@@ -116,6 +116,45 @@ final class PlacementScenarioTest {
     }
   }
 
+  @Test
+  void aRestartedSequencerLoadsAFreshSnapshot() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 1_000_000)) {
+      SequencerService standby = scenario.getStandby();
+      standby.disable();
+      scenario.runMillis(200);
+      long finalBlockIndex = scenario.cluster.finalLog.getLastBlockIndex();
+
+      standby.enable();
+      scenario.cluster.waitUntil(
+          "the standby has a log", () -> standby.isReady() && standby.getLastStep() > 0);
+
+      assertThat(standby.getProposer().getLog().getTail().getBlocks().getFirstIndex())
+          .isGreaterThan(finalBlockIndex);
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void aRestartedSequencerDoesNotWaitForDeadOnes() {
+    try (Scenario scenario = createScenario(List.of(0, 0, 0))) {
+      scenario.cluster.sequencers.forEach(Service::disable);
+      scenario.runMillis(20);
+      SequencerService last = scenario.cluster.sequencers.getLast();
+
+      last.enable();
+
+      assertThat(
+              scenario
+                  .cluster
+                  .environment
+                  .scheduler()
+                  .runUntil(last::holdsEpoch, Profile.ELECTION_TIMEOUT_NANOS))
+          .isTrue();
+      scenario.cluster.sequencers.subList(0, 2).forEach(Service::enable);
+      scenario.checkPromises();
+    }
+  }
+
   private static Scenario createScenario(List<Integer> sequencerHosts) {
     var scenario = new Scenario(1, sequencerHosts);
     scenario.cluster.sequencers.forEach(SequencerService::enableClientAwareness);

@@ -29,7 +29,7 @@ record CpuPlan(
   private static final int SMALL_HOST_THREAD_COUNT = 2;
   private static final int MAX_SLEEPING_THREAD_COUNT = 4;
   private static final int MIN_SPARE_CPUS_FOR_WITNESSES = 4;
-  private static final int MIN_SPARE_CPUS_FOR_MORE_WITNESSES = 16;
+  private static final int MIN_SPARE_CPUS_FOR_MORE_WITNESSES = 15;
 
   /** CPUs leave a freeze up to 45 us apart, so two witnesses often miss the end of one. */
   private static final int MAX_WITNESS_COUNT = 4;

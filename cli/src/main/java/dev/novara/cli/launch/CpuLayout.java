@@ -33,6 +33,10 @@ public record CpuLayout(
   private static final int SLEEP_BOUND_NANOS = 20_000_000;
   private static final int SLEEP_FINALITY_BOUND_NANOS = 250_000_000;
   private static final long SLEEP_ELECTION_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** A third sequencer takes one CPU, if at least this many are free. */
+  private static final int MIN_SPARE_CPUS_FOR_RESERVE = 8;
+
   private static final int MAX_REPLICA_CPUS = 20;
   private static final int CPUS_PER_REPLICA_CPU = 4;
 
@@ -41,7 +45,7 @@ public record CpuLayout(
     return chooseForLocalCluster(CpuAffinity.getAllowedCpus());
   }
 
-  /** Returns a layout of five replicas, two sequencers and two guards. */
+  /** Returns a layout of five replicas, two or three sequencers and two guards. */
   public static CpuLayout chooseForLocalCluster(List<Integer> allowedCpus) {
     if (allowedCpus.size() < MIN_LOCAL_CLUSTER_CPUS) {
       return createSleeping();
@@ -126,6 +130,10 @@ public record CpuLayout(
     List<Integer> guardCpus = new ArrayList<>();
     for (int index = 0; index < guardCount; index++) {
       guardCpus.add(freeCpus.next());
+    }
+    if (allowedCpus.size() - freeCpus.nextIndex() >= MIN_SPARE_CPUS_FOR_RESERVE) {
+      // It leads only while the other two restart, so only its round thread is pinned.
+      sequencerCpus.add(List.of(freeCpus.next()));
     }
     return new CpuLayout(
         IdleMode.SPIN,

@@ -38,7 +38,10 @@ public enum JvmRole {
         System.getProperty("novara.server.class.path", System.getProperty("java.class.path"));
     List<String> arguments = new ArrayList<>(List.of(EnumNames.toLowerCase(this)));
     arguments.addAll(options);
-    return createCommand(List.of(), classPath, arguments);
+    String cache = System.getProperty("novara.sequencer.cache", "");
+    boolean hasCache = this == SEQUENCER && !cache.isEmpty();
+    return createCommand(
+        hasCache ? List.of("-XX:AOTCache=" + cache) : List.of(), classPath, arguments);
   }
 
   private List<String> createCommand(

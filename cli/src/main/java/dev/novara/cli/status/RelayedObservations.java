@@ -30,7 +30,11 @@ final class RelayedObservations {
         state = ProcessState.UNREACHABLE;
       } else {
         state =
-            report.state() == SequencerState.LAGGING ? ProcessState.LAGGING : ProcessState.RUNNING;
+            switch (report.state()) {
+              case STARTING -> ProcessState.STARTING;
+              case LAGGING -> ProcessState.LAGGING;
+              default -> ProcessState.RUNNING;
+            };
         addCounters(report, counters);
       }
     }

@@ -21,11 +21,13 @@ class CpuLayoutTest {
   }
 
   @Test
-  void leavesHalfOf32CpusToLaneClients() {
+  void leaves15Of32CpusToLaneClients() {
     CpuLayout layout = CpuLayout.chooseForLocalCluster(CpuList.parse("0-31"));
 
     assertThat(CpuList.format(layout.replicaCpus())).isEqualTo("0-7");
-    assertThat(CpuList.format(layout.spareCpus())).isEqualTo("16-31");
+    assertThat(CpuList.format(layout.spareCpus())).isEqualTo("17-31");
+    assertThat(layout.sequencerCpus())
+        .containsExactly(List.of(13, 12, 11), List.of(10, 9, 8), List.of(16));
   }
 
   @Test

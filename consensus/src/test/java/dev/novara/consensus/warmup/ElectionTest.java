@@ -32,6 +32,35 @@ class ElectionTest {
   }
 
   @Test
+  void aSequencerThatWarmsUpStandsOnlyAsTheLastResort() {
+    cluster = ScriptedCluster.createFormatted();
+    Proposer cold = cluster.startSequencer(0);
+    cold.setWarmingUp(true);
+    cluster.runUntil(cluster.startSequencer(1)::isServing);
+    assertThat(cold.getElectionCount()).isZero();
+
+    cluster.killSequencer(1);
+    cluster.runTimeouts(3);
+
+    assertThat(cold.isServing()).isTrue();
+  }
+
+  @Test
+  void theLeadMovesToAHigherPriorityOnceItHasWarmedUp() {
+    Proposer preferred = cluster.startSequencer(1);
+    preferred.getOwnReport().setPriority(3);
+    preferred.setWarmingUp(true);
+    cluster.runTimeouts(30);
+    assertThat(preferred.getElectionCount()).isZero();
+
+    preferred.setWarmingUp(false);
+    cluster.runTimeouts(100);
+
+    assertThat(preferred.isServing()).isTrue();
+    assertThat(preferred.getEpoch()).isEqualTo(2);
+  }
+
+  @Test
   void aHandoverRevokesNothingAndRebuildsNothing() {
     Proposer standby = cluster.startSequencer(1);
     cluster.runTimeouts(1);
@@ -123,6 +152,19 @@ class ElectionTest {
 
     assertThat(candidate.isServing()).isTrue();
     assertThat(candidate.getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void aStandbyWhoseCandidacyWasRefusedStillWatchesTheActiveEpoch() {
+    Proposer standby = cluster.startSequencer(1);
+    cluster.holdRequests(0, 0, 1, 2, 3, 4);
+    cluster.runUntil(() -> standby.getRole() == Role.CANDIDATE);
+    cluster.healLinks();
+    cluster.runTimeouts(2);
+
+    assertThat(cluster.getProposer(0).isServing()).isTrue();
+    assertThat(standby.getEpoch()).isEqualTo(2);
+    assertThat(standby.getHighestEpoch()).isEqualTo(1);
   }
 
   @Test

@@ -16,7 +16,6 @@ import dev.novara.protocol.EpochHistory;
  * offset 128  heartbeat: the writer's clock in ns, or 0 before its first start
  * offset 136  the last heartbeat at which the record held the running venue's position, or 0
  * offset 192  the last step that the seat applied as a standby
- * offset 200  a count that grows while the round thread runs
  * offset 256  per epoch: its {@link #packEpoch} word, its first step
  * </pre>
  *
@@ -29,7 +28,7 @@ public final class FinalityRecord {
   private static final int HEARTBEAT_OFFSET = 128;
   private static final int CURRENT_OFFSET = 136;
   private static final int APPLIED_STEP_OFFSET = 192;
-  private static final int ROUND_CYCLES_OFFSET = 200;
+
   private static final int EPOCHS_OFFSET = 256;
   static final int EPOCH_BYTES = 16;
 
@@ -124,14 +123,6 @@ public final class FinalityRecord {
 
   public void publishAppliedStep(long step) {
     memory.putLongRelease(address + APPLIED_STEP_OFFSET, step);
-  }
-
-  public long getRoundCycleCount() {
-    return memory.getLongAcquire(address + ROUND_CYCLES_OFFSET);
-  }
-
-  public void publishRoundCycleCount(long count) {
-    memory.putLongRelease(address + ROUND_CYCLES_OFFSET, count);
   }
 
   private long getEpochAddress(int index, boolean isNewExtent) {

@@ -16,7 +16,7 @@ import org.agrona.concurrent.status.AtomicCounter;
  * Without a subscriber it defers the records. It starts from the newest intact snapshot. Voting
  * never waits for it, nor does it wait for a subscriber.
  */
-public final class Applier implements Agent, AutoCloseable {
+public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   public static final String APPLIED_STEP_COUNTER = "applied_step";
   public static final String SNAPSHOT_STEP_COUNTER = "snapshot_step";
 
@@ -100,6 +100,7 @@ public final class Applier implements Agent, AutoCloseable {
   }
 
   /** Asks for a snapshot of at least the blocks that are final now. Any thread may call it. */
+  @Override
   public void requestSnapshot() {
     snapshots.requestSnapshot();
   }
@@ -132,7 +133,8 @@ public final class Applier implements Agent, AutoCloseable {
     return queries;
   }
 
-  LogPosition getSnapshotPosition() {
+  @Override
+  public LogPosition getSnapshotPosition() {
     return snapshots.getNewestPosition();
   }
 

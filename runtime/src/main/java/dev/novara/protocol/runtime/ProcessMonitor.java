@@ -4,22 +4,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Observes one process through an open {@code /proc/PID/stat}, which never refers to a later
  * process with the same id. While the process exists, no method allocates. One thread uses it.
  */
 public final class ProcessMonitor implements AutoCloseable {
+  public static final char DEAD_STATE = 'X';
+
   private static final int BUFFER_BYTES = 1024;
   private static final int FLAGS_INDEX = 6;
   private static final int START_TIME_INDEX = 19;
 
   /** The kernel's PF_EXITING. */
   private static final long EXITING_FLAG = 4;
-
-  private static final char DEAD_STATE = 'X';
 
   private final FileChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
@@ -31,9 +33,24 @@ public final class ProcessMonitor implements AutoCloseable {
 
   /** Returns empty if no process has this id. */
   public static Optional<ProcessMonitor> open(long processId) {
+    return openDirectory(Path.of("/proc/" + processId));
+  }
+
+  /** Observes one thread instead. Returns empty if the process has no thread with this name. */
+  public static Optional<ProcessMonitor> openThread(long processId, String threadName) {
+    try (Stream<Path> tasks = Files.list(Path.of("/proc/" + processId + "/task"))) {
+      return tasks
+          .filter(task -> ThreadPriority.readName(task).strip().equals(threadName))
+          .findFirst()
+          .flatMap(ProcessMonitor::openDirectory);
+    } catch (IOException | UncheckedIOException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<ProcessMonitor> openDirectory(Path directory) {
     try {
-      return Optional.of(
-          new ProcessMonitor(FileChannel.open(Path.of("/proc/" + processId + "/stat"))));
+      return Optional.of(new ProcessMonitor(FileChannel.open(directory.resolve("stat"))));
     } catch (IOException _) {
       return Optional.empty();
     }
@@ -45,10 +62,9 @@ public final class ProcessMonitor implements AutoCloseable {
     return state == 'Z' || state == DEAD_STATE || (parseField(FLAGS_INDEX) & EXITING_FLAG) != 0;
   }
 
-  /** Returns whether a signal or a debugger has stopped the process. */
-  public boolean isStopped() {
-    char state = readState();
-    return state == 'T' || state == 't';
+  /** Returns the state as {@code ps} shows it, or {@link #DEAD_STATE} if {@link #hasExited}. */
+  public char getState() {
+    return hasExited() ? DEAD_STATE : (char) buffer.get(stateOffset);
   }
 
   /** Returns empty if {@link #hasExited}. */

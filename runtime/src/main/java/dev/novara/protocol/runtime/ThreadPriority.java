@@ -81,7 +81,7 @@ public enum ThreadPriority {
   }
 
   /** Returns an empty name for a thread that has exited. */
-  private static String readName(Path task) {
+  static String readName(Path task) {
     try {
       return Files.readString(task.resolve("comm"));
     } catch (IOException _) {

@@ -6,7 +6,9 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProcessMonitorTest {
@@ -32,6 +34,40 @@ class ProcessMonitorTest {
       assertThat(monitor.hasExited()).isTrue();
     } finally {
       process.destroyForcibly();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void observesAThreadByItsName() throws InterruptedException {
+    long processId = ProcessHandle.current().pid();
+    var started = new Semaphore(0);
+    var ended = new Semaphore(0);
+    Thread thread =
+        Thread.ofPlatform()
+            .name("observed")
+            .daemon()
+            .start(
+                () -> {
+                  started.release();
+                  ended.acquireUninterruptibly();
+                });
+    started.acquire();
+
+    assertThat(ProcessMonitor.openThread(processId, "absent")).isEmpty();
+    try (ProcessMonitor monitor = ProcessMonitor.openThread(processId, "observed").orElseThrow()) {
+      assertThat(monitor.hasExited()).isFalse();
+      waitForState(monitor, 'S');
+      ended.release();
+      thread.join();
+      waitForState(monitor, ProcessMonitor.DEAD_STATE);
+    }
+  }
+
+  private static void waitForState(ProcessMonitor monitor, char expectedState)
+      throws InterruptedException {
+    while (monitor.getState() != expectedState) {
+      Thread.sleep(1);
     }
   }
 }

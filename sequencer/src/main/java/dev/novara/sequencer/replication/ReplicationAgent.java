@@ -23,6 +23,8 @@ public final class ReplicationAgent implements Agent {
   /** Grows while the round thread runs, with or without requests. */
   public static final String ROUND_CYCLES_COUNTER = "round_cycles_total";
 
+  public static final String ROLE_NAME = "replication";
+
   /** Each move of the gate costs the round thread a cache miss. */
   private static final int GATE_MOVES_PER_FINALITY_BOUND = 200;
 
@@ -44,6 +46,7 @@ public final class ReplicationAgent implements Agent {
   private volatile boolean isHandoverRequested;
   private volatile boolean isRetirementRequested;
   private volatile boolean isRetired;
+  private volatile boolean isWarmingUp;
 
   /** The last epoch in which this sequencer admitted requests. */
   private int servedEpoch;
@@ -106,6 +109,11 @@ public final class ReplicationAgent implements Agent {
     isHandoverRequested = true;
   }
 
+  /** See {@link Proposer#setWarmingUp}. Any thread may call it. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
+  }
+
   /** Hands over, and stands for no later election. Any thread may call it. */
   public void requestRetirement() {
     isRetirementRequested = true;
@@ -157,6 +165,7 @@ public final class ReplicationAgent implements Agent {
   }
 
   private void applyRequests() {
+    proposer.setWarmingUp(isWarmingUp);
     if (isHandoverRequested) {
       isHandoverRequested = false;
       proposer.requestHandover();
@@ -214,7 +223,7 @@ public final class ReplicationAgent implements Agent {
     long stepLimit = Long.MAX_VALUE;
     for (int index = 0; index < lagLimits.length; index++) {
       SequencerReport report = proposer.getReports().getReport(index);
-      if (report.isPresent(nowNanos) && report.isStandby()) {
+      if (report.isPresent(nowNanos) && report.isStartedStandby()) {
         stepLimit =
             Math.min(
                 stepLimit,
@@ -231,6 +240,6 @@ public final class ReplicationAgent implements Agent {
 
   @Override
   public String roleName() {
-    return "replication";
+    return ROLE_NAME;
   }
 }

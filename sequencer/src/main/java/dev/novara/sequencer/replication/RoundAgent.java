@@ -19,8 +19,6 @@ import org.agrona.concurrent.MessageHandler;
 
 /** The only user of the book. It runs the rounds while active, and otherwise applies the log. */
 public final class RoundAgent implements Agent {
-  /** The seat's record is near lines that clients poll, so a store to it can miss the cache. */
-  private static final int CYCLES_PER_PUBLICATION = 1024;
 
   private final OrderBook book;
   private final RoundEngine engine;
@@ -36,7 +34,6 @@ public final class RoundAgent implements Agent {
   private int epoch;
 
   private boolean isStopping;
-  private long cycleCount;
 
   public RoundAgent(
       OrderBook book,
@@ -55,10 +52,7 @@ public final class RoundAgent implements Agent {
 
   @Override
   public int doWork() {
-    queues.setWord(Word.ROUND_CYCLE_COUNT, ++cycleCount);
-    if (cycleCount % CYCLES_PER_PUBLICATION == 0) {
-      seatRecord.publishRoundCycleCount(cycleCount);
-    }
+    queues.incrementWord(Word.ROUND_CYCLE_COUNT);
     if (epoch == 0) {
       return queues.getBookRing().read(messageHandler, 1);
     }
