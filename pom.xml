@@ -15,6 +15,7 @@
     <module>sequencer</module>
     <module>replica</module>
     <module>cli</module>
+    <module>gateway</module>
     <module>bench</module>
     <module>simulator</module>
     <module>audit</module>

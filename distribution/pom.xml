@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.novara</groupId>
+      <artifactId>novara-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
       <artifactId>novara-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -7,6 +7,7 @@
       <outputDirectory>lib</outputDirectory>
       <excludes>
         <exclude>dev.novara:novara-bench</exclude>
+        <exclude>dev.novara:novara-gateway</exclude>
         <exclude>dev.novara:novara-simulator</exclude>
       </excludes>
       <useTransitiveFiltering>true</useTransitiveFiltering>
@@ -28,6 +29,16 @@
       <outputDirectory>lib/simulator</outputDirectory>
       <includes>
         <include>dev.novara:novara-simulator</include>
+      </includes>
+      <useTransitiveFiltering>true</useTransitiveFiltering>
+      <useProjectArtifact>false</useProjectArtifact>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/gateway</outputDirectory>
+      <includes>
+        <include>dev.novara:novara-gateway</include>
       </includes>
       <useTransitiveFiltering>true</useTransitiveFiltering>
       <useProjectArtifact>false</useProjectArtifact>

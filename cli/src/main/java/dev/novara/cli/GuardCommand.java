@@ -14,7 +14,7 @@ final class GuardCommand extends ServeCommand {
   }
 
   @Override
-  AutoCloseable startProcess(ClusterConfig config, int index) {
+  protected AutoCloseable startProcess(ClusterConfig config, int index) {
     return GuardProcess.start(config, index);
   }
 }

@@ -15,7 +15,7 @@ public class ReplicaCommand extends ServeCommand {
   }
 
   @Override
-  AutoCloseable startProcess(ClusterConfig config, int index) {
+  protected AutoCloseable startProcess(ClusterConfig config, int index) {
     return ReplicaProcess.start(config, index, this::decorateNetwork, this::decorateDisk);
   }
 

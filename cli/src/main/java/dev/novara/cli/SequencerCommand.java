@@ -19,7 +19,7 @@ public class SequencerCommand extends ServeCommand {
   }
 
   @Override
-  AutoCloseable startProcess(ClusterConfig config, int index) {
+  protected AutoCloseable startProcess(ClusterConfig config, int index) {
     return SequencerProcess.start(config, index, this::decorateNetwork, acceptsDataLoss);
   }
 }

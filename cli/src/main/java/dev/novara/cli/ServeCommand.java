@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs one process of a cluster until SIGTERM or SIGINT, and then stops it in order. */
-abstract class ServeCommand implements Callable<Integer> {
+public abstract class ServeCommand implements Callable<Integer> {
   /** The threads that can stay busy for long, on the CPUs on which replicas flush and vote. */
   private static final Pattern BACKGROUND_THREAD_NAMES =
       Pattern.compile("C[12] Compiler|applier|feed-que|feed-rep");
@@ -34,11 +34,11 @@ abstract class ServeCommand implements Callable<Integer> {
       description = "The position of this process's table in the cluster file, from 0.")
   private int index;
 
-  ServeCommand(Role role) {
+  protected ServeCommand(Role role) {
     this.role = role;
   }
 
-  abstract AutoCloseable startProcess(ClusterConfig config, int index);
+  protected abstract AutoCloseable startProcess(ClusterConfig config, int index);
 
   protected Network decorateNetwork(Network network) {
     return network;

@@ -1,21 +1,28 @@
 package dev.novara.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.novara.cli.config.ClusterFileWriter;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.LocalCluster;
 import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of a new cluster file, as a picocli mixin. */
 final class StarterCluster {
   private static final int FIRST_PORT = 7400;
+
+  /** The examples of the documentation use the first lanes, so a gateway leaves them free. */
+  private static final int EXAMPLE_LANE_COUNT = 4;
 
   @Option(
       names = "--lanes",
@@ -40,6 +47,13 @@ final class StarterCluster {
       description =
           "Lets the threads of a new cluster sleep, under wide bounds. This is the default with too few CPUs.")
   private boolean isSleeping;
+
+  @Option(
+      names = "--gateway-lanes",
+      paramLabel = "N",
+      description =
+          "How many of the last lanes of a new cluster belong to its FIX gateway. Default: 1, or with up to 4 lanes 0, which is no gateway.")
+  private @Nullable Integer gatewayLaneCount;
 
   LocalClusterOptions createOptions() {
     return createOptions(CpuLayout.chooseForLocalCluster(), CpuLayout.MIN_LOCAL_CLUSTER_CPUS);
@@ -73,7 +87,10 @@ final class StarterCluster {
     if (!isSleeping && !layout.isDedicated()) {
       System.err.println(CpuLayout.describeSleepingMode(minimumCpuCount));
     }
-    return new LocalClusterOptions(venue, isSleeping ? CpuLayout.createSleeping() : layout);
+    int fixLaneCount = requireNonNullElse(gatewayLaneCount, laneCount > EXAMPLE_LANE_COUNT ? 1 : 0);
+    Ranges.checkRange("--gateway-lanes", fixLaneCount, 0, laneCount);
+    return new LocalClusterOptions(venue, isSleeping ? CpuLayout.createSleeping() : layout)
+        .setGatewayLanes(IntStream.range(laneCount - fixLaneCount, laneCount).boxed().toList());
   }
 
   private static Path getDataDirectory(Path file) {

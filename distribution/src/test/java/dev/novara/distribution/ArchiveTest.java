@@ -107,6 +107,29 @@ class ArchiveTest {
     assertThat(serverClassPaths).containsExactly(home + "/lib/*");
   }
 
+  @Test
+  void aNewClusterTakesAFirstOrderOverFix() throws Exception {
+    String config = "--config=" + directory.resolve("fix/cluster.toml");
+    Process cluster =
+        createBuilder("cluster", config, "--sleep", "--book-capacity=100")
+            .redirectError(directory.resolve("fix.log").toFile())
+            .start();
+    try {
+      assertThat(cluster.inputReader().readLine()).startsWith("export NOVARA_CONFIG");
+      // The gateway holds its lane only from the first logon on.
+      runNovara("order", config, "--firm=97", "--side=sell", "--price=100", "--quantity=9")
+          .assertSuccess();
+      String script = home.resolve("examples/fix/first_order.py").toString();
+      var client = new ProcessBuilder("python3", script, config, "buy", "100", "5");
+      assertThat(CommandResult.runProcess(client).assertSuccess())
+          .contains("|56=FIRM48|", "|150=0|", "|150=F|");
+      assertThat(runNovara("status", config).output()).containsPattern("gateway0 .* running");
+    } finally {
+      cluster.destroy();
+      cluster.waitFor();
+    }
+  }
+
   /** Every other test runs sleeping threads, but production spins. */
   @Test
   void aSpinningClusterKeepsItsHistoryAcrossAFailover() throws IOException {

@@ -92,6 +92,7 @@ class LauncherScriptTest {
             "-Xlog:gc*",
             "-Dnovara.home=" + home,
             "-Dnovara.server.class.path=" + home + "/lib/*",
+            "-Dnovara.gateway.class.path=" + home + "/lib/*:" + home + "/lib/gateway/*",
             "-cp",
             home + "/lib/*",
             Main.class.getName(),

@@ -36,7 +36,8 @@ public record ClusterConfig(
     List<Integer> backgroundCpus,
     List<Replica> replicas,
     List<Sequencer> sequencers,
-    List<Guard> guards) {
+    List<Guard> guards,
+    List<Gateway> gateways) {
 
   public static final int DEFAULT_BOUND_NANOS = 5_000;
   public static final int DEFAULT_FINALITY_BOUND_NANOS = 10_000_000;
@@ -82,6 +83,24 @@ public record ClusterConfig(
 
   /** A guard. Its {@code cpu} may be {@link CpuAffinity#UNPINNED}. */
   public record Guard(String host, Path laneDirectory, int cpu) {}
+
+  /**
+   * A FIX gateway. All its threads share {@code cpus}.
+   *
+   * @param directory holds its store, its TLS files and its firms' passwords
+   * @param lanes the lanes that it owns
+   * @param symbol the FIX Symbol of the instrument
+   */
+  public record Gateway(
+      String host,
+      int port,
+      Path directory,
+      Path laneDirectory,
+      List<Integer> lanes,
+      String symbol,
+      List<Integer> cpus) {
+    public static final String DEFAULT_SYMBOL = "NOVARA";
+  }
 
   /** Returns the feed address of each replica, by replica index. */
   public List<InetSocketAddress> getFeedAddresses() {

@@ -69,6 +69,7 @@ final class AuditCluster implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 "init",
+                "--gateway-lanes=0",
                 "--lanes=" + settings.laneCount(),
                 "--firms=" + settings.firmCount(),
                 "--book-capacity=" + settings.bookCapacity()));

@@ -39,7 +39,7 @@ public final class FaultServers {
 
   private static List<String> createCommand(
       ClusterConfig config, Member member, List<String> options) {
-    if (member.role() == Role.GUARD) {
+    if (member.role() == Role.GUARD || member.role() == Role.GATEWAY) {
       return ServerCommands.PRODUCTION.createCommand(config, member, options);
     }
     Path switchFile = getSwitchFile(config, member);

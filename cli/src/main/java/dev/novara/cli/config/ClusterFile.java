@@ -54,7 +54,8 @@ public final class ClusterFile {
       Venue venue,
       List<Replica> replica,
       List<Sequencer> sequencer,
-      List<Guard> guard) {
+      List<Guard> guard,
+      @Nullable List<Gateway> gateway) {
     Root {
       checkRange("bound_us", boundUs, MIN_BOUND_MICROS, MAX_BOUND_MICROS);
       checkRange("finality_bound_ms", finalityBoundMs, 1, MAX_FINALITY_BOUND_MILLIS);
@@ -72,6 +73,7 @@ public final class ClusterFile {
       checkReplicasAreDistinct(replica);
       checkLaneDirectories(sequencer, guard);
       checkResponderCpusAreDistinct(sequencer, guard);
+      checkGateways(requireNonNullElse(gateway, List.of()), venue, sequencer);
     }
 
     ClusterConfig createConfig() {
@@ -93,7 +95,8 @@ public final class ClusterFile {
           requireNonNullElse(backgroundCpus, List.of()),
           replica.stream().map(Replica::createConfig).toList(),
           sequencer.stream().map(Sequencer::createConfig).toList(),
-          guard.stream().map(Guard::createConfig).toList());
+          guard.stream().map(Guard::createConfig).toList(),
+          gateway == null ? List.of() : gateway.stream().map(Gateway::createConfig).toList());
     }
   }
 
@@ -140,6 +143,55 @@ public final class ClusterFile {
     ClusterConfig.Guard createConfig() {
       return new ClusterConfig.Guard(
           host, laneDirectory, requireNonNullElse(cpu, CpuAffinity.UNPINNED));
+    }
+  }
+
+  record Gateway(
+      String host,
+      int port,
+      Path directory,
+      Path laneDirectory,
+      List<Integer> lanes,
+      @Nullable String symbol,
+      @Nullable List<Integer> cpus) {
+    Gateway {
+      checkRange("port", port, 1, MAX_PORT);
+      checkRange("the length of lanes", lanes.size(), 1, Limits.MAX_LANES);
+      checkCpus("cpus", cpus);
+      if (symbol != null && !symbol.matches("\\p{Print}{1,64}")) {
+        throw new NovaraException("symbol must have 1 to 64 printable ASCII characters");
+      }
+    }
+
+    ClusterConfig.Gateway createConfig() {
+      return new ClusterConfig.Gateway(
+          host,
+          port,
+          directory,
+          laneDirectory,
+          lanes,
+          requireNonNullElse(symbol, ClusterConfig.Gateway.DEFAULT_SYMBOL),
+          requireNonNullElse(cpus, List.of()));
+    }
+  }
+
+  private static void checkGateways(
+      List<Gateway> gateways, Venue venue, List<Sequencer> sequencers) {
+    Map<String, String> keysByResource = new HashMap<>();
+    for (int index = 0; index < gateways.size(); index++) {
+      Gateway gateway = gateways.get(index);
+      String prefix = "gateway[" + index + "].";
+      claimResource(keysByResource, gateway.host() + ":" + gateway.port(), prefix + "port");
+      claimResource(
+          keysByResource, gateway.host() + ":" + gateway.directory(), prefix + "directory");
+      for (int lane : gateway.lanes()) {
+        checkRange("each entry of " + prefix + "lanes", lane, 0, venue.lanes() - 1);
+        claimResource(keysByResource, "lane " + lane, prefix + "lanes");
+      }
+      if (sequencers.stream()
+          .noneMatch(sequencer -> sequencer.laneDirectory().equals(gateway.laneDirectory()))) {
+        throw new NovaraException(prefix + "lane_directory must be that of a sequencer");
+      }
     }
   }
 

@@ -88,6 +88,16 @@ public final class ClusterFileWriter {
         appendEntry("cpu", guard.cpu());
       }
     }
+    for (ClusterConfig.Gateway gateway : config.gateways()) {
+      text.append("\n[[gateway]]\n");
+      appendEntry("host", gateway.host());
+      appendEntry("port", gateway.port());
+      appendEntry("directory", gateway.directory());
+      appendEntry("lane_directory", gateway.laneDirectory());
+      appendEntry("lanes", gateway.lanes());
+      appendEntry("symbol", gateway.symbol());
+      appendEntry("cpus", gateway.cpus());
+    }
   }
 
   /** Omits an empty list. A JSON string is also a TOML basic string. */

@@ -2,6 +2,7 @@ package dev.novara.cli.config;
 
 import dev.novara.cli.EnumNames;
 import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.runtime.CpuAffinity;
 import java.io.IOException;
@@ -14,7 +15,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Views the replicas, sequencers and guards of a configuration as one list of processes. */
+/**
+ * Views the replicas, sequencers, guards and gateways of a configuration as one list of processes.
+ */
 public final class Members {
   private Members() {}
 
@@ -28,6 +31,7 @@ public final class Members {
           case REPLICA -> config.replicas().size();
           case SEQUENCER -> config.sequencers().size();
           case GUARD -> config.guards().size();
+          case GATEWAY -> config.gateways().size();
         };
     return IntStream.range(0, count).mapToObj(index -> new Member(role, index)).toList();
   }
@@ -35,6 +39,10 @@ public final class Members {
   /** Refuses an {@code index} for which the cluster file has no table. */
   public static Member getMember(ClusterConfig config, Role role, int index) {
     List<Member> members = listByRole(config, role);
+    if (members.isEmpty()) {
+      throw new NovaraException(
+          "the cluster file has no [[" + EnumNames.toLowerCase(role) + "]] table");
+    }
     Ranges.checkRange(
         "the " + EnumNames.toLowerCase(role) + " index", index, 0, members.size() - 1);
     return members.get(index);
@@ -45,6 +53,7 @@ public final class Members {
       case REPLICA -> config.replicas().get(member.index()).host();
       case SEQUENCER -> config.sequencers().get(member.index()).host();
       case GUARD -> config.guards().get(member.index()).host();
+      case GATEWAY -> config.gateways().get(member.index()).host();
     };
   }
 
@@ -55,9 +64,11 @@ public final class Members {
   public static List<Integer> getBackgroundCpus(
       ClusterConfig config, Member member, List<Integer> allowedCpus) {
     List<Integer> configuredCpus =
-        member.role() == Role.REPLICA
-            ? config.replicas().get(member.index()).cpus()
-            : config.backgroundCpus();
+        switch (member.role()) {
+          case REPLICA -> config.replicas().get(member.index()).cpus();
+          case GATEWAY -> config.gateways().get(member.index()).cpus();
+          case SEQUENCER, GUARD -> config.backgroundCpus();
+        };
     if (!configuredCpus.isEmpty()) {
       return configuredCpus;
     }
@@ -90,7 +101,7 @@ public final class Members {
   /** Returns the CPUs to which single threads of the member are pinned. */
   public static List<Integer> getPinnedCpus(ClusterConfig config, Member member) {
     return switch (member.role()) {
-      case REPLICA -> List.of();
+      case REPLICA, GATEWAY -> List.of();
       case SEQUENCER -> config.sequencers().get(member.index()).cpus();
       case GUARD -> {
         int cpu = config.guards().get(member.index()).cpu();

@@ -4,5 +4,6 @@ package dev.novara.cli.config;
 public enum Role {
   REPLICA,
   SEQUENCER,
-  GUARD
+  GUARD,
+  GATEWAY
 }

@@ -12,6 +12,7 @@ public enum JvmRole {
   SEQUENCER,
   GUARD,
   REPLICA,
+  GATEWAY,
   GENERATOR,
   TOOL;
 
@@ -32,10 +33,10 @@ public enum JvmRole {
     return createCommand(extraJvmOptions, System.getProperty("java.class.path"), arguments);
   }
 
-  /** Returns the command line of this role's server, without the jars of extension commands. */
+  /** Returns the command line of this role's server, without the jars of other commands. */
   List<String> createServerCommand(List<String> options) {
-    String classPath =
-        System.getProperty("novara.server.class.path", System.getProperty("java.class.path"));
+    String property = this == GATEWAY ? "novara.gateway.class.path" : "novara.server.class.path";
+    String classPath = System.getProperty(property, System.getProperty("java.class.path"));
     List<String> arguments = new ArrayList<>(List.of(EnumNames.toLowerCase(this)));
     arguments.addAll(options);
     String cache = System.getProperty("novara.sequencer.cache", "");

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** The settings of a new cluster, from which its configuration is derived. */
 public final class LocalClusterOptions {
-  public static final int PORT_COUNT = 2 * Limits.REPLICA_COUNT;
+  public static final int PORT_COUNT = 2 * Limits.REPLICA_COUNT + 1;
 
   /** Not /tmp, which is often a tmpfs, where a flush costs nothing. */
   public static final Path DEFAULT_PARENT_DIRECTORY =
@@ -26,6 +26,7 @@ public final class LocalClusterOptions {
   private boolean isFreezeForecastEnabled = ClusterConfig.DEFAULT_FREEZE_FORECAST;
   private boolean isCommitTraceEnabled;
   private boolean isKeepingFiles;
+  private List<Integer> gatewayLanes = List.of();
   private ServerCommands serverCommands = ServerCommands.PRODUCTION;
   private Path parentDirectory = DEFAULT_PARENT_DIRECTORY;
 
@@ -54,6 +55,12 @@ public final class LocalClusterOptions {
 
   public LocalClusterOptions setCommitTraceEnabled(boolean isEnabled) {
     isCommitTraceEnabled = isEnabled;
+    return this;
+  }
+
+  /** Adds a FIX gateway that owns {@code lanes}, unless they are none. */
+  public LocalClusterOptions setGatewayLanes(List<Integer> lanes) {
+    gatewayLanes = lanes;
     return this;
   }
 
@@ -88,7 +95,7 @@ public final class LocalClusterOptions {
    * Returns a configuration with keys and replicas below {@code dataDirectory}, and lanes and
    * counters below {@code memoryDirectory}.
    *
-   * @param ports the five replicas' ports, then their feed ports
+   * @param ports the five replicas' ports, their feed ports, and the gateway's port
    */
   public ClusterConfig createConfig(
       Path dataDirectory,
@@ -124,7 +131,18 @@ public final class LocalClusterOptions {
             .toList(),
         layout.guardCpus().stream()
             .map(cpu -> new ClusterConfig.Guard(sequencerHost, laneDirectory, cpu))
-            .toList());
+            .toList(),
+        gatewayLanes.isEmpty()
+            ? List.of()
+            : List.of(
+                new ClusterConfig.Gateway(
+                    sequencerHost,
+                    ports.getLast(),
+                    dataDirectory.resolve("gateway0"),
+                    laneDirectory,
+                    gatewayLanes,
+                    ClusterConfig.Gateway.DEFAULT_SYMBOL,
+                    List.of())));
   }
 
   ServerCommands getServerCommands() {

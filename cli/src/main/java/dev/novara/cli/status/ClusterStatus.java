@@ -20,7 +20,8 @@ public record ClusterStatus(
     @Nullable Long unfinalizedSteps,
     List<Replica> replicas,
     List<Responder> sequencers,
-    List<Responder> guards) {
+    List<Responder> guards,
+    List<Responder> gateways) {
 
   /** The overall state, and the exit code that reports it. */
   public enum Health {

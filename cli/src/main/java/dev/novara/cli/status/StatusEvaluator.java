@@ -86,14 +86,9 @@ final class StatusEvaluator {
         selectProcesses(Role.REPLICA).stream()
             .map(process -> describeReplica(process, finalStep, isAvailable))
             .toList();
-    List<ClusterStatus.Responder> sequencers =
-        selectProcesses(Role.SEQUENCER).stream()
-            .map(process -> describeResponder(process, leaderName))
-            .toList();
-    List<ClusterStatus.Responder> guards =
-        selectProcesses(Role.GUARD).stream()
-            .map(process -> describeResponder(process, leaderName))
-            .toList();
+    List<ClusterStatus.Responder> sequencers = describeResponders(Role.SEQUENCER, leaderName);
+    List<ClusterStatus.Responder> guards = describeResponders(Role.GUARD, leaderName);
+    List<ClusterStatus.Responder> gateways = describeResponders(Role.GATEWAY, leaderName);
     return new ClusterStatus(
         !isAvailable ? Health.UNAVAILABLE : problems.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
         problems,
@@ -110,7 +105,8 @@ final class StatusEvaluator {
                     - observedLeader.getCounter(CounterNames.FINAL_STEP)),
         replicas,
         sequencers,
-        guards);
+        guards,
+        gateways);
   }
 
   /** Adds the reasons why no step can become final, the root cause first. */
@@ -250,6 +246,12 @@ final class StatusEvaluator {
             status.appliedStep(),
             status.snapshotStep(),
             Math.max(0, finalStep - status.flushedStep())));
+  }
+
+  private List<ClusterStatus.Responder> describeResponders(Role role, @Nullable String leaderName) {
+    return selectProcesses(role).stream()
+        .map(process -> describeResponder(process, leaderName))
+        .toList();
   }
 
   private ClusterStatus.Responder describeResponder(

@@ -25,7 +25,10 @@ public final class StatusText {
     output.appendSummary(status);
     output.appendReplicas(status.replicas());
     output.appendSequencers(status.sequencers());
-    output.appendGuards(status.guards());
+    output.appendProcesses(status.guards(), "GUARD", "COMMITS", Guard.COMMITS);
+    if (!status.gateways().isEmpty()) {
+      output.appendProcesses(status.gateways(), "GATEWAY", "SESSIONS", "fix_sessions");
+    }
     output.appendLateCounts(status);
     status.sequencers().forEach(output::appendBusy);
     return output.text.toString().stripTrailing() + "\n";
@@ -84,13 +87,20 @@ public final class StatusText {
     appendTable(rows);
   }
 
-  private void appendGuards(List<ClusterStatus.Responder> guards) {
+  private void appendProcesses(
+      List<ClusterStatus.Responder> processes,
+      String nameTitle,
+      String counterTitle,
+      String counterName) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(createRow("GUARD", "HOST", "STATE", "COMMITS"));
-    for (ClusterStatus.Responder guard : guards) {
+    rows.add(createRow(nameTitle, "HOST", "STATE", counterTitle));
+    for (ClusterStatus.Responder process : processes) {
       rows.add(
           createRow(
-              guard.name(), guard.host(), guard.state(), guard.counters().get(Guard.COMMITS)));
+              process.name(),
+              process.host(),
+              process.state(),
+              process.counters().get(counterName)));
     }
     appendTable(rows);
   }

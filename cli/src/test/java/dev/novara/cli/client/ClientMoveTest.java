@@ -87,6 +87,7 @@ final class ClientMoveTest {
             .toList(),
         laneDirectories.stream()
             .map(lanes -> new ClusterConfig.Guard(host, lanes, base.guards().getFirst().cpu()))
-            .toList());
+            .toList(),
+        List.of());
   }
 }

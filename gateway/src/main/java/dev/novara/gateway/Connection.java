@@ -1,0 +1,122 @@
+package dev.novara.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLSocket;
+import org.agrona.CloseHelper;
+import quickfix.Responder;
+
+/**
+ * The output side of a firm's TLS connection. What a session sends is staged until the store has
+ * committed it, and is then written by the connection's own thread.
+ */
+final class Connection implements Responder {
+  /** How many received messages can await the session thread. It bounds one firm's share. */
+  private static final int MAX_QUEUED_INPUT_COUNT = 64;
+
+  /** Above this backlog, reports wait in the store. */
+  private static final int CONGESTED_BYTES = 256 << 10;
+
+  /** Only replies to a peer that sends and does not read can reach this backlog. */
+  private static final int MAX_BACKLOG_BYTES = 4 << 20;
+
+  private static final int CLOSE_TIMEOUT_SECONDS = 2;
+  private static final byte[] END_OF_OUTPUT = {};
+
+  private final Socket tcpSocket;
+  private final SSLSocket tlsSocket;
+  private final Semaphore inputPermits = new Semaphore(MAX_QUEUED_INPUT_COUNT);
+  private final BlockingQueue<byte[]> outputQueue = new LinkedBlockingQueue<>();
+  private final AtomicInteger backlogBytes = new AtomicInteger();
+  private final StringBuilder stagedOutput = new StringBuilder();
+  private int processedInputCount;
+  private boolean isDisconnected;
+
+  Connection(Socket tcpSocket, SSLSocket tlsSocket) {
+    this.tcpSocket = tcpSocket;
+    this.tlsSocket = tlsSocket;
+  }
+
+  /** Blocks the reading thread until it may queue one more message. */
+  void acquireInputPermit() {
+    inputPermits.acquireUninterruptibly();
+  }
+
+  /** Counts a message whose permit the next {@link #flush} returns. */
+  void countProcessedInput() {
+    processedInputCount++;
+  }
+
+  boolean isCongested() {
+    return backlogBytes.get() > CONGESTED_BYTES;
+  }
+
+  boolean isDisconnected() {
+    return isDisconnected;
+  }
+
+  @Override
+  public boolean send(String message) {
+    if (backlogBytes.addAndGet(message.length()) > MAX_BACKLOG_BYTES) {
+      abort();
+      return false;
+    }
+    stagedOutput.append(message);
+    return true;
+  }
+
+  /** Closes the connection after the next {@link #flush}. */
+  @Override
+  public void disconnect() {
+    isDisconnected = true;
+  }
+
+  @Override
+  public String getRemoteAddress() {
+    return String.valueOf(tcpSocket.getRemoteSocketAddress());
+  }
+
+  /** Releases the staged output. The caller has committed it. */
+  void flush() {
+    inputPermits.release(processedInputCount);
+    processedInputCount = 0;
+    if (!stagedOutput.isEmpty()) {
+      outputQueue.add(stagedOutput.toString().getBytes(ISO_8859_1));
+      stagedOutput.setLength(0);
+    }
+    if (isDisconnected) {
+      // No further flush follows, and the reading thread must reach the end of the input.
+      inputPermits.release(Integer.MAX_VALUE - MAX_QUEUED_INPUT_COUNT);
+      outputQueue.add(END_OF_OUTPUT);
+      CompletableFuture.delayedExecutor(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .execute(this::abort);
+    }
+  }
+
+  /** Closes the socket without blocking. Any thread may call it. */
+  void abort() {
+    CloseHelper.quietClose(tcpSocket);
+  }
+
+  /** Writes the released output until the connection ends. */
+  void runWriter() {
+    try {
+      for (byte[] bytes = outputQueue.take(); bytes.length > 0; bytes = outputQueue.take()) {
+        tlsSocket.getOutputStream().write(bytes);
+        backlogBytes.addAndGet(-bytes.length);
+      }
+      tlsSocket.shutdownOutput();
+    } catch (IOException | InterruptedException _) {
+      // The reading thread then fails too, and reports the end of the connection.
+      abort();
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package dev.novara.gateway;
+
+import dev.novara.protocol.IoErrors;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.agrona.CloseHelper;
+import quickfix.InvalidMessage;
+import quickfix.Message;
+
+/**
+ * Accepts TLS connections, each with a reading and a writing thread. It authenticates a Logon
+ * before a session sees it, because QuickFIX/J acts on ResetSeqNumFlag before it calls the
+ * application.
+ */
+final class FixAcceptor implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(FixAcceptor.class.getName());
+  private static final int MAX_UNAUTHENTICATED_COUNT = 4096;
+  private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(10);
+
+  private final SSLContext tlsContext;
+  private final Passwords passwords;
+  private final SessionAgent sessions;
+  private final ServerSocket serverSocket;
+  private final SequencedSet<Socket> unauthenticatedSockets = new LinkedHashSet<>();
+  private final Map<Connection, Logon> logons = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+  FixAcceptor(
+      InetSocketAddress address,
+      SSLContext tlsContext,
+      Passwords passwords,
+      SessionAgent sessions) {
+    this.tlsContext = tlsContext;
+    this.passwords = passwords;
+    this.sessions = sessions;
+    try {
+      serverSocket = new ServerSocket();
+      serverSocket.bind(address, MAX_UNAUTHENTICATED_COUNT);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot listen on " + address, exception);
+    }
+    var unused = timer.scheduleWithFixedDelay(this::closeRevokedSessions, 1, 1, TimeUnit.SECONDS);
+    Thread.ofPlatform().name("fix-acceptor").start(this::acceptConnections);
+  }
+
+  @Override
+  public void close() {
+    CloseHelper.quietClose(serverSocket);
+    timer.shutdownNow();
+    logons.keySet().forEach(Connection::abort);
+  }
+
+  private void acceptConnections() {
+    while (!serverSocket.isClosed()) {
+      try {
+        Socket socket = serverSocket.accept();
+        addUnauthenticatedSocket(socket);
+        Thread.startVirtualThread(() -> serveSocket(socket));
+      } catch (IOException exception) {
+        if (!serverSocket.isClosed()) {
+          LOGGER.log(Level.WARNING, "cannot accept a connection: " + exception.getMessage());
+          LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        }
+      }
+    }
+  }
+
+  private synchronized void addUnauthenticatedSocket(Socket socket) {
+    if (unauthenticatedSockets.size() == MAX_UNAUTHENTICATED_COUNT) {
+      closeIfUnauthenticated(unauthenticatedSockets.getFirst());
+    }
+    unauthenticatedSockets.add(socket);
+    var unused =
+        timer.schedule(
+            () -> closeIfUnauthenticated(socket), LOGON_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private synchronized boolean removeUnauthenticatedSocket(Socket socket) {
+    return unauthenticatedSockets.remove(socket);
+  }
+
+  private void closeIfUnauthenticated(Socket socket) {
+    if (removeUnauthenticatedSocket(socket)) {
+      CloseHelper.quietClose(socket);
+    }
+  }
+
+  private void closeRevokedSessions() {
+    logons.forEach(
+        (connection, logon) -> {
+          if (!passwords.isValid(logon.firm(), logon.password())) {
+            LOGGER.log(Level.WARNING, "the password of firm " + logon.firm() + " was revoked");
+            connection.abort();
+          }
+        });
+  }
+
+  private void serveSocket(Socket socket) {
+    try (socket) {
+      socket.setTcpNoDelay(true);
+      var tlsSocket = (SSLSocket) tlsContext.getSocketFactory().createSocket(socket, null, true);
+      var input = new BufferedInputStream(tlsSocket.getInputStream());
+      Logon logon = Logon.parse(readMessage(input));
+      if (!sessions.isServed(logon.firm()) || !passwords.isValid(logon.firm(), logon.password())) {
+        throw new ProtocolException(
+            "firm " + logon.firm() + " is not served here, or its Password(554) is wrong");
+      }
+      if (!sessions.waitForLane(logon.firm(), LOGON_TIMEOUT)) {
+        throw new ProtocolException("the lane of firm " + logon.firm() + " is not available");
+      }
+      removeUnauthenticatedSocket(socket);
+      serveSession(new Connection(socket, tlsSocket), logon, input);
+    } catch (ProtocolException exception) {
+      LOGGER.log(
+          Level.WARNING,
+          "refused " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
+    } catch (IOException | InterruptedException exception) {
+      LOGGER.log(Level.DEBUG, "no logon from " + socket.getRemoteSocketAddress(), exception);
+    } finally {
+      removeUnauthenticatedSocket(socket);
+    }
+  }
+
+  private void serveSession(Connection connection, Logon logon, InputStream input) {
+    String reason = "the reading thread failed";
+    logons.put(connection, logon);
+    Thread.startVirtualThread(connection::runWriter);
+    try {
+      sessions.postConnect(connection, logon);
+      while (true) {
+        Message message = readMessage(input);
+        connection.acquireInputPermit();
+        sessions.postMessage(logon.firm(), connection, message);
+      }
+    } catch (IOException exception) {
+      reason = String.valueOf(exception.getMessage());
+    } finally {
+      logons.remove(connection);
+      sessions.postDisconnect(logon.firm(), connection, reason);
+    }
+  }
+
+  /** Reads a message. Under TLS a garbled one is no transmission error, so it is fatal. */
+  static Message readMessage(InputStream input) throws IOException {
+    String frame = FrameReader.readFrame(input);
+    try {
+      return new Message(frame, FixSession.DICTIONARY, true);
+    } catch (InvalidMessage | RuntimeException _) {
+      // The exception's text would quote the message, which can hold a password.
+      throw new ProtocolException("a message has an invalid field syntax or CheckSum(10)");
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.novara.gateway;
+
+import java.net.ProtocolException;
+import quickfix.Message;
+import quickfix.field.HeartBtInt;
+import quickfix.field.MsgType;
+import quickfix.field.Password;
+import quickfix.field.SenderCompID;
+import quickfix.field.TargetCompID;
+
+/** The first message of a connection. {@code message} is without the password. */
+record Logon(
+    Message message,
+    int firm,
+    String password,
+    int heartbeatSeconds,
+    boolean cancelsOnDisconnect,
+    boolean hasProvisionalResults) {
+  static final String VENUE_COMP_ID = "NOVARA";
+  static final String FIRM_COMP_ID_PREFIX = "FIRM";
+
+  private static final int MAX_HEARTBEAT_SECONDS = 120;
+
+  static Logon parse(Message message) throws ProtocolException {
+    Message.Header header = message.getHeader();
+    String senderId = header.getOptionalString(SenderCompID.FIELD).orElse("");
+    if (!header.getOptionalString(MsgType.FIELD).orElse("").equals(MsgType.LOGON)
+        || !header.getOptionalString(TargetCompID.FIELD).orElse("").equals(VENUE_COMP_ID)
+        || !senderId.matches(FIRM_COMP_ID_PREFIX + "(0|[1-9][0-9]{0,3})")) {
+      throw new ProtocolException(
+          "the first message must be a Logon from SenderCompID(49) FIRM<n> to TargetCompID(56) "
+              + VENUE_COMP_ID);
+    }
+    String heartbeat = message.getOptionalString(HeartBtInt.FIELD).orElse("");
+    int heartbeatSeconds = heartbeat.matches("[0-9]{1,9}") ? Integer.parseInt(heartbeat) : 0;
+    if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
+      throw new ProtocolException("HeartBtInt(108) must be from 1 to " + MAX_HEARTBEAT_SECONDS);
+    }
+    String password = message.getOptionalString(Password.FIELD).orElse("");
+    message.removeField(Password.FIELD);
+    return new Logon(
+        message,
+        Integer.parseInt(senderId.substring(FIRM_COMP_ID_PREFIX.length())),
+        password,
+        heartbeatSeconds,
+        parseOption(message, Tags.CANCEL_ON_DISCONNECT),
+        parseOption(message, Tags.PROVISIONAL_RESULTS));
+  }
+
+  private static boolean parseOption(Message message, int tag) throws ProtocolException {
+    return switch (message.getOptionalString(tag).orElse("N")) {
+      case "Y" -> true;
+      case "N" -> false;
+      default -> throw new ProtocolException("tag " + tag + " must be Y or N");
+    };
+  }
+}

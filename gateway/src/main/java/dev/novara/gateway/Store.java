@@ -1,0 +1,236 @@
+package dev.novara.gateway;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sleepycat.bind.tuple.TupleOutput;
+import com.sleepycat.je.CacheMode;
+import com.sleepycat.je.Cursor;
+import com.sleepycat.je.Database;
+import com.sleepycat.je.DatabaseConfig;
+import com.sleepycat.je.DatabaseEntry;
+import com.sleepycat.je.DatabaseException;
+import com.sleepycat.je.Environment;
+import com.sleepycat.je.EnvironmentConfig;
+import com.sleepycat.je.EnvironmentLockedException;
+import com.sleepycat.je.Get;
+import com.sleepycat.je.Transaction;
+import dev.novara.protocol.NovaraException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All durable state of a gateway, as JSON values in one Berkeley DB. The changes between two calls
+ * of {@link #commit} are one transaction. One thread uses it. See journal/fix-gateway.md.
+ */
+final class Store implements AutoCloseable {
+  /** The first byte of a key is the table's {@code code}, and the next four are a firm or lane. */
+  enum Table {
+    IDENTITY(0),
+    RESUME_POINT(1),
+    FIRM(2),
+    COUNTER(3),
+    SENT_MESSAGE(4),
+    UNSENT_MESSAGE(5),
+    OPEN_ORDER(6),
+    PENDING_REQUEST(7),
+    HISTORY(8),
+    HISTORY_RING(9),
+    PROVISIONAL_NOTICE(10);
+
+    private final int code;
+
+    Table(int code) {
+      this.code = code;
+    }
+  }
+
+  private static final int FORMAT_VERSION = 1;
+  private static final long CACHE_BYTES = 128L << 20;
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
+          .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+          .setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
+
+  private final Environment environment;
+  private final Database database;
+  private final Map<Integer, FirmCounters> countersByFirm = new HashMap<>();
+
+  /** The changes since the last commit. An empty value is a deletion. */
+  private final Map<Key, Optional<Object>> changes = new HashMap<>();
+
+  /** {@code name} is a {@code Long} or a {@code String}. */
+  private record Key(Table table, int owner, Object name) {}
+
+  private record FirmCounters(Map<String, Long> values) {}
+
+  private record Identity(int version, long clusterId) {}
+
+  /** A stored number. Those of one firm share a record. */
+  final class Counter {
+    private final int firm;
+    private final String name;
+    private final FirmCounters counters;
+    private long value;
+
+    private Counter(int firm, String name, long initialValue) {
+      this.firm = firm;
+      this.name = name;
+      counters = countersByFirm.computeIfAbsent(firm, Store.this::loadCounters);
+      value = counters.values.getOrDefault(name, initialValue);
+    }
+
+    long getValue() {
+      return value;
+    }
+
+    void setValue(long value) {
+      this.value = value;
+      counters.values.put(name, value);
+      putValue(Table.COUNTER, firm, 0L, counters);
+    }
+
+    long getAndIncrement() {
+      setValue(value + 1);
+      return value - 1;
+    }
+  }
+
+  /** Opens the store of the cluster {@code clusterId} in {@code directory}, which exists. */
+  Store(Path directory, long clusterId) {
+    var config = new EnvironmentConfig().setAllowCreate(true).setTransactional(true);
+    config.setCacheSize(CACHE_BYTES).setCacheMode(CacheMode.EVICT_LN);
+    config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
+    config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
+    // Without this, recovery would discard the transactions that follow a damaged record.
+    config.setConfigParam(EnvironmentConfig.HALT_ON_COMMIT_AFTER_CHECKSUMEXCEPTION, "true");
+    try {
+      environment = new Environment(directory.toFile(), config);
+    } catch (EnvironmentLockedException exception) {
+      throw new NovaraException("another gateway is running on " + directory, exception);
+    } catch (DatabaseException exception) {
+      throw new NovaraException(
+          "cannot open " + directory + ": " + exception.getMessage(), exception);
+    }
+    database =
+        environment.openDatabase(
+            null, "gateway", new DatabaseConfig().setAllowCreate(true).setTransactional(true));
+    var identity = new Identity(FORMAT_VERSION, clusterId);
+    Identity storedIdentity = findValue(Table.IDENTITY, 0, 0L, Identity.class);
+    if (storedIdentity != null && !storedIdentity.equals(identity)) {
+      close();
+      throw new NovaraException(
+          "%s has format version %d and cluster id %016x, but expected %d and %016x"
+              .formatted(
+                  directory,
+                  storedIdentity.version,
+                  storedIdentity.clusterId,
+                  FORMAT_VERSION,
+                  clusterId));
+    }
+    putValue(Table.IDENTITY, 0, 0L, identity);
+  }
+
+  Counter loadCounter(int firm, String name, long initialValue) {
+    return new Counter(firm, name, initialValue);
+  }
+
+  /** Returns the value of {@code key}, which is a {@code Long} or a {@code String}, or null. */
+  <T> @Nullable T findValue(Table table, int owner, Object key, Class<T> type) {
+    var storeKey = new Key(table, owner, key);
+    Optional<Object> change = changes.get(storeKey);
+    if (change != null) {
+      return change.map(type::cast).orElse(null);
+    }
+    var value = new DatabaseEntry();
+    boolean isFound = database.get(null, encodeKey(storeKey), value, Get.SEARCH, null) != null;
+    return isFound ? decodeValue(value, type) : null;
+  }
+
+  /** Returns the committed values of {@code owner} by ascending key. */
+  <T> List<T> listValues(Table table, int owner, Class<T> type) {
+    byte[] prefix = createPrefix(table, owner).toByteArray();
+    var key = new DatabaseEntry(prefix);
+    var value = new DatabaseEntry();
+    List<T> values = new ArrayList<>();
+    try (Cursor cursor = database.openCursor(null, null)) {
+      for (Get move = Get.SEARCH_GTE;
+          cursor.get(key, value, move, null) != null
+              && Arrays.mismatch(key.getData(), prefix) == prefix.length;
+          move = Get.NEXT) {
+        values.add(decodeValue(value, type));
+      }
+    }
+    return values;
+  }
+
+  /** Stores {@code value} as it is at the next commit. */
+  void putValue(Table table, int owner, Object key, Object value) {
+    changes.put(new Key(table, owner, key), Optional.of(value));
+  }
+
+  void deleteValue(Table table, int owner, Object key) {
+    changes.put(new Key(table, owner, key), Optional.empty());
+  }
+
+  /** Returns when the changes are flushed to the disk. */
+  void commit() throws IOException {
+    if (changes.isEmpty()) {
+      return;
+    }
+    Transaction transaction = environment.beginTransaction(null, null);
+    for (var change : changes.entrySet()) {
+      DatabaseEntry key = encodeKey(change.getKey());
+      if (change.getValue().isPresent()) {
+        byte[] value = MAPPER.writeValueAsBytes(change.getValue().get());
+        database.put(transaction, key, new DatabaseEntry(value));
+      } else {
+        database.delete(transaction, key);
+      }
+    }
+    transaction.commitSync();
+    changes.clear();
+  }
+
+  /** Discards the changes since the last commit. */
+  @Override
+  public void close() {
+    database.close();
+    environment.close();
+  }
+
+  private FirmCounters loadCounters(int firm) {
+    FirmCounters counters = findValue(Table.COUNTER, firm, 0L, FirmCounters.class);
+    return counters == null ? new FirmCounters(new HashMap<>()) : counters;
+  }
+
+  private static TupleOutput createPrefix(Table table, int owner) {
+    return new TupleOutput().writeUnsignedByte(table.code).writeInt(owner);
+  }
+
+  private static DatabaseEntry encodeKey(Key key) {
+    TupleOutput output = createPrefix(key.table, key.owner);
+    return new DatabaseEntry(
+        (key.name instanceof String text
+                ? output.writeString(text)
+                : output.writeLong((Long) key.name))
+            .toByteArray());
+  }
+
+  private static <T> T decodeValue(DatabaseEntry value, Class<T> type) {
+    try {
+      return MAPPER.readValue(value.getData(), type);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

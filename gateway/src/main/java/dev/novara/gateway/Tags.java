@@ -1,0 +1,21 @@
+package dev.novara.gateway;
+
+/** The user-defined FIX tags. A session that sends none of them receives none. */
+final class Tags {
+  /** In a Logon, Y or N. */
+  static final int CANCEL_ON_DISCONNECT = 7001;
+
+  /** In a Logon, Y or N. */
+  static final int PROVISIONAL_RESULTS = 7002;
+
+  /** In a new order or a replacement, Y or N. */
+  static final int SELF_TRADE_PREVENTION = 7003;
+
+  /** In a notice: P for provisional, F for final, or R for revoked. */
+  static final int FINALITY = 7004;
+
+  /** In a notice: the ExecType of the result. */
+  static final int RESULT_EXEC_TYPE = 7005;
+
+  private Tags() {}
+}

@@ -1,0 +1,204 @@
+package dev.novara.gateway;
+
+import static dev.novara.gateway.FixMessages.assertFields;
+import static dev.novara.gateway.FixMessages.createMessage;
+import static dev.novara.gateway.FixMessages.getType;
+import static dev.novara.gateway.FixMessages.getValue;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.consensus.ClusterConfig;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.agrona.CloseHelper;
+import quickfix.DataDictionary;
+import quickfix.Message;
+
+/**
+ * A blocking FIX initiator that validates what it receives against the standard dictionary. It
+ * keeps its sequence numbers across connections, and fills gaps in both directions.
+ */
+final class FixClient implements AutoCloseable {
+  private static final int TIMEOUT_MILLIS = 60_000;
+  private static final DataDictionary LENIENT_DICTIONARY =
+      new DataDictionary(FixSession.DICTIONARY);
+
+  static {
+    LENIENT_DICTIONARY.setCheckUserDefinedFields(false);
+  }
+
+  final int firm;
+
+  private final ClusterConfig.Gateway gateway;
+  private final List<Message> sentMessages = new ArrayList<>();
+  private final TreeMap<Integer, Message> receivedMessages = new TreeMap<>();
+  private int expectedNumber = 1;
+  private boolean allowsUserDefinedFields;
+  private Socket tcpSocket;
+  private SSLSocket tlsSocket;
+  private InputStream input;
+
+  FixClient(ClusterConfig.Gateway gateway, int firm) {
+    this.gateway = gateway;
+    this.firm = firm;
+  }
+
+  Path getPasswordFile() {
+    return gateway.directory().resolve("passwords/firm" + firm + ".password");
+  }
+
+  /** Opens a connection, and verifies the gateway's certificate and host name. */
+  FixClient connect() throws Exception {
+    close();
+    var trustStore = KeyStore.getInstance("PKCS12");
+    trustStore.load(null, null);
+    try (InputStream certificate = Files.newInputStream(gateway.directory().resolve("tls.crt"))) {
+      trustStore.setCertificateEntry(
+          "gateway", CertificateFactory.getInstance("X.509").generateCertificate(certificate));
+    }
+    var trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers.init(trustStore);
+    var context = SSLContext.getInstance("TLS");
+    context.init(null, trustManagers.getTrustManagers(), null);
+    tcpSocket = new Socket(gateway.host(), gateway.port());
+    tcpSocket.setTcpNoDelay(true);
+    tcpSocket.setSoTimeout(TIMEOUT_MILLIS);
+    tlsSocket =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(tcpSocket, gateway.host(), gateway.port(), true);
+    var parameters = tlsSocket.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    tlsSocket.setSSLParameters(parameters);
+    input = new BufferedInputStream(tlsSocket.getInputStream());
+    return this;
+  }
+
+  /** Connects and logs on. {@code extraFields} is empty or starts with a space. */
+  FixClient logOn(String extraFields) throws Exception {
+    connect();
+    receivedMessages.clear();
+    if (extraFields.contains("141=Y")) {
+      sentMessages.clear();
+      expectedNumber = 1;
+    }
+    allowsUserDefinedFields |= extraFields.contains("7002=Y");
+    send("35=A 98=0 108=120 554=" + Files.readString(getPasswordFile()).strip() + extraFields);
+    int number = storeMessage(assertFields(readMessage(), "35=A"));
+    assertThat(number).as("MsgSeqNum of the Logon").isGreaterThanOrEqualTo(expectedNumber);
+    if (number > expectedNumber) {
+      send("35=2 7=" + expectedNumber + " 16=0");
+    }
+    return this;
+  }
+
+  void logOut() throws Exception {
+    send("35=5");
+    expect("35=5");
+    assertDisconnected();
+  }
+
+  /** Stores and sends a message. After an exception, a later ResendRequest still gets it. */
+  void send(String fields) throws IOException {
+    Message message =
+        createMessage(fields + " 49=FIRM" + firm + " 34=" + (sentMessages.size() + 1));
+    sentMessages.add(message);
+    writeText(message.toString());
+  }
+
+  void writeText(String text) throws IOException {
+    tlsSocket.getOutputStream().write(text.getBytes(ISO_8859_1));
+  }
+
+  /** Makes the gateway resend everything from {@code number} on. */
+  void requestResend(int number) throws IOException {
+    expectedNumber = number;
+    send("35=2 7=" + number + " 16=0");
+  }
+
+  /** Returns the next application message, Reject or Logout. */
+  Message receive() throws Exception {
+    while (true) {
+      Message message = receivedMessages.remove(expectedNumber);
+      if (message == null) {
+        storeMessage(readMessage());
+      } else if (getType(message).equals("4")) {
+        expectedNumber = Integer.parseInt(getValue(message, 36));
+      } else {
+        expectedNumber++;
+        if (message.isApp() || List.of("3", "5").contains(getType(message))) {
+          return message;
+        }
+      }
+    }
+  }
+
+  Message expect(String expectedFields) throws Exception {
+    return assertFields(receive(), expectedFields);
+  }
+
+  /** Sends {@code fields}, and expects the next messages to be {@code expectedReplies}. */
+  void exchange(String fields, String... expectedReplies) throws Exception {
+    send(fields);
+    for (String expectedFields : expectedReplies) {
+      expect(expectedFields);
+    }
+  }
+
+  void assertDisconnected() {
+    assertThatThrownBy(this::readMessage)
+        .isInstanceOf(IOException.class)
+        .isNotInstanceOf(SocketTimeoutException.class);
+  }
+
+  @Override
+  public void close() {
+    CloseHelper.quietClose(tcpSocket);
+  }
+
+  private Message readMessage() throws Exception {
+    Message message = FixAcceptor.readMessage(input);
+    (allowsUserDefinedFields ? LENIENT_DICTIONARY : FixSession.DICTIONARY).validate(message);
+    return message;
+  }
+
+  private int storeMessage(Message message) throws Exception {
+    int number = Integer.parseInt(getValue(message, 34));
+    if (number < expectedNumber && !getType(message).equals("A")) {
+      assertFields(message, "43=Y");
+    }
+    receivedMessages.put(number, message);
+    if (getType(message).equals("2")) {
+      resendMessages(Integer.parseInt(getValue(message, 7)));
+    }
+    return number;
+  }
+
+  private void resendMessages(int firstNumber) throws Exception {
+    for (int number = firstNumber; number <= sentMessages.size(); number++) {
+      Message message = sentMessages.get(number - 1);
+      if (message.isAdmin()) {
+        message =
+            createMessage("35=4 123=Y 49=FIRM%d 34=%d 36=%d".formatted(firm, number, number + 1));
+      }
+      message.getHeader().setBoolean(43, true);
+      message.getHeader().setString(122, getValue(message, 52));
+      writeText(message.toString());
+    }
+  }
+}

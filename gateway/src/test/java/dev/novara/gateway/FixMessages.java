@@ -1,0 +1,62 @@
+package dev.novara.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import quickfix.FieldMap;
+import quickfix.Message;
+import quickfix.field.MsgType;
+import quickfix.field.SendingTime;
+import quickfix.field.TransactTime;
+
+/** Creates and compares messages that are written as {@code tag=value} pairs between spaces. */
+final class FixMessages {
+  private FixMessages() {}
+
+  /** Returns a message with {@code fields}, and with the fields that its type always needs. */
+  static Message createMessage(String fields) {
+    var message = new Message();
+    var now = LocalDateTime.now(ZoneOffset.UTC);
+    message.getHeader().setUtcTimeStamp(SendingTime.FIELD, now, true);
+    String defaults =
+        switch (fields.substring(0, 4)) {
+          case "35=D", "35=G" -> "55=NOVARA 40=2 ";
+          case "35=F", "35=H" -> "55=NOVARA ";
+          default -> "";
+        };
+    if (fields.matches("35=[DFGq] .*")) {
+      message.setUtcTimeStamp(TransactTime.FIELD, now);
+    }
+    for (String field : ("8=FIX.4.4 56=NOVARA " + defaults + fields).split(" ", -1)) {
+      String[] parts = field.split("=", 2);
+      int tag = Integer.parseInt(parts[0]);
+      selectFields(message, tag).setString(tag, parts[1]);
+    }
+    return message;
+  }
+
+  /** Returns the value of {@code tag}, or an empty string. */
+  static String getValue(Message message, int tag) {
+    return selectFields(message, tag).getOptionalString(tag).orElse("");
+  }
+
+  static String getType(Message message) {
+    return getValue(message, MsgType.FIELD);
+  }
+
+  /** Asserts each pair of {@code expectedFields}. A Text is compared up to its colon. */
+  static Message assertFields(Message message, String expectedFields) {
+    for (String field : expectedFields.split(" ", -1)) {
+      String[] parts = field.split("=", 2);
+      assertThat(getValue(message, Integer.parseInt(parts[0])).split(":", -1)[0])
+          .as("tag %s of %s", parts[0], message.toString().replace('\u0001', ' '))
+          .isEqualTo(parts[1]);
+    }
+    return message;
+  }
+
+  private static FieldMap selectFields(Message message, int tag) {
+    return FixSession.DICTIONARY.isHeaderField(tag) ? message.getHeader() : message;
+  }
+}
