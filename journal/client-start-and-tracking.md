@@ -61,6 +61,11 @@ listeners that throw.
 | A checkpoint includes the fills of its own step | `LaneTrackerRandomTest` |
 | The depth book treats all pages as of the last step | `DepthBookTest` |
 
+## The cause of BUSY
+
+A cause in each response would cost a store for each shed request, which is what makes overload collapse. The client derives it
+when asked, from the last round's cause, the decision's seat and that seat's heartbeat. It can therefore be that of a later round.
+
 ## The depth book
 
 One snapshot of all levels of a full book would take hundreds of megabytes on a replica, at a firm's request. It is read in pages by price. Each page has

@@ -6,13 +6,14 @@ package dev.novara.client;
  */
 public final class BusyResponses {
   private final ClientState state;
-  private final Response response = new Response();
+  private final Response response;
   private long firstSequence;
   private long nextSequence;
   private long endSequence;
 
-  BusyResponses(ClientState state) {
+  BusyResponses(ClientState state, BusyCauseReader causeReader) {
     this.state = state;
+    response = new Response(causeReader);
   }
 
   BusyResponses wrap(long firstSequence, long endSequence) {
@@ -30,6 +31,13 @@ public final class BusyResponses {
   /** Returns the count of responses, which is at least 1. */
   public int getCount() {
     return (int) (endSequence - firstSequence);
+  }
+
+  /** Returns the {@link Response#getBusyCause} of the last response. */
+  public BusyCause getCause() {
+    return response
+        .wrapBusy(endSequence - 1, state.getRequestAddress(endSequence - 1))
+        .getBusyCause();
   }
 
   /**

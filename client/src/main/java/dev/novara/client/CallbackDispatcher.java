@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.client.FinalityView.Outcome;
+import dev.novara.protocol.lane.ControlBlock;
 import org.agrona.UnsafeApi;
 
 /**
@@ -13,19 +14,21 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
   private final OpenQueue events;
   private final FinalityView finality;
   private final long finalityBoundNanos;
-  private final Response response = new Response();
+  private final Response response;
   private final BusyResponses busyResponses;
   private final OrderEvent event = new OrderEvent();
   private final LaneListener listener;
   private long callbackCount;
 
   CallbackDispatcher(
-      ClientState state, FinalityView finality, long finalityBoundNanos, LaneListener listener) {
+      ClientState state, FinalityView finality, ControlBlock control, LaneListener listener) {
     this.state = state;
     this.finality = finality;
-    this.finalityBoundNanos = finalityBoundNanos;
+    finalityBoundNanos = control.getSettings().finalityBoundNanos();
     this.listener = listener;
-    busyResponses = new BusyResponses(state);
+    var causeReader = new BusyCauseReader(control, finality, state);
+    response = new Response(causeReader);
+    busyResponses = new BusyResponses(state, causeReader);
     results = state.results;
     events = state.events;
   }

@@ -157,6 +157,11 @@ final class FinalityView {
     return false;
   }
 
+  /** Returns true if the heartbeat of {@code seat} is at most {@code timeoutNanos} old. */
+  boolean hasHeartbeat(int seat, long nowNanos, long timeoutNanos) {
+    return isRecent(records[seat].getHeartbeatNanos(), nowNanos, timeoutNanos);
+  }
+
   private static boolean isRecent(long timeNanos, long nowNanos, long timeoutNanos) {
     return timeNanos != 0 && nowNanos - timeNanos <= timeoutNanos;
   }

@@ -91,7 +91,7 @@ public final class LaneClient implements AutoCloseable {
             options.openCapacity);
     finality = new FinalityView(memory.eventFiles(), state.history);
     receiver = new EventReceiver(state, finality, memory.eventFiles(), lane, feed);
-    dispatcher = new CallbackDispatcher(state, finality, settings.finalityBoundNanos(), listener);
+    dispatcher = new CallbackDispatcher(state, finality, memory.control(), listener);
     session =
         new LaneSession(
             memory.eventFiles().getSessionRecord(lane),

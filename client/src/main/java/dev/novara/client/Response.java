@@ -31,7 +31,11 @@ public final class Response {
   private boolean isBusy;
   private long busySequence;
 
-  Response() {}
+  private final BusyCauseReader busyCauseReader;
+
+  Response(BusyCauseReader busyCauseReader) {
+    this.busyCauseReader = busyCauseReader;
+  }
 
   Response wrap(long entryAddress) {
     address = entryAddress;
@@ -70,6 +74,11 @@ public final class Response {
 
   public boolean isBusy() {
     return isBusy;
+  }
+
+  /** Returns why the response is BUSY. Only this call pays for finding out. */
+  public BusyCause getBusyCause() {
+    return isBusy ? busyCauseReader.readCause(busySequence, getEnqueueNanos()) : BusyCause.NONE;
   }
 
   public RejectReason getRejectReason() {

@@ -50,6 +50,7 @@ final class ScriptedVenue implements AutoCloseable {
   private final EventBatch events = new EventBatch(256);
   private EpochHistory history = EpochHistory.EMPTY;
   private long finalStep;
+  private AdmissionGate gate;
   private RoundEngine engine;
   private StepQueue queue;
   private EventPublisher publisher;
@@ -136,7 +137,7 @@ final class ScriptedVenue implements AutoCloseable {
     activeHost = host;
     activeSeat = seat;
     Host target = hosts[host];
-    var gate = new AdmissionGate();
+    gate = new AdmissionGate();
     gate.setStepLimit(Long.MAX_VALUE);
     queue = new StepQueue(1024);
     engine =
@@ -190,7 +191,16 @@ final class ScriptedVenue implements AutoCloseable {
     hosts[host].isRunning = isRunning;
   }
 
-  /** Stops or starts the rounds. The guards keep answering BUSY. */
+  ControlBlock getControl() {
+    return hosts[activeHost].control;
+  }
+
+  /** Closes the admission gate, as a stalled quorum does. */
+  void closeGate() {
+    gate.setStepLimit(0);
+  }
+
+  /** Stops or starts the rounds. The guards keep answering BUSY, and the standby keeps running. */
   void setSequencerStopped(boolean isStopped) {
     isSequencerStopped = isStopped;
   }
@@ -212,7 +222,8 @@ final class ScriptedVenue implements AutoCloseable {
     for (Host host : hosts) {
       if (host.isRunning) {
         host.guard.doWork();
-        host.publishers[0].publishHeartbeat(clock.nanoTime(), host.isCurrent);
+        int seat = isSequencerStopped ? 1 - activeSeat : activeSeat;
+        host.publishers[seat].publishHeartbeat(clock.nanoTime(), host.isCurrent);
       }
     }
   }

@@ -200,13 +200,7 @@ final class QueryService implements Agent, AutoCloseable {
   }
 
   private List<Depth.Level> getLevels(int side, int afterPrice, int levelCount) {
-    int direction = side == OrderFlags.BUY ? -1 : 1;
-    return applier
-        .getBook()
-        .getDepth(side, afterPrice == 0 ? levelCount : Integer.MAX_VALUE)
-        .stream()
-        .filter(level -> afterPrice == 0 || Integer.signum(level.price() - afterPrice) == direction)
-        .limit(levelCount)
+    return applier.getBook().getDepth(side, afterPrice, levelCount).stream()
         .map(level -> new Depth.Level(level.price(), level.quantity()))
         .toList();
   }
