@@ -7,6 +7,8 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
@@ -19,9 +21,11 @@ final class ClusterReplay implements FeedListener {
   private static final long POLL_WAIT_NANOS = 100_000_000;
   private static final int MAX_FEED_FAILURE_COUNT = 30;
 
+  private final StepFile steps;
   private final EventCsvWriter writer;
 
-  private ClusterReplay(EventCsvWriter writer) {
+  private ClusterReplay(StepFile steps, EventCsvWriter writer) {
+    this.steps = steps;
     this.writer = writer;
   }
 
@@ -32,7 +36,7 @@ final class ClusterReplay implements FeedListener {
     System.err.println(
         "A failover reordered the rows. Repeating the replay, with each row final before the next.");
     if (!tryReplaySteps(venue, steps, writer, false)) {
-      throw new IllegalStateException("a row was not applied as the step after the final row");
+      throw new NovaraException("another failover repeated a row; run the replay again");
     }
   }
 
@@ -42,17 +46,25 @@ final class ClusterReplay implements FeedListener {
     try (var cluster =
         LocalCluster.start(new LocalClusterOptions(venue, CpuLayout.createSleeping()))) {
       ClusterConfig config = cluster.getConfig();
-      if (!new RowSender(steps, isPipelined)
-          .sendRows(config.sequencers().getFirst().laneDirectory())) {
+      if (!new RowSender(steps, isPipelined).sendRows(config)) {
         return false;
       }
-      new ClusterReplay(writer).readFeed(config, steps.getStepCount());
+      new ClusterReplay(steps, writer).readFeed(config, steps.getStepCount());
       return true;
     }
   }
 
   @Override
   public void onStep(FeedStep step) {
+    StepBatch page = steps.readPageOfRow(step.getStep());
+    int index = StepFile.getIndexInPage(step.getStep());
+    if (page.getType(index) == OrderType.MALFORMED) {
+      // A step without effect stands for an export's recorded rejection.
+      writer.beginStep(
+          page.getFirm(index), OrderType.MALFORMED, 0, page.getClientOrderId(index), 0, 0, 0);
+      writer.writeResult(page.getQuantity(index), 0, 0);
+      return;
+    }
     writer.beginStep(
         step.getFirm(),
         step.getType(),

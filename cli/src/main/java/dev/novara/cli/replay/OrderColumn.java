@@ -13,7 +13,19 @@ enum OrderColumn {
   TARGET_ORDER_ID,
   SELF_TRADE_PREVENTION,
   POST_ONLY,
-  KEEP_QUANTITY;
+  KEEP_QUANTITY,
+  STEP,
+  EPOCH,
+  TIME,
+  RESULT,
+  REMOVED,
+  TRADED,
+  RESTING;
+
+  /** Returns true for a column that has no meaning in other files than those of {@code export}. */
+  boolean isExportOnly() {
+    return compareTo(STEP) >= 0;
+  }
 
   /** Returns the name in the header row. */
   @Override

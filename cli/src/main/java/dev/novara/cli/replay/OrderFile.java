@@ -86,6 +86,11 @@ final class OrderFile {
         openRow.isEmpty()
             ? assumedChunk
             : OrderChunk.parseRows(openRow + assumedChunk.text(), separator, header);
+    long row = steps.getStepCount() + 1;
+    if (chunk.firstStep() != 0 && chunk.firstStep() != row) {
+      throw new NovaraException(
+          "row " + row + ": " + ExportRowParser.describeGap(chunk.firstStep(), row));
+    }
     steps.appendSteps(chunk.steps());
     lineCount += chunk.lineCount();
     OrderChunk.Failure failure = chunk.failure();

@@ -25,16 +25,22 @@ final class OrderHeader {
   private final Map<OrderColumn, Integer> indexes = new EnumMap<>(OrderColumn.class);
   private final List<String> unknownColumns = new ArrayList<>();
   private final int columnCount;
+  private final boolean isExport;
 
   OrderHeader(List<String> names) {
     columnCount = names.size();
+    isExport =
+        names.stream()
+            .map(OrderHeader::findColumn)
+            .toList()
+            .containsAll(List.of(OrderColumn.STEP, OrderColumn.EPOCH));
     for (int index = 0; index < columnCount; index++) {
       String name = names.get(index);
       OrderColumn column = findColumn(name);
-      if (column != null && getIndex(column) != ABSENT) {
-        throw new NovaraException("the header has two columns named " + column);
-      } else if (column != null) {
-        indexes.put(column, index);
+      if (column != null && (isExport || !column.isExportOnly())) {
+        if (indexes.put(column, index) != null) {
+          throw new NovaraException("the header has two columns named " + column);
+        }
       } else if (!name.isEmpty()) {
         unknownColumns.add(quoteValue(name));
       }
@@ -59,6 +65,10 @@ final class OrderHeader {
   /** Makes "Post Only", "post-only" and "postOnly" equal to "post_only". */
   static String normalizeName(String name) {
     return WORD_SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
+  boolean isExport() {
+    return isExport;
   }
 
   int getIndex(OrderColumn column) {

@@ -16,18 +16,12 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Converts the rows of an order file to steps. */
 final class OrderRowParser {
-  /** A data frame saves a column with empty cells as decimals. 15 digits are exact in a double. */
-  private static final Pattern INTEGER = Pattern.compile("[+-]?(?:[0-9]{1,100}|[0-9]{1,15}\\.00?)");
-
   private static final Map<String, Integer> TYPE_CODES =
       EnumSet.complementOf(EnumSet.of(RequestType.INVALID)).stream()
           .collect(
@@ -35,6 +29,7 @@ final class OrderRowParser {
                   type -> OrderHeader.normalizeName(type.name()), RequestType::getCode));
 
   private final OrderHeader header;
+  private final IntegerCells integers;
   private final KeywordColumn types;
   private final KeywordColumn sides;
   private final KeywordColumn selfTradePrevention;
@@ -43,6 +38,7 @@ final class OrderRowParser {
 
   OrderRowParser(OrderHeader header) {
     this.header = header;
+    integers = new IntegerCells(header);
     types =
         new KeywordColumn(
             header,
@@ -59,10 +55,9 @@ final class OrderRowParser {
 
   /** Appends the row's step. Cells that its type does not use are not read. */
   void addStep(CsvRow row, StepBatch steps) {
-    header.checkCellCount(row);
-    int firm = (int) parseBoundedInteger(row, FIRM, 0, Limits.MAX_FIRMS - 1);
+    int firm = (int) integers.parseBoundedInteger(row, FIRM, 0, Limits.MAX_FIRMS - 1);
     int type = types.parseCode(row);
-    long orderId = parseBoundedInteger(row, CLIENT_ORDER_ID, 1, Long.MAX_VALUE);
+    long orderId = integers.parseBoundedInteger(row, CLIENT_ORDER_ID, 1, Long.MAX_VALUE);
     boolean isNewOrder = type <= OrderType.POST_ONLY;
     boolean canTrade = isNewOrder || type == OrderType.REPLACE;
     boolean hasPrice = canTrade && type != OrderType.MARKET;
@@ -79,9 +74,9 @@ final class OrderRowParser {
         type,
         flags,
         orderId,
-        hasPrice ? (int) parsePositiveOrZero(row, PRICE, Integer.MAX_VALUE) : 0,
-        hasQuantity ? (int) parsePositiveOrZero(row, QUANTITY, Integer.MAX_VALUE) : 0,
-        hasTarget ? parsePositiveOrZero(row, TARGET_ORDER_ID, Long.MAX_VALUE) : 0);
+        hasPrice ? (int) integers.parsePositiveOrZero(row, PRICE, Integer.MAX_VALUE) : 0,
+        hasQuantity ? (int) integers.parsePositiveOrZero(row, QUANTITY, Integer.MAX_VALUE) : 0,
+        hasTarget ? integers.parsePositiveOrZero(row, TARGET_ORDER_ID, Long.MAX_VALUE) : 0);
   }
 
   private KeywordColumn createFlagColumn(OrderColumn column, int flag) {
@@ -90,33 +85,5 @@ final class OrderRowParser {
         column,
         Map.of("", 0, "false", 0, "no", 0, "0", 0, "true", flag, "yes", flag, "1", flag),
         "true, false or empty");
-  }
-
-  private long parseBoundedInteger(CsvRow row, OrderColumn column, long minimum, long maximum) {
-    long value = parseInteger(row, column);
-    if (value < minimum || value > maximum) {
-      throw header.createValueException(row, column, "from " + minimum + " to " + maximum);
-    }
-    return value;
-  }
-
-  /** Returns 0, which the book rejects, unless the value is from 1 to {@code maximum}. */
-  private long parsePositiveOrZero(CsvRow row, OrderColumn column, long maximum) {
-    long value = parseInteger(row, column);
-    return value > 0 && value <= maximum ? value : 0;
-  }
-
-  /** Returns {@link Long#MIN_VALUE} for an integer that does not fit in a long. */
-  private long parseInteger(CsvRow row, OrderColumn column) {
-    long value = row.parseDigits(header.getIndex(column));
-    if (value >= 0) {
-      return value;
-    }
-    String cell = row.getCell(header.getIndex(column));
-    if (!INTEGER.matcher(cell).matches()) {
-      throw header.createValueException(row, column, "an integer in plain digits");
-    }
-    BigInteger integer = new BigDecimal(cell).toBigInteger();
-    return integer.bitLength() < Long.SIZE ? integer.longValue() : Long.MIN_VALUE;
   }
 }

@@ -35,6 +35,11 @@ final class RowCursor {
     return finalRow;
   }
 
+  /** Returns true if every row that was sent is final, revoked or BUSY. */
+  boolean isSettled() {
+    return unresolvedCount == 0;
+  }
+
   /** Returns whether a row was applied as another step than its own. The replay is then invalid. */
   boolean isReordered() {
     return isReordered;

@@ -1,18 +1,26 @@
 package dev.novara.cli.replay;
 
+import dev.novara.cli.ControlSender;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneListener;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.Response;
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import org.agrona.concurrent.BackoffIdleStrategy;
 import org.agrona.concurrent.IdleStrategy;
 
-/** Sends rows on lane 0 of a new cluster, in the order that a {@link RowCursor} chooses. */
+/**
+ * Sends rows to a new cluster, in the order that a {@link RowCursor} chooses: requests on lane 0,
+ * and the venue's steps of an export as the operator.
+ */
 final class RowSender implements LaneListener {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
@@ -27,14 +35,16 @@ final class RowSender implements LaneListener {
   }
 
   /** Returns true once every row is final, or false if a failover has reordered the rows. */
-  boolean sendRows(Path laneDirectory) {
-    try (LaneClient client = LaneClient.open(laneDirectory, 0, this)) {
+  boolean sendRows(ClusterConfig config) {
+    Path laneDirectory = config.sequencers().getFirst().laneDirectory();
+    try (LaneClient client = LaneClient.open(laneDirectory, 0, this);
+        var operator = new ControlSender(config, (int) PROGRESS_TIMEOUT.toSeconds())) {
       IdleStrategy idleStrategy = new BackoffIdleStrategy();
       long progressNanos = System.nanoTime();
       long reportNanos = progressNanos;
       while (cursor.getFinalRow() < steps.getStepCount() && !cursor.isReordered()) {
         long earlierFinalRow = cursor.getFinalRow();
-        idleStrategy.idle(client.poll() + offerNextRow(client));
+        idleStrategy.idle(client.poll() + offerNextRow(client, operator));
         long nowNanos = System.nanoTime();
         if (cursor.getFinalRow() > earlierFinalRow) {
           progressNanos = nowNanos;
@@ -77,13 +87,22 @@ final class RowSender implements LaneListener {
   public void onEventGap(long firstStep, long lastStep) {}
 
   /** Returns 1 if a row is enqueued, and otherwise 0. */
-  private int offerNextRow(LaneClient client) {
+  private int offerNextRow(LaneClient client, ControlSender operator) {
     long row = cursor.getNextRow();
     if (row == RowCursor.NO_ROW || row > steps.getStepCount()) {
       return 0;
     }
-    long[] words = steps.readPage((row - 1) / StepFile.PAGE_STEP_COUNT).getWords();
-    int offset = (int) ((row - 1) % StepFile.PAGE_STEP_COUNT) * StepBatch.WORDS_PER_STEP;
+    long[] words = steps.readPageOfRow(row).getWords();
+    int offset = StepFile.getIndexInPage(row) * StepBatch.WORDS_PER_STEP;
+    int type = StepBatch.unpackType(words[offset]);
+    if (type == OrderType.CONTROL || type == OrderType.MALFORMED) {
+      ControlStep control =
+          ControlStep.decode(
+              words[offset],
+              words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+              words[offset + StepBatch.PRICE_QUANTITY_WORD]);
+      return sendControl(operator, Objects.requireNonNullElse(control, ExportRowParser.NO_EFFECT));
+    }
     request.setWords(
         words[offset],
         words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
@@ -93,6 +112,17 @@ final class RowSender implements LaneListener {
       return 0;
     }
     cursor.onSent();
+    return 1;
+  }
+
+  /** Returns 0 while an earlier row is open, because a control does not pass through the lane. */
+  private int sendControl(ControlSender operator, ControlStep control) {
+    if (!cursor.isSettled()) {
+      return 0;
+    }
+    cursor.onSent();
+    cursor.onApplied(operator.sendControl(control).step());
+    cursor.onFinal();
     return 1;
   }
 }

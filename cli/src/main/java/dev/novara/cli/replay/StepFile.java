@@ -70,6 +70,15 @@ final class StepFile implements AutoCloseable {
     stepCount += count;
   }
 
+  /** Returns the page that holds {@code row}, at {@link #getIndexInPage}. Rows count from 1. */
+  StepBatch readPageOfRow(long row) {
+    return readPage((row - 1) / PAGE_STEP_COUNT);
+  }
+
+  static int getIndexInPage(long row) {
+    return (int) ((row - 1) % PAGE_STEP_COUNT);
+  }
+
   /** Returns a batch that is valid until the next call. */
   StepBatch readPage(long pageIndex) {
     if (pageIndex == loadedPageIndex) {

@@ -132,6 +132,35 @@ class OrderFileTest {
   }
 
   @Test
+  void aReplaceCanBePostOnlyOrKeepItsQuantity() throws IOException {
+    String orders =
+        """
+        firm,type,client_order_id,side,price,quantity,target_order_id,post_only,keep_quantity
+        0,limit,1,buy,99,100
+        1,limit,1,sell,101,30
+        1,replace,2,,99,30,1,true
+        1,replace,3,,99,30,1
+        0,replace,2,,98,100,1,,true
+        """;
+    assertThat(replayOffline(orders.getBytes(UTF_8)).lines().skip(3))
+        .containsExactly(
+            "3,reject,1,2,,,,,would_cross",
+            "4,cancel,1,1,101,30,,,",
+            "4,trade,1,3,99,30,0,1,",
+            "5,cancel,0,1,99,70,,,",
+            "5,rest,0,2,98,70,,,");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 3, row 1: step is 2", "1, 3, row 2 (line 3): step is 3"})
+  void anExportWithMissingStepsIsRefused(int firstStep, int secondStep, String cause) {
+    String export =
+        "step,epoch,%s%d,1,0,mass_cancel,1%n%d,1,0,mass_cancel,2%n"
+            .formatted(HEADER, firstStep, secondStep);
+    assertThatThrownBy(() -> replayOffline(export.getBytes(UTF_8))).hasMessageContaining(cause);
+  }
+
+  @Test
   void anExtraEmptyCellIsAnError() {
     String orders = HEADER.replace(",self_trade_prevention", "") + "1,limit,1,sell,101,1,500,\n";
     assertThatThrownBy(() -> replayOffline(orders.getBytes(UTF_8)))

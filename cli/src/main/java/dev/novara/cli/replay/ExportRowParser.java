@@ -1,0 +1,126 @@
+package dev.novara.cli.replay;
+
+import static dev.novara.cli.replay.OrderColumn.CLIENT_ORDER_ID;
+import static dev.novara.cli.replay.OrderColumn.FIRM;
+import static dev.novara.cli.replay.OrderColumn.PRICE;
+import static dev.novara.cli.replay.OrderColumn.QUANTITY;
+import static dev.novara.cli.replay.OrderColumn.RESULT;
+import static dev.novara.cli.replay.OrderColumn.STEP;
+import static dev.novara.cli.replay.OrderColumn.TARGET_ORDER_ID;
+import static dev.novara.cli.replay.OrderColumn.TYPE;
+
+import dev.novara.client.RejectReason;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.VenueLimit;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Converts the rows of {@code novara export} to steps that give the venue's events in a book of any
+ * capacity and firm count. A MALFORMED step keeps its firm and id, for its line of output.
+ */
+final class ExportRowParser {
+  /** Firm 0 always exists. */
+  static final ControlStep NO_EFFECT = ControlStep.create(ControlKind.ADD_FIRM, 0);
+
+  /**
+   * The first two depend on the venue's size, which an export lacks. They use an id up without the
+   * book's knowledge, so the third is not derived either.
+   */
+  private static final Map<String, Integer> RECORDED_REJECTIONS =
+      Map.of(
+          "book_full", ResultCode.BOOK_FULL,
+          "invalid_firm", ResultCode.INVALID_FIRM,
+          "duplicate_id", ResultCode.DUPLICATE_ID);
+
+  private static final int MAX_REJECTION =
+      ResultCode.DUPLICATE_ID + RejectReason.values().length - 2;
+
+  private final OrderHeader header;
+  private final IntegerCells integers;
+  private final OrderRowParser requests;
+  private long firstStep;
+
+  ExportRowParser(OrderHeader header) {
+    this.header = header;
+    integers = new IntegerCells(header);
+    requests = new OrderRowParser(header);
+  }
+
+  /** Returns the step number of the first row, or 0 before it. */
+  long getFirstStep() {
+    return firstStep;
+  }
+
+  static String describeGap(long step, long expectedStep) {
+    return "step is %d, not %d; an export gives its results only from step 1 and without gaps. Remove the step column to replay these rows on an empty book"
+        .formatted(step, expectedStep);
+  }
+
+  /** {@code steps} holds the earlier rows of this parser alone. */
+  void addStep(CsvRow row, StepBatch steps) {
+    long step = integers.parseBoundedInteger(row, STEP, 1, Long.MAX_VALUE);
+    if (firstStep == 0) {
+      firstStep = step;
+    } else if (step != firstStep + steps.getCount()) {
+      throw new NovaraException(describeGap(step, firstStep + steps.getCount()));
+    }
+    int firm = (int) integers.parseBoundedInteger(row, FIRM, 0, Limits.MAX_FIRMS - 1);
+    Integer rejection = RECORDED_REJECTIONS.get(row.getCell(header.getIndex(RESULT)));
+    if (rejection != null) {
+      addRejection(row, firm, rejection, steps);
+      return;
+    }
+    switch (row.getCell(header.getIndex(TYPE))) {
+      case "invalid" -> {
+        long code =
+            integers.parseBoundedInteger(row, QUANTITY, ResultCode.DUPLICATE_ID, MAX_REJECTION);
+        addRejection(row, firm, (int) code, steps);
+      }
+      case "disconnect_cancel" ->
+          addControl(ControlStep.create(ControlKind.CANCEL_ALL, firm), steps);
+      case "control" -> addControl(parseControl(row, firm), steps);
+      default -> requests.addStep(row, steps);
+    }
+  }
+
+  private void addRejection(CsvRow row, int firm, int resultCode, StepBatch steps) {
+    long orderId = integers.parsePositiveOrZero(row, CLIENT_ORDER_ID, Long.MAX_VALUE);
+    steps.add(firm, OrderType.MALFORMED, 0, orderId, 0, resultCode, 0);
+  }
+
+  /** A control without an effect on the book could hinder the replay's own client. */
+  private ControlStep parseControl(CsvRow row, int firm) {
+    long kindCode = integers.parseBoundedInteger(row, PRICE, 1, ControlKind.values().length);
+    ControlKind kind = Objects.requireNonNull(ControlKind.findByCode((int) kindCode));
+    int operand = (int) integers.parseBoundedInteger(row, QUANTITY, 0, Integer.MAX_VALUE);
+    long value =
+        integers.parseBoundedInteger(row, TARGET_ORDER_ID, VenueLimit.UNSET, Long.MAX_VALUE);
+    boolean hasEffect =
+        switch (kind) {
+          case SET_CANCEL_ON_DISCONNECT, REVOKE_FIRM_KEY, REVOKE_LANE_KEY -> false;
+          case SET_FIRM_LIMIT, SET_VENUE_LIMIT ->
+              operand != VenueLimit.MAX_REQUEST_RATE.getCode()
+                  && operand != VenueLimit.BOOK_RESERVE_PERCENT.getCode();
+          default -> true;
+        };
+    return hasEffect ? new ControlStep(kind, firm, operand, value) : NO_EFFECT;
+  }
+
+  private static void addControl(ControlStep control, StepBatch steps) {
+    steps.add(
+        control.firm(),
+        OrderType.CONTROL,
+        0,
+        0,
+        control.kind().getCode(),
+        control.operand(),
+        control.value());
+  }
+}
