@@ -12,9 +12,11 @@ final class FeedNames {
   private FeedNames() {}
 
   static String getTypeName(int type) {
-    return type == OrderType.DISCONNECT_CANCEL
-        ? "disconnect_cancel"
-        : EnumNames.toLowerCase(RequestType.fromCode(type));
+    return switch (type) {
+      case OrderType.DISCONNECT_CANCEL -> "disconnect_cancel";
+      case OrderType.CONTROL -> "control";
+      default -> EnumNames.toLowerCase(RequestType.fromCode(type));
+    };
   }
 
   static String getSideName(int flags) {

@@ -212,7 +212,11 @@ class OperationsTest {
             "novara_process_up{process=\"guard0\"} 1.0",
             "novara_process_up{process=\"guard1\"} 0.0",
             "novara_requests_total{process=\"sequencer0\"} ")
-        .doesNotContain("lane=", "firm=");
+        .contains("# TYPE novara_flush_seconds_total counter", "novara_trades_total{process=")
+        .doesNotContain("lane=", "firm=", "nanos");
+    assertThat(metrics.lines().filter(line -> line.startsWith("# TYPE ")))
+        .as("each counter has a line in metric-help.properties")
+        .allMatch(line -> metrics.contains("# HELP " + line.split(" ", -1)[2] + " "));
     assertThat(new CountersCollector(cluster.getConfig(), true).collect().stream())
         .flatMap(MetricSnapshot::getDataPoints)
         .anyMatch(point -> "1".equals(point.getLabels().get("lane")));

@@ -4,12 +4,7 @@ import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Members;
 import dev.novara.consensus.ClusterConfig;
 import io.prometheus.metrics.model.registry.MultiCollector;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,8 +17,6 @@ import java.util.TreeMap;
  * of counters, or the maximum of gauges.
  */
 public final class CountersCollector implements MultiCollector {
-  private static final String PREFIX = "novara_";
-  private static final String COUNTER_SUFFIX = "_total";
   private static final Set<String> PARTICIPANT_LABELS = Set.of("lane", "firm");
 
   private final ClusterConfig config;
@@ -36,7 +29,7 @@ public final class CountersCollector implements MultiCollector {
 
   @Override
   public MetricSnapshots collect() {
-    Map<String, Map<Labels, Long>> samplesByName = new TreeMap<>();
+    Map<String, MetricFamily> familiesByName = new TreeMap<>();
     for (Member member : Members.listAll(config)) {
       ProcessObservation process = ProcessObservation.read(config, member);
       if (process.state() == ProcessState.REMOTE) {
@@ -53,42 +46,13 @@ public final class CountersCollector implements MultiCollector {
             name.labels().entrySet().stream()
                 .filter(label -> exposesLanes || !PARTICIPANT_LABELS.contains(label.getKey()))
                 .forEach(label -> labels.label(label.getKey(), label.getValue()));
-            samplesByName
-                .computeIfAbsent(PREFIX + name.name(), _ -> new LinkedHashMap<>())
-                .merge(
-                    labels.build(),
-                    value,
-                    name.name().endsWith(COUNTER_SUFFIX) ? Long::sum : Long::max);
+            familiesByName
+                .computeIfAbsent(name.name(), MetricFamily::new)
+                .addSample(labels.build(), value);
           });
     }
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
-    samplesByName.forEach(
-        (name, samples) -> snapshots.metricSnapshot(createSnapshot(name, samples)));
+    familiesByName.values().forEach(family -> snapshots.metricSnapshot(family.createSnapshot()));
     return snapshots.build();
-  }
-
-  private static MetricSnapshot createSnapshot(String name, Map<Labels, Long> samples) {
-    if (name.endsWith(COUNTER_SUFFIX)) {
-      var counter =
-          CounterSnapshot.builder()
-              .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()));
-      samples.forEach(
-          (labels, value) ->
-              counter.dataPoint(
-                  CounterDataPointSnapshot.builder()
-                      .labels(labels)
-                      .value(Math.max(0, value.doubleValue()))
-                      .build()));
-      return counter.build();
-    }
-    var gauge = GaugeSnapshot.builder().name(name);
-    samples.forEach(
-        (labels, value) ->
-            gauge.dataPoint(
-                GaugeDataPointSnapshot.builder()
-                    .labels(labels)
-                    .value(value.doubleValue())
-                    .build()));
-    return gauge.build();
   }
 }

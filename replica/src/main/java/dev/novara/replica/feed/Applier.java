@@ -38,6 +38,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   private final BookFollower follower;
   private final SnapshotTaker snapshots;
   private final QueryQueue queries;
+  private final MarketCounters market;
   private final AtomicCounter appliedStep;
   private final AtomicCounter snapshotStep;
   private volatile State state = State.RESTORING;
@@ -60,6 +61,8 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
     follower = new BookFollower(venue, directory, ring);
     snapshots = new SnapshotTaker(settings, replicaIndex, directory, clock);
     queries = new QueryQueue(clock);
+    long storedStep = directory.getLog().getFlushedPosition().lastStep();
+    market = new MarketCounters(counters, storedStep, clock.nanoTime());
     appliedStep = counters.getCounter(APPLIED_STEP_COUNTER);
     snapshotStep = counters.getCounter(SNAPSHOT_STEP_COUNTER);
     retryNanos = clock.nanoTime();
@@ -72,6 +75,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
         return clock.nanoTime() - retryNanos >= 0 ? resumeFollowing() : 0;
       }
       int workCount = applyBlock();
+      market.publishDepth(follower.getBook(), clock.nanoTime());
       workCount += queries.runQuery(follower.getBlockLastStep());
       workCount += snapshots.doWork(follower);
       snapshotStep.setRelease(snapshots.getNewestPosition().lastStep());
@@ -151,6 +155,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
       } else {
         deferredBlocks.applyBlock(follower);
       }
+      market.countTrades(follower);
       if (isSmall) {
         // A small block takes more memory than its records, so under light load the queue drains.
         deferredBlocks.recordOldestBlock();

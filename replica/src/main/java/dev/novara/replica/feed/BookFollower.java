@@ -26,6 +26,8 @@ final class BookFollower implements AutoCloseable {
   private BlockHeader block = new BlockHeader();
   private StepBatch steps = new StepBatch(0);
   private int nextStepIndex;
+  private long blockTradeCount;
+  private long blockTradedQuantity;
 
   BookFollower(VenueSettings venue, ReplicaDirectory directory, FeedRecordRing ring) {
     this.directory = directory;
@@ -121,8 +123,20 @@ final class BookFollower implements AutoCloseable {
 
   /** Applies the whole block, and passes its results to {@code sink}. */
   void applyBlock(ResultSink sink) {
-    book.applyAll(steps, new ResultRecorder(book, sink));
+    var blockRecorder = new ResultRecorder(book, sink);
+    book.applyAll(steps, blockRecorder);
+    blockTradeCount = blockRecorder.getTradeCount();
+    blockTradedQuantity = blockRecorder.getTradedQuantity();
     nextStepIndex = steps.getCount();
+  }
+
+  /** Returns the count of trades in the last {@link #applyBlock}. */
+  long getBlockTradeCount() {
+    return blockTradeCount;
+  }
+
+  long getBlockTradedQuantity() {
+    return blockTradedQuantity;
   }
 
   /** Applies one step, or one part of a long order, which adds at most 18 records. */

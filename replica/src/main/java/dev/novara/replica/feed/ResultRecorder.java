@@ -9,10 +9,20 @@ import dev.novara.protocol.feed.FeedRecord;
 final class ResultRecorder implements StepListener {
   private final OrderBook book;
   private final ResultSink sink;
+  private long tradeCount;
+  private long tradedQuantity;
 
   ResultRecorder(OrderBook book, ResultSink sink) {
     this.book = book;
     this.sink = sink;
+  }
+
+  long getTradeCount() {
+    return tradeCount;
+  }
+
+  long getTradedQuantity() {
+    return tradedQuantity;
   }
 
   @Override
@@ -29,6 +39,10 @@ final class ResultRecorder implements StepListener {
     long[] words = book.getEvents().getWords();
     int endOffset = book.getEvents().getCount() * EventBatch.WORDS_PER_EVENT;
     for (int offset = 0; offset < endOffset; offset += EventBatch.WORDS_PER_EVENT) {
+      if (FeedRecord.unpackKind(words[offset + EventBatch.HEADER_WORD]) == EventBatch.TRADE) {
+        tradeCount++;
+        tradedQuantity += words[offset + EventBatch.PRICE_QUANTITY_WORD] >>> Integer.SIZE;
+      }
       sink.addEvent(
           words[offset + EventBatch.HEADER_WORD],
           words[offset + EventBatch.TAKER_ORDER_ID_WORD],
