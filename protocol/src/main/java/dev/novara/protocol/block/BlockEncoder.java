@@ -96,7 +96,8 @@ public final class BlockEncoder {
    * Encodes {@code stepCount} steps, possibly 0, and returns the block's length.
    *
    * @param timestampToMicros maps the 40-bit timestamp of a step's header to UTC microseconds. A
-   *     result below the previous step's time is raised to that time.
+   *     result below the previous step's time is raised to that time. Steps with one timestamp must
+   *     be consecutive.
    */
   public int encodeSteps(
       StepBatch steps,
@@ -119,7 +120,9 @@ public final class BlockEncoder {
     digests.computeSalt(saltKey, buffer, offset, hash);
     buffer.putBytes(offset + BlockHeader.CONTENT_OFFSET, hash, 0, BlockHeader.SALT_BYTES);
     stepEncoder.encodeSteps(steps.getWords(), fromIndex, stepCount);
-    long lastTimeMicros = stepEncoder.encodeTimes(timestampToMicros, cursor.getLastTimeMicros());
+    long lastTimeMicros =
+        stepEncoder.encodeTimes(
+            steps.getWords(), fromIndex, stepCount, timestampToMicros, cursor.getLastTimeMicros());
     int bodyOffset = BlockHeader.CONTENT_OFFSET + BlockHeader.SALT_BYTES;
     int bodyBytes = stepEncoder.copyColumns(buffer, offset + bodyOffset);
     return sealBlock(bodyOffset + bodyBytes, lastTimeMicros, buffer, offset);

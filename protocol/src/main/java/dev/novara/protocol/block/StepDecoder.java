@@ -21,8 +21,7 @@ final class StepDecoder {
   private static final int WORDS = StepBatch.WORDS_PER_STEP;
   private static final int FIRM_MASK = Limits.MAX_FIRMS - 1;
 
-  // A decoded operation has the type and the flags where a step's header has them, these bits, and
-  // CONTROL_ID_OFFSET for a control step.
+  // A decoded operation has the type and the flags where a step's header has them, and these bits.
   private static final int ID_GAP_BIT = 31;
   private static final int TARGET_BIT = 30;
   private static final int PRICE_BIT = 29;
@@ -35,7 +34,7 @@ final class StepDecoder {
   private final int[] operations;
   private final long[] values;
   private final long[] quantities;
-  private final long[] lastIds = new long[StepFormat.CONTROL_ID_OFFSET + Limits.MAX_FIRMS];
+  private final long[] lastIds = new long[StepFormat.ID_INDEX_COUNT];
   private final IntUnaryOperator firmMapping = this::splitFirmSymbol;
   private final IntUnaryOperator operationMapping = this::expandOperation;
   private final IntUnaryOperator version1OperationMapping = this::expandVersion1Operation;
@@ -64,6 +63,7 @@ final class StepDecoder {
     Objects.checkIndex(stepCount - 1, Math.min(values.length, words.length / WORDS));
     Objects.checkIndex(length, BlockHeader.getMaxBlockBytes(values.length));
     reader.load(block.getBuffer(), block.getOffset() + block.getBodyOffset(), length);
+    hasControlStep = false;
     laneModulus = reader.readGamma(Limits.MAX_LANES);
     int referencePrice = (int) reader.readBits(Integer.SIZE);
     columnDecoder.readSymbolColumn(firms, stepCount, StepFormat.FIRM_SYMBOL_COUNT, firmMapping);
@@ -75,6 +75,9 @@ final class StepDecoder {
           operations, stepCount, 2 << StepFormat.VERSION_1_ID_GAP_BIT, version1OperationMapping);
     }
     joinIds(stepCount, words, readValues(values, stepCount));
+    if (hasControlStep) {
+      separateControlIds(stepCount, words);
+    }
     joinTargets(stepCount, words, readValues(values, stepCount));
     joinPricesAndQuantities(
         stepCount,
@@ -152,23 +155,31 @@ final class StepDecoder {
       lane += modulus & (lane >> 31);
       int firm = (firmEntry >>> 16) + lane;
       long gapMask = getMask(operation, ID_GAP_BIT);
-      long idIndex = (firm & FIRM_MASK) | (operation & StepFormat.CONTROL_ID_OFFSET);
-      long id = getLong(ids, idIndex) + 1 + ((getLong(gaps, gapIndex) - 1) & gapMask);
-      putLong(ids, idIndex, id);
+      long id = getLong(ids, firm & FIRM_MASK) + 1 + ((getLong(gaps, gapIndex) - 1) & gapMask);
+      putLong(ids, firm & FIRM_MASK, id);
       gapIndex -= gapMask;
       firmBits |= firm;
       putLong(words, (long) index * WORDS, firm | (operation & HEADER_MASK));
       putLong(words, (long) index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD, id);
     }
     Arrays.fill(ids, 0, (firmBits & FIRM_MASK) + 1, 0);
-    if (hasControlStep) {
-      Arrays.fill(ids, StepFormat.CONTROL_ID_OFFSET, ids.length, 0);
-      hasControlStep = false;
-    }
     if (firmBits > FIRM_MASK) {
       throw new MalformedDataException("block payload has a firm above " + FIRM_MASK);
     }
     checkEntryCount("id", gapCount, gapIndex);
+  }
+
+  /** Computes the ids again. Control steps are too rare for a test in the fast loop. */
+  private void separateControlIds(int stepCount, long[] words) {
+    int gapIndex = 0;
+    for (int index = 0; index < stepCount; index++) {
+      long header = words[index * WORDS];
+      int idIndex =
+          StepFormat.getIdIndex(StepBatch.unpackFirm(header), StepBatch.unpackType(header));
+      lastIds[idIndex] += getMask(operations[index], ID_GAP_BIT) == 0 ? 1 : values[gapIndex++];
+      words[index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD] = lastIds[idIndex];
+    }
+    Arrays.fill(lastIds, 0);
   }
 
   private void joinTargets(int stepCount, long[] words, int targetCount) {
@@ -239,11 +250,9 @@ final class StepDecoder {
 
   private int expandOperation(int symbol) {
     checkType(symbol, StepFormat.MAX_TYPE);
-    boolean isControl = (symbol & 0xF) == OrderType.CONTROL;
-    hasControlStep |= isControl;
+    hasControlStep |= (symbol & 0xF) == OrderType.CONTROL;
     int operation =
         (symbol << 16 & HEADER_MASK)
-            | (isControl ? StepFormat.CONTROL_ID_OFFSET : 0)
             | symbol >>> StepFormat.ID_GAP_BIT << ID_GAP_BIT
             | (int) (StepFormat.TARGET_OPERATIONS >>> symbol & 1) << TARGET_BIT
             | (int) (StepFormat.PRICE_OPERATIONS >>> symbol & 1) << PRICE_BIT

@@ -39,12 +39,10 @@ final class StepEncoder {
   private final long[] targetDistances;
   private final long[] priceDistances;
   private final long[] quantities;
-  private final long[] roundStarts;
-  private final long[] lastIds = new long[StepFormat.CONTROL_ID_OFFSET + Limits.MAX_FIRMS];
+  private final long[] lastIds = new long[StepFormat.ID_INDEX_COUNT];
   private final int[] lanesByFirm = new int[Limits.MAX_FIRMS];
   private final int[] priceSamples = new int[SAMPLE_COUNT];
   private final int laneCount;
-  private int roundCount;
   private int targetCount;
   private int priceCount;
   private int quantityCount;
@@ -53,7 +51,6 @@ final class StepEncoder {
     writer = new BitWriter(capacity * MAX_STEP_BYTES + MAX_TABLE_BYTES);
     columnEncoder = new ColumnEncoder(writer, capacity, StepFormat.FIRM_SYMBOL_COUNT);
     timeEncoder = new TimeEncoder(capacity);
-    roundStarts = new long[capacity];
     firmSymbols = new int[capacity];
     operations = new int[capacity];
     idGaps = new long[capacity];
@@ -77,7 +74,6 @@ final class StepEncoder {
     if (isGrouped) {
       replaceLanesByDistances(stepCount);
     }
-    roundCount = TimeEncoder.findRoundStarts(words, firstWord, stepCount, roundStarts);
     int referencePrice = estimateMedianPrice(words, firstWord, stepCount);
     splitValues(words, firstWord, stepCount, referencePrice);
     writer.reset();
@@ -92,9 +88,15 @@ final class StepEncoder {
   }
 
   /** Appends the times of those steps, and returns the last one. */
-  long encodeTimes(LongUnaryOperator timestampToMicros, long previousTimeMicros) {
+  long encodeTimes(
+      long[] words,
+      int fromIndex,
+      int stepCount,
+      LongUnaryOperator timestampToMicros,
+      long previousTimeMicros) {
     long lastTimeMicros =
-        timeEncoder.splitTimes(roundStarts, roundCount, timestampToMicros, previousTimeMicros);
+        timeEncoder.splitTimes(
+            words, (long) fromIndex * WORDS, stepCount, timestampToMicros, previousTimeMicros);
     timeEncoder.writeColumns(writer, columnEncoder);
     return lastTimeMicros;
   }
@@ -124,13 +126,9 @@ final class StepEncoder {
       int header = (int) getLong(words, firstWord + (long) index * WORDS);
       long id = getLong(words, firstWord + (long) index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD);
       long firm = header & FIRM_MASK;
-      long idIndex =
-          firm
-              | (StepFormat.CONTROL_OPERATIONS >>> (header >>> 16) & 1)
-                  * StepFormat.CONTROL_ID_OFFSET;
-      long gap = id - getLong(ids, idIndex);
+      long gap = id - getLong(ids, firm);
       long hasGap = ((long) Long.numberOfTrailingZeros(gap - 1) >>> 6) ^ 1;
-      putLong(ids, idIndex, id);
+      putLong(ids, firm, id);
       putLong(gaps, gapCount, gap);
       gapCount += hasGap;
       putInt(firms, index, (int) firm);
@@ -142,13 +140,29 @@ final class StepEncoder {
     for (int index = 0; index < stepCount; index++) {
       maxType = Math.max(maxType, getInt(symbols, index) & 0xF);
     }
-    if (maxType >= OrderType.CONTROL) {
-      Arrays.fill(ids, StepFormat.CONTROL_ID_OFFSET, ids.length, 0);
-    }
     if ((headerBits & HEADER_BITS & ~VALID_HEADER_BITS) != 0 || maxType > StepFormat.MAX_TYPE) {
       throw new IllegalArgumentException("a step has an undefined firm or type");
     }
-    return (int) gapCount;
+    return maxType == OrderType.CONTROL
+        ? separateControlIds(words, firstWord, stepCount)
+        : (int) gapCount;
+  }
+
+  /** Computes the id gaps again. Control steps are too rare for a test in the fast loop. */
+  private int separateControlIds(long[] words, long firstWord, int stepCount) {
+    int gapCount = 0;
+    for (int index = 0; index < stepCount; index++) {
+      long id = getLong(words, firstWord + (long) index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD);
+      int idIndex = StepFormat.getIdIndex(firmSymbols[index], operations[index] & 0xF);
+      operations[index] &= ~(1 << StepFormat.ID_GAP_BIT);
+      if (id != lastIds[idIndex] + 1) {
+        operations[index] |= 1 << StepFormat.ID_GAP_BIT;
+        idGaps[gapCount++] = id - lastIds[idIndex];
+      }
+      lastIds[idIndex] = id;
+    }
+    Arrays.fill(lastIds, 0);
+    return gapCount;
   }
 
   private void splitValues(long[] words, long firstWord, int stepCount, int referencePrice) {

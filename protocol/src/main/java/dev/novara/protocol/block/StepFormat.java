@@ -27,10 +27,7 @@ public final class StepFormat {
   static final int ID_GAP_BIT = 8;
   static final int VERSION_1_ID_GAP_BIT = 6;
 
-  /** Added to a firm, it gives the index of the previous id of that firm's control steps. */
-  static final int CONTROL_ID_OFFSET = Limits.MAX_FIRMS;
-
-  static final long CONTROL_OPERATIONS = selectOperations(OrderType.CONTROL);
+  static final int ID_INDEX_COUNT = 2 * Limits.MAX_FIRMS;
 
   // The operations that use each optional field, as bit sets by the operation's low six bits.
   static final long TARGET_OPERATIONS =
@@ -63,6 +60,11 @@ public final class StepFormat {
   /** Returns whether a block stores the quantity of a step of this type. */
   public static boolean hasQuantity(int type) {
     return (QUANTITY_OPERATIONS >>> type & 1) != 0;
+  }
+
+  /** Returns the index of the previous id against which a step's id is stored. */
+  static int getIdIndex(int firm, int type) {
+    return type == OrderType.CONTROL ? Limits.MAX_FIRMS + firm : firm;
   }
 
   /** Complements {@code distance} if the operation's side is SELL. */

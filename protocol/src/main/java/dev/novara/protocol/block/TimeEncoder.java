@@ -1,7 +1,6 @@
 package dev.novara.protocol.block;
 
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
-import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 
 import dev.novara.protocol.StepBatch;
 import java.util.function.LongUnaryOperator;
@@ -17,7 +16,8 @@ import java.util.function.LongUnaryOperator;
  * </pre>
  */
 final class TimeEncoder {
-  private static final int INDEX_MASK = (1 << StepBatch.TIMESTAMP_SHIFT) - 1;
+  /** Rounds are consecutive, so the steps between two with one timestamp have it too. */
+  private static final int SEARCH_STRIDE = 8;
 
   private final long[] runLengths;
   private final long[] timeIncrements;
@@ -29,30 +29,22 @@ final class TimeEncoder {
   }
 
   /**
-   * Stores the timestamp bits and the index of each step whose timestamp differs from the previous
-   * step's, and returns their count. The unchecked indexes are at most the step index.
+   * Converts the timestamps to times that never decrease, and returns the last time. The caller has
+   * checked that {@code words} holds the steps.
    */
-  static int findRoundStarts(long[] words, long firstWord, int stepCount, long[] roundStarts) {
-    long previousHeader = ~getLong(words, firstWord);
-    long roundCount = 0;
-    for (int index = 0; index < stepCount; index++) {
-      long header = getLong(words, firstWord + (long) index * StepBatch.WORDS_PER_STEP);
-      putLong(roundStarts, roundCount, (header & ~(long) INDEX_MASK) | index);
-      roundCount += -((header ^ previousHeader) >>> StepBatch.TIMESTAMP_SHIFT) >>> 63;
-      previousHeader = header;
-    }
-    return (int) roundCount;
-  }
-
-  /** Converts the timestamps to times that never decrease, and returns the last time. */
   long splitTimes(
-      long[] roundStarts, int roundCount, LongUnaryOperator timestampToMicros, long minMicros) {
+      long[] words,
+      long firstWord,
+      int stepCount,
+      LongUnaryOperator timestampToMicros,
+      long minMicros) {
     long runMicros = minMicros;
     int runStart = 0;
     changeCount = 0;
-    for (int round = 0; round < roundCount; round++) {
-      int index = (int) roundStarts[round] & INDEX_MASK;
-      long timestamp = roundStarts[round] >>> StepBatch.TIMESTAMP_SHIFT;
+    for (int index = 0;
+        index < stepCount;
+        index = findRoundEnd(words, firstWord, index, stepCount)) {
+      long timestamp = getTimestamp(words, firstWord, index);
       long micros = Math.min(timestampToMicros.applyAsLong(timestamp), BlockHeader.MAX_TIME_MICROS);
       if (micros > runMicros) {
         if (index > 0) {
@@ -72,5 +64,25 @@ final class TimeEncoder {
       columnEncoder.writeValueColumn(runLengths, changeCount);
       columnEncoder.writeValueColumn(timeIncrements, changeCount);
     }
+  }
+
+  private static int findRoundEnd(long[] words, long firstWord, int startIndex, int stepCount) {
+    long timestamp = getTimestamp(words, firstWord, startIndex);
+    int index = startIndex;
+    while (index + SEARCH_STRIDE < stepCount
+        && getTimestamp(words, firstWord, index + SEARCH_STRIDE) == timestamp) {
+      index += SEARCH_STRIDE;
+    }
+    for (int stride = SEARCH_STRIDE / 2; stride > 0; stride /= 2) {
+      int probe = Math.min(index + stride, stepCount - 1);
+      long isEqualMask = ((getTimestamp(words, firstWord, probe) ^ timestamp) - 1) >> 63;
+      index += (probe - index) & (int) isEqualMask;
+    }
+    return index + 1;
+  }
+
+  private static long getTimestamp(long[] words, long firstWord, int index) {
+    return getLong(words, firstWord + (long) index * StepBatch.WORDS_PER_STEP)
+        >>> StepBatch.TIMESTAMP_SHIFT;
   }
 }

@@ -243,7 +243,7 @@ class BlockCodecTest {
     long[] ids = new long[Limits.MAX_FIRMS];
     int firm = 0;
     int roundSteps = 1 << random.nextInt(7);
-    long timestamp = 1L << 35;
+    long timestamp = (1L << 35) - 1;
     steps.setCount(0);
     for (int index = 0; index < count; index++) {
       firm =
@@ -259,7 +259,10 @@ class BlockCodecTest {
           (int) drawValue(random, maxBits),
           (int) drawValue(random, maxBits),
           ids[firm] - drawValue(random, maxBits));
-      timestamp += random.nextInt(roundSteps) == 0 ? drawValue(random, 20) + 1000 : 0;
+      // The low bits make each round's timestamp unique, also where it is earlier than the last.
+      if (random.nextInt(roundSteps) == 0) {
+        timestamp = ((timestamp >> 13) + drawValue(random, 8) + 2) << 13 | index;
+      }
       steps.getWords()[index * StepBatch.WORDS_PER_STEP] |= timestamp << StepBatch.TIMESTAMP_SHIFT;
     }
   }
