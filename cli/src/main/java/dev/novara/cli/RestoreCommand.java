@@ -58,6 +58,7 @@ final class RestoreCommand implements Runnable {
     FeedAccess access =
         FeedAccess.load(config, Principal.ofReplica(indexes.getFirst()), PEER_TIMEOUT);
     checkNoReplicaRuns(access);
+    checkNoLaneDirectoryExists(config);
     for (int index : indexes) {
       Path directory = config.replicas().get(index).directory();
       var identity = new ReplicaIdentity(access.keys().getClusterId(), index, config.venue());
@@ -74,6 +75,9 @@ final class RestoreCommand implements Runnable {
           "the replicas are on separate hosts: run 'restore --replica INDEX' on each");
     }
     directories.forEach(ClusterFormatter::checkIsEmpty);
+  }
+
+  private static void checkNoLaneDirectoryExists(ClusterConfig config) {
     for (ClusterConfig.Sequencer sequencer : config.sequencers()) {
       if (Files.exists(LaneDirectory.getControlPath(sequencer.laneDirectory()))) {
         throw new NovaraException(

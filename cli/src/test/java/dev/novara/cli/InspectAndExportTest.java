@@ -72,6 +72,18 @@ class InspectAndExportTest {
   }
 
   @Test
+  void archiveSuppliesTheIntactCopyOfASegment() throws IOException {
+    String name = "0000000000000000001.segment";
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    byte[] damaged = Files.readAllBytes(directory.resolve(name));
+    flipBitOfBlock(damaged, 4);
+    Files.write(archive.resolve(name), damaged);
+    Files.move(directory.resolve(name), archive.resolve(name + ".1"));
+
+    assertThat(runNovara("trades", "--directory", directory).assertSuccess()).isEqualTo(TRADES);
+  }
+
+  @Test
   void reportsAndSkipsDamageWithoutWriting() throws IOException {
     Path segment = directory.resolve("0000000000000000001.segment");
     byte[] content = Files.readAllBytes(segment);

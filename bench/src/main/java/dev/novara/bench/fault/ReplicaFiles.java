@@ -66,7 +66,7 @@ final class ReplicaFiles {
       blockLength = block.getLength();
     }
     for (Path file : listEntries(directory).reversed()) {
-      int offset = Files.isRegularFile(file) ? findBytes(file, header) : -1;
+      int offset = file.toString().endsWith(".segment") ? findBytes(file, header) : -1;
       if (offset >= 0) {
         flipBit(file, offset + blockLength / 2);
         return;
