@@ -79,12 +79,8 @@ public final class SequencerNode {
     endpoint.setControlHandler(controller);
     roundAgent =
         new RoundAgent(
-            book,
-            engine,
-            queues,
-            lanes.eventFiles().getFinalityRecord(lanes.seat()),
-            controller.getInitialLimits(),
-            settings.maxBlockSteps());
+            book, engine, queues, controller.getInitialLimits(), settings.maxBlockSteps());
+
     var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat());
     encoderAgent =
         new EncoderAgent(settings, stepQueue, eventPublisher, queues, clock, utcClock, saltSource);

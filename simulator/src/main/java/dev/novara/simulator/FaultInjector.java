@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class FaultInjector {
   private static final long MAX_FAULT_NANOS = 60 * MILLISECOND;
 
-  /** Jumps last from about 1 ms to an hour. */
+  /** Jumps last from about 1 ms to 200 days. */
   private static final int MIN_JUMP_BITS = 21;
 
-  private static final int MAX_JUMP_BITS = 41;
+  private static final int MIN_LONG_JUMP_BITS = 44;
+  private static final int MAX_JUMP_BITS = 53;
 
   /** Divergent logs need several of these in a row, and no other outage. */
   private static final List<Fault> ELECTION_FAULTS =
@@ -195,7 +196,10 @@ final class FaultInjector {
 
   /** Half of the jumps end near a power of two, where a truncated time field wraps. */
   private long drawJumpNanos() {
-    long powerNanos = 1L << random.nextInt(MIN_JUMP_BITS, MAX_JUMP_BITS + 1);
+    long powerNanos =
+        1L
+            << random.nextInt(
+                random.nextBoolean() ? MIN_JUMP_BITS : MIN_LONG_JUMP_BITS, MAX_JUMP_BITS + 1);
     return powerNanos
         + (random.nextBoolean()
             ? random.nextLong(powerNanos)

@@ -48,7 +48,7 @@ class MemoryCluster {
   final SortedMap<Integer, Replica> replicas = new TreeMap<>();
   final SortedMap<Integer, Sequencer> sequencers = new TreeMap<>();
 
-  private final Map<InetSocketAddress, MemoryNetwork> listeners = new HashMap<>();
+  final Map<InetSocketAddress, MemoryNetwork> listeners = new HashMap<>();
   private final EventLog eventLog;
   private long nowNanos;
 

@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's storage without a disk or snapshots. Writes become durable in {@link #flush}. */
-final class MemoryStorage implements VoterStorage, FetchHandler {
+class MemoryStorage implements VoterStorage, FetchHandler {
   private static final int FETCH_BLOCK_COUNT = 8;
 
   private final LogTail tail;

@@ -28,7 +28,9 @@ public final class DecisionReader {
       return false;
     }
     // The step advances no faster than the cutoff. A seat's epoch changes with each takeover.
+    // A later base time shows that the cutoff has wrapped since the last read.
     if (advanceNanos < DecisionWord.STEP_RANGE
+        && control.readBaseNanos() - cutoffNanos <= advanceNanos
         && DecisionWord.getSeat(word) == seat
         && (seat == DecisionWord.NO_SEAT || control.readSeatEpoch(seat) == epoch)) {
       cutoffNanos += advanceNanos;

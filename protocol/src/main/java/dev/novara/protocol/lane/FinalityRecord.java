@@ -15,7 +15,6 @@ import dev.novara.protocol.EpochHistory;
  * offset 16   cluster id, or 0 before the first start
  * offset 128  heartbeat: the writer's clock in ns, or 0 before its first start
  * offset 136  the last heartbeat at which the record held the running venue's position, or 0
- * offset 192  the last step that the seat applied as a standby
  * offset 256  per epoch: its {@link #packEpoch} word, its first step
  * </pre>
  *
@@ -27,7 +26,6 @@ public final class FinalityRecord {
   private static final int CLUSTER_ID_OFFSET = 16;
   private static final int HEARTBEAT_OFFSET = 128;
   private static final int CURRENT_OFFSET = 136;
-  private static final int APPLIED_STEP_OFFSET = 192;
 
   private static final int EPOCHS_OFFSET = 256;
   static final int EPOCH_BYTES = 16;
@@ -92,10 +90,6 @@ public final class FinalityRecord {
     return memory.getLongAcquire(address + CURRENT_OFFSET);
   }
 
-  public long getAppliedStep() {
-    return memory.getLongAcquire(address + APPLIED_STEP_OFFSET);
-  }
-
   /** Appends an epoch whose start is final. {@code index} is the current epoch count. */
   public void appendEpoch(int index, long epochWord, long firstStep) {
     long epochAddress = getEpochAddress(index, index % epochCapacity == 0);
@@ -119,10 +113,6 @@ public final class FinalityRecord {
       memory.putLongRelease(address + CURRENT_OFFSET, nowNanos);
     }
     memory.putLongRelease(address + HEARTBEAT_OFFSET, nowNanos);
-  }
-
-  public void publishAppliedStep(long step) {
-    memory.putLongRelease(address + APPLIED_STEP_OFFSET, step);
   }
 
   private long getEpochAddress(int index, boolean isNewExtent) {

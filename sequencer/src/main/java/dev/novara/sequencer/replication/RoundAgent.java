@@ -6,7 +6,6 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
-import dev.novara.protocol.lane.FinalityRecord;
 import dev.novara.sequencer.control.InitialLimits;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.RoundEngine;
@@ -23,7 +22,7 @@ public final class RoundAgent implements Agent {
   private final OrderBook book;
   private final RoundEngine engine;
   private final PipelineQueues queues;
-  private final FinalityRecord seatRecord;
+
   private final InitialLimits initialLimits;
   private final StepBatch steps;
   private final BlockDecoder decoder = new BlockDecoder();
@@ -39,11 +38,10 @@ public final class RoundAgent implements Agent {
       OrderBook book,
       RoundEngine engine,
       PipelineQueues queues,
-      FinalityRecord seatRecord,
       InitialLimits initialLimits,
       int maxBlockSteps) {
     this.initialLimits = initialLimits;
-    this.seatRecord = seatRecord;
+
     this.book = book;
     this.engine = engine;
     this.queues = queues;
@@ -83,7 +81,6 @@ public final class RoundAgent implements Agent {
       default -> activateEngine(LogPosition.decode(buffer, offset));
     }
     queues.setWord(Word.APPLIED_STEP, book.getLastStep());
-    seatRecord.publishAppliedStep(book.getLastStep());
   }
 
   private void applyBlock(BlockHeader block) {

@@ -1,0 +1,72 @@
+package dev.novara.consensus.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.consensus.ClusterObserver;
+import dev.novara.consensus.ClusterObserver.ReplicaFault;
+import dev.novara.consensus.ClusterObserver.Report;
+import dev.novara.consensus.ClusterObserver.View;
+import dev.novara.consensus.codec.SequencerState;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.net.Principal;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.concurrent.NanoClock;
+import org.junit.jupiter.api.Test;
+
+final class ClusterObserverTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createFormatted();
+  private final Set<Integer> fullDisks = new HashSet<>();
+
+  @Test
+  void showsFullDisksAndTheSequencersThatRun() {
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      replaceStorage(index);
+    }
+    cluster.runUntil(cluster.startSequencer(0)::isServing);
+    cluster.startSequencer(1);
+    cluster.runTimeouts(1);
+    assertThat(readView().faults()).isEmpty();
+    assertThat(readView().reports().values())
+        .extracting(Report::state)
+        .containsExactly(SequencerState.ACTIVE, SequencerState.READY);
+
+    fullDisks.addAll(List.of(0, 2, 3));
+    cluster.killSequencer(1);
+    cluster.killReplica(4);
+    cluster.runTimeouts(3);
+    View view = readView();
+
+    assertThat(view.answerCount()).isEqualTo(4);
+    assertThat(view.faults()).containsOnlyKeys(0, 2, 3).containsValue(ReplicaFault.DISK_FULL);
+    assertThat(view.reports()).containsOnlyKeys(0);
+    assertThat(view.reports().get(0).syncedCount()).isOne();
+  }
+
+  private void replaceStorage(int index) {
+    cluster.killReplica(index);
+    cluster.startReplica(
+        index,
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, false) {
+          @Override
+          public boolean isDiskFull() {
+            return fullDisks.contains(index);
+          }
+        });
+  }
+
+  private View readView() {
+    var cycleCount = new AtomicLong();
+    NanoClock clock =
+        () -> {
+          cluster.runCycle();
+          return cycleCount.incrementAndGet();
+        };
+    var network = new MemoryNetwork(Principal.OPERATOR, cluster.listeners, (_, _) -> true);
+    return ClusterObserver.readView(
+        cluster.settings, network, clock, List.of(0, 1, 2, 3, 4), Duration.ofNanos(100));
+  }
+}
