@@ -76,6 +76,15 @@ record FeedAccess(
     return FeedQueries.create(credentials, config.getFeedAddresses(), timeout);
   }
 
+  /** Refuses a firm that neither the cluster file nor a final step has created. */
+  void checkFirmExists(FeedQueries queries, int firm) {
+    if (firm >= config.venue().firmCount() && !queries.getFirms(0).contains(firm)) {
+      throw new NovaraException(
+          "--firm %d is not one of the cluster's %d firms, nor an added firm that this key may use"
+              .formatted(firm, config.venue().firmCount()));
+    }
+  }
+
   FeedClient openClient(FeedListener listener) {
     return FeedClient.create(credentials, config.getFeedAddresses(), listener);
   }

@@ -1,5 +1,6 @@
 package dev.novara.cli;
 
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedRecord;
@@ -17,6 +18,13 @@ final class FeedPrinter extends RecordPrinter {
 
   @Override
   public void onStep(FeedStep step) {
+    ControlStep control = step.getControl();
+    if (control != null) {
+      String firm = control.kind().hasFirm() ? formatFirm(control.firm()) : "";
+      String result = FeedNames.getResultName(step.getResultCode());
+      appendRow(step, control.formatAction(), firm, "", "", "", "", "", result, "", "", "", "", "");
+      return;
+    }
     appendRow(
         step,
         step.isBlank() ? "" : FeedNames.getTypeName(step.getType()),

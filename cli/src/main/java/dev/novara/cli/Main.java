@@ -47,6 +47,7 @@ public final class Main {
           KeyCommand.class,
           LaneCommand.class,
           SetLimitsCommand.class,
+          ControlsCommand.class,
           StatusCommand.class,
           MetricsCommand.class,
           DoctorCommand.class,

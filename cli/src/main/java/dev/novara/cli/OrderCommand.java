@@ -8,6 +8,7 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.lane.LaneDirectory;
@@ -78,13 +79,21 @@ final class OrderCommand implements Callable<Integer> {
       description = "Cancels the firm's own resting orders instead of trading with them.")
   private boolean preventsSelfTrade;
 
+  @Option(names = "--post-only", description = "Rejects a replace that would trade.")
+  private boolean isPostOnly;
+
+  @Option(
+      names = "--keep-quantity",
+      description = "Limits a replace's quantity to what its target still has.")
+  private boolean keepsQuantity;
+
   @Option(names = "--timeout-ms", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int timeoutMillis = 10_000;
 
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = configOption.readConfig();
-    Ranges.checkRange("--firm", firm, 0, config.venue().firmCount() - 1);
+    Ranges.checkRange("--firm", firm, 0, Limits.MAX_FIRMS - 1);
     Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
     // Reports a missing option before anything connects.
     createRequest(1);
@@ -127,6 +136,15 @@ final class OrderCommand implements Callable<Integer> {
       case MASS_CANCEL -> request.setMassCancel(firm, id);
       case INVALID -> throw new NovaraException("--type invalid is not a request type");
     }
+    if ((isPostOnly || keepsQuantity) && type != RequestType.REPLACE) {
+      throw new NovaraException("--post-only and --keep-quantity need --type replace");
+    }
+    if (isPostOnly) {
+      request.enablePostOnly();
+    }
+    if (keepsQuantity) {
+      request.enableKeepQuantity();
+    }
     return preventsSelfTrade ? request.enableSelfTradePrevention() : request;
   }
 
@@ -155,7 +173,9 @@ final class OrderCommand implements Callable<Integer> {
 
   private long queryNextOrderId(ClusterConfig config, Duration timeout, long minStep) {
     Principal lane = Principal.ofLane(config.venue().getLane(firm));
-    try (FeedQueries queries = FeedAccess.load(config, lane, timeout).openQueries()) {
+    FeedAccess access = FeedAccess.load(config, lane, timeout);
+    try (FeedQueries queries = access.openQueries()) {
+      access.checkFirmExists(queries, firm);
       long lastOrderId = queries.getOpenOrders(firm, Long.MAX_VALUE, minStep).lastOrderId();
       if (lastOrderId == Long.MAX_VALUE) {
         throw new NovaraException(

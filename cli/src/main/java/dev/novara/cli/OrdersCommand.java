@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.List;
@@ -35,8 +36,9 @@ final class OrdersCommand implements Callable<Integer> {
   public Integer call() throws JsonProcessingException {
     FeedAccess access = options.loadAccess();
 
-    Ranges.checkRange("--firm", firm, 0, access.config().venue().firmCount() - 1);
+    Ranges.checkRange("--firm", firm, 0, Limits.MAX_FIRMS - 1);
     try (FeedQueries queries = access.openQueries()) {
+      access.checkFirmExists(queries, firm);
       OpenOrders page = queries.getOpenOrders(firm, 0, 0);
       printPage(page);
       while (page.hasMore()) {

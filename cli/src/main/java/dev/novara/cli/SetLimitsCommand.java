@@ -1,8 +1,12 @@
 package dev.novara.cli;
 
+import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.net.Principal;
+import java.time.Duration;
+import java.util.EnumMap;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +19,8 @@ import picocli.CommandLine.Option;
       "A value is an integer or `none`. Resting orders stay."
     })
 final class SetLimitsCommand implements Runnable {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
+
   @Mixin private ControlOptions options = new ControlOptions();
   @Mixin private LimitOptions limits = new LimitOptions();
 
@@ -50,12 +56,24 @@ final class SetLimitsCommand implements Runnable {
     if (values.containsValue(VenueLimit.UNSET)) {
       throw new NovaraException("`default` is a value of `firm set-limits`; use `none` here");
     }
-    VenueLimit.checkPriceRange(values);
+    if (values.containsKey(VenueLimit.MIN_PRICE) || values.containsKey(VenueLimit.MAX_PRICE)) {
+      checkPriceRange(values);
+    }
     long step =
         options.submitControls(
             values.entrySet().stream()
                 .map(entry -> ControlStep.createVenueLimit(entry.getKey(), entry.getValue()))
                 .toList());
     System.out.printf("The venue has %s from step %d.%n", LimitOptions.formatValues(values), step);
+  }
+
+  private void checkPriceRange(Map<VenueLimit, Long> values) {
+    Map<VenueLimit, Long> newLimits = new EnumMap<>(VenueLimit.class);
+    try (FeedQueries queries =
+        FeedAccess.load(options.readConfig(), Principal.OPERATOR, QUERY_TIMEOUT).openQueries()) {
+      newLimits.putAll(queries.getControlState(0).limits());
+    }
+    newLimits.putAll(values);
+    VenueLimit.checkPriceRange(newLimits);
   }
 }

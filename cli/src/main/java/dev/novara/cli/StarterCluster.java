@@ -9,10 +9,12 @@ import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -23,6 +25,15 @@ final class StarterCluster {
 
   /** The examples of the documentation use the first lanes, so a gateway leaves them free. */
   private static final int EXAMPLE_LANE_COUNT = 4;
+
+  private static final Map<VenueLimit, Long> PROTECTIVE_LIMITS =
+      Map.of(
+          VenueLimit.MAX_QUANTITY, 1_000_000L,
+          VenueLimit.MAX_NOTIONAL, 10_000_000_000L,
+          VenueLimit.MAX_RESTING_ORDERS, 250_000L,
+          VenueLimit.MAX_REQUEST_RATE, 1_000_000L,
+          VenueLimit.PRICE_BAND_BPS, 1_000L,
+          VenueLimit.BOOK_RESERVE_PERCENT, VenueLimit.DEFAULT_BOOK_RESERVE_PERCENT);
 
   @Option(
       names = "--lanes",
@@ -54,6 +65,12 @@ final class StarterCluster {
       description =
           "How many of the last lanes of a new cluster belong to its FIX gateway. Default: 1, or with up to 4 lanes 0, which is no gateway.")
   private @Nullable Integer gatewayLaneCount;
+
+  @Option(
+      names = "--no-limits",
+      description =
+          "Gives a new cluster no limits, no price band and no book reserve, for benchmarks.")
+  private boolean hasNoLimits;
 
   LocalClusterOptions createOptions() {
     return createOptions(CpuLayout.chooseForLocalCluster(), CpuLayout.MIN_LOCAL_CLUSTER_CPUS);
@@ -90,7 +107,8 @@ final class StarterCluster {
     int fixLaneCount = requireNonNullElse(gatewayLaneCount, laneCount > EXAMPLE_LANE_COUNT ? 1 : 0);
     Ranges.checkRange("--gateway-lanes", fixLaneCount, 0, laneCount);
     return new LocalClusterOptions(venue, isSleeping ? CpuLayout.createSleeping() : layout)
-        .setGatewayLanes(IntStream.range(laneCount - fixLaneCount, laneCount).boxed().toList());
+        .setGatewayLanes(IntStream.range(laneCount - fixLaneCount, laneCount).boxed().toList())
+        .setLimits(hasNoLimits ? Map.of() : PROTECTIVE_LIMITS);
   }
 
   private static Path getDataDirectory(Path file) {

@@ -111,7 +111,7 @@ class FeedCommandsTest {
 
   private static StatusResult createResult(ReplicaState state, long snapshotBlockIndex) {
     return new StatusResult(
-        0, new ReplicaStatus(state, true, 1, 0, 0, 0, 1, 0, 0, snapshotBlockIndex), "");
+        0, new ReplicaStatus(state, true, false, 1, 0, 0, 0, 1, 0, 0, snapshotBlockIndex), "");
   }
 
   private static String removeEpochAndTime(String row) {

@@ -12,6 +12,7 @@ import dev.novara.cli.config.ClusterFileWriter;
 import dev.novara.cli.launch.CpuLayout;
 import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ class SetUpCommandsTest {
     Path file = directory.resolve("cluster.toml");
     runNovara("init", "--config", file, "--sleep", "--lanes", 2).assertSuccess();
     ClusterConfig config = ClusterFile.read(file);
+    assertThat(config.limits()).containsKeys(VenueLimit.MAX_QUANTITY, VenueLimit.PRICE_BAND_BPS);
 
     runNovara("format", "--config", file, "--keys", "--replica", 5)
         .assertUserError("index must be from 0 to 4, but is 5");

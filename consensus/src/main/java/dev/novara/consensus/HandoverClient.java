@@ -1,6 +1,5 @@
 package dev.novara.consensus;
 
-import dev.novara.consensus.codec.ControlResponseDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.protocol.Limits;
@@ -88,7 +87,6 @@ public final class HandoverClient implements Network.Handler {
     switch (reader.wrap(buffer, offset, length)) {
       case HistoryUpdateDecoder.TEMPLATE_ID -> session.onHistoryUpdate(reader);
       case ReplicaStatusDecoder.TEMPLATE_ID -> session.onStatus(reader);
-      case ControlResponseDecoder.TEMPLATE_ID -> {}
       default -> throw reader.createUnexpectedMessageException();
     }
   }

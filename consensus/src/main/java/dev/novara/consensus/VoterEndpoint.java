@@ -42,6 +42,7 @@ public final class VoterEndpoint implements Network.Handler {
   private final SequencerReports reports;
   private final MessageWriter writer = new MessageWriter();
   private final List<Connection> connections = new ArrayList<>();
+  private final List<Connection> controlClients = new ArrayList<>();
   private final Map<Connection, HistoryReceiver> sequencerHistories = new HashMap<>();
   private final MessageReader reader = new MessageReader();
   private final ElectionRequestDecoder electionRequest = new ElectionRequestDecoder();
@@ -149,6 +150,7 @@ public final class VoterEndpoint implements Network.Handler {
   @Override
   public void onClosed(Connection connection, boolean isRefused) {
     connections.remove(connection);
+    controlClients.remove(connection);
     sequencerHistories.remove(connection);
     statusPublisher.removeSubscriber(connection);
     voter.onClosed(connection);
@@ -185,7 +187,7 @@ public final class VoterEndpoint implements Network.Handler {
       case ReportDecoder.TEMPLATE_ID -> relayReport(reports.onReport(reader, clock.nanoTime()));
       case ControlResponseDecoder.TEMPLATE_ID -> {
         reader.readFields(controlResponse);
-        forwardMessage(Role.OPERATOR);
+        controlClients.forEach(reader::tryForward);
       }
       case ResignDecoder.TEMPLATE_ID ->
           voter.onResign(connection, reader.readFields(resign).epoch());
@@ -250,16 +252,19 @@ public final class VoterEndpoint implements Network.Handler {
       }
       case ControlRequestDecoder.TEMPLATE_ID -> {
         reader.readControl(controlRequest);
-        forwardMessage(Role.SEQUENCER);
+        if (!controlClients.contains(connection)) {
+          controlClients.add(connection);
+        }
+        forwardToSequencers();
       }
       default -> throw reader.createUnexpectedMessageException();
     }
   }
 
   /** The operator resends its request until it has the response, so either may be lost. */
-  private void forwardMessage(Role role) {
+  private void forwardToSequencers() {
     for (Connection connection : connections) {
-      if (connection.getPeer().role() == role) {
+      if (connection.getPeer().role() == Role.SEQUENCER) {
         reader.tryForward(connection);
       }
     }

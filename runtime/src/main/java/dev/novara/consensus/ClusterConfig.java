@@ -1,6 +1,7 @@
 package dev.novara.consensus;
 
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
@@ -8,11 +9,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a cluster file. Every process of a cluster reads the same one.
  *
+ * @param limits the initial limits; an absent one is off
  * @param boundNanos the deadline of a first response
  * @param finalityBoundNanos the deadline of a finality notice
  * @param countersDirectory holds the counters file of each process on a host
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterConfig(
     VenueSettings venue,
+    Map<VenueLimit, Long> limits,
     int boundNanos,
     int finalityBoundNanos,
     Path keyDirectory,

@@ -29,6 +29,9 @@ public enum VenueLimit {
   /** The initial value. The venue's value then applies to a firm, and no limit to the venue. */
   public static final long UNSET = -1;
 
+  /** Applies to every cluster whose file does not set {@link #BOOK_RESERVE_PERCENT}. */
+  public static final long DEFAULT_BOOK_RESERVE_PERCENT = 20;
+
   private static final VenueLimit[] VALUES = values();
 
   private final int code;

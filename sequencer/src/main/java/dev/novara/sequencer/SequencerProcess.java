@@ -25,7 +25,6 @@ import dev.novara.sequencer.round.ResponderFiles;
 import dev.novara.sequencer.round.ScratchRound;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
@@ -80,7 +79,7 @@ public final class SequencerProcess implements AutoCloseable {
     var node =
         new SequencerNode(
             settings,
-            Map.of(),
+            config.limits(),
             index,
             SystemNanoClock.INSTANCE,
             new SystemEpochMicroClock(),

@@ -70,6 +70,7 @@ final class AuditCluster implements AutoCloseable {
             List.of(
                 "init",
                 "--gateway-lanes=0",
+                "--no-limits",
                 "--lanes=" + settings.laneCount(),
                 "--firms=" + settings.firmCount(),
                 "--book-capacity=" + settings.bookCapacity()));

@@ -139,6 +139,7 @@ final class BenchLauncher {
     if (!options.isTradingAllowed) {
       LiveVenueCheck.checkCluster(configFile, config);
     }
+    LimitCheck.checkCluster(config, workload);
     if (countersByName.values().stream()
         .noneMatch(counters -> counters.getValue(CounterNames.ACTIVE) == 1)) {
       progress.accept(

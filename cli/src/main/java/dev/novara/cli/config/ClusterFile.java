@@ -52,6 +52,7 @@ public final class ClusterFile {
       @Nullable Path commitTraceDirectory,
       @Nullable List<Integer> backgroundCpus,
       Venue venue,
+      @Nullable LimitsTable limits,
       List<Replica> replica,
       List<Sequencer> sequencer,
       List<Guard> guard,
@@ -70,6 +71,7 @@ public final class ClusterFile {
                 + replica.size());
       }
       checkRange("the count of [[sequencer]] tables", sequencer.size(), 1, MAX_SEQUENCERS);
+      var unused = requireNonNullElse(limits, LimitsTable.ABSENT).createLimits();
       checkReplicasAreDistinct(replica);
       checkLaneDirectories(sequencer, guard);
       checkResponderCpusAreDistinct(sequencer, guard);
@@ -79,6 +81,7 @@ public final class ClusterFile {
     ClusterConfig createConfig() {
       return new ClusterConfig(
           venue.createSettings(),
+          requireNonNullElse(limits, LimitsTable.ABSENT).createLimits(),
           boundUs == null ? ClusterConfig.DEFAULT_BOUND_NANOS : boundUs * NANOS_PER_MICRO,
           finalityBoundMs == null
               ? ClusterConfig.DEFAULT_FINALITY_BOUND_NANOS

@@ -8,6 +8,7 @@ import dev.novara.cli.EnumNames;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.runtime.CpuAffinity;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -63,6 +64,13 @@ public final class ClusterFileWriter {
     appendEntry("lanes", config.venue().laneCount());
     appendEntry("firms", config.venue().firmCount());
     appendEntry("book_capacity", config.venue().bookCapacity());
+    text.append(
+        "\n# Initial values, which `novara set-limits` changes. See docs/controls.md.\n[limits]\n");
+    for (VenueLimit limit : VenueLimit.values()) {
+      if (config.limits().containsKey(limit) || limit == VenueLimit.BOOK_RESERVE_PERCENT) {
+        appendEntry(limit.getKey(), config.limits().getOrDefault(limit, VenueLimit.NONE));
+      }
+    }
   }
 
   private void appendProcesses(ClusterConfig config) {

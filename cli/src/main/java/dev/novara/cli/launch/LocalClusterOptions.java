@@ -2,10 +2,12 @@ package dev.novara.cli.launch;
 
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The settings of a new cluster, from which its configuration is derived. */
@@ -20,6 +22,7 @@ public final class LocalClusterOptions {
 
   private final VenueSettings venue;
   private final CpuLayout layout;
+  private Map<VenueLimit, Long> limits = Map.of();
   private int boundNanos;
 
   private long snapshotIntervalSteps = ClusterConfig.DEFAULT_SNAPSHOT_INTERVAL_STEPS;
@@ -35,6 +38,12 @@ public final class LocalClusterOptions {
     this.venue = venue;
     this.layout = layout;
     boundNanos = layout.getBoundNanos();
+  }
+
+  /** Sets the initial limits. By default there are none, and the log starts with no step. */
+  public LocalClusterOptions setLimits(Map<VenueLimit, Long> limits) {
+    this.limits = limits;
+    return this;
   }
 
   /** The cluster file rounds it up to microseconds. */
@@ -106,6 +115,7 @@ public final class LocalClusterOptions {
     Path laneDirectory = memoryDirectory.resolve("lanes");
     return new ClusterConfig(
         venue,
+        limits,
         boundNanos,
         layout.getFinalityBoundNanos(),
         dataDirectory.resolve("keys"),

@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * What {@code status} reports. A null value cannot be observed from this host.
  *
  * @param problems one line for each reason why {@code health} is not {@code HEALTHY}
+ * @param halted whether an operator has halted trading, which is no problem
  * @param leader the active sequencer's name
  * @param unfinalizedSteps answered steps that are not yet final
  */
 public record ClusterStatus(
     Health health,
     List<String> problems,
+    boolean halted,
     @Nullable String leader,
     long epoch,
     long finalStep,

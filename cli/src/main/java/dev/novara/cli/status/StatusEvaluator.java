@@ -92,6 +92,10 @@ final class StatusEvaluator {
     return new ClusterStatus(
         !isAvailable ? Health.UNAVAILABLE : problems.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
         problems,
+        statuses.stream()
+            .max(Comparator.comparingLong(ReplicaStatus::appliedStep))
+            .filter(ReplicaStatus::isHalted)
+            .isPresent(),
         leaderName,
         epoch,
         observedLeader == null

@@ -43,6 +43,9 @@ public final class StatusText {
                 status.epoch(),
                 formatCell(status.finalStep()),
                 formatCell(status.unfinalizedSteps())));
+    if (status.halted()) {
+      text.append("  trading is halted; `novara resume` ends the halt\n");
+    }
     status.problems().forEach(problem -> text.append("  ").append(problem).append('\n'));
   }
 

@@ -71,6 +71,7 @@ final class ClientMoveTest {
     List<Path> laneDirectories = List.of(directory.resolve("lanes0"), directory.resolve("lanes1"));
     return new ClusterConfig(
         base.venue(),
+        base.limits(),
         base.boundNanos(),
         base.finalityBoundNanos(),
         base.keyDirectory(),

@@ -8,6 +8,7 @@ import dev.novara.cli.launch.JvmRole;
 import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuList;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,6 +51,14 @@ class ClusterFileTest {
   }
 
   @Test
+  void fileWithoutLimitsGetsOnlyTheBookReserve() throws IOException {
+    assertThat(readVariant(text -> text.replaceAll("(?s)\\[limits].*?\n\n", "")).limits())
+        .isEqualTo(Map.of(VenueLimit.BOOK_RESERVE_PERCENT, 20L));
+    assertThatThrownBy(() -> readVariant(text -> text.replace("bps = 1_000", "bps = 10_001")))
+        .hasMessageContainingAll(".toml", "limits.price_band_bps must be from 1 to 10000");
+  }
+
+  @Test
   void countsSeatsSeparatelyOnEachHost() throws IOException {
     String location = "host = \"192.0.2.2\"\nlane_directory = \"/run/novara/lanes\"\n";
     ClusterConfig config =
@@ -79,6 +89,7 @@ class ClusterFileTest {
         new LocalClusterOptions(
                 new VenueSettings(3, 7, 99), CpuLayout.chooseForLocalCluster(CpuList.parse(cpus)))
             .setBoundNanos(20_000)
+            .setLimits(Map.of(VenueLimit.MAX_NOTIONAL, Long.MAX_VALUE, VenueLimit.MIN_PRICE, 5L))
             .setSnapshotIntervalSteps(1L << 40)
             .setFreezeForecastEnabled(false)
             .setCommitTraceEnabled(true)

@@ -125,7 +125,7 @@ class StatusEvaluatorTest {
 
   private static StatusResult createResult(int index, ReplicaState state, int epoch, long step) {
     return new StatusResult(
-        index, new ReplicaStatus(state, true, epoch, step, step, step, 1, 1, 0, 0), "");
+        index, new ReplicaStatus(state, true, false, epoch, step, step, step, 1, 1, 0, 0), "");
   }
 
   @Test

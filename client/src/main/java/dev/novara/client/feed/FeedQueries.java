@@ -8,6 +8,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.certificate.Certificate;
 import dev.novara.protocol.certificate.StepStatement;
+import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.Depth;
 import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.feed.FeedMessages;
@@ -25,7 +26,6 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,11 +114,16 @@ public final class FeedQueries implements AutoCloseable {
         new FeedRequest(FeedRequest.ORDERS, firm, 0, minStep, afterOrderId), OpenOrders::decode);
   }
 
-  /** Returns the firms that exist after {@code minStep} or a later step. Only for the operator. */
+  /** Returns this client's firms that exist after {@code minStep} or a later step. */
   public List<Integer> getFirms(long minStep) {
-    return queryAny(
-        new FeedRequest(FeedRequest.FIRMS, 0, 0, minStep, 0),
-        bytes -> BitSet.valueOf(bytes).stream().boxed().toList());
+    return getControlState(minStep).firms().stream().map(ControlState.Firm::firm).toList();
+  }
+
+  /**
+   * Returns the halt, the limits and this client's firms, after {@code minStep} or a later step.
+   */
+  public ControlState getControlState(long minStep) {
+    return queryAny(new FeedRequest(FeedRequest.CONTROLS, 0, 0, minStep, 0), ControlState::decode);
   }
 
   /**

@@ -42,8 +42,8 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
    */
   public static final int FILL_VOTE = 8;
 
-  /** Returns the firms that exist at {@code step} or later, as a little-endian bit set. */
-  public static final int FIRMS = 9;
+  /** Returns the {@link ControlState} at {@code step} or later. */
+  public static final int CONTROLS = 9;
 
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);

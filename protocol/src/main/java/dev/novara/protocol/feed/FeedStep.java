@@ -1,9 +1,11 @@
 package dev.novara.protocol.feed;
 
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A final request and its first response. Fields that its type does not use are 0. The step of a
@@ -30,6 +32,14 @@ public final class FeedStep extends FeedRecord {
 
   public long getTargetOrderId() {
     return getWord(OTHER_ORDER_ID_WORD);
+  }
+
+  /** Returns null unless this is a control step that the client may see. It allocates. */
+  public @Nullable ControlStep getControl() {
+    return ControlStep.decode(
+        getWord(HEADER_WORD),
+        getTargetOrderId(),
+        StepBatch.packPriceQuantity(getPrice(), getQuantity()));
   }
 
   /** Returns a {@link ResultCode}. */

@@ -4,12 +4,14 @@ package dev.novara.protocol.feed;
  * The state and positions of one replica.
  *
  * @param hasSequencer whether it follows a live sequencer
+ * @param isHalted whether its applied steps end in a halt
  * @param firstBlockIndex the oldest block that was not pruned
  * @param snapshotBlockIndex the last block of its newest snapshot, or 0
  */
 public record ReplicaStatus(
     ReplicaState state,
     boolean hasSequencer,
+    boolean isHalted,
     int promisedEpoch,
     long flushedStep,
     long finalStep,
@@ -27,7 +29,8 @@ public record ReplicaStatus(
         buffer ->
             new ReplicaStatus(
                 FeedMessages.decodeEnum(ReplicaState.class, buffer.getShort()),
-                buffer.getShort() != 0,
+                buffer.get() != 0,
+                buffer.get() != 0,
                 buffer.getInt(),
                 buffer.getLong(),
                 buffer.getLong(),
@@ -42,7 +45,8 @@ public record ReplicaStatus(
     byte[] bytes = new byte[BYTES];
     FeedMessages.wrapBytes(bytes)
         .putShort((short) FeedMessages.encodeEnum(state))
-        .putShort((short) (hasSequencer ? 1 : 0))
+        .put((byte) (hasSequencer ? 1 : 0))
+        .put((byte) (isHalted ? 1 : 0))
         .putInt(promisedEpoch)
         .putLong(flushedStep)
         .putLong(finalStep)

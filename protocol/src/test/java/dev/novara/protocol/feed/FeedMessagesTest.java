@@ -29,7 +29,7 @@ class FeedMessagesTest {
 
   @Test
   void statusMatchesFixture() {
-    var status = new ReplicaStatus(ReplicaState.SYNCED, true, 3, 4, 5, 6, 7, 8, 9, 10);
+    var status = new ReplicaStatus(ReplicaState.SYNCED, true, false, 3, 4, 5, 6, 7, 8, 9, 10);
     assertFixture(
         "0200 0100 03000000 0400000000000000 0500000000000000 0600000000000000"
             + "0700000000000000 0800000000000000 0900000000000000 0a00000000000000",

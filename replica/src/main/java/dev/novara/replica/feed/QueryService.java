@@ -4,7 +4,6 @@ import static dev.novara.replica.feed.RequestRefusedException.refuseUnless;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.VenueControls;
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockDecoder;
@@ -26,9 +25,7 @@ import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
-import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -134,9 +131,14 @@ final class QueryService implements Agent, AutoCloseable {
         yield applier.getQueries().submitQuery(query);
       }
       case FeedRequest.ORDERS -> {
-        refuseUnless(option < Limits.MAX_FIRMS, FeedError.INVALID_REQUEST);
         refuseUnless(access.ownsFirm(option), FeedError.FORBIDDEN);
         var query = new Query(finalStep, () -> encodeOpenOrders(option, request.argument()));
+        yield applier.getQueries().submitQuery(query);
+      }
+      case FeedRequest.CONTROLS -> {
+        var query =
+            new Query(
+                finalStep, () -> ControlStateReader.readState(applier.getBook(), access).encode());
         yield applier.getQueries().submitQuery(query);
       }
       case FeedRequest.VOTE -> {
@@ -153,10 +155,6 @@ final class QueryService implements Agent, AutoCloseable {
       case FeedRequest.SNAPSHOT -> {
         refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
         yield diskQueries.submitQuery(new Query(0, this::requestSnapshot));
-      }
-      case FeedRequest.FIRMS -> {
-        refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
-        yield applier.getQueries().submitQuery(new Query(finalStep, this::encodeFirms));
       }
       default -> throw new RequestRefusedException(FeedError.INVALID_REQUEST);
     };
@@ -179,6 +177,7 @@ final class QueryService implements Agent, AutoCloseable {
     return new ReplicaStatus(
         voter.getState(),
         voter.hasSequencer(),
+        applier.getBook().getControls().isHalted(),
         voter.getPromisedEpoch(),
         log.getFlushedPosition().lastStep(),
         finalStep,
@@ -222,14 +221,6 @@ final class QueryService implements Agent, AutoCloseable {
             count < orders.size(),
             orders.subList(0, count))
         .encode();
-  }
-
-  private byte[] encodeFirms() {
-    var firms = new BitSet();
-    IntStream.range(0, Limits.MAX_FIRMS)
-        .filter(applier.getBook().getControls()::hasFirm)
-        .forEach(firms::set);
-    return firms.toByteArray();
   }
 
   private byte[] encodeVote(long step, FirmAccess access) {

@@ -48,7 +48,7 @@ class FeedIsolationTest extends FeedFixture {
     assertThat(queries.getOpenOrders(3, 0, 0).orders()).hasSize(1);
     assertThat(queries.getCertificate(1, keys).statement().firm()).isEqualTo(3);
     assertThatThrownBy(() -> queries.getOpenOrders(6, 0, 0)).hasMessageContaining("other firms");
-    assertThatThrownBy(() -> queries.getFirms(0)).hasMessageContaining("other firms");
+    assertThat(queries.getFirms(0)).containsExactly(3);
     assertThatThrownBy(() -> queries.getCertificate(2, keys)).hasMessageContaining("other firms");
   }
 

@@ -119,6 +119,7 @@ class FeedQueriesTest extends FeedFixture {
             new ReplicaStatus(
                 ReplicaState.EMPTY,
                 true,
+                false,
                 9,
                 log.getLastStep(),
                 finalStep,

@@ -1,0 +1,44 @@
+package dev.novara.replica.feed;
+
+import dev.novara.book.OrderBook;
+import dev.novara.book.VenueControls;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.feed.ControlState;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** Copies the part of a book's controls that a client may see. */
+final class ControlStateReader {
+  private ControlStateReader() {}
+
+  static ControlState readState(OrderBook book, FirmAccess access) {
+    VenueControls controls = book.getControls();
+    return new ControlState(
+        book.getLastStep(),
+        controls.isHalted(),
+        readLimits(controls::getVenueLimit),
+        IntStream.range(0, Limits.MAX_FIRMS)
+            .filter(firm -> controls.hasFirm(firm) && access.ownsFirm(firm))
+            .mapToObj(
+                firm ->
+                    new ControlState.Firm(
+                        firm,
+                        controls.isSuspended(firm),
+                        controls.getDisconnectTimeoutNanos(firm),
+                        readLimits(limit -> controls.getFirmLimit(firm, limit))))
+            .toList());
+  }
+
+  private static Map<VenueLimit, Long> readLimits(ToLongFunction<VenueLimit> reader) {
+    Map<VenueLimit, Long> values = new EnumMap<>(VenueLimit.class);
+    for (VenueLimit limit : VenueLimit.values()) {
+      if (reader.applyAsLong(limit) != VenueLimit.UNSET) {
+        values.put(limit, reader.applyAsLong(limit));
+      }
+    }
+    return values;
+  }
+}
