@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A production replica with its feed, on a simulated disk. */
 final class ReplicaService extends Service {
+  private static final long SNAPSHOT_INTERVAL_NANOS = 100 * Profile.MILLISECOND;
+
   private static final long CLUSTER_ID = 1;
   private static final Set<String> POLLING_AGENTS = Set.of("voter", "flush");
 
@@ -115,7 +117,8 @@ final class ReplicaService extends Service {
     feedNetwork.listen(feedAddress);
     var feed =
         new FeedAgents(
-            FeedSettings.createSmall(environment.profile().snapshotIntervalSteps()),
+            FeedSettings.createSmall(
+                environment.profile().snapshotIntervalSteps(), SNAPSHOT_INTERVAL_NANOS),
             settings.venue(),
             index,
             directory,

@@ -40,8 +40,16 @@ public record FeedSettings(
   }
 
   /** Returns settings that allocate little, for tests and simulation. */
-  public static FeedSettings createSmall(long snapshotIntervalSteps) {
+  public static FeedSettings createSmall(long snapshotIntervalSteps, long snapshotIntervalNanos) {
     return new FeedSettings(
-        snapshotIntervalSteps, 60_000_000_000L, 100_000, 256, 3, 256, 1, 20_000_000, 2_000_000);
+        snapshotIntervalSteps,
+        snapshotIntervalNanos,
+        100_000,
+        256,
+        3,
+        256,
+        1,
+        20_000_000,
+        2_000_000);
   }
 }

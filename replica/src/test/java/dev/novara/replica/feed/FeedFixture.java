@@ -71,7 +71,7 @@ abstract class FeedFixture {
               index,
               this::openFeedPort,
               VoteSigner.load(keys, index),
-              FeedSettings.createSmall(SNAPSHOT_INTERVAL_STEPS),
+              FeedSettings.createSmall(SNAPSHOT_INTERVAL_STEPS, 60_000_000_000L),
               clock));
     }
   }

@@ -77,7 +77,7 @@ public final class FeedServerFuzzer {
             0,
             _ -> NETWORK,
             new VoteSigner(1, 0, new byte[32]),
-            FeedSettings.createSmall(10_000),
+            FeedSettings.createSmall(10_000, 60_000_000_000L),
             CLOCK);
     try (var log = new GeneratedLog(1)) {
       log.addRandomBlocks(10);
