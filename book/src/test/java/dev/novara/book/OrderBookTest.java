@@ -198,7 +198,11 @@ class OrderBookTest {
     long[] words = steps.getWords();
     for (int index = 0; index < steps.getCount(); index += FlowGenerator.ROUND_STEPS) {
       int offset = index * StepBatch.WORDS_PER_STEP;
-      book.apply(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
+      book.apply(
+          words[offset],
+          words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+          words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+          words[offset + StepBatch.PRICE_QUANTITY_WORD]);
       book.rollback();
       BookBenchmark.applyRound(book, words, index, index + FlowGenerator.ROUND_STEPS);
     }

@@ -66,7 +66,7 @@ final class LaneClientRandomTest {
       drainClients();
       for (int lane = 0; lane < LANE_COUNT; lane++) {
         clients.get(lane).verifyAgainstLog();
-        revocationCount += clients.get(lane).ledger.countRevocations();
+        revocationCount += clients.get(lane).checker.countRevocations();
         refillCount += feeds.get(lane).getRefillCount();
       }
     }
@@ -96,7 +96,7 @@ final class LaneClientRandomTest {
       } else if (choice < 980) {
         pauseEnds[lane] = action + random.nextInt(300);
       } else if (choice < 985) {
-        client.ledger.scheduleCrash(random.nextInt(10));
+        client.checker.scheduleCrash(random.nextInt(10));
       } else {
         moveClient(client, choice < 997 ? venue.getActiveHost() : random.nextInt(HOST_COUNT));
       }

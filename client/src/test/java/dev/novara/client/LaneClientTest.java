@@ -263,7 +263,7 @@ final class LaneClientTest {
   void repeatsAnEventThatCrashedItsCallbackAndThenRevokesIt() {
     send(maker, request.setOrder(0, 1, LIMIT, SELL, 100, 5));
     send(taker, request.setOrder(1, 1, MARKET, BUY, 0, 3));
-    maker.ledger.scheduleCrash(0);
+    maker.checker.scheduleCrash(0);
     runTicks(1, maker);
     venue.failOver(0, 1, 1);
     finalizeAndPoll(maker);
@@ -278,7 +278,7 @@ final class LaneClientTest {
 
   @Test
   void repeatsAResponseThatCrashedItsCallbackAndThenRevokesItOnAnotherHost() {
-    maker.ledger.scheduleCrash(0);
+    maker.checker.scheduleCrash(0);
     maker.offer(createOrder(1, SELL));
     runTicks(2);
     runTicks(1, maker);
@@ -292,16 +292,16 @@ final class LaneClientTest {
   void reportsNoDelayAfterAnOutcomeWhosePollCrashed() {
     tradeOnce();
     taker.takeLines();
-    taker.ledger.scheduleCrash(1);
+    taker.checker.scheduleCrash(1);
     venue.setHostRunning(1, false);
     venue.finalizeAll();
     runTicks(2);
-    assertThatThrownBy(taker.getClient()::poll).isInstanceOf(CallbackLedger.SimulatedCrash.class);
+    assertThatThrownBy(taker.getClient()::poll).isInstanceOf(CallbackChecker.SimulatedCrash.class);
     assertThat(taker.takeLines()).hasSize(2).endsWith("FINAL 1");
 
     // The other host has not learned the outcome, and the bound has passed.
     venue.clock.advance(1_000_000_000);
-    taker.ledger.abandonPoll();
+    taker.checker.abandonPoll();
     taker.restart(1);
     runTicks(2 * BOUND_TICKS, taker);
     assertThat(taker.takeLines()).noneMatch(line -> line.startsWith("DELAYED"));
@@ -390,12 +390,12 @@ final class LaneClientTest {
 
   @Test
   void continuesAfterACallbackThatThrows() {
-    maker.ledger.scheduleCrash(1);
+    maker.checker.scheduleCrash(1);
     maker.offer(createOrder(1, SELL));
     maker.offer(createOrder(2, SELL));
     runTicks(2);
-    assertThatThrownBy(maker.getClient()::poll).isInstanceOf(CallbackLedger.SimulatedCrash.class);
-    maker.ledger.abandonPoll();
+    assertThatThrownBy(maker.getClient()::poll).isInstanceOf(CallbackChecker.SimulatedCrash.class);
+    maker.checker.abandonPoll();
     finalizeAndPoll(maker);
     assertThat(maker.takeLines())
         .containsExactly("ACCEPTED 1", "ACCEPTED 2", "ACCEPTED 2", "FINAL 1", "FINAL 2");

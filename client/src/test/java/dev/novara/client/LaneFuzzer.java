@@ -112,7 +112,7 @@ public final class LaneFuzzer {
     faultyState.fill((byte) 0);
     venue
         .openClient(
-            0, FAULTY_LANE, faultyState, new CallbackLedger(venue.log, FAULTY_LANE), faultyOptions)
+            0, FAULTY_LANE, faultyState, new CallbackChecker(venue.log, FAULTY_LANE), faultyOptions)
         .offer(faultyRequest);
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.book.OrderBook;
-import dev.novara.client.CallbackLedger.SimulatedCrash;
+import dev.novara.client.CallbackChecker.SimulatedCrash;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.lane.EventWords;

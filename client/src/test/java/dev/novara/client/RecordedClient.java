@@ -1,12 +1,12 @@
 package dev.novara.client;
 
-import dev.novara.client.CallbackLedger.SimulatedCrash;
+import dev.novara.client.CallbackChecker.SimulatedCrash;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
-/** One lane's client across its restarts and moves, with one state and one ledger. */
+/** One lane's client across its restarts and moves, with one state and one checker. */
 final class RecordedClient {
-  final CallbackLedger ledger;
+  final CallbackChecker checker;
   private final ScriptedVenue venue;
   private final int lane;
   private final LaneClientOptions options;
@@ -19,7 +19,7 @@ final class RecordedClient {
     this.venue = venue;
     this.lane = lane;
     this.options = options;
-    ledger = new CallbackLedger(venue.log, lane);
+    checker = new CallbackChecker(venue.log, lane);
     state = venue.allocateState(options);
     restart(0);
   }
@@ -27,7 +27,7 @@ final class RecordedClient {
   /** Abandons the client without closing it, and opens another on {@code newHost}. */
   void restart(int newHost) {
     host = newHost;
-    client = venue.openClient(host, lane, state, ledger, options);
+    client = venue.openClient(host, lane, state, checker, options);
   }
 
   LaneClient getClient() {
@@ -48,17 +48,17 @@ final class RecordedClient {
   void poll(int limit) {
     try {
       client.poll(venue.clock.nanoTime(), limit);
-      ledger.completePoll();
+      checker.completePoll();
     } catch (SimulatedCrash _) {
-      ledger.abandonPoll();
+      checker.abandonPoll();
       restart(host);
     }
   }
 
   /** Returns and forgets the callbacks so far. */
   List<String> takeLines() {
-    List<String> lines = List.copyOf(ledger.lines);
-    ledger.lines.clear();
+    List<String> lines = List.copyOf(checker.lines);
+    checker.lines.clear();
     return lines;
   }
 
@@ -68,6 +68,6 @@ final class RecordedClient {
   }
 
   void verifyAgainstLog() {
-    ledger.verifyAgainstLog(requestCount);
+    checker.verifyAgainstLog(requestCount);
   }
 }

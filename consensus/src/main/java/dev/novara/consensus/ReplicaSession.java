@@ -24,7 +24,7 @@ public final class ReplicaSession {
   private HistoryReceiver historyReceiver = new HistoryReceiver();
   private String lastFailure = "no response";
   private boolean hasStatus;
-  private long heardNanos;
+  private long lastMessageNanos;
   private long connectNanos;
   private long retryDelayNanos;
 
@@ -51,14 +51,14 @@ public final class ReplicaSession {
   void doWork(long nowNanos) {
     if (connection == null) {
       if (nowNanos - connectNanos >= 0) {
-        heardNanos = nowNanos;
+        lastMessageNanos = nowNanos;
         connection =
             network.connect(
                 settings.replicaAddresses().get(replicaIndex), Principal.ofReplica(replicaIndex));
         historySender = new HistorySender(connection, settings.getBatchBytes());
         historyReceiver = new HistoryReceiver();
       }
-    } else if (nowNanos - heardNanos > settings.getConnectionTimeoutNanos()) {
+    } else if (nowNanos - lastMessageNanos > settings.getConnectionTimeoutNanos()) {
       disconnect(nowNanos);
     }
   }
@@ -105,7 +105,7 @@ public final class ReplicaSession {
   }
 
   void onFrame(long nowNanos) {
-    heardNanos = nowNanos;
+    lastMessageNanos = nowNanos;
   }
 
   void onHistoryUpdate(MessageReader reader) {
@@ -153,9 +153,9 @@ public final class ReplicaSession {
     return hasStatus ? connection : null;
   }
 
-  /** Returns whether the replica is connected and was heard recently. */
+  /** Returns whether the replica is connected and has sent a message recently. */
   public boolean isPresent(long nowNanos) {
-    return hasStatus && nowNanos - heardNanos <= settings.getPresenceTimeoutNanos();
+    return hasStatus && nowNanos - lastMessageNanos <= settings.getPresenceTimeoutNanos();
   }
 
   int getReplicaIndex() {

@@ -27,7 +27,7 @@ final class ClientService extends Service {
 
   private final int lane;
   private final List<InetSocketAddress> feedAddresses;
-  private final Ledger ledger;
+  private final ClientHistory clientHistory;
   private final RequestGenerator generator;
   private final OrderRequest request = new OrderRequest();
   private final ArrayDeque<Input> scriptedRequests = new ArrayDeque<>();
@@ -52,9 +52,10 @@ final class ClientService extends Service {
     this.lane = lane;
     this.laneHost = laneHost;
     this.feedAddresses = feedAddresses;
-    ledger = new Ledger(lane, environment.scheduler()::getNowNanos);
+    clientHistory = new ClientHistory(lane, environment.scheduler()::getNowNanos);
     generator =
-        new RequestGenerator(environment.random(), environment.profile().venue(), lane, ledger);
+        new RequestGenerator(
+            environment.random(), environment.profile().venue(), lane, clientHistory);
     stateBytes = LaneMemory.getStateBytes(laneHost.getSettings(), createOptions());
     stateAddress = arena.allocate(stateBytes, Long.BYTES).address();
   }
@@ -64,8 +65,8 @@ final class ClientService extends Service {
     return laneHost.getHost();
   }
 
-  Ledger getLedger() {
-    return ledger;
+  ClientHistory getHistory() {
+    return clientHistory;
   }
 
   OfferResult getLastOfferResult() {
@@ -124,7 +125,7 @@ final class ClientService extends Service {
             client.getConnectionState(),
             getHost().getIndex(),
             client.getUnansweredCount(),
-            ledger.getOpenCount(),
+            clientHistory.getOpenCount(),
             client.getFinalStep(),
             client.getDeliveredEventStep());
   }
@@ -140,9 +141,9 @@ final class ClientService extends Service {
             laneHost.getLaneAddresses()[lane],
             stateAddress,
             stateBytes);
-    var newClient = new LaneClient(memory, process, ledger, createOptions().setFeed(feed));
+    var newClient = new LaneClient(memory, process, clientHistory, createOptions().setFeed(feed));
     client = newClient;
-    ledger.onClientOpened(
+    clientHistory.onClientOpened(
         newClient.getNextSequence(),
         () -> process.reachPreemptionPoint(SimulatedProcess.WRITE_WEIGHT));
     process.startDutyCycle(() -> runDutyCycle(newClient, process), SimulatedProcess.POLLING_NANOS);
@@ -177,10 +178,10 @@ final class ClientService extends Service {
       }
     }
     laneClient.publish();
-    ledger.recordPublished();
+    clientHistory.recordPublished();
     if (isPolling) {
       laneClient.poll(process.nanoTime(), environment.profile().pollLimit());
-      ledger.recordPollEnd();
+      clientHistory.recordPollEnd();
     }
     return 0;
   }
@@ -194,7 +195,7 @@ final class ClientService extends Service {
     lastOfferResult = laneClient.stage(request, timestampFunction.applyAsLong(process.nanoTime()));
     boolean isStaged = lastOfferResult == OfferResult.ENQUEUED;
     if (isStaged) {
-      ledger.recordStaged(input);
+      clientHistory.recordStaged(input);
     }
     return isStaged;
   }

@@ -1,6 +1,6 @@
 package dev.novara.simulator;
 
-/** The faults that a seeded run draws from. {@link FaultInjector} injects them. */
+/** The faults that a seeded run draws from. {@link SimulatedFaultInjector} injects them. */
 public enum Fault {
   KILL_SEQUENCER,
   PAUSE_SEQUENCER,

@@ -27,11 +27,12 @@ final class FinalCheck {
       drain();
     } finally {
       // A broken promise explains a lack of progress better than the timeout does.
-      cluster.clients.forEach(client -> client.getLedger().checkReportedOutcomes(log));
+      cluster.clients.forEach(client -> client.getHistory().checkReportedOutcomes(log));
       cluster.feedObserver.checkSteps(log);
     }
     var claimedSteps = new BitSet();
-    cluster.clients.forEach(client -> client.getLedger().checkDrained(log, claimedSteps, coverage));
+    cluster.clients.forEach(
+        client -> client.getHistory().checkDrained(log, claimedSteps, coverage));
     for (int step = claimedSteps.nextClearBit(1);
         step <= log.getLastStep();
         step = claimedSteps.nextClearBit(step + 1)) {
@@ -47,15 +48,17 @@ final class FinalCheck {
   void waitForNewFinalResults() {
     cluster.clients.forEach(client -> client.setOffering(true));
     int[] requestCounts =
-        cluster.clients.stream().mapToInt(client -> client.getLedger().getRequestCount()).toArray();
+        cluster.clients.stream()
+            .mapToInt(client -> client.getHistory().getRequestCount())
+            .toArray();
     for (int lane = 0; lane < requestCounts.length; lane++) {
-      Ledger ledger = cluster.clients.get(lane).getLedger();
+      ClientHistory clientHistory = cluster.clients.get(lane).getHistory();
       int firstSequence = requestCounts[lane];
       cluster.waitUntil(
           "a new request of lane " + lane + " is final",
           () -> {
             actAsOperator();
-            return ledger.getLastFinalSequence() >= firstSequence;
+            return clientHistory.getLastFinalSequence() >= firstSequence;
           });
     }
   }
@@ -114,7 +117,7 @@ final class FinalCheck {
     }
     boolean wasBusy =
         cluster.clients.stream()
-            .anyMatch(client -> client.getLedger().wasAnsweredBusy(step.input()));
+            .anyMatch(client -> client.getHistory().wasAnsweredBusy(step.input()));
     throw wasBusy
         ? new Violation(Kind.BUSY_APPLIED, step + " is final, but its request was answered BUSY")
         : new Violation(

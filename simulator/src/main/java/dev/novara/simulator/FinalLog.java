@@ -135,7 +135,12 @@ final class FinalLog implements AutoCloseable {
     public void onStep(int index, int resultCode, long resultDetail) {
       long[] words = batch.getWords();
       int offset = index * StepBatch.WORDS_PER_STEP;
-      var input = new Input(words[offset], words[offset + 1], words[offset + 2], words[offset + 3]);
+      var input =
+          new Input(
+              words[offset],
+              words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+              words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+              words[offset + StepBatch.PRICE_QUANTITY_WORD]);
       steps.add(new Step(input, new Result(epoch, steps.size() + 1L, resultCode, resultDetail)));
       onResume(index);
     }

@@ -18,14 +18,15 @@ final class RequestGenerator {
   private final SplittableRandom random;
   private final VenueSettings venue;
   private final int lane;
-  private final Ledger ledger;
+  private final ClientHistory clientHistory;
   private long lastOrderId;
 
-  RequestGenerator(SplittableRandom random, VenueSettings venue, int lane, Ledger ledger) {
+  RequestGenerator(
+      SplittableRandom random, VenueSettings venue, int lane, ClientHistory clientHistory) {
     this.random = random;
     this.venue = venue;
     this.lane = lane;
-    this.ledger = ledger;
+    this.clientHistory = clientHistory;
   }
 
   Input drawRequest() {
@@ -41,7 +42,7 @@ final class RequestGenerator {
     int aggressivePrice = MID_PRICE + direction * 3;
     int quantity = 1 + random.nextInt(3);
     int percentile = random.nextInt(100);
-    if (percentile < 68 || ledger.getRequestCount() == 0) {
+    if (percentile < 68 || clientHistory.getRequestCount() == 0) {
       return createInput(
           firm,
           percentile < 60 ? OrderType.LIMIT : OrderType.POST_ONLY,
@@ -62,9 +63,9 @@ final class RequestGenerator {
     } else if (percentile < 79) {
       return createInput(firm, OrderType.MASS_CANCEL, 0, 0, 0, 0);
     }
-    int earlierCount = ledger.getRequestCount();
+    int earlierCount = clientHistory.getRequestCount();
     Input earlier =
-        ledger.getRequest(earlierCount - 1 - random.nextInt(Math.min(earlierCount, 16)));
+        clientHistory.getRequest(earlierCount - 1 - random.nextInt(Math.min(earlierCount, 16)));
     int earlierFirm = StepBatch.unpackFirm(earlier.header());
     long targetId = earlier.clientOrderId();
     if (percentile < 87) {

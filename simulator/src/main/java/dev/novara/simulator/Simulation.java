@@ -45,7 +45,7 @@ public final class Simulation {
       if (environment.drawChance(0.5)) {
         cluster.startOperator().setDrawing(true);
       }
-      new FaultInjector(cluster).run(FAULT_PHASE_NANOS);
+      new SimulatedFaultInjector(cluster).run(FAULT_PHASE_NANOS);
       cluster.operator.setDrawing(false);
       environment.trace("all faults have ended");
       new FinalCheck(cluster).run();

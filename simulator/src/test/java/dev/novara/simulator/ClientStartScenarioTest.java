@@ -146,7 +146,7 @@ class ClientStartScenarioTest {
 
     @Override
     public void onEventFinal(OrderEvent event) {
-      events.add(Ledger.copyEvent(event));
+      events.add(ClientHistory.copyEvent(event));
     }
 
     @Override

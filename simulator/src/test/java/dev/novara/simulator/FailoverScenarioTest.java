@@ -126,7 +126,10 @@ class FailoverScenarioTest {
       cluster.setPartitioned(laneHost, true);
       cluster.waitUntil(
           "the tail is full",
-          () -> scenario.streamLedgers().anyMatch(ledger -> ledger.getDelayedCount() > 0));
+          () ->
+              scenario
+                  .streamHistorys()
+                  .anyMatch(clientHistory -> clientHistory.getDelayedCount() > 0));
       scenario.setOffering(false);
 
       active.disable();
@@ -149,18 +152,21 @@ class FailoverScenarioTest {
       active.enable();
       cluster.waitUntil(
           "every result has an outcome",
-          () -> scenario.streamLedgers().allMatch(ledger -> ledger.getOpenCount() == 0));
+          () ->
+              scenario
+                  .streamHistorys()
+                  .allMatch(clientHistory -> clientHistory.getOpenCount() == 0));
       scenario.runMillis(10);
 
       ClientService client =
           Collections.max(
               cluster.clients,
-              Comparator.comparingInt(other -> other.getLedger().findRevokedSequences().size()));
-      Ledger ledger = client.getLedger();
-      Input finalRequest = ledger.getRequest(ledger.getLastFinalSequence());
+              Comparator.comparingInt(other -> other.getHistory().findRevokedSequences().size()));
+      ClientHistory clientHistory = client.getHistory();
+      Input finalRequest = clientHistory.getRequest(clientHistory.getLastFinalSequence());
       Input revokedRequest =
-          ledger.findRevokedSequences().stream()
-              .map(ledger::getRequest)
+          clientHistory.findRevokedSequences().stream()
+              .map(clientHistory::getRequest)
               .max(Comparator.comparingLong(Input::clientOrderId))
               .orElseThrow();
       assertThat(scenario.applyRequest(finalRequest)).isEqualTo(ResultCode.DUPLICATE_ID);
@@ -230,17 +236,17 @@ class FailoverScenarioTest {
       Cluster cluster = scenario.cluster;
       Host host = scenario.getActive().getHost();
       int epoch = scenario.getActive().getEpoch();
-      Ledger ledger = scenario.getLedger(0);
+      ClientHistory clientHistory = scenario.getHistory(0);
       cluster.clients.getFirst().setPolling(false);
       scenario.runMillis(10);
       cluster.cutPower(host);
-      int firstUnanswered = ledger.getResponseCount();
-      assertThat(ledger.getRequestCount()).isGreaterThan(firstUnanswered);
+      int firstUnanswered = clientHistory.getResponseCount();
+      assertThat(clientHistory.getRequestCount()).isGreaterThan(firstUnanswered);
 
       cluster.clients.getFirst().setPolling(true);
       scenario.waitForFinalResults();
 
-      assertThat(ledger.getResponse(firstUnanswered).epoch()).isEqualTo(epoch);
+      assertThat(clientHistory.getResponse(firstUnanswered).epoch()).isEqualTo(epoch);
       cluster.restorePower(host);
       scenario.checkPromises();
     }

@@ -36,21 +36,22 @@ class LaneScenarioTest {
   void requestsLeftInTheRingsAreNotAppliedByARestartedSequencer() {
     try (var scenario = new Scenario(1, List.of(0))) {
       Cluster cluster = scenario.cluster;
-      Ledger ledger = scenario.getLedger(0);
+      ClientHistory clientHistory = scenario.getHistory(0);
       scenario.setOffering(false);
       scenario.runMillis(5);
-      int sequence = ledger.getRequestCount();
-      cluster.clients.getFirst().addScriptedRequest(ledger.getRequest(0));
+      int sequence = clientHistory.getRequestCount();
+      cluster.clients.getFirst().addScriptedRequest(clientHistory.getRequest(0));
       cluster.sequencers.forEach(Service::disable);
       cluster.guards.forEach(Service::disable);
       scenario.runMillis(5);
-      assertThat(ledger.getRequestCount()).isEqualTo(sequence + 1);
-      assertThat(ledger.getResponseCount()).isEqualTo(sequence);
+      assertThat(clientHistory.getRequestCount()).isEqualTo(sequence + 1);
+      assertThat(clientHistory.getResponseCount()).isEqualTo(sequence);
 
       cluster.sequencers.forEach(Service::enable);
-      cluster.waitUntil("the request is answered", () -> ledger.getResponseCount() > sequence);
+      cluster.waitUntil(
+          "the request is answered", () -> clientHistory.getResponseCount() > sequence);
 
-      assertThat(ledger.getResponse(sequence)).isEqualTo(Result.BUSY);
+      assertThat(clientHistory.getResponse(sequence)).isEqualTo(Result.BUSY);
       cluster.guards.forEach(Service::enable);
       scenario.checkPromises();
     }
@@ -102,8 +103,8 @@ class LaneScenarioTest {
       scenario.runMillis(5);
       ClientService client = scenario.cluster.clients.getFirst();
       int epoch = scenario.getActive().getEpoch();
-      int busyCount = scenario.getLedger(1).getBusyCount();
-      int requestCount = scenario.getLedger(1).getRequestCount();
+      int busyCount = scenario.getHistory(1).getBusyCount();
+      int requestCount = scenario.getHistory(1).getRequestCount();
       for (LongUnaryOperator function : timestampFunctions) {
         client.setTimestampFunction(function);
         scenario.runMillis(30);
@@ -111,14 +112,14 @@ class LaneScenarioTest {
       client.setTimestampFunction(LongUnaryOperator.identity());
 
       assertOtherLanesAreOnTime(scenario);
-      assertThat(scenario.getLedger(1).getBusyCount() - busyCount)
-          .isLessThan((scenario.getLedger(1).getRequestCount() - requestCount) / 5);
+      assertThat(scenario.getHistory(1).getBusyCount() - busyCount)
+          .isLessThan((scenario.getHistory(1).getRequestCount() - requestCount) / 5);
       scenario.checkPromises();
       assertThat(scenario.getActive().getEpoch()).isEqualTo(epoch);
     }
   }
 
   private static void assertOtherLanesAreOnTime(Scenario scenario) {
-    scenario.streamLedgers().skip(1).forEach(Scenario::assertIsOnTime);
+    scenario.streamHistorys().skip(1).forEach(Scenario::assertIsOnTime);
   }
 }

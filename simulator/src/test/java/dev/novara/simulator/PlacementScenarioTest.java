@@ -17,7 +17,10 @@ final class PlacementScenarioTest {
       home.enable();
       scenario.cluster.waitUntil(
           "the results of the old epoch have outcomes",
-          () -> scenario.streamLedgers().allMatch(ledger -> ledger.getOpenCount() == 0));
+          () ->
+              scenario
+                  .streamHistorys()
+                  .allMatch(clientHistory -> clientHistory.getOpenCount() == 0));
       int revokedCount = scenario.countRevokedResults();
       assertThat(remote.isServing()).isTrue();
 

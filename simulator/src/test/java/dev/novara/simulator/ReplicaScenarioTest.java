@@ -36,7 +36,7 @@ class ReplicaScenarioTest {
         }
       }
 
-      assertThat(scenario.streamLedgers().map(Ledger::getDelayedCount)).containsOnly(0);
+      assertThat(scenario.streamHistorys().map(ClientHistory::getDelayedCount)).containsOnly(0);
       scenario.checkPromises();
       assertThat(scenario.getActive().getEpoch()).isEqualTo(epoch);
     }
@@ -49,13 +49,14 @@ class ReplicaScenarioTest {
       scenario.getReplicas(0, 1, 2).forEach(replica -> replica.setPaused(true));
       scenario.runMillis(10);
       long lastStep = active.getLastStep();
-      int busyCount = scenario.getLedger(0).getBusyCount();
+      int busyCount = scenario.getHistory(0).getBusyCount();
       scenario.runMillis(20);
 
       assertThat(active.getLastStep()).isEqualTo(lastStep);
-      assertThat(scenario.getLedger(0).getBusyCount()).isGreaterThan(busyCount);
-      assertThat(scenario.streamLedgers().mapToInt(Ledger::getDelayedCount).sum()).isPositive();
-      assertThat(scenario.streamLedgers().map(Ledger::getMaxResponseNanos))
+      assertThat(scenario.getHistory(0).getBusyCount()).isGreaterThan(busyCount);
+      assertThat(scenario.streamHistorys().mapToInt(ClientHistory::getDelayedCount).sum())
+          .isPositive();
+      assertThat(scenario.streamHistorys().map(ClientHistory::getMaxResponseNanos))
           .allMatch(nanos -> nanos <= Scenario.MAX_OBSERVED_RESPONSE_NANOS);
       scenario.getReplica(0).setPaused(false);
       scenario.waitForFinalResults();
@@ -82,7 +83,7 @@ class ReplicaScenarioTest {
       scenario.waitForFinalResults();
 
       assertThat(scenario.getCount(Coverage.Event.PEER_CATCH_UPS)).isPositive();
-      assertThat(scenario.streamLedgers().map(Ledger::getDelayedCount)).containsOnly(0);
+      assertThat(scenario.streamHistorys().map(ClientHistory::getDelayedCount)).containsOnly(0);
       scenario.getReplicas(1, 2).forEach(Service::enable);
       scenario.checkPromises();
     }
@@ -195,12 +196,12 @@ class ReplicaScenarioTest {
       full.forEach(replica -> replica.fillDisk(operationCount + replica.getHost().getIndex()));
       scenario.runMillis(40);
       long finalStep = scenario.cluster.finalLog.getLastStep();
-      int busyCount = scenario.getLedger(0).getBusyCount();
+      int busyCount = scenario.getHistory(0).getBusyCount();
       scenario.getReplica(0).kill();
       scenario.runMillis(15);
 
       assertThat(scenario.cluster.finalLog.getLastStep()).isEqualTo(finalStep);
-      assertThat(scenario.getLedger(0).getBusyCount()).isGreaterThan(busyCount);
+      assertThat(scenario.getHistory(0).getBusyCount()).isGreaterThan(busyCount);
       full.forEach(ReplicaService::repairDisk);
       scenario.checkPromises();
     }

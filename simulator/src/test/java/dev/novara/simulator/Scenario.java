@@ -66,16 +66,18 @@ final class Scenario implements AutoCloseable {
     return cluster.sequencers.stream().filter(other -> other != active).findFirst().orElseThrow();
   }
 
-  Ledger getLedger(int lane) {
-    return cluster.clients.get(lane).getLedger();
+  ClientHistory getHistory(int lane) {
+    return cluster.clients.get(lane).getHistory();
   }
 
-  Stream<Ledger> streamLedgers() {
-    return cluster.clients.stream().map(ClientService::getLedger);
+  Stream<ClientHistory> streamHistorys() {
+    return cluster.clients.stream().map(ClientService::getHistory);
   }
 
   int countRevokedResults() {
-    return streamLedgers().mapToInt(ledger -> ledger.findRevokedSequences().size()).sum();
+    return streamHistorys()
+        .mapToInt(clientHistory -> clientHistory.findRevokedSequences().size())
+        .sum();
   }
 
   long getCount(Coverage.Event event) {
@@ -117,21 +119,23 @@ final class Scenario implements AutoCloseable {
   int applyRequest(Input request) {
     int lane =
         cluster.environment.profile().venue().getLane(StepBatch.unpackFirm(request.header()));
-    Ledger ledger = getLedger(lane);
+    ClientHistory clientHistory = getHistory(lane);
     int code = 0;
     while (code == 0) {
-      int sequence = ledger.getRequestCount();
+      int sequence = clientHistory.getRequestCount();
       cluster.clients.get(lane).addScriptedRequest(request);
-      cluster.waitUntil("the request is answered", () -> ledger.getResponseCount() > sequence);
-      code = ledger.getResponse(sequence).code();
+      cluster.waitUntil(
+          "the request is answered", () -> clientHistory.getResponseCount() > sequence);
+      code = clientHistory.getResponse(sequence).code();
     }
     return code;
   }
 
   /** Asserts that the lane has had no late response and no delay notice. */
-  static void assertIsOnTime(Ledger ledger) {
-    assertThat(ledger.getMaxResponseNanos()).isLessThanOrEqualTo(MAX_OBSERVED_RESPONSE_NANOS);
-    assertThat(ledger.getDelayedCount()).isZero();
+  static void assertIsOnTime(ClientHistory clientHistory) {
+    assertThat(clientHistory.getMaxResponseNanos())
+        .isLessThanOrEqualTo(MAX_OBSERVED_RESPONSE_NANOS);
+    assertThat(clientHistory.getDelayedCount()).isZero();
   }
 
   /** Demands progress, drains the cluster and checks every promise. */

@@ -215,13 +215,13 @@ public final class RunCommand implements Callable<Integer> {
       List<FeedObserver> observers = isSpinning ? List.of() : List.of(check.startObserver());
       try {
         outages =
-            new FaultInjector(cluster, check, diskDamage, findings)
+            new RandomFaultInjector(cluster, check, diskDamage, findings)
                 .run(seed, chooseFaultKinds(seed), durationMillis, faultGapMillis);
         waitUntilReplicasAreSynced(cluster, check);
       } finally {
         observers.forEach(FeedObserver::close);
       }
-      FaultInjector.log("draining");
+      RandomFaultInjector.log("draining");
       Files.createFile(recordDirectory.resolve(RecordCommand.STOP_FILE_NAME));
       for (ManagedProcess recorder : cluster.recorders) {
         if (!recorder.waitForSuccess(Duration.ofSeconds(30))) {
@@ -235,7 +235,7 @@ public final class RunCommand implements Callable<Integer> {
             Promise.RECOVERY,
             "novara status is not healthy " + RECOVERY_TIMEOUT.toSeconds() + " s after the drain");
       }
-      FaultInjector.log("checking");
+      RandomFaultInjector.log("checking");
       check.check(recordDirectory, outages, observers, cluster.getTruncatedLane());
     }
   }

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Records one lane's callbacks, and checks them against the log and the listener's contract. */
-final class CallbackLedger implements LaneListener {
+final class CallbackChecker implements LaneListener {
   /** Stands for a process crash inside a callback. */
   static final class SimulatedCrash extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -35,7 +35,7 @@ final class CallbackLedger implements LaneListener {
   private int callbacksUntilCrash = -1;
   private boolean hasGap;
 
-  CallbackLedger(ReferenceLog log, int lane) {
+  CallbackChecker(ReferenceLog log, int lane) {
     this.log = log;
     this.lane = lane;
   }

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /** Injects a seeded schedule of overlapping faults, and undoes each after its duration. */
-final class FaultInjector {
+final class RandomFaultInjector {
   /** Covers the delivery of a signal to every thread, and a write that had already begun. */
   private static final long OUTAGE_MARGIN_NANOS = 100_000_000;
 
@@ -51,7 +51,7 @@ final class FaultInjector {
   private long startNanos;
   private long outageStartNanos = Long.MAX_VALUE;
 
-  FaultInjector(
+  RandomFaultInjector(
       AuditCluster cluster, ClusterCheck check, DiskDamage diskDamage, Findings findings) {
     this.check = check;
     this.cluster = cluster;

@@ -19,7 +19,7 @@ import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.NanoClock;
 
 /** What one lane's clients sent and were told, across their restarts. */
-final class Ledger implements LaneListener {
+final class ClientHistory implements LaneListener {
   private record Outcome<T>(T subject, boolean isFinal) {}
 
   private final int lane;
@@ -42,7 +42,7 @@ final class Ledger implements LaneListener {
   private long maxResponseNanos;
   private Runnable callbackHook = () -> {};
 
-  Ledger(int lane, NanoClock clock) {
+  ClientHistory(int lane, NanoClock clock) {
     this.clock = clock;
     this.lane = lane;
     name = "lane " + lane;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Injects overlapping faults, each of which ends by itself. A run uses a random subset of the
  * kinds, because some bugs need many faults of one kind and none of another.
  */
-final class FaultInjector {
+final class SimulatedFaultInjector {
   private static final long MAX_FAULT_NANOS = 60 * MILLISECOND;
 
   /** Jumps last from about 1 ms to 200 days. */
@@ -58,7 +58,7 @@ final class FaultInjector {
   private final DiskFaultInjector diskFaults;
   private int openFaultCount;
 
-  FaultInjector(Cluster cluster) {
+  SimulatedFaultInjector(Cluster cluster) {
     this.cluster = cluster;
     environment = cluster.environment;
     random = environment.random();
