@@ -1,6 +1,6 @@
 package dev.novara.gateway;
 
-/** The user-defined FIX tags. A session that sends none of them receives none. */
+/** The user-defined FIX tags. A firm that sends none of them receives none. */
 final class Tags {
   /** In a Logon, Y or N. */
   static final int CANCEL_ON_DISCONNECT = 7001;

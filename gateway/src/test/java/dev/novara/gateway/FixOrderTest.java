@@ -6,6 +6,7 @@ import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.cli.CommandResult;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -113,6 +114,16 @@ final class FixOrderTest {
     taker.exchange("35=H 11=d 54=1", "150=I 39=8 103=5");
     maker.exchange("35=q 11=g 530=7 54=1", "35=r 531=0 58=unsupported");
     maker.exchange("35=q 11=h 530=7", "35=r 531=7 533=2", "150=4 11=d", "150=4 11=e");
+  }
+
+  @Test
+  void reportsTheOperatorsControls() throws Exception {
+    maker.exchange("35=D 11=a 54=1 44=90 38=10", "150=0");
+    CommandResult.runNovara(
+            "firm", "suspend", "-c", venue.cluster.getConfigFile(), "--firm", maker.firm)
+        .assertSuccess();
+    maker.expect("150=4 11=a 151=0");
+    maker.exchange("35=D 11=b 54=1 44=90 38=10", "150=8 58=firm_suspended");
   }
 
   @Test
