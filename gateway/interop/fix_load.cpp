@@ -1,5 +1,5 @@
 // Offers random orders, replacements and cancels on many sessions of the C++ QuickFIX engine, with
-// dictionary validation. It prints each fill as firm,step,order_id,price,quantity. It exits with 1
+// dictionary validation. It writes each fill as firm,step,order_id,price,quantity. It exits with 1
 // if it rejected a message, or if a request had no answer or two.
 #include <quickfix/Application.h>
 #include <quickfix/MessageStore.h>
@@ -147,8 +147,8 @@ void wait_until(const char* description, Condition condition) {
 }
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 8) {
-    std::cerr << "usage: fix_load HOST PORT GATEWAY_DIRECTORY FIX44.xml FIRMS RATE SECONDS\n";
+  if (argument_count != 9) {
+    std::cerr << "usage: fix_load HOST PORT GATEWAY_DIRECTORY FIX44.xml FIRMS RATE SECONDS FILLS.csv\n";
     return 2;
   }
   std::signal(SIGPIPE, SIG_IGN);
@@ -205,13 +205,14 @@ int main(int argument_count, char** arguments) {
   wait_until("all mass cancels are answered", is_answered);
 
   std::vector<double> latencies;
+  std::ofstream fill_file(arguments[8]);
   for (Firm& firm : application.firms) {
     std::lock_guard<std::mutex> lock(firm.mutex);
     latencies.insert(latencies.end(), firm.latencies_us.begin(), firm.latencies_us.end());
-    for (const string& fill : firm.fills) std::cout << fill << "\n";
+    for (const string& fill : firm.fills) fill_file << fill << "\n";
   }
   std::sort(latencies.begin(), latencies.end());
-  std::cout.flush();
+  fill_file.close();
   fprintf(stderr,
           "%ld requests, %.0f/s, %ld busy, %ld logons, %ld errors; "
           "new order to final report: p50 %.0f us, p99 %.0f us, max %.0f us\n",
