@@ -62,6 +62,9 @@ final class GatewayCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    if (!cluster.getProcess(GATEWAY).isAlive()) {
+      System.err.println(cluster.getProcess(GATEWAY).describeExit());
+    }
     cluster.close();
   }
 }
