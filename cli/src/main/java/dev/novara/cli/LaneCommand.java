@@ -62,6 +62,12 @@ final class LaneCommand {
     if (getLocalLaneDirectories(config).isEmpty()) {
       throw new NovaraException("no sequencer of the cluster file runs on this host");
     }
+    if (config.gateways().stream().anyMatch(gateway -> gateway.lanes().contains(options.lane))) {
+      throw new NovaraException(
+          "lane "
+              + options.lane
+              + " belongs to a gateway; remove it from that table's lanes first");
+    }
     var grant = new LaneGrant(options.lane, userName, userId, firms);
     checkFirms(config, grant);
     openGrants(config).addGrant(grant);

@@ -193,7 +193,7 @@ final class OrderCommand implements Callable<Integer> {
             .distinct()
             .toList();
     return directories.stream()
-        .filter(directory -> Files.exists(LaneDirectory.getControlPath(directory)))
+        .filter(directory -> !Files.notExists(LaneDirectory.getControlPath(directory)))
         .findFirst()
         .orElseThrow(
             () ->

@@ -86,6 +86,8 @@ class IsolationCommandsTest {
             "lane-1.lock", READ_WRITE);
     assertThat(getPermissions(laneDirectory)).isEqualTo(expectedPermissions);
     assertThat(getPermissions(config.keyDirectory())).isEqualTo(Map.of("lane1.key", READ));
+    runCommand("lane", "grant", "--lane=1", "--user=root", "--firms=1,3,5")
+        .assertUserError("granted to nobody");
     runCommand("firm", "add", "--firm=7").assertUserError("lane 1", "nobody could act as it");
 
     rebootSequencerHost(laneDirectory);

@@ -6,6 +6,7 @@ import dev.novara.cli.config.Member;
 import dev.novara.cli.config.Role;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
@@ -42,6 +43,12 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
 
   private static AutoCloseable startGateway(ClusterConfig config, int index) throws IOException {
     ClusterConfig.Gateway gateway = config.gateways().get(index);
+    for (int lane : gateway.lanes()) {
+      LaneGrant grant = LaneGrant.read(config.keyDirectory(), lane);
+      if (grant != null) {
+        throw grant.createConflictException();
+      }
+    }
     Path storeDirectory = gateway.directory().resolve("store");
     Path passwordDirectory = gateway.directory().resolve("passwords");
     PrivateDirectories.createDirectories(storeDirectory);

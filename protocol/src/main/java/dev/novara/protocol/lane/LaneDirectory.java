@@ -28,7 +28,7 @@ public final class LaneDirectory implements AutoCloseable {
   private LaneDirectory(Path directory, boolean isResponder) {
     this.directory = directory;
     Path path = getControlPath(directory);
-    if (!Files.exists(path)) {
+    if (Files.notExists(path)) {
       throw new NovaraException(
           "no sequencer or guard has created the lane directory " + directory);
     }

@@ -78,6 +78,12 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     syncDirectory(keyDirectory);
   }
 
+  /** Returns the error for another owner that would use this lane. */
+  public NovaraException createConflictException() {
+    return new NovaraException(
+        "lane %d is granted to %s; run 'novara lane revoke' first".formatted(lane, userName));
+  }
+
   public String formatFirms() {
     return firms.stream().map(String::valueOf).collect(joining(","));
   }

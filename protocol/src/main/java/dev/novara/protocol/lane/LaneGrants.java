@@ -58,9 +58,7 @@ public final class LaneGrants {
   public void addGrant(LaneGrant grant) {
     LaneGrant previous = LaneGrant.read(keyDirectory, grant.lane());
     if (previous != null && previous.userId() != grant.userId()) {
-      throw new NovaraException(
-          "lane %d is granted to %s; run 'novara lane revoke' first"
-              .formatted(grant.lane(), previous.userName()));
+      throw previous.createConflictException();
     }
     try {
       PrivateDirectories.checkOwnership(keyDirectory);
