@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.novara.consensus.TakeoverTimeline.Stage;
 import dev.novara.consensus.codec.ConfirmResponseDecoder;
 import dev.novara.consensus.codec.ElectionResponseDecoder;
-import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.BlockEncoder;
@@ -43,6 +42,7 @@ public final class Proposer {
   private final SequencerReports reports;
   private final SequencerReport ownReport;
   private final ReportPublisher reportPublisher;
+  private final OwnReportUpdater reportUpdater;
   private final LeaderPlacement placement;
   private final BlockEncoder epochStartEncoder = new BlockEncoder(1);
   private final Predicate<BlockHeader> sealedBlockConsumer = this::appendSealedBlock;
@@ -56,8 +56,7 @@ public final class Proposer {
   private boolean acceptsDataLoss;
   private boolean isHandingOver;
   private boolean isRetired;
-  private boolean isWarmingUp;
-  private boolean hasCaughtUp;
+
   private long cycleNanos;
   private long roleNanos;
   private long heartbeatNanos;
@@ -86,6 +85,7 @@ public final class Proposer {
     placement = new LeaderPlacement(settings, ownReport, reports, nowNanos);
     candidacy = new Candidacy(settings, sequencerIndex, sessions, reports, nowNanos);
     monitor = new QuorumMonitor(settings, sessions, eventLog);
+    reportUpdater = new OwnReportUpdater(settings, this, pipeline, eventLog);
   }
 
   /** Lets any three replicas elect this sequencer once, at the risk of losing final steps. */
@@ -102,7 +102,7 @@ public final class Proposer {
    * While it warms up, a sequencer stands only to replace another, and after those that are ready.
    */
   public void setWarmingUp(boolean isWarmingUp) {
-    this.isWarmingUp = isWarmingUp;
+    reportUpdater.setWarmingUp(isWarmingUp);
   }
 
   /** Hands over, and never stands for election again. */
@@ -156,7 +156,10 @@ public final class Proposer {
   int doWork(long nowNanos) {
     cycleNanos = nowNanos;
     monitor.update(nowNanos, isEpochStartFinal());
-    updateOwnReport();
+    reportUpdater.updateReport(
+        isEpochStartFinal(),
+        !isRetired && !candidacy.isPostponed(nowNanos) && monitor.hasElectionQuorum(),
+        nowNanos);
     if (placement.isHandoverDue(isServing(), nowNanos)) {
       eventLog.log("handing over to a standby with more clients or more pinned threads");
       requestHandover();
@@ -182,33 +185,6 @@ public final class Proposer {
     return workCount + log.offerToBook();
   }
 
-  private void updateOwnReport() {
-    // An active round thread must not lose the cache line of this word.
-    long appliedStep = role == Role.ACTIVE ? ownReport.getAppliedStep() : pipeline.getAppliedStep();
-    ownReport.setProgress(
-        getState(appliedStep),
-        role == Role.STANDBY ? getHighestEpoch() : epoch,
-        appliedStep,
-        monitor.getSyncedCount());
-    ownReport.setLog(tail.getLastStep(), log.getFinalStep());
-  }
-
-  private SequencerState getState(long appliedStep) {
-    if (role != Role.STANDBY) {
-      return isEpochStartFinal() ? SequencerState.ACTIVE : SequencerState.ELECTING;
-    }
-    if (isWarmingUp) {
-      return SequencerState.STARTING;
-    }
-    if (log.getFinalStep() - appliedStep > settings.getMaxUnfinalizedSteps()
-        || !pipeline.isAdvancing(cycleNanos)) {
-      return SequencerState.LAGGING;
-    }
-    return isRetired || candidacy.isPostponed(cycleNanos) || !monitor.hasElectionQuorum()
-        ? SequencerState.WAITING
-        : SequencerState.READY;
-  }
-
   private void updateTimeline(TakeoverTimeline current) {
     current.recordStage(Stage.GRANTED, election == null || election.isConfirming(), cycleNanos);
     if (adopted != null) {
@@ -226,12 +202,7 @@ public final class Proposer {
 
   private void runStandby() {
     follower.doWork(cycleNanos);
-    if (!hasCaughtUp
-        && isFinalPositionCurrent()
-        && log.getFinalStep() - ownReport.getAppliedStep() <= settings.getMaxStandbyLagSteps()) {
-      hasCaughtUp = true;
-      eventLog.log("can take over: the book is at step %d", ownReport.getAppliedStep());
-    }
+
     for (ReplicaSession session : sessions) {
       // After an election, only the new entries then remain to be sent.
       session.sendHistory(tail.getHistory(), writer);
