@@ -34,11 +34,26 @@ first two changes apart.
 In the two runs with a trace, the grants and confirmations took 2.0-2.5 ms, and fetching the adopted tail 2.8-5.6 ms. The
 remaining 3.6-7.8 ms are the detection, and the epoch-start block's flush.
 
-## Not done
+## The timeline of a takeover
 
-- A standby on another host has only the timeout, so expect 55-65 ms after a kill there.
-- A stopped process shows in `/proc` too. Acting on that would turn every short pause into a failover with revocations.
-- The epoch-start block could be sent before the adopted tail is fetched, if the grant carried the last hash.
+The winner logs when each stage ended. Two waits were avoidable:
+
+| Wait | Change |
+|---|---|
+| The unfinalized tail was fetched and applied after the election: 2.8-5.6 ms. | The candidate fetches and applies it during the election. Its own log already took part in the adoption, so the winner keeps those blocks; a loser may have to rebuild its book. The model has the new case. In most takeovers with real processes, nothing was left to fetch after the confirmation. |
+| A standby waited 12.5 ms for each dead one before it. | See [leader-placement.md](leader-placement.md). |
+
+What remains is the detection (0.5-0.75 ms by design), two flushes and four round trips: grant, confirmation, join and epoch start. Admitting requests before the
+epoch start is final would hide the last two. That was not tried.
+
+## A paused sequencer
+
+| Rule for a standby on the same lanes | Result |
+|---|---|
+| Neither the heartbeat nor the round thread's cycle count moves for 20 ms | With builds on the pinned CPUs, it suspected a healthy sequencer twice in ten seconds, and once replaced it. |
+| No heartbeat, and `/proc` shows the replication thread stopped for 10 ms or asleep for 20 ms | Chosen. A thread that waits for a CPU or a disk is left to the replicas' timeout. |
+
+The guards' decisions cannot tell a starved sequencer from a paused one either. A standby on another host has only the timeout.
 
 ## Repeated kills
 

@@ -38,6 +38,21 @@ start-up on the responders' CPUs.
 With a book of 10M orders the cluster took 28 to 30 s to be ready, against 8 s with 350,000: seven processes each
 touch 1.3 GB.
 
+## Restarting a sequencer
+
+Three starts each, with a load average of 22, until the process reported that it had started:
+
+| Variant | Before the warm-up | Warm-up | Total |
+|---|---|---|---|
+| Plain | 1.3-2.5 s | 2.2-2.6 s | 3.7-5.1 s |
+| JDK 25's ahead-of-time cache, trained on a whole warm-up | 0.8-0.9 s | 1.8-2.1 s | 2.8-3.1 s |
+
+I expected the cache's profiles to remove most of the warm-up. They did not: it is 8 s of compiler CPU time, and the cache holds no code. So the
+cache is trained without a warm-up, which also keeps its profiles out of the serving path, and the warm-up left the path to readiness.
+The sequencer first follows the log, and warms up meanwhile. If it is the only one left, it takes over with cold code.
+
+The replay was up to 200M steps. A replica now takes a snapshot when a sequencer without a book asks and the newest one is old.
+
 ## Leaving nothing behind
 
 These were compared by reasoning, not measured.

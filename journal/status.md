@@ -13,6 +13,15 @@ a killed sequencer's file says `active = 1` for ever. So `status` accepts a role
 
 A heartbeat thread in each process was rejected: it would keep running while the round thread is stuck.
 
+## A venue that applies nothing
+
+After a stop of 63 hours every request was BUSY, and every claim above still held. A probe step would test the whole path, but `status` would then
+write to the log, and change step numbers. So the active sequencer watches itself, and only while no step becomes final: for unfinalized steps,
+a cutoff far from its clock, and requests without steps. One lane that sends only false timestamps to an otherwise idle venue triggers the last.
+
+The result travels in the sequencer's report, which `status` reads from the replication port together with each replica's full disk. The feed's status
+message was not extended, because firms can read it.
+
 ## Runbook trials
 
 Each procedure in `docs/operations.md` ran on one host, from the unpacked archive, with separately started processes

@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Fewer than 3 replicas are synced, so no step becomes final.
+      - alert: NovaraStalled
+        expr: novara_stall > 0
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.process }} is active but applies nothing. `novara status` names the cause."
       - alert: NovaraProcessDown
         expr: novara_process_up == 0
         for: 30s

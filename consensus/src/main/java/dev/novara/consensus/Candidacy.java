@@ -63,11 +63,11 @@ final class Candidacy {
 
   boolean isElectionDue(long nowNanos, boolean acceptsDataLoss) {
     preVotes.clear();
-    int silentCount = 0;
+    int timedOutCount = 0;
     for (ReplicaSession session : sessions) {
       if (session.isPresent(nowNanos) && !session.isDiskFull() && hasPreVote(session)) {
         preVotes.add(session.getState());
-        silentCount += session.isBound() && !isReplaceable(session) ? 1 : 0;
+        timedOutCount += session.isBound() && !isReplaceable(session) ? 1 : 0;
       }
     }
     if (!hasQuorum) {
@@ -78,7 +78,7 @@ final class Candidacy {
     hasQuorum = preVotes.isSufficient(acceptsDataLoss) && !isEarly;
     return hasQuorum
         && !isPostponed(nowNanos)
-        && nowNanos - quorumNanos >= computeDelayNanos(silentCount >= Limits.QUORUM_SIZE, nowNanos);
+        && nowNanos - quorumNanos >= computeDelayNanos(timedOutCount >= Limits.QUORUM_SIZE, nowNanos);
   }
 
   private boolean hasPreVote(ReplicaSession session) {
@@ -89,10 +89,10 @@ final class Candidacy {
     return replaceableEpoch > 0 && session.getPromisedEpoch() == replaceableEpoch;
   }
 
-  /** {@code isOnlySilent} says that the active sequencer has neither resigned nor disconnected. */
-  private long computeDelayNanos(boolean isOnlySilent, long nowNanos) {
+  /** {@code isOnlyTimedOut} says that the active sequencer has neither resigned nor disconnected. */
+  private long computeDelayNanos(boolean isOnlyTimedOut, long nowNanos) {
     // Without clients a takeover serves nobody, so a slow link or a busy host gets time to recover.
-    long delayNanos = isOnlySilent && own.getClientCount() == 0 ? settings.getSettleNanos() : 0;
+    long delayNanos = isOnlyTimedOut && own.getClientCount() == 0 ? settings.getSettleNanos() : 0;
     if (!preVotes.isConclusive()) {
       delayNanos += settings.getPresenceTimeoutNanos();
     }

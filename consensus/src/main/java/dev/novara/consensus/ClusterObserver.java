@@ -32,7 +32,7 @@ public final class ClusterObserver implements Network.Handler {
    * What the replicas that answered know.
    *
    * @param faults by replica index
-   * @param reports by sequencer index; a sequencer that no replica hears has none
+   * @param reports by sequencer index; a sequencer that is not present has none
    */
   public record View(
       int answerCount, Map<Integer, ReplicaFault> faults, Map<Integer, Report> reports) {}

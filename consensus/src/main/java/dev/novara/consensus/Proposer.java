@@ -379,7 +379,7 @@ public final class Proposer {
   private void resign(String reason) {
     writer.beginResign().epoch(epoch);
     sendToReplicas();
-    candidacy.postpone(cycleNanos + settings.getProgressTimeoutNanos());
+    candidacy.postpone(cycleNanos + settings.getSettleNanos());
     becomeStandby(reason);
   }
 

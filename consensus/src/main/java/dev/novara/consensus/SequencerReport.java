@@ -100,7 +100,7 @@ public final class SequencerReport {
         : priority - other.priority;
   }
 
-  /** Returns whether the sequencer was heard recently. Otherwise the other values are outdated. */
+  /** Returns whether a new report arrived recently. Otherwise the other values are outdated. */
   public boolean isPresent(long nowNanos) {
     return isKnown && nowNanos - lastMessageNanos <= timeoutNanos;
   }

@@ -35,7 +35,7 @@ final class PlacementScenarioTest {
   }
 
   @Test
-  void aStandbyWithoutClientsOutwaitsACongestedLink() {
+  void aStandbyWithoutClientsWaitsForACongestedLink() {
     try (Scenario scenario = createScenario(Scenario.TWO_HOSTS)) {
       SequencerService active = scenario.getActive();
       int epoch = active.getEpoch();

@@ -35,7 +35,7 @@ public record CpuLayout(
   private static final long SLEEP_ELECTION_TIMEOUT_NANOS = 1_000_000_000;
 
   /** A third sequencer takes one CPU, if at least this many are free. */
-  private static final int MIN_SPARE_CPUS_FOR_RESERVE = 8;
+  private static final int MIN_FREE_CPUS_FOR_THIRD_SEQUENCER = 8;
 
   private static final int MAX_REPLICA_CPUS = 20;
   private static final int CPUS_PER_REPLICA_CPU = 4;
@@ -131,7 +131,7 @@ public record CpuLayout(
     for (int index = 0; index < guardCount; index++) {
       guardCpus.add(freeCpus.next());
     }
-    if (allowedCpus.size() - freeCpus.nextIndex() >= MIN_SPARE_CPUS_FOR_RESERVE) {
+    if (allowedCpus.size() - freeCpus.nextIndex() >= MIN_FREE_CPUS_FOR_THIRD_SEQUENCER) {
       // It leads only while the other two restart, so only its round thread is pinned.
       sequencerCpus.add(List.of(freeCpus.next()));
     }

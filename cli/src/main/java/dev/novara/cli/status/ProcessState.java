@@ -10,7 +10,7 @@ public enum ProcessState {
   PAUSED,
   /** It has exited or was never started. */
   STOPPED,
-  /** It is a sequencer on another host that no replica hears. */
+  /** It is a sequencer on another host of which no replica has a recent report. */
   UNREACHABLE,
   /** It is configured on another host, so its counters cannot be read here. */
   REMOTE

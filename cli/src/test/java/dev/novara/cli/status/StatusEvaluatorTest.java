@@ -148,7 +148,7 @@ class StatusEvaluatorTest {
   }
 
   @Test
-  void remoteSequencersAreShownAsTheReplicasHearThem() {
+  void remoteSequencersAreShownByTheirReports() {
     IntStream.range(0, 4)
         .forEach(index -> putProcess(Role.SEQUENCER, index, ProcessState.REMOTE, Map.of()));
     var reports =

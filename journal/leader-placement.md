@@ -1,0 +1,29 @@
+# Which sequencer leads
+
+## Problem
+
+On two hosts, copying files caused three elections. The lead then stayed on the host without clients, and every request was BUSY.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A longer timeout | It slows every real failover. |
+| A timeout that adapts to the gaps between heartbeats | The first stall still causes an election, and stalls of 150 ms are rare. Not built. |
+| A preferred host in the cluster file | Wrong as soon as the clients have moved. |
+| Count the lanes whose client heartbeat changes | Chosen. |
+
+A takeover on a host without clients serves nobody, and can revoke results. So such a standby waits ten timeouts, unless the active
+sequencer has resigned or its connections have closed. A client that attaches ends the wait within a heartbeat interval, so the loss of a host costs the
+clients nothing more. If clients run on both hosts, a long stall still causes an election; the lead then returns to the host with more of them.
+
+The same reports order the standbys. With fixed turns, a standby waited a quarter of the timeout for each dead sequencer before it, and a
+sequencer that restarted into a cluster without a leader waited 3 s times its index.
+
+## Mistakes
+
+- After a resignation a sequencer stood back for ten timeouts, which is 10 s with sleeping threads. An order sent after a manual handover
+  waited 11 s for the lead to return. The delay is now at most 2 s.
+- A standby whose candidacy was refused kept its own epoch as the highest. It then watched itself instead of the active sequencer, and missed
+  that one's exit.
+- Only a third of the simulator's seeds use the real client counts. With them the lead changes hosts less often, and divergent logs need that.
