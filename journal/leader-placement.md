@@ -26,4 +26,5 @@ sequencer that restarted into a cluster without a leader waited 3 s times its in
   waited 11 s for the lead to return. The delay is now at most 2 s.
 - A standby whose candidacy was refused kept its own epoch as the highest. It then watched itself instead of the active sequencer, and missed
   that one's exit.
+- Two sequencers that started together each saw the other as not ready, and lost elections in lockstep. After a loss, the fixed turns apply.
 - Only a third of the simulator's seeds use the real client counts. With them the lead changes hosts less often, and divergent logs need that.

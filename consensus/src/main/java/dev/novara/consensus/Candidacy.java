@@ -78,7 +78,8 @@ final class Candidacy {
     hasQuorum = preVotes.isSufficient(acceptsDataLoss) && !isEarly;
     return hasQuorum
         && !isPostponed(nowNanos)
-        && nowNanos - quorumNanos >= computeDelayNanos(timedOutCount >= Limits.QUORUM_SIZE, nowNanos);
+        && nowNanos - quorumNanos
+            >= computeDelayNanos(timedOutCount >= Limits.QUORUM_SIZE, nowNanos);
   }
 
   private boolean hasPreVote(ReplicaSession session) {
@@ -89,7 +90,9 @@ final class Candidacy {
     return replaceableEpoch > 0 && session.getPromisedEpoch() == replaceableEpoch;
   }
 
-  /** {@code isOnlyTimedOut} says that the active sequencer has neither resigned nor disconnected. */
+  /**
+   * {@code isOnlyTimedOut} says that the active sequencer has neither resigned nor disconnected.
+   */
   private long computeDelayNanos(boolean isOnlyTimedOut, long nowNanos) {
     // Without clients a takeover serves nobody, so a slow link or a busy host gets time to recover.
     long delayNanos = isOnlyTimedOut && own.getClientCount() == 0 ? settings.getSettleNanos() : 0;
@@ -101,6 +104,13 @@ final class Candidacy {
     }
     if (replaceableEpoch > 0 && settings.getEpochOwner(replaceableEpoch) == sequencerIndex) {
       return 0;
+    }
+    if (backOffNanos > 0) {
+      // Reports change during a lost election, so two candidates could collide again and again.
+      return delayNanos
+          + countTurns(settings.getEpochOwner(highestEpoch), sequencerIndex)
+              * settings.electionTimeoutNanos()
+              / RANKS_PER_TIMEOUT;
     }
     int ranksPerTimeout = own.getState() == SequencerState.READY ? RANKS_PER_TIMEOUT : 1;
     for (int index = 0; index < reports.getCount(); index++) {
@@ -138,6 +148,7 @@ final class Candidacy {
     return lastOwnEpoch;
   }
 
+  /** Ends the back-off, because this or another sequencer serves. */
   void onEpochStartFinal() {
     backOffNanos = 0;
   }

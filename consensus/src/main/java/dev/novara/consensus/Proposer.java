@@ -202,6 +202,9 @@ public final class Proposer {
 
   private void runStandby() {
     follower.doWork(cycleNanos);
+    if (isFinalPositionCurrent()) {
+      candidacy.onEpochStartFinal();
+    }
 
     for (ReplicaSession session : sessions) {
       // After an election, only the new entries then remain to be sent.

@@ -224,7 +224,15 @@ final class FeedServer implements Agent, Network.Handler {
     // In this order, the history holds the epoch of every step up to the final step.
     long finalStep = voter.getFinalStep();
     long finalBlockIndex = log.getFinalBlockIndex();
-    EpochHistory history = log.getEpochHistory().getPrefix(finalBlockIndex);
+    EpochHistory storedHistory = log.getEpochHistory();
+    EpochHistory history = storedHistory.getPrefix(finalBlockIndex);
+    // The voter learns only later that damage has cut the log, so its step can be of a later epoch.
+    finalStep = Math.min(finalStep, log.getFlushedPosition().lastStep());
+    if (history.entries().size() < storedHistory.entries().size()) {
+      finalStep =
+          Math.min(
+              finalStep, storedHistory.entries().get(history.entries().size()).firstStep() - 1);
+    }
     boolean isConsistent = queries.isServing() && !history.entries().isEmpty();
     if (isConsistent) {
       finalStep = Math.max(finalStep, history.entries().getLast().firstStep() - 1);

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedSubscriptionTest extends FeedFixture {
   @Test
@@ -125,6 +127,28 @@ class FeedSubscriptionTest extends FeedFixture {
     assertThat(subscriber.rows).isEqualTo(finalRows);
     assertThat(subscriber.finalStep).isEqualTo(finalStep);
     assertThat(subscriber.history.entries()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void announcesNoStepOfAnEpochThatDamageHasCutOff(boolean areBlocksStillStored) {
+    log.addRandomBlocks(5);
+    applyLog();
+    long firstEpochEnd = log.getLastStep();
+    log.startEpoch();
+    log.addRandomBlocks(5);
+    for (ScriptedReplica replica : replicas) {
+      if (areBlocksStillStored) {
+        replica.flushBlocks(log);
+      }
+      replica.finalStep = log.getLastStep();
+    }
+
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntil(() -> subscriber.finalStep > 0);
+
+    assertThat(subscriber.history.entries()).hasSize(1);
+    assertThat(subscriber.finalStep).isEqualTo(firstEpochEnd);
   }
 
   @Test

@@ -22,6 +22,7 @@ final class ScriptedReplica implements VoterView {
   final SimulatedDisk disk = new SimulatedDisk(1);
   ReplicaState state = ReplicaState.SYNCED;
   boolean hasSequencer = true;
+  long finalStep;
   boolean isLagging;
   boolean isPaused;
   boolean isReplayBlocked;
@@ -35,7 +36,6 @@ final class ScriptedReplica implements VoterView {
   private final NanoClock clock;
   private final ReplicaIdentity identity;
   private final List<Agent> agents = new ArrayList<>();
-  private long finalStep;
 
   ScriptedReplica(
       int replicaIndex,
