@@ -5,7 +5,6 @@ import dev.novara.book.StepListener;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
-import dev.novara.protocol.VenueSettings;
 
 /** Replays steps through a book in this process. */
 final class OfflineReplay implements StepListener {
@@ -22,43 +21,43 @@ final class OfflineReplay implements StepListener {
     this.writer = writer;
   }
 
-  static void replaySteps(VenueSettings venue, StepFile file, EventCsvWriter writer) {
-    var unused = replayPages(venue, false, file, 0, writer);
+  static void replaySteps(int capacity, StepFile file, EventCsvWriter writer) {
+    var unused = replayPages(capacity, false, file, 0, writer);
   }
 
   /**
-   * Gives the results of {@code venue}, in a book that is sized for the orders that really rest.
-   * Before that book can fill, a larger one repeats the steps so far without output.
+   * Has room for every step, in a book that is sized for the orders that really rest. Before that
+   * book can fill, a larger one repeats the steps so far without output.
    */
-  static void replayInGrowingBook(VenueSettings venue, StepFile file, EventCsvWriter writer) {
+  static void replayInGrowingBook(StepFile file, EventCsvWriter writer) {
     long pageIndex = 0;
-    for (int size = INITIAL_CAPACITY; pageIndex < file.getPageCount(); size *= GROWTH_FACTOR) {
-      int capacity = Math.min(size, venue.bookCapacity());
-      var settings = new VenueSettings(venue.laneCount(), venue.firmCount(), capacity);
-      pageIndex = replayPages(settings, capacity < venue.bookCapacity(), file, pageIndex, writer);
+    for (int size = INITIAL_CAPACITY; file.waitForPage(pageIndex); size *= GROWTH_FACTOR) {
+      int maxCapacity = file.getSufficientCapacity();
+      pageIndex =
+          replayPages(Math.min(size, maxCapacity), size < maxCapacity, file, pageIndex, writer);
     }
   }
 
   /** Prints the pages from {@code firstPageIndex} on, and returns the first that it did not. */
   private static long replayPages(
-      VenueSettings venue,
+      int capacity,
       boolean stopsBeforeFull,
       StepFile file,
       long firstPageIndex,
       EventCsvWriter writer) {
-    try (var book = new OrderBook(venue)) {
-      for (long pageIndex = 0; pageIndex < file.getPageCount(); pageIndex++) {
+    try (var book = new OrderBook(ReplayCommand.createVenue(capacity))) {
+      long pageIndex = 0;
+      for (; file.waitForPage(pageIndex); pageIndex++) {
         StepBatch page = file.readPage(pageIndex);
         if (pageIndex < firstPageIndex) {
           book.applyAll(page);
-        } else if (stopsBeforeFull
-            && book.getRestingOrderCount() + page.getCount() > venue.bookCapacity()) {
-          return pageIndex;
+        } else if (stopsBeforeFull && book.getRestingOrderCount() + page.getCount() > capacity) {
+          break;
         } else {
           book.applyAll(page, new OfflineReplay(book, page, writer));
         }
       }
-      return file.getPageCount();
+      return pageIndex;
     }
   }
 

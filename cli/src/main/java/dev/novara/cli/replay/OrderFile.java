@@ -60,6 +60,7 @@ final class OrderFile {
     try (InputStream input = Files.newInputStream(path)) {
       var file = new OrderFile(openReader(input), steps);
       file.readRows();
+      steps.markComplete();
       return file.header;
     } catch (IOException exception) {
       throw IoErrors.createException(path.toString(), exception);

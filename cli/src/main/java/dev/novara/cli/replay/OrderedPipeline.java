@@ -36,10 +36,15 @@ final class OrderedPipeline<T> {
   }
 
   private void waitForPendingCount(int maxCount) {
+    while (pending.size() > maxCount) {
+      joinTask(pending.remove());
+    }
+  }
+
+  /** Waits for {@code task}, and throws its own exception if it has failed. */
+  static void joinTask(CompletableFuture<Void> task) {
     try {
-      while (pending.size() > maxCount) {
-        pending.remove().join();
-      }
+      task.join();
     } catch (CompletionException exception) {
       throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
     }

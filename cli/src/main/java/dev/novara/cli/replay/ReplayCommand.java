@@ -2,12 +2,14 @@ package dev.novara.cli.replay;
 
 import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueSettings;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,25 +36,44 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (var steps = new StepFile(LocalClusterOptions.DEFAULT_PARENT_DIRECTORY)) {
-      // An invalid row is reported before any row is applied.
-      OrderHeader header = OrderFile.readSteps(path, steps);
-      int capacity = bookCapacity != null ? bookCapacity : steps.getSufficientCapacity();
-      var venue = new VenueSettings(1, Limits.MAX_FIRMS, capacity);
-      for (String column : header.getUnknownColumns()) {
+    if (bookCapacity != null) {
+      Ranges.checkRange("--book-capacity", bookCapacity, 1, Limits.MAX_BOOK_CAPACITY);
+    }
+    Path directory = LocalClusterOptions.DEFAULT_PARENT_DIRECTORY;
+    // System.out would hide a failed write, such as to a full disk.
+    try (var steps = new StepFile(directory);
+        var output = new DeferredOutput(new FileOutputStream(FileDescriptor.out), directory)) {
+      var writer = new EventCsvWriter(output);
+      // The book starts at once, but nothing is printed until every row is known to be valid.
+      CompletableFuture<Void> offlineReplay =
+          isOffline
+              ? CompletableFuture.runAsync(
+                  () -> replayOffline(steps, writer), Thread.ofPlatform().name("book")::start)
+              : null;
+      for (String column : OrderFile.readSteps(path, steps).getUnknownColumns()) {
         System.err.println("novara: " + path + ": ignoring the unknown column " + column);
       }
-      // System.out would hide a failed write, such as to a full disk.
-      var writer = new EventCsvWriter(new FileOutputStream(FileDescriptor.out));
-      if (!isOffline) {
-        ClusterReplay.replaySteps(venue, steps, writer);
-      } else if (bookCapacity == null) {
-        OfflineReplay.replayInGrowingBook(venue, steps, writer);
+      output.releaseBytes();
+      if (offlineReplay != null) {
+        OrderedPipeline.joinTask(offlineReplay);
       } else {
-        OfflineReplay.replaySteps(venue, steps, writer);
+        int capacity = bookCapacity != null ? bookCapacity : steps.getSufficientCapacity();
+        ClusterReplay.replaySteps(createVenue(capacity), steps, writer);
       }
       writer.finish();
     }
     return 0;
+  }
+
+  static VenueSettings createVenue(int capacity) {
+    return new VenueSettings(1, Limits.MAX_FIRMS, capacity);
+  }
+
+  private void replayOffline(StepFile steps, EventCsvWriter writer) {
+    if (bookCapacity == null) {
+      OfflineReplay.replayInGrowingBook(steps, writer);
+    } else {
+      OfflineReplay.replaySteps(bookCapacity, steps, writer);
+    }
   }
 }

@@ -1,23 +1,14 @@
 package dev.novara.cli.replay;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * The steps of an order file, in an unlinked temporary file. Only one page of them is in memory.
+ * The steps of an order file, in a temporary file. One thread may append while another reads pages.
  * Every page but the last has {@link #PAGE_STEP_COUNT} steps.
  */
 final class StepFile implements AutoCloseable {
@@ -26,48 +17,68 @@ final class StepFile implements AutoCloseable {
   private static final int STEP_BYTES = StepBatch.WORDS_PER_STEP * Long.BYTES;
   private static final int PAGE_BYTES = PAGE_STEP_COUNT * STEP_BYTES;
 
-  private final Path directory;
-  private final FileChannel channel;
-  private final ByteBuffer buffer =
-      ByteBuffer.allocateDirect(PAGE_BYTES).order(ByteOrder.nativeOrder());
+  private final TemporaryFile file;
+  private final ByteBuffer writeBuffer = allocateBuffer();
+  private final ByteBuffer readBuffer = allocateBuffer();
   private final StepBatch page = new StepBatch(PAGE_STEP_COUNT);
   private long loadedPageIndex = -1;
+
+  // Guarded by this object's monitor.
   private long stepCount;
   private long restingTypeCount;
+  private boolean isComplete;
 
   StepFile(Path directory) {
-    this.directory = directory;
-    try {
-      Path path = Files.createTempFile(directory, "novara-replay-", ".steps");
-      channel = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
-    } catch (IOException exception) {
-      throw createException(exception);
-    }
+    file = new TemporaryFile(directory);
   }
 
-  long getStepCount() {
+  synchronized long getStepCount() {
     return stepCount;
   }
 
-  long getPageCount() {
-    return Math.ceilDiv(stepCount, PAGE_STEP_COUNT);
+  /** Returns a book capacity with room for every step, those still to be appended included. */
+  synchronized int getSufficientCapacity() {
+    return Math.clamp(isComplete ? restingTypeCount : Long.MAX_VALUE, 1, Limits.MAX_BOOK_CAPACITY);
   }
 
-  /** Returns a book capacity with room for every step. */
-  int getSufficientCapacity() {
-    return Math.clamp(restingTypeCount, 1, Limits.MAX_BOOK_CAPACITY);
-  }
-
-  /** Must not be called after {@link #readPage}. */
   void appendSteps(StepBatch steps) {
-    int count = steps.getCount();
-    for (int index = 0; index < count; index++) {
-      restingTypeCount += EventCsvWriter.canRest(steps.getType(index)) ? 1 : 0;
+    for (int first = 0; first < steps.getCount(); first += PAGE_STEP_COUNT) {
+      int count = Math.min(PAGE_STEP_COUNT, steps.getCount() - first);
+      writeBuffer.clear().limit(count * STEP_BYTES);
+      writeBuffer
+          .asLongBuffer()
+          .put(
+              steps.getWords(), first * StepBatch.WORDS_PER_STEP, count * StepBatch.WORDS_PER_STEP);
+      file.appendBytes(writeBuffer);
     }
-    for (int first = 0; first < count; first += PAGE_STEP_COUNT) {
-      writeSteps(steps, first, Math.min(PAGE_STEP_COUNT, count - first));
+    int restingCount = 0;
+    for (int index = 0; index < steps.getCount(); index++) {
+      restingCount += EventCsvWriter.canRest(steps.getType(index)) ? 1 : 0;
     }
-    stepCount += count;
+    synchronized (this) {
+      stepCount += steps.getCount();
+      restingTypeCount += restingCount;
+      notifyAll();
+    }
+  }
+
+  /** Says that no step follows. */
+  synchronized void markComplete() {
+    isComplete = true;
+    notifyAll();
+  }
+
+  /** Returns true once the page can be read, or false if the file ends before it. */
+  synchronized boolean waitForPage(long pageIndex) {
+    try {
+      while (!isComplete && stepCount < (pageIndex + 1) * PAGE_STEP_COUNT) {
+        wait();
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted before page " + pageIndex, exception);
+    }
+    return stepCount > pageIndex * PAGE_STEP_COUNT;
   }
 
   /** Returns the page that holds {@code row}, at {@link #getIndexInPage}. Rows count from 1. */
@@ -81,50 +92,24 @@ final class StepFile implements AutoCloseable {
 
   /** Returns a batch that is valid until the next call. */
   StepBatch readPage(long pageIndex) {
-    if (pageIndex == loadedPageIndex) {
-      return page;
+    if (pageIndex != loadedPageIndex) {
+      int count = (int) Math.min(PAGE_STEP_COUNT, getStepCount() - pageIndex * PAGE_STEP_COUNT);
+      file.readBytes(pageIndex * PAGE_BYTES, readBuffer.clear().limit(count * STEP_BYTES));
+      readBuffer.flip().asLongBuffer().get(page.getWords(), 0, count * StepBatch.WORDS_PER_STEP);
+      page.setCount(count);
+      loadedPageIndex = pageIndex;
     }
-    int count = (int) Math.min(PAGE_STEP_COUNT, stepCount - pageIndex * PAGE_STEP_COUNT);
-    buffer.clear().limit(count * STEP_BYTES);
-    try {
-      while (buffer.hasRemaining()) {
-        if (channel.read(buffer, pageIndex * PAGE_BYTES + buffer.position()) < 0) {
-          throw new EOFException("page " + pageIndex + " is incomplete");
-        }
-      }
-    } catch (IOException exception) {
-      throw createException(exception);
-    }
-    buffer.flip().asLongBuffer().get(page.getWords(), 0, count * StepBatch.WORDS_PER_STEP);
-    page.setCount(count);
-    loadedPageIndex = pageIndex;
     return page;
   }
 
+  /** A thread that still reads pages ends, or fails. */
   @Override
   public void close() throws IOException {
-    channel.close();
+    file.close();
+    markComplete();
   }
 
-  private void writeSteps(StepBatch steps, int firstIndex, int count) {
-    buffer.clear().limit(count * STEP_BYTES);
-    buffer
-        .asLongBuffer()
-        .put(
-            steps.getWords(),
-            firstIndex * StepBatch.WORDS_PER_STEP,
-            count * StepBatch.WORDS_PER_STEP);
-    try {
-      while (buffer.hasRemaining()) {
-        channel.write(buffer);
-      }
-    } catch (IOException exception) {
-      throw createException(exception);
-    }
-  }
-
-  private NovaraException createException(IOException cause) {
-    return IoErrors.createException(
-        "cannot use a temporary file in " + directory + " (TMPDIR sets the directory)", cause);
+  private static ByteBuffer allocateBuffer() {
+    return ByteBuffer.allocateDirect(PAGE_BYTES).order(ByteOrder.nativeOrder());
   }
 }

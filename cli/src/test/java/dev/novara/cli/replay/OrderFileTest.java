@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.VenueSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -231,8 +229,7 @@ class OrderFileTest {
     var writer = new EventCsvWriter(output);
     try (var steps = new StepFile(directory)) {
       OrderFile.readSteps(Files.write(directory.resolve("orders.csv"), content), steps);
-      OfflineReplay.replayInGrowingBook(
-          new VenueSettings(1, Limits.MAX_FIRMS, steps.getSufficientCapacity()), steps, writer);
+      OfflineReplay.replayInGrowingBook(steps, writer);
     }
     writer.finish();
     return output.toString(UTF_8);

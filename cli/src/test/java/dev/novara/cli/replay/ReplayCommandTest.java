@@ -62,6 +62,17 @@ class ReplayCommandTest {
         .isEqualTo("2000000,expire,0,2000000,,5,,,\n");
   }
 
+  /** The book has applied most rows by then. */
+  @Test
+  void anInvalidLastRowOfALargeFilePrintsNoEvents() throws IOException {
+    String rows = "0,mass_cancel,1\n".repeat(1_000_000);
+    Path path = directory.resolve("orders.csv");
+    Files.writeString(path, "firm,type,client_order_id\n" + rows + "0,stop,1\n");
+    CommandResult result = runNovara("replay", path, "--offline");
+    result.assertUserError("row 1000001 (line 1000002): type");
+    assertThat(result.output()).isEmpty();
+  }
+
   @Test
   void aPathThatTheShellDidNotExpandIsRefused() {
     runNovara("replay", "~/orders.csv").assertUserError("~ and variables are not expanded");
