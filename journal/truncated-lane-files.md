@@ -1,48 +1,67 @@
-# Truncated lane files
+# Damaged lane files
 
 ## Problem
 
-A client needs write access to `lane-N.requests` and `lane-N.events`, so it can truncate them, for example by opening
-one with `O_TRUNC`. An access beyond the end of a mapped file raises SIGBUS.
+A client needs write access to `lane-N.requests` and `lane-N.events`, so it can truncate them or punch holes in them. An
+access beyond the end of a mapped file raises SIGBUS, and so does one to a hole on a full tmpfs.
 
-`truncate -s 0 lane-7.requests` on a local cluster ended the active sequencer with an `InternalError`. The standby
-won the election, read the same lane and ended too. Neither could start again, because the file had the wrong size. One
-client thus stopped all lanes until an operator deleted the lane directory.
+At first `truncate -s 0 lane-7.requests` ended both sequencers with an `InternalError`, and neither could start again.
+
+The first fix made the faulting thread repeat its access (the handler was `sched_yield`) while a guard polled the sizes
+every 20 ms and restored them. It left three faults:
+
+- With a hole on a full tmpfs, both sequencers spun for good. A restart spun while it loaded the pages, and could not
+  create its counters file either.
+- A client that truncated in a loop kept every lane BUSY.
+- Any other SIGBUS hung a thread instead of ending the process.
 
 ## Options
 
-Only the last one was built. The others were rejected by reasoning.
-
 | Option | Objection |
 |---|---|
-| Sealed `memfd` files | Files on a tmpfs cannot be sealed. Clients would need a descriptor from a server instead of a path, which breaks the lane protocol and the ACL set-up. |
+| Sealed `memfd` files | A seal against holes also forbids new writable mappings. Clients would need a descriptor from a server instead of a path and an ACL. |
+| `userfaultfd` | It sees holes, but not an access beyond the end, and containers block it. |
 | Catch the `InternalError` | HotSpot skips the faulting instruction and throws later, at an arbitrary point, such as inside a book update. |
 | Check the size before each access | A system call in every round, and still a race. |
-| A signal handler that maps anonymous memory over the lane | The shortest stall, but it needs native code for each architecture. A Java upcall cannot run in a signal handler. |
-| A thread of the sequencer restores or detaches the file | The faulting thread reaches no safepoint, so a collection in that interval would stop the helper too, for ever. |
-| Restore the size when a sequencer starts | The host is still without a sequencer for seconds. |
-| **The sequencer repeats the access, and a guard restores the size** | Chosen |
+| A handler that maps memory over the lane | It needs native code. A Java upcall cannot run in a signal handler. |
+| A handler with `SA_RESETHAND`, so that a second fault ends the process | Two threads that fault together would let a client kill the sequencer. |
+| A guard restores the file (the first fix) | It cannot make space, and cannot stop a loop. |
+| Detach for good at the first damage | One accidental `O_TRUNC` would need a restart of both sequencers. |
+| **Another thread of the sequencer repairs the file, or replaces the mapping** | Chosen |
 
-The SIGBUS handler is the C library's `sched_yield`. When it returns, the kernel restarts the faulting instruction.
-No code of a round changes. Guards are other processes, map no file that a client can write, and exist on every lane
-directory. Each one checks the sizes on an unpinned thread.
+Only the first fix and the chosen option were built.
+
+## Design
+
+- The handler is the C library's `alarm`. It returns, so the kernel repeats the access, and it leaves a timer that the
+  monitor thread reads and cancels with `alarm(0)`. That is how Java learns that a fault happened.
+- inotify's `IN_MODIFY` is exactly the signal for damage: stores to a mapping do not raise it, and `truncate`, `write`,
+  `fallocate` and `MADV_REMOVE` do. Polling cannot see a hole that the sequencer's own page fault has filled again.
+- `MADV_POPULATE_WRITE` fills holes, and reports an error where an access would raise SIGBUS. It needs Linux 5.14.
+- `mmap(MAP_FIXED)` detaches a lane at the same address, and `mremap` with an old size of 0 attaches it again. The round
+  thread has no new code. It already tolerated any content in a lane.
+- A client can hold the file's inode lock for long, so repairs run on a second thread. The monitor never takes that lock.
+- A process clears its old counters file instead of replacing it, so it restarts on a full tmpfs.
+
+This option was first rejected because a faulting thread reaches no safepoint: a collection in that interval stops the
+monitor too. That is still true, but the interval is about a millisecond and a sequencer rarely collects.
+`AbortVMOnSafepointTimeout` ends such a process after 10 s, which a test program confirmed, and a standby has taken over by then.
 
 ## Measurement
 
-A local cluster in sleeping mode with 49 lanes and two guards, on a loaded host. A script truncated one lane's two files
-in turn, 200 times, and timed the return of the size.
+A cluster in sleeping mode on a heavily loaded host, one run each, so only large differences count. Lane 0 sent one
+request at a time for 20 s. For 17 s of them, a script damaged the two files of lane 1 in turn.
 
-| Poll interval | CPU of each guard's thread | Until restored: median, maximum | Result |
-|---|---|---|---|
-| 5 ms | 4.1% | 2.0 ms, 5.4 ms | No exit and no election |
-| 20 ms (chosen) | 1.4% | 8.0 ms, 23.3 ms | No exit and no election |
-
-The thread allocated nothing in 30 s. `WatchService` would need no polling, but a timed wait and each event allocate, and a
-guard must not collect. Spinning mode was not measured.
+| Damage | Guard: answered, BUSY, longest gap | Sequencer: answered, BUSY, longest gap |
+|---|---|---|
+| None | 34,035, 0.3%, 18 ms | 33,494, 0.4%, 17 ms |
+| 10 truncations a second | 38,226, 0.4%, 22 ms | 33,459, 0.3%, 10 ms |
+| Truncation in a loop | 6,426, 22%, 1,737 ms | 31,010, 0.2%, 20 ms |
+| Holes in a loop | 29,085, 0.5%, 44 ms | 42,930, 0.1%, 9 ms |
 
 ## What remains
 
-- Other lanes get BUSY until the size is restored, and a finality notice can be late by as much. A client that truncates in
-  a loop can keep that up; `lane_file_restores_total` names its lane.
-- Any other SIGBUS in a sequencer, such as from a restored file's hole on a full tmpfs, now stalls the thread instead of
-  ending the process.
+- Each repair stalls the round thread until it is done. A client that stays under the limit of 16 modifications in 10 s
+  can keep causing such stalls, and late responses with them. Spinning mode was not measured.
+- A client that survives its own damage is not told that it has missed events. Only a new client is refused.
+- A lane's user can still fill the tmpfs. Running lanes do not notice, but a new state file there cannot be created.

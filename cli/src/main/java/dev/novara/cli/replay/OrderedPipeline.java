@@ -4,15 +4,25 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs tasks in parallel on the common pool, and passes their results to one consumer in the order
- * of submission. After a failure nothing more is consumed, and a later call throws the exception.
+ * Runs tasks in parallel, and passes their results to one consumer in the order of submission.
+ * After a failure nothing more is consumed, and a later call throws the exception.
  */
 final class OrderedPipeline<T> {
   private static final int MAX_PENDING_COUNT = 16;
+
+  /** More threads only delay the compiler and the book. See journal/replay-speed.md. */
+  private static final int MAX_THREAD_COUNT = 6;
+
+  private static final Executor WORKERS =
+      Executors.newFixedThreadPool(
+          Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_THREAD_COUNT),
+          Thread.ofPlatform().name("replay-worker").daemon().factory());
 
   private final Consumer<T> consumer;
   private final Queue<CompletableFuture<Void>> pending = new ArrayDeque<>();
@@ -27,7 +37,9 @@ final class OrderedPipeline<T> {
     waitForPendingCount(MAX_PENDING_COUNT - 1);
     last =
         last.thenAcceptBothAsync(
-            CompletableFuture.supplyAsync(task), (_, result) -> consumer.accept(result));
+            CompletableFuture.supplyAsync(task, WORKERS),
+            (_, result) -> consumer.accept(result),
+            WORKERS);
     pending.add(last);
   }
 
