@@ -1,5 +1,6 @@
 package dev.novara.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.config.Member;
@@ -14,6 +15,10 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.Response;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,7 +120,7 @@ class ControlCommandsTest {
   @Test
   void orderCommandForAnotherFirmLeavesCancelOnDisconnectInForce() {
     sendSell(2, 5);
-    var options = new LaneClientOptions().setCancelOnDisconnect(Duration.ofSeconds(3), 2);
+    var options = new LaneClientOptions().setCancelOnDisconnect(Duration.ofSeconds(2), 2);
     try (LaneClient client = openClient(0, options)) {
       waitUntil(
           () -> client.poll() >= 0 && client.getConnectionState() == ConnectionState.CONNECTED);
@@ -163,10 +168,23 @@ class ControlCommandsTest {
     return runCommand("controls").assertSuccess().split("[ ,]", -1)[2];
   }
 
+  /** Runs in this process, because the tests have about 50 commands. */
   private static CommandResult runCommand(String line) {
     List<String> arguments = new ArrayList<>(List.of(line.split(" ", -1)));
     arguments.add("--config=" + cluster.getConfigFile());
-    return CommandResult.runNovara(arguments.toArray());
+    var output = new ByteArrayOutputStream();
+    var errorOutput = new StringWriter();
+    PrintStream originalOutput = System.out;
+    System.setOut(new PrintStream(output, true, UTF_8));
+    try {
+      int exitCode =
+          Main.createCommandLine()
+              .setErr(new PrintWriter(errorOutput, true))
+              .execute(arguments.toArray(String[]::new));
+      return new CommandResult(exitCode, output.toString(UTF_8), errorOutput.toString());
+    } finally {
+      System.setOut(originalOutput);
+    }
   }
 
   private static void waitUntil(BooleanSupplier condition) {

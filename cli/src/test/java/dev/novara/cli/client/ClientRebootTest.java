@@ -65,7 +65,7 @@ final class ClientRebootTest {
         buy(taker, 10);
         taker.pollUntil(() -> maker.isQuoting(1002, 100));
       }
-      // The session replaces the killed maker's cancel on disconnect.
+      // The session ends the killed maker's cancel on disconnect.
       try (TradingSession session = openSession(checkpointFile)) {
         assertThat(session.getTracker(0).getFinalPosition()).isEqualTo(-10);
         assertThat(session.getTracker(0).getOpenOrders())
@@ -134,7 +134,11 @@ final class ClientRebootTest {
         new TradingConfig(
             getLaneDirectory(), config.keyDirectory(), config.getFeedAddresses(), checkpointFile);
     var session =
-        TradingSession.open(tradingConfig, new TradingListener() {}, new LaneClientOptions(), 0);
+        TradingSession.open(
+            tradingConfig,
+            new TradingListener() {},
+            new LaneClientOptions().disableCancelOnDisconnect(0),
+            0);
     try {
       pollUntilSettled(session);
     } catch (RuntimeException exception) {
