@@ -19,6 +19,7 @@
     <module>bench</module>
     <module>simulator</module>
     <module>audit</module>
+    <module>stress</module>
     <module>distribution</module>
   </modules>
 
