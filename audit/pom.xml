@@ -8,27 +8,13 @@
   </parent>
   <artifactId>novara-audit</artifactId>
 
-  <!-- The client is the only Novara dependency, so no check can use the product's book or benchmark. -->
+  <!-- ArchitectureTest keeps the checks away from the product's book, storage and consensus. -->
   <dependencies>
     <dependency>
       <groupId>dev.novara</groupId>
-      <artifactId>novara-client</artifactId>
+      <artifactId>novara-cli</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-      <version>2.22.4</version>
-    </dependency>
-    <dependency>
-      <groupId>org.tomlj</groupId>
-      <artifactId>tomlj</artifactId>
-      <version>2.2.0</version>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 

@@ -39,7 +39,10 @@ Maven refuses a cycle even if one edge has test scope. Two fixtures would have f
 - The client's tests need a real round, and the round's tests need the client's package-private `RequestChannel`. Both are in
   `client`, whose tests depend on `sequencer`.
 
-## What was not merged
+## What was merged, and what was not
+
+The audit had its own cluster-file parser and launcher. That parser repeated the defaults of the bounds, and that launcher
+left its processes running after a SIGKILL. It now uses `ClusterFile` and `ProcessSupervisor`.
 
 | Classes | Why they stay apart |
 |---|---|

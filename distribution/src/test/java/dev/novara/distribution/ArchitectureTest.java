@@ -53,6 +53,22 @@ class ArchitectureTest {
   }
 
   @Test
+  void auditIsIndependentOfTheBookAndTheServers() {
+    Set<String> auditedModules = Set.of("book", "consensus", "sequencer", "replica");
+    noClasses()
+        .that()
+        .resideInAPackage("dev.novara.audit..")
+        .should()
+        .dependOnClassesThat(
+            describe(
+                "are in " + auditedModules,
+                type ->
+                    type.getName().startsWith("dev.novara.")
+                        && auditedModules.contains(getModule(type))))
+        .check(CLASSES);
+  }
+
+  @Test
   void bookUsesNoClockFileOrSocket() {
     noClasses()
         .that()
@@ -119,7 +135,7 @@ class ArchitectureTest {
           });
       table.put(row.group(1), modules);
     }
-    table.remove("distribution");
+    table.keySet().removeAll(Set.of("stress", "distribution"));
     return table;
   }
 

@@ -111,6 +111,11 @@ public record ClusterConfig(
     return replicas.stream().map(Replica::getFeedAddress).toList();
   }
 
+  /** Returns the distinct lane directories of the sequencers. */
+  public List<Path> getLaneDirectories() {
+    return sequencers.stream().map(Sequencer::laneDirectory).distinct().toList();
+  }
+
   /** Returns the position of a sequencer among those that use its lane directory. */
   public int getSeat(int sequencerIndex) {
     Sequencer sequencer = sequencers.get(sequencerIndex);

@@ -1,6 +1,6 @@
 package dev.novara.audit.check;
 
-import dev.novara.audit.record.ClusterFile;
+import dev.novara.cli.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

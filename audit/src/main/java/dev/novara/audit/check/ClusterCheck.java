@@ -1,11 +1,11 @@
 package dev.novara.audit.check;
 
-import dev.novara.audit.record.ClusterFile;
 import dev.novara.audit.record.RecordFile;
 import dev.novara.audit.record.Venue;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.ReplicaStatus;
@@ -30,17 +30,17 @@ public final class ClusterCheck {
   public static final int NO_LANE = -1;
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
-  private final ClusterFile cluster;
+  private final ClusterConfig cluster;
   private final Venue venue;
   private final Findings findings;
   private final KeyDirectory keys;
   private final Credentials credentials;
 
-  public ClusterCheck(ClusterFile cluster, Findings findings) {
+  public ClusterCheck(ClusterConfig cluster, Findings findings) {
     this.cluster = cluster;
     this.findings = findings;
-    venue = cluster.getVenue();
-    keys = KeyDirectory.open(cluster.getKeyDirectory());
+    venue = Venue.fromConfig(cluster);
+    keys = KeyDirectory.open(cluster.keyDirectory());
     credentials = keys.loadCredentials(Principal.OPERATOR);
   }
 

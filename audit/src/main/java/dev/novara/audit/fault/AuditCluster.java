@@ -5,7 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.novara.audit.check.ClusterCheck;
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.fault.ProxyNetwork.Route;
-import dev.novara.audit.record.ClusterFile;
+import dev.novara.cli.config.ClusterFile;
+import dev.novara.cli.launch.ProcessSupervisor;
+import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,9 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.agrona.IoUtil;
 
 /**
  * A new cluster and its recorders, each started by its documented command with its own cluster
@@ -53,10 +53,10 @@ final class AuditCluster implements AutoCloseable {
   private final Path directory;
   private final Settings settings;
   private final Findings findings;
-  private final ClusterFile clusterFile;
-  private final Path sharedMemoryDirectory;
-
-  private final Thread shutdownHook = new Thread(this::releaseResources);
+  private final Path configFile;
+  private final ObjectNode root;
+  private final ClusterConfig config;
+  private final ProcessSupervisor supervisor;
 
   /** Formats the cluster in {@code directory}, and starts nothing. */
   AuditCluster(Path directory, Path recordDirectory, Settings settings, Findings findings)
@@ -78,10 +78,11 @@ final class AuditCluster implements AutoCloseable {
       options.add("--sleep");
     }
     runRequiredCommand(options.toArray(String[]::new));
-    clusterFile = ClusterFile.read(directory.resolve("cluster.toml"));
-    sharedMemoryDirectory =
-        clusterFile.getLaneDirectories().getFirst().resolveSibling(".").normalize();
-    ObjectNode root = clusterFile.root();
+    configFile = directory.resolve("cluster.toml");
+    Path sharedMemoryDirectory =
+        ClusterFile.read(configFile).getLaneDirectories().getFirst().resolveSibling("");
+    supervisor = new ProcessSupervisor(List.of(sharedMemoryDirectory));
+    root = EditableToml.readTree(configFile);
     root.put("snapshot_interval_steps", settings.snapshotIntervalSteps());
     if (!settings.isSpinning()) {
       root.put("election_timeout_ms", settings.electionTimeoutMillis());
@@ -94,21 +95,20 @@ final class AuditCluster implements AutoCloseable {
             .put("lane_directory", sharedMemoryDirectory.resolve("second-lanes").toString());
       }
     }
-    clusterFile.write();
+    EditableToml.writeTree(configFile, root);
+    config = ClusterFile.read(configFile);
     runRequiredCommand("format");
     addServers("replica", replicas);
     addServers("sequencer", sequencers);
     addServers("guard", guards);
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
-  ClusterFile getClusterFile() {
-    return clusterFile;
+  ClusterConfig getConfig() {
+    return config;
   }
 
   Path getReplicaDirectory(ManagedProcess replica) {
-    return clusterFile.resolvePath(
-        clusterFile.root().get("replica").get(replicas.indexOf(replica)).get("directory"));
+    return config.replicas().get(replicas.indexOf(replica)).directory();
   }
 
   void startServers() throws IOException {
@@ -213,7 +213,7 @@ final class AuditCluster implements AutoCloseable {
   }
 
   private void addServers(String role, List<ManagedProcess> group) throws IOException {
-    for (int index = 0; index < clusterFile.root().required(role).size(); index++) {
+    for (int index = 0; index < root.required(role).size(); index++) {
       String name = role + index;
       addProcess(
           name,
@@ -228,7 +228,7 @@ final class AuditCluster implements AutoCloseable {
 
   private ManagedProcess addProcess(String name, List<String> command, List<ManagedProcess> group)
       throws IOException {
-    var process = new ManagedProcess(name, command, HOME, directory, findings);
+    var process = new ManagedProcess(name, command, HOME, directory, supervisor, findings);
     group.add(process);
     processes.add(process);
     return process;
@@ -237,34 +237,25 @@ final class AuditCluster implements AutoCloseable {
   /** Writes the cluster file of one process, in which the other replicas' ports are proxies. */
   private Path writeClusterFile(String processName) throws IOException {
     if (settings.isSpinning() || processName.startsWith("guard")) {
-      return clusterFile.path();
+      return configFile;
     }
-    var file =
-        new ClusterFile(directory.resolve(processName + ".toml"), clusterFile.root().deepCopy());
+    ObjectNode copy = root.deepCopy();
     String key = processName.startsWith("client") ? "feed_port" : "port";
     int index = 0;
-    for (JsonNode replica : file.root().required("replica")) {
+    for (JsonNode replica : copy.required("replica")) {
       var route = new Route(processName, "replica" + index++);
       if (!route.destination().equals(processName)) {
         ((ObjectNode) replica).put(key, network.addLink(route, replica.required(key).asInt()));
       }
     }
-    file.write();
-    return file.path();
-  }
-
-  private void releaseResources() {
-    processes.forEach(ManagedProcess::sendKill);
-    network.close();
-    while (processes.stream().anyMatch(ManagedProcess::isAlive)) {
-      LockSupport.parkNanos(1_000_000);
-    }
-    IoUtil.delete(sharedMemoryDirectory.toFile(), true);
+    Path file = directory.resolve(processName + ".toml");
+    EditableToml.writeTree(file, copy);
+    return file;
   }
 
   @Override
   public void close() {
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
-    releaseResources();
+    supervisor.close();
+    network.close();
   }
 }

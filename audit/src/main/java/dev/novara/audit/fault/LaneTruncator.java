@@ -32,7 +32,7 @@ final class LaneTruncator {
   String truncateFile(ManagedProcess recorder, RandomGenerator random)
       throws IOException, InterruptedException {
     int lane = cluster.getTruncatedLane();
-    Path laneDirectory = cluster.getClusterFile().getLaneDirectories().getFirst();
+    Path laneDirectory = cluster.getConfig().getLaneDirectories().getFirst();
     Path path =
         laneDirectory.resolve("lane-" + lane + (random.nextBoolean() ? ".requests" : ".events"));
     // The first two sequencers are on the first lane directory.

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Promise;
+import dev.novara.cli.launch.ChildProcess;
+import dev.novara.cli.launch.ProcessSupervisor;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -14,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +32,27 @@ final class ManagedProcess {
 
   private final String name;
   private final Path logFile;
-  private final ProcessBuilder builder;
+  private final ProcessSupervisor supervisor;
+  private final List<String> command;
   private final LongBuffer controls;
   private final Findings findings;
-  private volatile @Nullable Process process;
+  private volatile @Nullable ChildProcess process;
   private int stopCount;
   private boolean isPaused;
   private boolean wasStartedOnFullDisk;
   private long startNanos;
 
   /** Its log, fault controls and data directory are named {@code name} in {@code directory}. */
-  ManagedProcess(String name, List<String> command, Path home, Path directory, Findings findings)
+  ManagedProcess(
+      String name,
+      List<String> command,
+      Path home,
+      Path directory,
+      ProcessSupervisor supervisor,
+      Findings findings)
       throws IOException {
     this.name = name;
+    this.supervisor = supervisor;
     this.findings = findings;
     logFile = directory.resolve(name + ".log");
     Path controlFile = directory.resolve(name + ".faults");
@@ -52,15 +63,14 @@ final class ManagedProcess {
               .order(ByteOrder.nativeOrder())
               .asLongBuffer();
     }
-    builder =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
-    builder.environment().put("LD_PRELOAD", home.resolve("lib/libfaults.so").toString());
-    builder.environment().put("AUDIT_FAULT_FILE", controlFile.toString());
-    builder
-        .environment()
-        .put("AUDIT_FAULT_DIRECTORY", directory.resolve("data").resolve(name).toString());
+    this.command =
+        new ArrayList<>(
+            List.of(
+                "env",
+                "LD_PRELOAD=" + home.resolve("lib/libfaults.so"),
+                "AUDIT_FAULT_FILE=" + controlFile,
+                "AUDIT_FAULT_DIRECTORY=" + directory.resolve("data").resolve(name)));
+    this.command.addAll(command);
   }
 
   String getName() {
@@ -68,7 +78,7 @@ final class ManagedProcess {
   }
 
   boolean isAlive() {
-    Process current = process;
+    ChildProcess current = process;
     return current != null && current.isAlive();
   }
 
@@ -82,50 +92,52 @@ final class ManagedProcess {
         && getControl(Control.DISK_FULL) == 0;
   }
 
-  void start() throws IOException {
+  void start() {
     isPaused = false;
     wasStartedOnFullDisk = getControl(Control.DISK_FULL) != 0;
     startNanos = System.nanoTime();
-    process = builder.start();
+    process = supervisor.start(name, command, List.of(), logFile);
   }
 
   /** Sends SIGKILL without waiting. Any thread may call it. */
   void sendKill() {
-    Process current = process;
+    ChildProcess current = process;
     if (current != null) {
-      current.destroyForcibly();
+      current.getProcess().destroyForcibly();
     }
   }
 
   /** Ends the process, and keeps it stopped until the matching {@link #restart}. */
-  void stop(boolean isOrderly) throws InterruptedException {
+  void stop(boolean isOrderly) {
     stopCount++;
-    Process current = process;
+    ChildProcess current = process;
     if (current == null) {
       return;
     }
     if (isOrderly && canFlush()) {
-      current.destroy();
-      if (!current.waitFor(Duration.ofSeconds(20))) {
+      current.terminate(Duration.ofSeconds(20));
+      if (current.isAlive()) {
         findings.addViolation(Promise.RECOVERY, name + " did not exit within 20 s of SIGTERM");
       }
     }
-    current.destroyForcibly().waitFor();
+    current.kill();
     process = null;
   }
 
-  void restart() throws IOException {
+  void restart() {
     if (--stopCount == 0) {
       start();
     }
   }
 
-  void setPaused(boolean shouldPause) throws IOException, InterruptedException {
-    Process current = process;
+  void setPaused(boolean shouldPause) {
+    ChildProcess current = process;
     if (current != null && current.isAlive() && shouldPause != isPaused) {
-      new ProcessBuilder("bash", "-c", "kill -" + (shouldPause ? "STOP " : "CONT ") + current.pid())
-          .start()
-          .waitFor();
+      if (shouldPause) {
+        current.pause();
+      } else {
+        current.resume();
+      }
       isPaused = shouldPause;
     }
   }
@@ -150,13 +162,14 @@ final class ManagedProcess {
    * truncated lane file may cause that.
    */
   void restartIfExited() throws IOException {
-    Process current = process;
+    ChildProcess current = process;
     if (current == null || current.isAlive() || getControl(Control.DISK_FULL) != 0) {
       return;
     }
     if (!wasStartedOnFullDisk && !hasRefusedTruncatedFile()) {
       findings.addViolation(
-          Promise.RECOVERY, name + " exited with code " + current.exitValue() + "; see its log");
+          Promise.RECOVERY,
+          name + " exited with code " + current.getProcess().exitValue() + "; see its log");
     }
     start();
   }
@@ -171,7 +184,9 @@ final class ManagedProcess {
 
   /** Returns whether the process exited with code 0 within the timeout. */
   boolean waitForSuccess(Duration timeout) throws InterruptedException {
-    Process current = process;
-    return current != null && current.waitFor(timeout) && current.exitValue() == 0;
+    ChildProcess current = process;
+    return current != null
+        && current.getProcess().waitFor(timeout)
+        && current.getProcess().exitValue() == 0;
   }
 }

@@ -255,7 +255,7 @@ final class RandomFaultInjector {
    */
   private Fault replaceLaneDirectories() throws IOException, InterruptedException {
     Fault fault = killTogether(concatenate(cluster.sequencers, cluster.guards));
-    for (Path laneDirectory : cluster.getClusterFile().getLaneDirectories()) {
+    for (Path laneDirectory : cluster.getConfig().getLaneDirectories()) {
       IoUtil.delete(laneDirectory.toFile(), true);
       Files.createDirectories(laneDirectory);
     }

@@ -200,7 +200,7 @@ public final class RunCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     try (var cluster =
         new AuditCluster(directory, recordDirectory, chooseSettings(seed), findings)) {
-      var check = new ClusterCheck(cluster.getClusterFile(), findings);
+      var check = new ClusterCheck(cluster.getConfig(), findings);
       var diskDamage = new DiskDamage(cluster, check);
       cluster.startServers();
       waitUntilReplicasAreSynced(cluster, check);

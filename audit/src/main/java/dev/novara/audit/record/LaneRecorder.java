@@ -7,6 +7,7 @@ import dev.novara.client.LaneClientOptions;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
+import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class LaneRecorder {
   /** Deleting a lane directory takes milliseconds. */
   private static final Duration DELETION_TIMEOUT = Duration.ofMillis(500);
 
-  private final ClusterFile cluster;
+  private final ClusterConfig cluster;
   private final List<Path> laneDirectories;
   private final int lane;
   private final Path stateFile;
@@ -51,7 +52,7 @@ final class LaneRecorder {
   private long drainSequence = Long.MAX_VALUE;
 
   LaneRecorder(
-      ClusterFile cluster,
+      ClusterConfig cluster,
       Path directory,
       int lane,
       long seed,
@@ -71,7 +72,10 @@ final class LaneRecorder {
     long openCount = record.stream().filter(entry -> entry.kind() == Kind.OPEN).count();
     generator =
         new RequestGenerator(
-            cluster.getVenue(), lane, seed << 24 ^ openCount << 8 ^ lane, (openCount << 36) + 1);
+            Venue.fromConfig(cluster),
+            lane,
+            seed << 24 ^ openCount << 8 ^ lane,
+            (openCount << 36) + 1);
     listener = new RecordingListener(record, generator, (lane & 2) != 0);
     trafficShare = generator.getTrafficShare();
     record.preallocate((long) (preallocatedBytes * trafficShare));
@@ -183,11 +187,11 @@ final class LaneRecorder {
   }
 
   private LaneClientOptions createOptions() {
-    Venue venue = cluster.getVenue();
+    Venue venue = Venue.fromConfig(cluster);
     var options =
         new LaneClientOptions()
             .setStateFile(stateFile)
-            .setFeed(ReplicaFeed.open(cluster.getKeyDirectory(), lane, cluster.getFeedAddresses()));
+            .setFeed(ReplicaFeed.open(cluster.keyDirectory(), lane, cluster.getFeedAddresses()));
     int[] firms =
         Arrays.stream(venue.getFirms(lane)).filter(Venue::hasCancelOnDisconnect).toArray();
     if (firms.length > 0) {

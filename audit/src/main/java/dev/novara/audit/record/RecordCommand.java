@@ -1,5 +1,7 @@
 package dev.novara.audit.record;
 
+import dev.novara.cli.config.ClusterFile;
+import dev.novara.consensus.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,11 +88,11 @@ public final class RecordCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = ClusterFile.read(config);
+    ClusterConfig cluster = ClusterFile.read(config);
     var loadCycle = new LoadCycle(load);
     Files.createDirectories(directory);
     List<LaneRecorder> recorders = new ArrayList<>();
-    int laneCount = cluster.getVenue().laneCount();
+    int laneCount = cluster.venue().laneCount();
     for (int lane :
         IntStream.range(0, laneCount)
             .filter(l -> l % processCount == processIndex && l != skippedLane)

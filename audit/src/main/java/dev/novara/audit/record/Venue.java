@@ -1,10 +1,22 @@
 package dev.novara.audit.record;
 
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.VenueSettings;
 import java.util.stream.IntStream;
 
 /** The settings that decide results and deadlines. */
 public record Venue(
     int laneCount, int firmCount, int bookCapacity, long boundNanos, long finalityBoundNanos) {
+  public static Venue fromConfig(ClusterConfig config) {
+    VenueSettings settings = config.venue();
+    return new Venue(
+        settings.laneCount(),
+        settings.firmCount(),
+        settings.bookCapacity(),
+        config.boundNanos(),
+        config.finalityBoundNanos());
+  }
+
   /** Returns whether the recorder registers {@code firm} for cancel on disconnect. */
   public static boolean hasCancelOnDisconnect(int firm) {
     return firm % 5 == 3;
