@@ -2,17 +2,16 @@ package dev.novara.book;
 
 import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
+import static dev.novara.protocol.runtime.AllocationAssertions.assertSteadyStateAllocatesNothing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import com.sun.management.ThreadMXBean;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import java.io.OutputStream;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -168,7 +167,6 @@ class OrderBookTest {
 
   @Test
   void servingAllocatesNothing() {
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     for (int seed = 0; seed < 5; seed++) {
       var reference = new ReferenceBook(400);
       var generator = new RandomSteps(new SplittableRandom(seed), reference);
@@ -178,19 +176,11 @@ class OrderBookTest {
         reference.apply(step);
         step.addTo(steps);
       }
-      long allocatedBytes = Long.MAX_VALUE;
       try (var servingBook = new OrderBook(new VenueSettings(1, RandomSteps.FIRM_COUNT, 400))) {
-        // Class loading and compilation allocate in some passes, and the book would in all.
-        for (int pass = 0; pass < 4; pass++) {
-          servingBook.reset();
-          long startBytes = threads.getCurrentThreadAllocatedBytes();
-          applyWithRollbacks(servingBook, steps);
-          allocatedBytes =
-              Math.min(allocatedBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
-        }
+        assertSteadyStateAllocatesNothing(
+            servingBook::reset, () -> applyWithRollbacks(servingBook, steps));
         assertThat(servingBook.getRestingOrderCount()).isEqualTo(reference.getOrders().size());
       }
-      assertThat(allocatedBytes).isZero();
     }
   }
 

@@ -39,7 +39,6 @@ public final class LocalCluster implements AutoCloseable {
   private final Path configFile;
   private final ClusterConfig config;
   private final Path logDirectory;
-  private final List<Integer> spareCpus;
   private final ServerCommands serverCommands;
   private final List<Integer> allowedCpus = CpuAffinity.getAllowedCpus();
   private final Map<Member, ChildProcess> processes = new ConcurrentHashMap<>();
@@ -48,13 +47,11 @@ public final class LocalCluster implements AutoCloseable {
       ProcessSupervisor supervisor,
       Path configFile,
       Path logDirectory,
-      List<Integer> spareCpus,
       ServerCommands serverCommands) {
     this.supervisor = supervisor;
     this.configFile = configFile;
     this.config = ClusterFile.read(configFile);
     this.logDirectory = logDirectory;
-    this.spareCpus = spareCpus;
     this.serverCommands = serverCommands;
   }
 
@@ -75,12 +72,7 @@ public final class LocalCluster implements AutoCloseable {
       Path configFile = dataDirectory.resolve("cluster.toml");
       ClusterFileWriter.write(configFile, config);
       var cluster =
-          new LocalCluster(
-              supervisor,
-              configFile,
-              dataDirectory,
-              options.getLayout().spareCpus(),
-              options.getServerCommands());
+          new LocalCluster(supervisor, configFile, dataDirectory, options.getServerCommands());
       ClusterFormatter.formatCluster(cluster.config);
       TestingMarker.create(cluster.config);
       cluster.startAll();
@@ -114,11 +106,7 @@ public final class LocalCluster implements AutoCloseable {
       createPrivateDirectory(logDirectory);
       var cluster =
           new LocalCluster(
-              supervisor,
-              configFile.toAbsolutePath(),
-              logDirectory,
-              List.of(),
-              ServerCommands.PRODUCTION);
+              supervisor, configFile.toAbsolutePath(), logDirectory, ServerCommands.PRODUCTION);
       cluster.startAll();
       return cluster;
     } catch (RuntimeException exception) {
@@ -196,11 +184,6 @@ public final class LocalCluster implements AutoCloseable {
 
   public Path getConfigFile() {
     return configFile;
-  }
-
-  /** Returns the CPUs that no cluster process uses. It is empty if the processes share CPUs. */
-  public List<Integer> getSpareCpus() {
-    return spareCpus;
   }
 
   /** Returns the id of the member's process, or empty if it is not running. */

@@ -159,10 +159,6 @@ public final class LocalClusterOptions {
     return serverCommands;
   }
 
-  CpuLayout getLayout() {
-    return layout;
-  }
-
   boolean isKeepingFiles() {
     return isKeepingFiles;
   }

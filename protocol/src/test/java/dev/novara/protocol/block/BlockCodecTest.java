@@ -1,10 +1,10 @@
 package dev.novara.protocol.block;
 
+import static dev.novara.protocol.runtime.AllocationAssertions.assertSteadyStateAllocatesNothing;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.management.ThreadMXBean;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.OrderFlags;
@@ -12,7 +12,6 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.VenueSettings;
-import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -224,16 +223,11 @@ class BlockCodecTest {
   void allocatesNothingInSteadyState() {
     addRandomSteps(new SplittableRandom(3), 500, 49);
     assertRoundTrip(0);
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long leastBytes = Long.MAX_VALUE;
-    // The JVM itself allocates when it links a call site or compiles a method.
-    for (int round = 0; round < 200; round++) {
-      long startBytes = threads.getCurrentThreadAllocatedBytes();
-      decoder.decodeSteps(
-          validator.validate(buffer, 0, encoder.encodeSteps(steps, 0, 500, buffer, 0)), decoded);
-      leastBytes = Math.min(leastBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
-    }
-    assertThat(leastBytes).isZero();
+    assertSteadyStateAllocatesNothing(
+        () ->
+            decoder.decodeSteps(
+                validator.validate(buffer, 0, encoder.encodeSteps(steps, 0, 500, buffer, 0)),
+                decoded));
   }
 
   private void addRandomSteps(SplittableRandom random, int count, int laneCount) {

@@ -76,10 +76,6 @@ public final class ReplicaMetadata {
     return current.promisedEpoch();
   }
 
-  public long getPromisedCandidateId() {
-    return current.promisedCandidateId();
-  }
-
   /** Returns whether the replica lost state and has not caught up since. */
   public boolean isEmpty() {
     return current.isEmpty();

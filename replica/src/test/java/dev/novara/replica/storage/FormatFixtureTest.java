@@ -74,7 +74,9 @@ class FormatFixtureTest {
     ReplicaDirectory directory = BlockChain.openDirectory(StoredBytes.createDisk(files));
     assertThat(directory.getRecoveryReport().outcome()).isEqualTo(Outcome.INTACT);
     assertThat(directory.getMetadata().getPromisedEpoch()).isEqualTo(7);
-    assertThat(directory.getMetadata().getPromisedCandidateId()).isEqualTo(-5);
+    assertThat(
+            MetadataRecord.decode(new UnsafeBuffer(files.get("metadata")), 0).promisedCandidateId())
+        .isEqualTo(-5);
     assertThat(directory.getLog().getEpochHistory())
         .isEqualTo(EpochHistory.EMPTY.withEpoch(3, 1, 1).withEpoch(7, 422, 9));
     LogPrefix snapshot =

@@ -17,10 +17,16 @@ public final class AllocationAssertions {
    * they can only postpone such a series.
    */
   public static void assertSteadyStateAllocatesNothing(Runnable pass) {
+    assertSteadyStateAllocatesNothing(() -> {}, pass);
+  }
+
+  /** {@code setUp} runs before each pass, and may allocate. */
+  public static void assertSteadyStateAllocatesNothing(Runnable setUp, Runnable pass) {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long[] allocatedBytes = new long[MAX_PASS_COUNT];
     int consecutiveCount = 0;
     for (int index = 0; index < MAX_PASS_COUNT; index++) {
+      setUp.run();
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       pass.run();
       allocatedBytes[index] = threads.getCurrentThreadAllocatedBytes() - startBytes;

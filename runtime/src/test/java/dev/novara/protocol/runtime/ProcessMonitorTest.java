@@ -2,8 +2,6 @@ package dev.novara.protocol.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
@@ -18,15 +16,15 @@ class ProcessMonitorTest {
   void pollsWithoutAllocationAndDetectsTheExit(@TempDir Path directory) throws Exception {
     Path executable = Files.createSymbolicLink(directory.resolve("a) Z (b"), Path.of("/bin/cat"));
     Process process = new ProcessBuilder(executable.toString()).start();
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     try (ProcessMonitor monitor = ProcessMonitor.open(process.pid()).orElseThrow()) {
-      boolean hasExited = monitor.hasExited();
-      long startBytes = threads.getCurrentThreadAllocatedBytes();
-      for (int count = 0; count < POLL_COUNT; count++) {
-        hasExited |= monitor.hasExited();
-      }
-      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8L * POLL_COUNT);
-      assertThat(hasExited).isFalse();
+      AllocationAssertions.assertSteadyStateAllocatesNothing(
+          () -> {
+            for (int count = 0; count < POLL_COUNT; count++) {
+              if (monitor.hasExited()) {
+                throw new AssertionError("the process is running");
+              }
+            }
+          });
       String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
       assertThat(stat).contains(" 1 0 " + monitor.readStat().orElseThrow().startTicks() + " ");
 
