@@ -64,7 +64,7 @@ and write. It covered the rows above and these, and also found no missing orderi
 |---|---|
 | ENOSPC is recognized by its text, which the C library translates. In such a locale a full disk would end the replica. | `bin/novara` sets `LANGUAGE=C`. Not tried under a translated locale. |
 | The JDK gives `System.nanoTime` a common origin only within one JVM, but lane timestamps are compared across processes. | On Linux it is `CLOCK_MONOTONIC`. The lane protocol now requires one time namespace; nothing checks that. |
-| An access beyond the end of a mapped file raises SIGBUS. A client needs write access to its lane files, so it can shorten them under the sequencers. | It ended both sequencers. They now wait until a guard restores the size: see [truncated-lane-files.md](truncated-lane-files.md). |
+| An access beyond the end of a mapped file raises SIGBUS. A client needs write access to its lane files, so it can shorten them under the sequencers. | It ended both sequencers. They now repair the file or detach the lane: see [truncated-lane-files.md](truncated-lane-files.md). |
 | Without direct I/O, the pages of a failed flush stay cached and count as clean. A restarted replica would read blocks that are not on the disk, and its own flush would succeed. | Shown on ext4 on a full loop device, with plain system calls: the first `fdatasync` failed, a new descriptor read all 24 MiB, and its `fdatasync` succeeded. After `POSIX_FADV_DONTNEED` the read failed. A replica now evicts its files when it locks the directory. `FileSystemDiskTest` checks the eviction; no replica was run on that device. |
 | `fsync(2)` does not cover a directory's own entry, and the parent was synced only if the same process had created the directory. | It is now synced at each start, if it is accessible. Checked with `strace`. |
 | After `EMFILE` the connection stays in the backlog, so the selector reports it again at once. | Open. The thread serves its other connections but does not sleep until a descriptor is free. Found by reading. |

@@ -9,6 +9,7 @@ import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.round.RoundCounters;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -267,6 +268,11 @@ final class StatusEvaluator {
     } else if (process.state() == ProcessState.RUNNING
         && process.member().role() == Role.SEQUENCER) {
       state = name.equals(leaderName) ? "active" : "standby";
+      for (String lane : process.getCountersByLabel(LaneFileMappings.DETACHED).keySet()) {
+        problems.add(
+            "%s has detached lane %s: stop what modifies its files, or free space on their tmpfs"
+                .formatted(name, lane));
+      }
     }
     Map<String, Long> counters = new LinkedHashMap<>(process.counters());
     counters.keySet().removeIf(text -> !LabelledName.parse(text).labels().isEmpty());

@@ -60,6 +60,9 @@ final class DamagedLaneFileTest {
       }
       assertThat(venue.sumCounters(LaneFileMappings.RESTORES, "lane", 1)).isEqualTo(restoreCount);
       assertThatThrownBy(() -> venue.openClient(1)).hasMessageStartingWith("lane 1 is detached");
+      assertThat(CommandResult.runNovara("status", "-c", venue.cluster.getConfigFile()).output())
+          .contains("sequencer0 has detached lane 1")
+          .doesNotContain("detached lane 0");
     } finally {
       truncator.destroyForcibly().onExit().join();
     }

@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.function.IntConsumer;
+import org.agrona.UnsafeApi;
 
 /**
  * Reports the system calls that modify some files: write, truncate, fallocate and MADV_REMOVE, but
@@ -23,7 +24,7 @@ public final class ModificationWatcher implements AutoCloseable {
   public static final int OVERFLOW = -1;
 
   private static final int IN_MODIFY = 2;
-  private static final int IN_CLOEXEC = 0x80000;
+  private static final int IN_NONBLOCK_CLOEXEC = 0x80800;
   private static final short POLLIN = 1;
 
   /** A struct inotify_event of a file, which has no name. It starts with the watch id. */
@@ -49,7 +50,7 @@ public final class ModificationWatcher implements AutoCloseable {
 
   public ModificationWatcher() {
     try {
-      descriptor = (int) INIT.invokeExact(IN_CLOEXEC);
+      descriptor = (int) INIT.invokeExact(IN_NONBLOCK_CLOEXEC);
     } catch (Throwable throwable) {
       throw new IllegalStateException("the downcall of inotify_init1 failed", throwable);
     }
@@ -83,16 +84,15 @@ public final class ModificationWatcher implements AutoCloseable {
   public int pollEvents(int timeoutMillis, IntConsumer listener) {
     long readBytes;
     try {
-      readBytes =
-          (int) POLL.invokeExact(pollRequest.address(), 1L, timeoutMillis) > 0
-              ? (long) READ.invokeExact(descriptor, events.address(), events.byteSize())
-              : 0;
+      // Reading after a timeout too links that call before the first event needs it.
+      int unused = (int) POLL.invokeExact(pollRequest.address(), 1L, timeoutMillis);
+      readBytes = (long) READ.invokeExact(descriptor, events.address(), events.byteSize());
     } catch (Throwable throwable) {
       throw new IllegalStateException("the downcall of poll or read failed", throwable);
     }
     int count = (int) Math.max(readBytes, 0) / EVENT_BYTES;
     for (long index = 0; index < count; index++) {
-      listener.accept(events.get(JAVA_INT, index * EVENT_BYTES));
+      listener.accept(UnsafeApi.getInt(events.address() + index * EVENT_BYTES));
     }
     return count;
   }

@@ -12,7 +12,7 @@ import org.agrona.concurrent.Agent;
  * Detects damage to lane files, detaches a lane that is damaged repeatedly, and ends the process
  * after a SIGBUS that no such damage explains.
  *
- * <p>It must run while another thread is faulting. So it allocates nothing, accesses no mapped
+ * <p>It must run while another thread is faulting. So it creates no objects, accesses no mapped
  * file, and leaves the calls that a client can block to the {@link LaneFileRestorer}. It counts
  * time in its own ticks, so a pause of the process is one tick.
  */
