@@ -57,6 +57,12 @@ One test passed if 5 of 20 passes allocated nothing, and another allowed 4 KiB. 
 the strings that a request for compilation interns on the calling thread. Those happen once each, so the tests now run until
 20 consecutive passes allocate 0 bytes, and fail after 200. One object in 20 passes fails them.
 
+## jcstress
+
+jcstress creates a state for each sample, and a lane with its book and round engine is far too expensive for that. States
+take a long-lived lane from a pool instead, which also makes each sample overwrite the slot of an earlier one. Strides of 4
+keep the pool small. With a compare-and-set that is not atomic, over 1% of the samples were violations, so the actors overlap.
+
 ## A live venue
 
 `bench --config` needs a mark that the cluster was created for testing. A key in the cluster file was rejected, because a

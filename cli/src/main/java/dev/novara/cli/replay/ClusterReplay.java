@@ -42,11 +42,11 @@ final class ClusterReplay implements FeedListener {
 
   /** Returns false, and writes nothing, if the rows were reordered. */
   private static boolean tryReplaySteps(
-      VenueSettings venue, StepFile steps, EventCsvWriter writer, boolean isPipelined) {
+      VenueSettings venue, StepFile steps, EventCsvWriter writer, boolean sendsBeforeFinality) {
     try (var cluster =
         LocalCluster.start(new LocalClusterOptions(venue, CpuLayout.createSleeping()))) {
       ClusterConfig config = cluster.getConfig();
-      if (!new RowSender(steps, isPipelined).sendRows(config)) {
+      if (!new RowSender(steps, sendsBeforeFinality).sendRows(config)) {
         return false;
       }
       new ClusterReplay(steps, writer).readFeed(config, steps.getStepCount());

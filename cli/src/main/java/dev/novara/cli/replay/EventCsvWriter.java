@@ -16,7 +16,7 @@ import java.nio.ByteBuffer;
 
 /** Converts steps and their events to the lines of {@code replay}, and prints them. */
 final class EventCsvWriter {
-  private final OrderedPipeline<ByteBuffer> pipeline;
+  private final OrderedExecutor<ByteBuffer> executor;
   private EventLines lines = new EventLines();
   private boolean hasHeader;
 
@@ -33,7 +33,7 @@ final class EventCsvWriter {
   private int remainingQuantity;
 
   EventCsvWriter(OutputStream output) {
-    pipeline = new OrderedPipeline<>(text -> writeText(output, text));
+    executor = new OrderedExecutor<>(text -> writeText(output, text));
   }
 
   /** Ends the previous step and starts the next row. {@link #writeResult} must follow. */
@@ -78,7 +78,7 @@ final class EventCsvWriter {
   void finish() {
     endStep();
     submitLines();
-    pipeline.waitUntilConsumed();
+    executor.waitUntilConsumed();
   }
 
   static boolean canRest(int type) {
@@ -103,10 +103,10 @@ final class EventCsvWriter {
 
   private void submitLines() {
     if (!hasHeader) {
-      pipeline.submitTask(() -> ByteBuffer.wrap(EventLines.HEADER.getBytes(US_ASCII)));
+      executor.submitTask(() -> ByteBuffer.wrap(EventLines.HEADER.getBytes(US_ASCII)));
       hasHeader = true;
     }
-    pipeline.submitTask(lines::formatLines);
+    executor.submitTask(lines::formatLines);
     lines = new EventLines();
   }
 

@@ -70,14 +70,14 @@ final class OrderFile {
   }
 
   private void readRows() throws IOException {
-    var pipeline = new OrderedPipeline<OrderChunk>(chunk -> appendChunk(chunk, false));
+    var executor = new OrderedExecutor<OrderChunk>(chunk -> appendChunk(chunk, false));
     try {
       for (String next = readChunk(); !next.isEmpty(); next = readChunk()) {
         String text = next;
-        pipeline.submitTask(() -> OrderChunk.parseRows(text, separator, header));
+        executor.submitTask(() -> OrderChunk.parseRows(text, separator, header));
       }
     } finally {
-      pipeline.waitUntilConsumed();
+      executor.waitUntilConsumed();
     }
     appendChunk(OrderChunk.parseRows("", separator, header), true);
   }

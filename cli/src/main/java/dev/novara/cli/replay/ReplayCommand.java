@@ -55,7 +55,7 @@ public final class ReplayCommand implements Callable<Integer> {
       }
       output.releaseBytes();
       if (offlineReplay != null) {
-        OrderedPipeline.joinTask(offlineReplay);
+        OrderedExecutor.joinTask(offlineReplay);
       } else {
         int capacity = bookCapacity != null ? bookCapacity : steps.getSufficientCapacity();
         ClusterReplay.replaySteps(createVenue(capacity), steps, writer);

@@ -3,15 +3,15 @@ package dev.novara.cli.replay;
 /**
  * Chooses the next row of a replay, in which row N must become step N. Rows are numbered from 1.
  *
- * <p>A pipelined row waits only for the first response to the row before. After a BUSY or a
- * revocation, which are the signs of a failover, every open result is resolved first, and the
- * replay continues after the last final row. A row can still reach the next epoch before any such
- * sign, and overtake revoked rows. Without pipelining that is impossible.
+ * <p>With {@code sendsBeforeFinality}, a row waits only for the first response to the row before.
+ * After a BUSY or a revocation, which are the signs of a failover, every open result is resolved
+ * first, and the replay continues after the last final row. A row can still reach the next epoch
+ * before any such sign, and overtake revoked rows. Without it, that is impossible.
  */
 final class RowCursor {
   static final long NO_ROW = 0;
 
-  private final boolean isPipelined;
+  private final boolean sendsBeforeFinality;
   private long sentRow;
   private long finalRow;
   private int unresolvedCount;
@@ -19,8 +19,8 @@ final class RowCursor {
   private boolean isDraining;
   private boolean isReordered;
 
-  RowCursor(boolean isPipelined) {
-    this.isPipelined = isPipelined;
+  RowCursor(boolean sendsBeforeFinality) {
+    this.sendsBeforeFinality = sendsBeforeFinality;
   }
 
   /** Returns the row to send now, which may be beyond the last, or {@link #NO_ROW}. */
@@ -28,7 +28,7 @@ final class RowCursor {
     if (unresolvedCount == 0) {
       return finalRow + 1;
     }
-    return isPipelined && !isUnanswered && !isDraining ? sentRow + 1 : NO_ROW;
+    return sendsBeforeFinality && !isUnanswered && !isDraining ? sentRow + 1 : NO_ROW;
   }
 
   long getFinalRow() {

@@ -29,9 +29,9 @@ final class RowSender implements LaneListener {
   private final OrderRequest request = new OrderRequest();
   private final RowCursor cursor;
 
-  RowSender(StepFile steps, boolean isPipelined) {
+  RowSender(StepFile steps, boolean sendsBeforeFinality) {
     this.steps = steps;
-    cursor = new RowCursor(isPipelined);
+    cursor = new RowCursor(sendsBeforeFinality);
   }
 
   /** Returns true once every row is final, or false if a failover has reordered the rows. */

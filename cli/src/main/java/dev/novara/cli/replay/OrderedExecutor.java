@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * Runs tasks in parallel, and passes their results to one consumer in the order of submission.
  * After a failure nothing more is consumed, and a later call throws the exception.
  */
-final class OrderedPipeline<T> {
+final class OrderedExecutor<T> {
   private static final int MAX_PENDING_COUNT = 16;
 
   /** More threads only delay the compiler and the book. See journal/replay-speed.md. */
@@ -28,7 +28,7 @@ final class OrderedPipeline<T> {
   private final Queue<CompletableFuture<Void>> pending = new ArrayDeque<>();
   private CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
 
-  OrderedPipeline(Consumer<T> consumer) {
+  OrderedExecutor(Consumer<T> consumer) {
     this.consumer = consumer;
   }
 
