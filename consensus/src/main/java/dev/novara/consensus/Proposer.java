@@ -189,6 +189,7 @@ public final class Proposer {
     current.recordStage(Stage.GRANTED, election == null || election.isConfirming(), cycleNanos);
     if (adopted != null) {
       current.recordStage(Stage.CONFIRMED, true, cycleNanos);
+      current.recordStage(Stage.JOINED, requireNonNull(replicator).isQuorumJoined(), cycleNanos);
       current.recordStage(Stage.FETCHED, role == Role.ACTIVE, cycleNanos);
       current.recordStage(
           Stage.APPLIED, pipeline.getAppliedStep() >= adopted.lastStep(), cycleNanos);

@@ -303,6 +303,16 @@ final class Replicator {
     return requiredBlockIndex > tail.getLastBlockIndex();
   }
 
+  /** Returns whether a quorum has answered the join. */
+  boolean isQuorumJoined() {
+    int joinedCount = 0;
+    for (int index = 0; index < streams.length; index++) {
+      Stream stream = getCurrentStream(index);
+      joinedCount += stream != null && stream.hasVoted() ? 1 : 0;
+    }
+    return joinedCount >= Limits.QUORUM_SIZE;
+  }
+
   boolean isEpochStartFinal() {
     return finalBlockIndex >= epochStartIndex;
   }

@@ -6,10 +6,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Logs when each stage of a takeover ended, counted from the candidacy. */
 final class TakeoverTimeline {
-  /** The last two overlap the others. */
+  /** FETCHED and APPLIED overlap the others. */
   enum Stage {
     GRANTED,
     CONFIRMED,
+    JOINED,
     FETCHED,
     APPLIED,
     FINAL
