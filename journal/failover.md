@@ -51,7 +51,8 @@ epoch start is final would hide the last two. That was not tried.
 | Rule for a standby on the same lanes | Result |
 |---|---|
 | Neither the heartbeat nor the round thread's cycle count moves for 20 ms | With builds on the pinned CPUs, it suspected a healthy sequencer twice in ten seconds, and once replaced it. |
-| No heartbeat, and `/proc` shows the replication thread stopped for 10 ms or asleep for 20 ms | Chosen. A thread that waits for a CPU or a disk is left to the replicas' timeout. |
+| No heartbeat, and `/proc` shows the replication thread stopped for 10 ms or asleep for 20 ms | Up to three needless elections in a run of 3 s, at a load average of 22. Samples of `/proc` showed the spinning thread in a futex for up to 55 ms, without a safepoint. The likely cause is a JVM lock whose holder, a compiler thread, gets no CPU. |
+| The same, but the round thread must sleep too | Chosen. A thread that waits for a CPU, a disk or a lock is left to the replicas' timeout. |
 
 The guards' decisions cannot tell a starved sequencer from a paused one either. A standby on another host has only the timeout.
 

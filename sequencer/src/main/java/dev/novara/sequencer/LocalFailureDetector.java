@@ -9,6 +9,8 @@ import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.ProcessMonitor;
 import dev.novara.sequencer.replication.FailureDetector;
 import dev.novara.sequencer.replication.ReplicationAgent;
+import dev.novara.sequencer.replication.RoundAgent;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * journal/failover.md.
  */
 final class LocalFailureDetector implements FailureDetector, AutoCloseable {
-  private record Sibling(ProcessMonitor process, SiblingWatch watch) {}
+  private record Sibling(ProcessMonitor replication, ProcessMonitor round, SiblingWatch watch) {}
 
   private final ClusterConfig config;
   private final ConsensusSettings settings;
@@ -49,7 +51,8 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
   @Override
   public void close() {
     if (sibling != null) {
-      sibling.process.close();
+      sibling.replication.close();
+      sibling.round.close();
       sibling = null;
     }
   }
@@ -66,19 +69,31 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
     try {
       Counters.Snapshot counters = Counters.read(config.getCountersPath("sequencer" + index));
       FinalityRecord record = eventFiles.getFinalityRecord(config.getSeat(index));
-      return counters
-          .findProcess()
-          .flatMap(_ -> ProcessMonitor.openThread(counters.processId(), ReplicationAgent.ROLE_NAME))
-          .map(
-              process ->
-                  new Sibling(
-                      process,
-                      new SiblingWatch(
-                          record, process::getState, settings.electionTimeoutNanos(), nowNanos)))
-          .orElse(null);
+      return counters.findProcess().isEmpty()
+          ? null
+          : openThreads(counters.processId(), record, nowNanos);
     } catch (NovaraException _) {
       // Without readable counters the replicas' detection applies, as for another host.
       return null;
     }
+  }
+
+  private @Nullable Sibling openThreads(long processId, FinalityRecord record, long nowNanos) {
+    ProcessMonitor replication =
+        ProcessMonitor.openThread(processId, ReplicationAgent.ROLE_NAME).orElse(null);
+    ProcessMonitor round = ProcessMonitor.openThread(processId, RoundAgent.ROLE_NAME).orElse(null);
+    if (replication == null || round == null) {
+      CloseHelper.closeAll(replication, round);
+      return null;
+    }
+    return new Sibling(
+        replication,
+        round,
+        new SiblingWatch(
+            record,
+            replication::getState,
+            round::getState,
+            settings.electionTimeoutNanos(),
+            nowNanos));
   }
 }

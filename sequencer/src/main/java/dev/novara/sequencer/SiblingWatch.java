@@ -8,7 +8,7 @@ import java.util.function.IntSupplier;
 /**
  * Decides whether a sequencer on the same lanes is down. Only time in which this process ran counts
  * against it, so a freeze of the whole host causes no election. Neither does time in which its
- * replication thread waits for a CPU or a disk. See journal/failover.md.
+ * replication thread waits for a CPU, a disk or a lock. See journal/failover.md.
  */
 final class SiblingWatch {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -24,7 +24,8 @@ final class SiblingWatch {
   private static final int FROZEN_UNITS = 20;
 
   private final FinalityRecord record;
-  private final IntSupplier threadState;
+  private final IntSupplier replicationState;
+  private final IntSupplier roundState;
   private final long unitNanos;
   private long checkNanos;
   private long nextCheckNanos;
@@ -34,13 +35,16 @@ final class SiblingWatch {
   private boolean hasSeenExit;
   private boolean isPaused;
 
-  /**
-   * {@code threadState} is {@link ProcessMonitor#getState} of the thread that writes the heartbeat.
-   */
+  /** The states are {@link ProcessMonitor#getState} of two of the sequencer's threads. */
   SiblingWatch(
-      FinalityRecord record, IntSupplier threadState, long electionTimeoutNanos, long nowNanos) {
+      FinalityRecord record,
+      IntSupplier replicationState,
+      IntSupplier roundState,
+      long electionTimeoutNanos,
+      long nowNanos) {
     this.record = record;
-    this.threadState = threadState;
+    this.replicationState = replicationState;
+    this.roundState = roundState;
     unitNanos = electionTimeoutNanos / UNITS_PER_TIMEOUT;
     checkNanos = nowNanos;
     nextCheckNanos = nowNanos;
@@ -56,10 +60,12 @@ final class SiblingWatch {
   private void check(long nowNanos) {
     long newHeartbeatNanos = record.getHeartbeatNanos();
     long overdueNanos = nowNanos - newHeartbeatNanos;
-    int state = overdueNanos < 2 * CHECK_INTERVAL_NANOS ? 'R' : threadState.getAsInt();
+    int state = overdueNanos < 2 * CHECK_INTERVAL_NANOS ? 'R' : replicationState.getAsInt();
     boolean isStopped = state == 'T' || state == 't';
-    // A thread of a frozen cgroup, or one that waits for a lock, sleeps.
-    boolean isSilent = newHeartbeatNanos == heartbeatNanos && (isStopped || state == 'S');
+    // In a frozen cgroup every thread sleeps. One alone can wait for a lock of a starved compiler.
+    boolean isSilent =
+        newHeartbeatNanos == heartbeatNanos
+            && (isStopped || (state == 'S' && roundState.getAsInt() == 'S'));
     silentNanos =
         isSilent
             ? silentNanos + Math.min(nowNanos - checkNanos, MAX_COUNTED_GAP_UNITS * unitNanos)

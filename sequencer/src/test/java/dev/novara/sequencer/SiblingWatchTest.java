@@ -18,9 +18,10 @@ final class SiblingWatchTest {
   private final FinalityRecord record =
       EventFiles.allocate(arena, new EventSettings(1, 1, 8, 8)).getFinalityRecord(0);
   private char state = 'R';
+  private char roundState = 'S';
   private long nowNanos = 1L << 50;
   private final SiblingWatch watch =
-      new SiblingWatch(record, () -> state, 50 * MILLISECOND, nowNanos);
+      new SiblingWatch(record, () -> state, () -> roundState, 50 * MILLISECOND, nowNanos);
 
   @Test
   void anExitIsSeenWithinAMillisecond() {
@@ -51,6 +52,14 @@ final class SiblingWatchTest {
   void aThreadThatWaitsForACpuOrADiskIsNoFailure(char waitingState) {
     runMillis(5, this::publishHeartbeat);
     state = waitingState;
+    assertThat(runMillis(100, () -> {})).isFalse();
+  }
+
+  @Test
+  void oneThreadThatWaitsForALockIsNoFailure() {
+    runMillis(5, this::publishHeartbeat);
+    state = 'S';
+    roundState = 'R';
     assertThat(runMillis(100, () -> {})).isFalse();
   }
 

@@ -19,6 +19,8 @@ import org.agrona.concurrent.MessageHandler;
 /** The only user of the book. It runs the rounds while active, and otherwise applies the log. */
 public final class RoundAgent implements Agent {
 
+  public static final String ROLE_NAME = "round";
+
   private final OrderBook book;
   private final RoundEngine engine;
   private final PipelineQueues queues;
@@ -124,6 +126,6 @@ public final class RoundAgent implements Agent {
 
   @Override
   public String roleName() {
-    return "round";
+    return ROLE_NAME;
   }
 }
