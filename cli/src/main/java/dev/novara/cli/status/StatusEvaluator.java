@@ -268,10 +268,12 @@ final class StatusEvaluator {
     } else if (process.state() == ProcessState.RUNNING
         && process.member().role() == Role.SEQUENCER) {
       state = name.equals(leaderName) ? "active" : "standby";
-      for (String lane : process.getCountersByLabel(LaneFileMappings.DETACHED).keySet()) {
-        problems.add(
-            "%s has detached lane %s: stop what modifies its files, or free space on their tmpfs"
-                .formatted(name, lane));
+      for (var lane : process.getCountersByLabel(LaneFileMappings.DETACHED).entrySet()) {
+        if (lane.getValue() != 0) {
+          problems.add(
+              "%s has detached lane %s: stop what modifies its files, or free space on their tmpfs"
+                  .formatted(name, lane.getKey()));
+        }
       }
     }
     Map<String, Long> counters = new LinkedHashMap<>(process.counters());
