@@ -51,6 +51,10 @@ public final class FixMessageFuzzer {
         assertThat(Logon.parse(message).heartbeatSeconds()).isPositive();
         return;
       }
+      if (!FixMessages.getValue(message, 8).equals("FIX.4.4")) {
+        // A second BeginString has replaced the first. The session logs out for it.
+        return;
+      }
       FixSession.DICTIONARY.validate(message);
       command = CommandParser.parse(message, "NOVARA");
     } catch (IOException

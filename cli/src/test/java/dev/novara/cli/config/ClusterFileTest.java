@@ -59,6 +59,26 @@ class ClusterFileTest {
   }
 
   @Test
+  void givesEachLaneToOneGatewayAtMost() throws IOException {
+    String table =
+        """
+        [[gateway]]
+        host = "192.0.2.1"
+        port = %d
+        directory = "gateway%1$d"
+        lane_directory = "/run/novara/lanes"
+        lanes = [%s]
+        """;
+    String first = table.formatted(7410, "47, 48");
+    assertThat(readVariant(text -> text + first).gateways().getFirst().lanes())
+        .containsExactly(47, 48);
+    assertThatThrownBy(() -> readVariant(text -> text + first + table.formatted(7411, "48")))
+        .hasMessageEndingWith("gateway[0].lanes and gateway[1].lanes both name lane 48");
+    assertThatThrownBy(() -> readVariant(text -> text + table.formatted(7410, "49")))
+        .hasMessageContaining("each entry of gateway[0].lanes must be from 0 to 48");
+  }
+
+  @Test
   void countsSeatsSeparatelyOnEachHost() throws IOException {
     String location = "host = \"192.0.2.2\"\nlane_directory = \"/run/novara/lanes\"\n";
     ClusterConfig config =
