@@ -44,7 +44,12 @@ The winner logs when each stage ended. Two waits were avoidable:
 | A standby waited 12.5 ms for each dead one before it. | See [leader-placement.md](leader-placement.md). |
 
 What remains is the detection (0.5-0.75 ms by design), two flushes and four round trips: grant, confirmation, join and epoch start. Admitting requests before the
-epoch start is final would hide the last two. That was not tried.
+epoch start is final would hide the last two. That was not tried: a new cluster's limits and the finality admission both rely on it.
+
+Six kills at 200,000 requests/s, with the replicas on six CPUs that builds also used, took 14-23 ms. The confirmation was complete after 2.2-5.1 ms,
+the joins 4.1-9.5 ms later, and the epoch start 3.0-6.1 ms after that. Timers in both processes put those two stages on the replicas' side.
+Compiling the replicas' untaken branches (`-XX:PerMethodTrapLimit=0`), as three of the six runs did, changed nothing. One later takeover in another
+run took 8.0 ms.
 
 ## A paused sequencer
 
@@ -53,6 +58,9 @@ epoch start is final would hide the last two. That was not tried.
 | Neither the heartbeat nor the round thread's cycle count moves for 20 ms | With builds on the pinned CPUs, it suspected a healthy sequencer twice in ten seconds, and once replaced it. |
 | No heartbeat, and `/proc` shows the replication thread stopped for 10 ms or asleep for 20 ms | Up to three needless elections in a run of 3 s, at a load average of 22. Samples of `/proc` showed the spinning thread in a futex for up to 55 ms, without a safepoint. The likely cause is a JVM lock whose holder, a compiler thread, gets no CPU. |
 | The same, but the round thread must sleep too | Chosen. A thread that waits for a CPU, a disk or a lock is left to the replicas' timeout. |
+
+Only a standby that is ready acts on a pause. Before that rule, two sequencers that were both warming up replaced each other, probably during
+garbage collections.
 
 The guards' decisions cannot tell a starved sequencer from a paused one either. A standby on another host has only the timeout.
 

@@ -2,6 +2,8 @@ package dev.novara.sequencer;
 
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.SequencerReport;
+import dev.novara.consensus.codec.SequencerState;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.FinalityRecord;
@@ -24,17 +26,20 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
 
   private final ClusterConfig config;
   private final ConsensusSettings settings;
-  private final int ownIndex;
+  private final SequencerReport ownReport;
   private final EventFiles eventFiles;
 
   private int watchedEpoch;
   private @Nullable Sibling sibling;
 
   LocalFailureDetector(
-      ClusterConfig config, ConsensusSettings settings, int ownIndex, EventFiles eventFiles) {
+      ClusterConfig config,
+      ConsensusSettings settings,
+      SequencerReport ownReport,
+      EventFiles eventFiles) {
     this.config = config;
     this.settings = settings;
-    this.ownIndex = ownIndex;
+    this.ownReport = ownReport;
     this.eventFiles = eventFiles;
   }
 
@@ -45,7 +50,8 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
       close();
       sibling = findSibling(settings.getEpochOwner(epoch), nowNanos);
     }
-    return sibling != null && sibling.watch.isDown(nowNanos);
+    return sibling != null
+        && sibling.watch.isDown(ownReport.getState() == SequencerState.READY, nowNanos);
   }
 
   @Override
@@ -59,6 +65,7 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
 
   /** Returns null unless the sequencer uses these lanes, and its process is visible from here. */
   private @Nullable Sibling findSibling(int index, long nowNanos) {
+    int ownIndex = ownReport.getSequencerIndex();
     ClusterConfig.Sequencer own = config.sequencers().get(ownIndex);
     ClusterConfig.Sequencer other = config.sequencers().get(index);
     if (index == ownIndex

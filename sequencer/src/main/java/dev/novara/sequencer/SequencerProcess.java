@@ -91,7 +91,9 @@ public final class SequencerProcess implements AutoCloseable {
             eventLog);
     node.getReplicationAgent()
         .setFailureDetector(
-            resources.add(new LocalFailureDetector(config, settings, index, lanes.eventFiles())));
+            resources.add(
+                new LocalFailureDetector(
+                    config, settings, node.getProposer().getOwnReport(), lanes.eventFiles())));
     if (config.idleMode() == IdleMode.SPIN) {
       node.getEngine().setCodeWarmUp(resources.add(new ScratchRound()));
     }

@@ -50,11 +50,15 @@ final class SiblingWatch {
     nextCheckNanos = nowNanos;
   }
 
-  boolean isDown(long nowNanos) {
+  /**
+   * A pause counts only if this standby {@code isReady}, because its takeover would otherwise
+   * outlast most pauses.
+   */
+  boolean isDown(boolean isReady, long nowNanos) {
     if (!hasSeenExit && nowNanos - nextCheckNanos >= 0) {
       check(nowNanos);
     }
-    return hasSeenExit || isPaused;
+    return hasSeenExit || (isPaused && isReady);
   }
 
   private void check(long nowNanos) {

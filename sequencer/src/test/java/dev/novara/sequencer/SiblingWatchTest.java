@@ -19,6 +19,7 @@ final class SiblingWatchTest {
       EventFiles.allocate(arena, new EventSettings(1, 1, 8, 8)).getFinalityRecord(0);
   private char state = 'R';
   private char roundState = 'S';
+  private boolean isReady = true;
   private long nowNanos = 1L << 50;
   private final SiblingWatch watch =
       new SiblingWatch(record, () -> state, () -> roundState, 50 * MILLISECOND, nowNanos);
@@ -64,6 +65,16 @@ final class SiblingWatchTest {
   }
 
   @Test
+  void aStandbyThatIsNotReadyActsOnlyOnAnExit() {
+    isReady = false;
+    runMillis(5, this::publishHeartbeat);
+    state = 'T';
+    assertThat(runMillis(100, () -> {})).isFalse();
+    state = 'X';
+    assertThat(runMillis(2, () -> {})).isTrue();
+  }
+
+  @Test
   void aFreezeOfTheWholeHostIsNoFailure() {
     runMillis(5, this::publishHeartbeat);
     state = 'S';
@@ -81,7 +92,7 @@ final class SiblingWatchTest {
     for (int count = 0; count < 10 * duration; count++) {
       nowNanos += MILLISECOND / 10;
       sibling.run();
-      isDown = watch.isDown(nowNanos);
+      isDown = watch.isDown(isReady, nowNanos);
     }
     return isDown;
   }
