@@ -29,7 +29,7 @@ enum outcome { OPEN, FINAL, REVOKED };
 
 struct lane {
   char *control, *requests, *finality, *events;
-  uint64_t index, seat_count, request_capacity, event_capacity, epoch_capacity;
+  uint64_t index, seat_count, request_capacity, event_capacity, epoch_capacity, stamp_nanos;
   int finality_descriptor;
 };
 
@@ -103,6 +103,8 @@ static struct lane open_lane(const char *directory, uint64_t firm) {
   lane.index = firm % load_word(lane.control, 24);
   lane.seat_count = load_word(lane.control, 48);
   lane.request_capacity = load_word(lane.control, 72);
+  lane.stamp_nanos = 1;
+  while (64 * lane.stamp_nanos <= load_word(lane.control, 56)) lane.stamp_nanos *= 2;
   lane.event_capacity = load_word(lane.finality, 32);
   lane.epoch_capacity = load_word(lane.finality, 40);
   int lock_descriptor = open_file(directory, "lane-%" PRIu64 ".lock", lane.index, O_RDWR | O_CREAT);
@@ -151,8 +153,10 @@ static struct response send_order(const struct lane *lane, const struct order *o
   store_word(slot, 24, 0);
   store_word(slot, 32, order->price | order->quantity << 32);
   store_word(slot, 40, 0);
-  store_word(lane->requests, 64 * lane->index,
-             ((tag + 1) & TAG_MASK) | (uint64_t)(timestamp / 32) << 48);
+  store_word(slot, 48, 0);
+  /* Every earlier request is answered, so all four stamps can be this one's. */
+  uint64_t stamps = (((uint64_t)timestamp / lane->stamp_nanos) & 0x7F) * 0x01010101;
+  store_word(lane->requests, 64 * lane->index, ((tag + 1) & TAG_MASK) | stamps << 32);
 
   while ((decision = read_decision(lane)).cutoff_nanos < timestamp) {
     yield_until_deadline("a first response");
@@ -160,6 +164,8 @@ static struct response send_order(const struct lane *lane, const struct order *o
   uint64_t word = load_word(slot, 40);
   struct response response = {word & 0xFF, word >> 8 & 0xFFFFFFFF, load_word(slot, 48),
                               load_word(slot, 56)};
+  /* Bit 31 marks a handle in place of the traded quantity. */
+  if (response.code < FIRST_REJECTION && response.detail >> 31 & 1) response.detail &= ~UINT64_C(0xFFFFFFFF);
   bool is_committed =
       word >> 40 == tag && (response.epoch == decision.epoch
                                 ? response.step <= decision.committed_step

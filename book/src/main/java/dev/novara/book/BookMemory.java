@@ -16,8 +16,8 @@ import org.agrona.UnsafeApi;
  * <pre>
  *   0  null record
  *  64  header: the scalar fields below
- * 192  top page of the PriceTree
- *      StepRecords, FirmTable, and the lists of RoundChanges
+ * 192  PageCache, and the top page of the PriceTree
+ *      StepRecords, FirmTable, and the lists of OrderIndex and RoundChanges
  *      regions that {@link Layout} assigns, ending with the orders
  * </pre>
  *
@@ -37,28 +37,47 @@ final class BookMemory implements AutoCloseable {
   static final int ORDER_COUNT = 92;
   static final int FREE_ORDER = 96;
   static final int FIRST_ORDER = 100;
+  static final int LAST_ORDER = 104;
 
   // Fields of RoundChanges.
-  static final int ADDITION_END = 104;
-  static final int INDEXED_END = 108;
-  static final int REMOVAL_END = 112;
-  static final int FULL_LEAF_END = 116;
+  static final int ADDITION_END = 108;
+  static final int REGISTERED_END = 112;
+  static final int REMOVAL_END = 116;
+  static final int RESHAPE_END = 120;
 
-  // Fields of PassiveSteps.
-  static final int MIN_PASSIVE_PRICE = 120;
-  static final int MAX_PASSIVE_PRICE = 124;
+  // Fields of PassiveLimits.
+  static final int MIN_PASSIVE_PRICE = 124;
+  static final int MAX_PASSIVE_PRICE = 128;
 
-  // Fields of BucketTable.
-  static final int HASH_MULTIPLIER = 128;
-  static final int HASH_SHIFT = 136;
-  static final int BUCKETS = 140;
+  // Fields of RecentOrders.
+  static final int RECENT_LENGTH = 132;
+  static final int RECENT_RINGS = 136;
 
-  static final int TOP_PAGE = 192;
+  // Fields of OrderIndex and its BucketTable.
+  static final int FIRST_LINK = 140;
+  static final int INSERTION_END = 144;
+  static final int RETIREMENT_END = 148;
+  static final int HASH_MULTIPLIER = 152;
+  static final int HASH_SHIFT = 160;
+  static final int BUCKETS = 164;
+
+  /** Takes the sums of loads that only fetch cache lines, so that the compiler keeps those. */
+  static final int SINK = 168;
+
+  /** A bit for each used entry of the PageCache. */
+  static final int CACHED_PAGES = 176;
+
+  static final int PAGE_CACHE = 192;
+  static final int TOP_PAGE = PAGE_CACHE + PageCache.ENTRY_COUNT * PageCache.ENTRY_BYTES;
   static final int STEP_RECORDS = TOP_PAGE + PriceTree.TOP_ENTRY_COUNT * PriceTree.ENTRY_BYTES;
   static final int FIRM_RECORDS = STEP_RECORDS + StepRecords.REGION_BYTES;
-  static final int ADDITIONS = FIRM_RECORDS + FirmTable.REGION_BYTES;
-  static final int FULL_LEAVES = ADDITIONS + RoundChanges.INT_LIST_BYTES;
-  static final int REMOVALS = FULL_LEAVES + RoundChanges.INT_LIST_BYTES + 1024;
+  static final int RETIREMENTS = FIRM_RECORDS + FirmTable.REGION_BYTES;
+  static final int INSERTIONS = RETIREMENTS + OrderIndex.RETIREMENT_BATCH * Integer.BYTES;
+  static final int ADDITIONS = INSERTIONS + OrderIndex.INSERTION_LIST_BYTES;
+  static final int RESHAPES = ADDITIONS + RoundChanges.INT_LIST_BYTES;
+
+  /** The gap keeps this list's stores from aliasing with those of the additions. */
+  static final int REMOVALS = RESHAPES + RoundChanges.INT_LIST_BYTES + 1024;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int HUGE_PAGE_BYTES = 2 << 20;

@@ -33,9 +33,9 @@ final class BookQueries {
 
   static List<RestingOrder> getOpenOrders(long base, int firm, long afterOrderId, int maxCount) {
     List<RestingOrder> openOrders = new ArrayList<>();
-    long sentinel = OrderStore.getFirmSentinel(firm);
-    long start = OrderStore.findOrder(base, firm, afterOrderId);
-    long order = OrderStore.findNextOfFirm(base, start == NULL ? sentinel : start);
+    long first = OrderIndex.findFirstOfFirm(base, firm);
+    long start = OrderIndex.findOrder(base, firm, afterOrderId);
+    long order = start == NULL ? first : OrderIndex.findNextOfFirm(base, start);
     while (order != NULL && openOrders.size() < maxCount) {
       long id = OrderStore.getId(base, order);
       if (id > afterOrderId) {
@@ -44,7 +44,7 @@ final class BookQueries {
         openOrders.add(
             new RestingOrder(firm, id, side, price, OrderStore.getQuantity(base, order)));
       }
-      order = OrderStore.findNextOfFirm(base, order);
+      order = OrderIndex.findNextOfFirm(base, order);
     }
     return openOrders;
   }

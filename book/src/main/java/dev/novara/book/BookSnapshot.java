@@ -62,8 +62,8 @@ final class BookSnapshot {
     }
     for (int firm : listFirms(controls)) {
       output.writeLong(FirmTable.getLastId(FirmTable.getRecord(base, firm)));
-      long order = OrderStore.findFirstOfFirm(base, firm);
-      for (; order != NULL; order = OrderStore.findNextOfFirm(base, order)) {
+      long order = OrderIndex.findFirstOfFirm(base, firm);
+      for (; order != NULL; order = OrderIndex.findNextOfFirm(base, order)) {
         output.writeLong(OrderStore.getId(base, order));
       }
       output.writeLong(0);
@@ -134,6 +134,8 @@ final class BookSnapshot {
     require(
         controls.hasFirm(firm) && side <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
+    // The orders are not sorted by id, which the ring requires.
+    RecentOrders.bypassRing(base, firm);
     require(BookState.tryAddOrder(base, firm, id, side, price, quantity), "a bid crosses an ask");
   }
 
@@ -148,9 +150,9 @@ final class BookSnapshot {
     int listedCount = 0;
     long previousId = 0;
     for (long id = input.readLong(); id != 0; id = input.readLong()) {
-      long order = OrderStore.findOrder(base, firm, id);
+      long order = OrderIndex.findOrder(base, firm, id);
       require(order != NULL && id > previousId && id <= lastId, "a firm lists an invalid id");
-      OrderStore.moveToEndOfFirm(base, order);
+      OrderIndex.moveToEndOfFirm(base, order);
       previousId = id;
       listedCount++;
     }

@@ -29,16 +29,24 @@ final class BookState implements AutoCloseable {
   private static final int NO_BID_RANK = 0;
   private static final int NO_ASK_RANK = Integer.MIN_VALUE;
 
+  /** The cached pages are evicted in turn, so that the cache follows the prices. */
+  private static final int COMMITS_PER_EVICTION = 256;
+
   /** The regions of a book's memory. */
   static final class Regions {
     private final BookMemory.Layout layout;
     private final PricePages pages;
+    private final RecentOrders recentOrders;
+    private final OrderIndex index;
     private final OrderStore orders;
 
     Regions(int orderCapacity) {
       layout = new BookMemory.Layout(RoundChanges.getMaxRemovalCount(orderCapacity));
       pages = new PricePages(layout, orderCapacity);
-      orders = new OrderStore(layout, orderCapacity);
+      recentOrders = new RecentOrders(layout, orderCapacity);
+      int recordCount = OrderStore.getRecordCount(orderCapacity);
+      index = new OrderIndex(layout, recordCount);
+      orders = new OrderStore(layout, recordCount);
     }
 
     int getSizeBytes() {
@@ -52,6 +60,7 @@ final class BookState implements AutoCloseable {
   private final PricePages pages;
   private final BookMemory memory;
   private final long base;
+  private long commitCount;
 
   /** The content is undefined until {@link #reset}. */
   BookState(int orderCapacity, long hashSeed) {
@@ -74,7 +83,9 @@ final class BookState implements AutoCloseable {
   /** Empties the book. It writes every page, so that later use causes no page fault. */
   void reset() {
     memory.clear();
-    regions.orders.initialize(base, hashSeed);
+    regions.orders.initialize(base);
+    regions.recentOrders.initialize(base);
+    regions.index.initialize(base, hashSeed);
     pages.initialize(base);
     RoundChanges.clear(base);
     putInt(base + ORDER_CAPACITY, orderCapacity);
@@ -85,6 +96,9 @@ final class BookState implements AutoCloseable {
 
   void commit() {
     RoundChanges.commit(base, pages);
+    if (++commitCount % COMMITS_PER_EVICTION == 0) {
+      PageCache.evictPages(base, 1L << (commitCount / COMMITS_PER_EVICTION));
+    }
     putLong(base + COMMITTED_RANK_BOUNDS, getLong(base + RANK_BOUNDS));
     putLong(base + BEST_ORDERS, NULL);
   }
@@ -161,21 +175,30 @@ final class BookState implements AutoCloseable {
     return PriceTree.findOrder(base, price + (side == SELL ? 1L : -1L), side == SELL);
   }
 
-  /** Adds an order to a book that is not full. {@link #mayCross} must be false for it. */
-  static void addOrder(long base, int owner, long id, long priceQuantity) {
-    int side = OrderStore.unpackSide(owner);
-    int rank = getRank(side, (int) priceQuantity);
-    setRankBound(base, side, Math.max(getRankBound(base, side), rank));
-    OrderStore.addOrder(base, owner, id, priceQuantity);
+  /** Makes the side's bound cover {@code price} and returns true, unless the price may cross. */
+  static boolean tryExtendBound(long base, int side, int price) {
+    int rank = getRank(side, price);
+    if (rank > getRankBound(base, side)) {
+      if (mayCross(base, side, price)) {
+        return false;
+      }
+      setRankBound(base, side, rank);
+    }
+    return true;
   }
 
   /** Adds an order to a book that is not full and returns true, unless the order may cross. */
   static boolean tryAddOrder(long base, int firm, long id, int side, int price, int quantity) {
-    if (mayCross(base, side, price)) {
+    if (!tryExtendBound(base, side, price)) {
       return false;
     }
     int owner = (int) StepBatch.packHeader(firm, 0, side);
-    addOrder(base, owner, id, StepBatch.packPriceQuantity(price, quantity));
+    OrderStore.addOrder(
+        base,
+        FirmTable.getRecord(base, firm),
+        owner,
+        id,
+        StepBatch.packPriceQuantity(price, quantity));
     return true;
   }
 

@@ -64,7 +64,7 @@ final class FillCheck {
     endKey = Math.max(price, bestPrice) + 1L;
     height = 0;
     rangeQuantity = 0;
-    firmCursor = excludesOwnOrders ? OrderStore.findFirstOfFirm(base, firm) : NULL;
+    firmCursor = excludesOwnOrders ? OrderIndex.findFirstOfFirm(base, firm) : NULL;
     queueCursor = bestOrder;
     otherFirmsQuantity = 0;
     verdict = Verdict.UNDECIDED;
@@ -110,6 +110,9 @@ final class FillCheck {
       firstKey = lastKey & ~DIGIT_MASK;
       endKey = firstKey;
     }
+    if (height > 0) {
+      PageCache.evictPages(base, -1);
+    }
     PriceTree.copyTotals(base, height * DIGIT_BITS, (int) firstKey, (int) lastKey, totals);
     long sufficientQuantity = excludesOwnOrders ? Long.MAX_VALUE : requiredQuantity;
     int readCount = 0;
@@ -132,7 +135,7 @@ final class FillCheck {
     if (rangeQuantity < requiredQuantity) {
       verdict = Verdict.KILL;
     }
-    firmCursor = OrderStore.findNextOfFirm(base, firmCursor);
+    firmCursor = OrderIndex.findNextOfFirm(base, firmCursor);
   }
 
   private void scanQueuedOrder() {

@@ -172,13 +172,13 @@ final class Matcher {
   }
 
   private int cancelFirmOrders() {
-    long order = OrderStore.findFirstOfFirm(base, firm);
+    long order = OrderIndex.findFirstOfFirm(base, firm);
     for (int budget = WORK_BUDGET; order != NULL; budget--) {
       if (budget == 0) {
         return suspend(Phase.CANCELING);
       }
       cancelMaker(order);
-      order = OrderStore.findNextOfFirm(base, order);
+      order = OrderIndex.findNextOfFirm(base, order);
     }
     return ResultCode.ACCEPTED;
   }

@@ -3,6 +3,7 @@ package dev.novara.book;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import java.io.IOException;
@@ -26,8 +27,8 @@ public final class OrderBook implements AutoCloseable {
   /** The most events that one step or one call of {@link #resume} adds. */
   public static final int MAX_EVENTS_PER_CALL = Matcher.WORK_BUDGET + 1;
 
-  /** {@link #applyStaged} returns after this much work in steps that are not passive. */
-  private static final int WORK_UNITS_PER_CALL = 16;
+  /** Above this many pages, the leaves of the price tree no longer stay in the cache. */
+  private static final int WIDE_PAGE_COUNT = 128;
 
   /** Steps between commits in {@link #applyAll}. Short rounds reuse records while still cached. */
   private static final int BULK_ROUND_STEPS = 64;
@@ -102,8 +103,9 @@ public final class OrderBook implements AutoCloseable {
     checkRoom(1);
     long record = StepRecords.getRecord(base, appliedCount);
     StepRecords.setInput(record, header, clientOrderId, targetOrderId, priceQuantity);
+    StepRecords.setHandle(record, 0);
     stage(1);
-    applyStaged(stagedCount);
+    applyStaged();
     resultRecord = record;
     return StepRecords.getResultCode(record);
   }
@@ -114,9 +116,9 @@ public final class OrderBook implements AutoCloseable {
   }
 
   /**
-   * Takes the inputs of the {@code count} records after the round's applied ones as its next steps,
-   * and loads the memory that they will use. A commit or a rollback discards those that are not
-   * applied, and leaves the inputs of all records as they are.
+   * Takes the inputs and handles of the {@code count} records after the round's applied ones as its
+   * next steps, and loads the memory that they will use. A commit or a rollback discards those that
+   * are not applied, and leaves the inputs of all records as they are.
    */
   public void stage(int count) {
     checkRoom(count);
@@ -124,24 +126,47 @@ public final class OrderBook implements AutoCloseable {
     prefetcher.prepareSteps(
         StepRecords.getRecord(base, appliedCount),
         StepRecords.getRecord(base, stagedCount),
-        state.getPageCount());
+        isWide());
   }
 
-  /**
-   * Applies staged steps until the round has {@code roundStepCount} steps, and returns the round's
-   * step count. It returns earlier after a PENDING step, and after steps that did much matching, so
-   * that the caller can check its deadline.
-   */
-  public int applyStaged(int roundStepCount) {
-    Objects.checkIndex(roundStepCount, stagedCount + 1);
-    int workUnitEnd = matcher.getWorkUnits() + WORK_UNITS_PER_CALL;
-    while (!isPending() && applyPassiveSteps(roundStepCount)) {
+  /** Applies the staged steps until one is PENDING, and returns the round's step count. */
+  public int applyStaged() {
+    while (!isPending() && applyPassiveSteps()) {
       applyNextStep();
-      if (matcher.getWorkUnits() - --workUnitEnd >= 0) {
-        break;
-      }
     }
     return appliedCount;
+  }
+
+  /** Returns whether {@link #stage} loads more than the steps' targets. */
+  public boolean isWide() {
+    return state.getPageCount() > WIDE_PAGE_COUNT;
+  }
+
+  /** Returns the argument of the methods of {@link PassiveSteps}. */
+  public long getBaseAddress() {
+    return base;
+  }
+
+  /** Returns how many more steps {@link PassiveSteps} may apply. It can be negative. */
+  public int getMaxPassiveCount() {
+    return passiveLimits.getMaxStepCount();
+  }
+
+  /** Records that {@link PassiveSteps} has applied the records before {@code nextRecord}. */
+  public void countPassiveSteps(long nextRecord) {
+    appliedCount = StepRecords.getIndex(base, nextRecord);
+  }
+
+  /** Applies the input of the next record as {@link #apply} does, given its probable target. */
+  public int applyRecord(long target) {
+    checkRoom(1);
+    StepRecords.setTarget(StepRecords.getRecord(base, appliedCount), target);
+    return applyNextStep();
+  }
+
+  /** Returns the units of matching work of all steps so far, modulo 2^32. */
+  public int getWorkUnits() {
+    return matcher.getWorkUnits();
   }
 
   /** Returns the quantity that the last {@link #apply} traded, unless it was a DUPLICATE_ID. */
@@ -172,7 +197,8 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
   public long getResultDetail() {
-    return StepRecords.getDetail(resultRecord);
+    return ResultDetail.removeHandle(
+        StepRecords.getResultCode(resultRecord), StepRecords.getDetail(resultRecord));
   }
 
   /**
@@ -263,6 +289,11 @@ public final class OrderBook implements AutoCloseable {
     return controls.hasFirm(firm) ? FirmTable.getLastId(FirmTable.getRecord(base, firm)) : 0;
   }
 
+  /** Returns the best price of {@code side}, or 0 if it has no order. */
+  public int getBestPrice(int side) {
+    return OrderStore.getPrice(base, BookState.findBestOrder(base, side));
+  }
+
   /** Returns the best {@code maxLevelCount} levels of {@code side}, best first. */
   public List<PriceLevel> getDepth(int side, int maxLevelCount) {
     return getDepth(side, 0, maxLevelCount);
@@ -334,10 +365,6 @@ public final class OrderBook implements AutoCloseable {
     state.close();
   }
 
-  long getBaseAddress() {
-    return base;
-  }
-
   int getPageCount() {
     return state.getPageCount();
   }
@@ -352,29 +379,31 @@ public final class OrderBook implements AutoCloseable {
     }
   }
 
-  /** Returns true if the round still has fewer than {@code roundStepCount} steps. */
-  private boolean applyPassiveSteps(int roundStepCount) {
-    int count = Math.min(roundStepCount - appliedCount, passiveLimits.getMaxStepCount());
+  /** Returns true if the round still has a staged step. */
+  private boolean applyPassiveSteps() {
+    int count = Math.min(stagedCount - appliedCount, passiveLimits.getMaxStepCount());
     if (count > 0) {
       long first = StepRecords.getRecord(base, appliedCount);
       long end = StepRecords.getRecord(base, appliedCount + count);
       appliedCount = StepRecords.getIndex(base, PassiveSteps.applySteps(base, first, end));
     }
-    return appliedCount < roundStepCount;
+    return appliedCount < stagedCount;
   }
 
-  private void applyNextStep() {
+  private int applyNextStep() {
     long record = StepRecords.getRecord(base, appliedCount++);
-    if (rules.applyStep(record, getLastStep()) == ResultCode.PENDING) {
+    int resultCode = rules.applyStep(record, getLastStep());
+    if (resultCode == ResultCode.PENDING) {
       stagedCount = appliedCount;
     }
+    return resultCode;
   }
 
   /** Applies the staged steps, whose first has {@code firstIndex} in its batch. */
   private int applyBulkRound(int firstIndex, StepListener listener) {
     while (appliedCount < stagedCount) {
       int reportedCount = appliedCount;
-      boolean hasNextStep = applyPassiveSteps(stagedCount);
+      boolean hasNextStep = applyPassiveSteps();
       reportSteps(firstIndex, reportedCount, listener);
       if (hasNextStep) {
         applyNextStep();

@@ -7,18 +7,17 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 
 /**
- * Finds the hash chains of the staged steps' targets, and loads the cache lines that the steps will
+ * Finds the probable targets of the staged steps, and loads the cache lines that the steps will
  * use. Java has no prefetch instruction, and a load that misses blocks retirement. Each pass is
  * therefore a loop of a few instructions without data-dependent branches, so that all its misses
  * fit in the reorder buffer and overlap.
+ *
+ * <p>The steps that have a target but no handle are <i>lookups</i>. They are listed in the scratch
+ * fields of the first records, each as the offset of its own record.
  */
 final class Prefetcher {
-  /** A set of types. Type 0 is the highest bit. */
   private static final int TARGETING_TYPES =
-      Integer.reverse(1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.REPLACE);
-
-  /** Above this many pages, the leaves no longer stay in the cache. */
-  private static final int WIDE_PAGE_COUNT = 128;
+      1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.REPLACE;
 
   /** Above one order for this many buckets, a target is often not the first of its chain. */
   private static final int CROWDED_BUCKETS_PER_ORDER = 4;
@@ -35,52 +34,73 @@ final class Prefetcher {
     crowdedOrderCount = BucketTable.getBucketCount(base) / CROWDED_BUCKETS_PER_ORDER;
   }
 
-  /** Sets the target of each record before {@code end} to the start of its chain, or to NULL. */
-  void prepareSteps(long first, long end, int pageCount) {
-    hashIds(base, first, end);
-    long sum = loadTargets(base, first, end);
-    if (OrderStore.getOrderCount(base) > crowdedOrderCount) {
-      sum += loadSuccessors(base, first, end);
+  /** Replaces the handle of each record before {@code end} by an order, live or not, or NULL. */
+  void prepareSteps(long first, long end, boolean isWide) {
+    long lookupEnd = resolveHandles(base, first, end);
+    if (lookupEnd != first) {
+      hashTargetIds(base, first, lookupEnd);
+      loadBuckets(base, first, lookupEnd);
     }
-    if (pageCount > WIDE_PAGE_COUNT) {
+    long sum = loadTargets(base, first, end);
+    if (lookupEnd != first && OrderStore.getOrderCount(base) > crowdedOrderCount) {
+      sum += loadSuccessors(base, first, lookupEnd);
+    }
+    if (isWide) {
       findLeaves(base, first, end);
       sum += loadLeaves(base, first, end);
     }
     checksum += sum;
   }
 
-  /** A step without a target gets the bucket of its own id, which the commit will change. */
-  private static void hashIds(long base, long first, long end) {
+  /** Returns the end of the list of lookups. */
+  private static long resolveHandles(long base, long first, long end) {
+
+    long lookup = first;
     for (long record = first; record != end; record += RECORD_BYTES) {
-      long header = StepRecords.getHeader(record);
-      int targetMask = TARGETING_TYPES << StepBatch.unpackType(header) >> (Integer.SIZE - 1);
-      long id = StepRecords.selectId(record, targetMask);
-      StepRecords.setTarget(record, targetMask);
-      StepRecords.setScratch(record, BucketTable.getBucket(base, StepBatch.unpackFirm(header), id));
+      int handle = StepRecords.getHandle(record);
+      StepRecords.setTarget(record, OrderStore.resolveHandle(base, handle));
+      StepRecords.setScratch(lookup, record - base);
+      long isTargeting = TARGETING_TYPES >>> StepBatch.unpackType(StepRecords.getHeader(record));
+      lookup += (isTargeting & ((handle - 1) >>> 31)) * RECORD_BYTES;
+    }
+    return lookup;
+  }
+
+  private static void hashTargetIds(long base, long first, long lookupEnd) {
+    for (long lookup = first; lookup != lookupEnd; lookup += RECORD_BYTES) {
+      long record = base + StepRecords.getScratch(lookup);
+      long firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
+      StepRecords.setTarget(
+          record, BucketTable.getBucket(base, firm, StepRecords.getTargetId(record)));
+    }
+  }
+
+  private static void loadBuckets(long base, long first, long lookupEnd) {
+    for (long lookup = first; lookup != lookupEnd; lookup += RECORD_BYTES) {
+      long record = base + StepRecords.getScratch(lookup);
+      StepRecords.setTarget(record, getReference(base, StepRecords.getTarget(record)));
     }
   }
 
   private static long loadTargets(long base, long first, long end) {
     long sum = 0;
     for (long record = first; record != end; record += RECORD_BYTES) {
-      long order =
-          getReference(base, StepRecords.getScratch(record)) & StepRecords.getTarget(record);
-      StepRecords.setTarget(record, order);
-      sum += OrderStore.touchOrder(base, order);
+      sum += OrderStore.getOwner(base, StepRecords.getTarget(record));
     }
     return sum;
   }
 
-  /** Skips the first order of each chain if it has another id. */
-  private static long loadSuccessors(long base, long first, long end) {
+  /** Skips the first order of each lookup's chain if it has another id. */
+  private static long loadSuccessors(long base, long first, long lookupEnd) {
     long sum = 0;
-    for (long record = first; record != end; record += RECORD_BYTES) {
+    for (long lookup = first; lookup != lookupEnd; lookup += RECORD_BYTES) {
+      long record = base + StepRecords.getScratch(lookup);
       long order = StepRecords.getTarget(record);
       long difference = OrderStore.getId(base, order) ^ StepRecords.getTargetId(record);
       order +=
           (OrderStore.getNextInChain(base, order) - order) & ((difference | -difference) >> 63);
       StepRecords.setTarget(record, order);
-      sum += OrderStore.touchOrder(base, order);
+      sum += OrderStore.getOwner(base, order);
     }
     return sum;
   }

@@ -62,8 +62,11 @@ final class PricePages {
     return usedCount;
   }
 
-  /** Splits the leaf of {@code price} until its orders are few or have one price. */
-  void splitLeaf(int price) {
+  /**
+   * Splits the leaf of {@code price} until its orders are few or have one price, or else caches its
+   * page.
+   */
+  void reshapeLeaf(int price) {
     long entry = PriceTree.getTopEntry(price);
     for (int shift = TOP_SHIFT - DIGIT_BITS; shift >= 0; shift -= DIGIT_BITS) {
       if (PriceTree.isLeaf(base, entry)) {
@@ -72,6 +75,7 @@ final class PricePages {
       }
       entry = PriceTree.getChild(base, entry, price, shift);
     }
+    PageCache.tryAddPage(base, price, entry - (long) (price & PriceTree.DIGIT_MASK) * ENTRY_BYTES);
   }
 
   private void splitIfFull(long leaf, int childShift) {
@@ -85,7 +89,7 @@ final class PricePages {
     while (order != leaf) {
       long next = PriceTree.getFirst(base, order);
       long child = PriceTree.getChild(base, leaf, OrderStore.getPrice(base, order), childShift);
-      OrderStore.appendToQueue(base, order, child);
+      OrderStore.appendToList(base, order, child);
       long total = getLong(base + child + TOTAL) + OrderStore.getQuantity(base, order);
       putLong(base + child + TOTAL, total + PriceTree.ONE_ORDER);
       order = next;
@@ -96,6 +100,7 @@ final class PricePages {
   }
 
   private long allocatePage(long parent) {
+    PageCache.evictPages(base, -1);
     for (int count = 0; count < INSPECTIONS_PER_SPLIT && usedCount > 0; count++) {
       mergeNextPage(MAX_LEAF_ORDERS / 2);
     }
@@ -130,7 +135,7 @@ final class PricePages {
     for (long leaf = page; leaf != page + PAGE_BYTES; leaf += ENTRY_BYTES) {
       for (long order = PriceTree.getFirst(base, leaf); order != leaf; ) {
         long next = PriceTree.getFirst(base, order);
-        OrderStore.appendToQueue(base, order, parent);
+        OrderStore.appendToList(base, order, parent);
         order = next;
       }
     }

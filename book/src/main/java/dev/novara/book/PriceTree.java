@@ -44,7 +44,7 @@ final class PriceTree {
   private PriceTree() {}
 
   /** Counts a new order in the totals, and returns the leaf that must queue it. */
-  static long addOrder(long base, int price, int quantity) {
+  static long addOrder(long base, int price, long quantity) {
     return updateTotals(base, price, ONE_ORDER + quantity, true);
   }
 
@@ -87,7 +87,7 @@ final class PriceTree {
   /**
    * Stores in {@code totals} the quantities of the keys from {@code firstKey} to {@code lastKey},
    * indexed by their last digit. A key is a price shifted right by {@code shift}, and the two keys
-   * differ only in that digit.
+   * differ only in that digit. Unless {@code shift} is 0, the {@link PageCache} must be empty.
    */
   static void copyTotals(long base, int shift, int firstKey, int lastKey, long[] totals) {
     int entryShift = TOP_SHIFT;
@@ -148,29 +148,34 @@ final class PriceTree {
     return getLong(base + entry + TOTAL) & (ONE_ORDER - 1);
   }
 
-  /** Unrolled by hand, so that the shifts are constants and each height has its own branch. */
-  private static long updateTotals(long base, int price, long delta, boolean isNewOrder) {
-    long entry = getTopEntry(price);
-    long link = addToEntry(base + entry, delta);
-    if (link < 0) {
-      entry = getDigitOffset(price, 3 * DIGIT_BITS) - link;
-      link = addToEntry(base + entry, delta);
-      if (link < 0) {
-        entry = getDigitOffset(price, 2 * DIGIT_BITS) - link;
-        link = addToEntry(base + entry, delta);
-        if (link < 0) {
-          entry = getDigitOffset(price, DIGIT_BITS) - link;
-          link = addToEntry(base + entry, delta);
-          if (link < 0) {
-            entry = getDigitOffset(price, 0) - link;
-            addToEntry(base + entry, delta);
-            return entry;
-          }
-        }
-      }
+  /** Changes the totals of the entries above the bottom page of {@code price}, which exists. */
+  static void addAbovePage(long base, int price, long delta) {
+    long link = addToEntry(base + getTopEntry(price), delta);
+    for (int shift = TOP_SHIFT - DIGIT_BITS; shift > 0; shift -= DIGIT_BITS) {
+      link = addToEntry(base + getDigitOffset(price, shift) - link, delta);
     }
-    if (isNewOrder && getOrderCount(base, entry) > MAX_LEAF_ORDERS) {
-      RoundChanges.recordFullLeaf(base, price);
+  }
+
+  private static long updateTotals(long base, int price, long delta, boolean isNewOrder) {
+    long cacheEntry = PageCache.getEntry(base, price);
+    if (PageCache.holdsPrice(cacheEntry, price)) {
+      long leaf = PageCache.addToEntry(cacheEntry, delta) + getDigitOffset(price, 0);
+      addToEntry(base + leaf, delta);
+      return leaf;
+    }
+    int shift = TOP_SHIFT;
+    long entry = getTopEntry(price);
+    for (long link = addToEntry(base + entry, delta);
+        link < 0;
+        link = addToEntry(base + entry, delta)) {
+      shift -= DIGIT_BITS;
+      entry = getDigitOffset(price, shift) - link;
+    }
+    if (isNewOrder
+        && (shift == 0
+            ? PageCache.isFree(PageCache.getEntry(base, price))
+            : getOrderCount(base, entry) > MAX_LEAF_ORDERS)) {
+      RoundChanges.recordReshape(base, price);
     }
     return entry;
   }

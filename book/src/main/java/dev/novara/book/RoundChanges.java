@@ -2,11 +2,11 @@ package dev.novara.book;
 
 import static dev.novara.book.BookMemory.ADDITIONS;
 import static dev.novara.book.BookMemory.ADDITION_END;
-import static dev.novara.book.BookMemory.FULL_LEAF_END;
-import static dev.novara.book.BookMemory.FULL_LEAVES;
-import static dev.novara.book.BookMemory.INDEXED_END;
+import static dev.novara.book.BookMemory.REGISTERED_END;
 import static dev.novara.book.BookMemory.REMOVALS;
 import static dev.novara.book.BookMemory.REMOVAL_END;
+import static dev.novara.book.BookMemory.RESHAPES;
+import static dev.novara.book.BookMemory.RESHAPE_END;
 import static dev.novara.book.BookMemory.getReference;
 import static dev.novara.book.BookMemory.putReference;
 import static org.agrona.UnsafeApi.getInt;
@@ -19,10 +19,10 @@ import static org.agrona.UnsafeApi.putLong;
  * commit does the rest from these lists, after the responses, and a rollback reverts them.
  *
  * <pre>
- * addition   int   the order; the commit indexes it by id and by firm
+ * addition   int   the order; the commit registers it in RecentOrders
  * removal    long  bits 0-31 the order, with bit 0 set if it stays, bits 32-63 the quantity;
  *                  the commit unlinks and frees an order that does not stay
- * full leaf  int   a price whose leaf the commit splits
+ * reshape    int   a price whose leaf the commit splits, or whose page it caches
  * </pre>
  */
 final class RoundChanges {
@@ -41,8 +41,8 @@ final class RoundChanges {
     appendInt(base, ADDITION_END, (int) order);
   }
 
-  static void recordFullLeaf(long base, int price) {
-    appendInt(base, FULL_LEAF_END, price);
+  static void recordReshape(long base, int price) {
+    appendInt(base, RESHAPE_END, price);
   }
 
   static void recordRemoval(long base, long orderAndFlag, long quantity) {
@@ -51,27 +51,37 @@ final class RoundChanges {
     putReference(base, REMOVAL_END, end + Long.BYTES);
   }
 
-  /** Lets {@link OrderStore} find the orders of this round by id and by firm. */
-  static void indexAdditions(long base) {
+  /** Lets {@link OrderIndex} find the orders of this round by id and by firm. */
+  static void registerAdditions(long base) {
+    boolean hasDirectOrder = false;
     long end = getReference(base, ADDITION_END);
-    for (long item = getReference(base, INDEXED_END); item != end; item += Integer.BYTES) {
-      OrderStore.addToIndexes(base, getReference(base, item));
+    for (long item = getReference(base, REGISTERED_END); item != end; item += Integer.BYTES) {
+      hasDirectOrder |= RecentOrders.addOrder(base, getReference(base, item));
     }
-    putReference(base, INDEXED_END, end);
+    putReference(base, REGISTERED_END, end);
+    if (hasDirectOrder) {
+      OrderIndex.insertQueued(base);
+    }
   }
 
   static void commit(long base, PricePages pages) {
-    indexAdditions(base);
+    // The loads come first, while the stores still wait behind the sequencer's notification.
+    OrderIndex.loadQueued(base);
+    {
+      loadChanges(base);
+    }
+    OrderIndex.applyQueued(base);
+    registerAdditions(base);
     freeRemovedOrders(base);
-    long end = getReference(base, FULL_LEAF_END);
-    for (long item = FULL_LEAVES; item != end; item += Integer.BYTES) {
-      pages.splitLeaf(getInt(base + item));
+    long end = getReference(base, RESHAPE_END);
+    for (long item = RESHAPES; item != end; item += Integer.BYTES) {
+      pages.reshapeLeaf(getInt(base + item));
     }
     clear(base);
   }
 
   static void rollback(long base) {
-    indexAdditions(base);
+    registerAdditions(base);
     for (long item = getReference(base, REMOVAL_END); item != REMOVALS; ) {
       item -= Long.BYTES;
       long removal = getLong(base + item);
@@ -82,16 +92,33 @@ final class RoundChanges {
       item -= Integer.BYTES;
       long order = getReference(base, item);
       OrderStore.makeTombstone(base, order);
-      OrderStore.freeTombstone(base, order);
+      if (freeTombstone(base, order)) {
+        RecentOrders.dropNewest(base, OrderStore.getFirm(base, order));
+      }
     }
     clear(base);
   }
 
   static void clear(long base) {
     putReference(base, ADDITION_END, ADDITIONS);
-    putReference(base, INDEXED_END, ADDITIONS);
+    putReference(base, REGISTERED_END, ADDITIONS);
     putReference(base, REMOVAL_END, REMOVALS);
-    putReference(base, FULL_LEAF_END, FULL_LEAVES);
+    putReference(base, RESHAPE_END, RESHAPES);
+  }
+
+  private static void loadChanges(long base) {
+    long sum = 0;
+    for (long item = REMOVALS, end = getReference(base, REMOVAL_END);
+        item != end;
+        item += Long.BYTES) {
+      sum += OrderStore.touchNeighbors(base, getReference(base, item) & ~ORDER_STAYS);
+    }
+    for (long item = ADDITIONS, end = getReference(base, ADDITION_END);
+        item != end;
+        item += Integer.BYTES) {
+      sum += RecentOrders.touchNextEntry(base, getReference(base, item));
+    }
+    putReference(base, BookMemory.SINK, getReference(base, BookMemory.SINK) + sum);
   }
 
   private static void freeRemovedOrders(long base) {
@@ -99,9 +126,20 @@ final class RoundChanges {
     for (long item = REMOVALS; item != end; item += Long.BYTES) {
       long order = getReference(base, item);
       if ((order & ORDER_STAYS) == 0) {
-        OrderStore.freeTombstone(base, order);
+        freeTombstone(base, order);
       }
     }
+  }
+
+  /** Returns whether the order was among its firm's recent ones. */
+  private static boolean freeTombstone(long base, long order) {
+    OrderStore.unlinkFromList(base, order);
+    if (RecentOrders.tryRemoveOrder(base, order)) {
+      OrderStore.freeRecord(base, order);
+      return true;
+    }
+    OrderIndex.retireOrder(base, order);
+    return false;
   }
 
   private static void appendInt(long base, int endField, int value) {

@@ -6,6 +6,7 @@ import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
 
+import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
@@ -18,13 +19,14 @@ import org.agrona.UnsafeApi;
  * <pre>
  * input   0  the four words of a StepBatch entry
  *
- * output  0  result detail               20  target, or the start of its hash chain
+ * output  0  result detail               20  handle of the target; then the target
  *         8  the firm's earlier last id  24  scratch of the Prefetcher
  *        16  result code
  * </pre>
  */
 public final class StepRecords {
-  public static final int RECORD_BYTES = StepBatch.WORDS_PER_STEP * Long.BYTES;
+  public static final int RECORD_SHIFT = 5;
+  public static final int RECORD_BYTES = 1 << RECORD_SHIFT;
 
   /** The extra half page keeps stores to outputs from aliasing with loads of the next inputs. */
   private static final int OUTPUT = OrderBook.MAX_STEPS_PER_ROUND * RECORD_BYTES + 2048;
@@ -63,7 +65,7 @@ public final class StepRecords {
         (long) count * RECORD_BYTES);
   }
 
-  /** Copies {@code count} steps of a {@link StepBatch} word array to consecutive records. */
+  /** Copies {@code count} steps of a {@link StepBatch} word array to records without handles. */
   public static void copyFromWords(long[] words, int fromStep, int count, long firstRecord) {
     UnsafeApi.copyMemory(
         words,
@@ -71,10 +73,16 @@ public final class StepRecords {
         null,
         firstRecord,
         (long) count * RECORD_BYTES);
+    for (long record = firstRecord, end = record + (long) count * RECORD_BYTES;
+        record != end;
+        record += RECORD_BYTES) {
+      setHandle(record, 0);
+    }
   }
 
-  public static void setHeader(long record, long header) {
-    putLong(record, header);
+  /** Sets the handle of the step's target, which may be any number: only a correct one is used. */
+  public static void setHandle(long record, int handle) {
+    putInt(record + TARGET, handle);
   }
 
   public static long getHeader(long record) {
@@ -97,7 +105,7 @@ public final class StepRecords {
     return getInt(record + RESULT_CODE);
   }
 
-  /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
+  /** Returns the {@link ResultDetail}, which can hold a handle. */
   public static long getDetail(long record) {
     return getLong(record + DETAIL);
   }
@@ -107,12 +115,11 @@ public final class StepRecords {
   }
 
   static int getIndex(long base, long record) {
-    return (int) ((record - base - STEP_RECORDS) >>> Integer.numberOfTrailingZeros(RECORD_BYTES));
+    return (int) ((record - base - STEP_RECORDS) >>> RECORD_SHIFT);
   }
 
-  /** Returns the target's id if {@code targetMask} is all ones, and the step's own if it is 0. */
-  static long selectId(long record, long targetMask) {
-    return getLong(record + ORDER_ID + (targetMask & (TARGET_ID - ORDER_ID)));
+  static int getHandle(long record) {
+    return getInt(record + TARGET);
   }
 
   static int getPrice(long record) {
@@ -139,7 +146,8 @@ public final class StepRecords {
     putInt(record + RESULT_CODE, resultCode);
   }
 
-  static long getTarget(long record) {
+  /** Returns the probable target of a staged record. */
+  public static long getTarget(long record) {
     return getInt(record + TARGET);
   }
 

@@ -8,6 +8,7 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 
 /** Checks and applies a step of any type, by the rules of {@code docs/matching.md}. */
@@ -95,7 +96,7 @@ final class StepRules {
     }
     int side = flags & SELL;
     if (type == OrderType.REPLACE) {
-      long target = OrderStore.findOrder(base, firm, StepRecords.getTargetId(record));
+      long target = findTarget(record, firm);
       if (target == NULL) {
         return ResultCode.UNKNOWN_ORDER;
       }
@@ -129,13 +130,26 @@ final class StepRules {
       flags = (flags & SELF_TRADE_PREVENTION) | side;
     }
 
+    long handle = OrderStore.getFreeOrder(base);
     int resultCode = matcher.startOrder(step, firm, orderId, type, flags, price, quantity);
+    if (resultCode == ResultCode.RESTING && matcher.getTradedQuantity() == 0) {
+      StepRecords.setDetail(
+          record, StepRecords.getDetail(record) | ResultDetail.packHandle(handle));
+    }
     StepRecords.setDetail(record, StepRecords.getDetail(record) | matcher.getTradedQuantity());
     return resultCode;
   }
 
+  private long findTarget(long record, int firm) {
+    long id = StepRecords.getTargetId(record);
+    long probableTarget = StepRecords.getTarget(record);
+    return OrderStore.isOrder(base, probableTarget, firm, id)
+        ? probableTarget
+        : OrderIndex.findOrder(base, firm, id);
+  }
+
   private int reduceTarget(long record, int firm, int quantity) {
-    long target = OrderStore.findOrder(base, firm, StepRecords.getTargetId(record));
+    long target = findTarget(record, firm);
     if (target == NULL) {
       return ResultCode.UNKNOWN_ORDER;
     }

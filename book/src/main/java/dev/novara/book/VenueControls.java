@@ -251,7 +251,10 @@ public final class VenueControls {
   }
 
   void commit() {
-    committedTradePrice = lastTradePrice;
+    // Other threads read this object, so a store in each round would be a cache miss.
+    if (committedTradePrice != lastTradePrice) {
+      committedTradePrice = lastTradePrice;
+    }
     if (uncommittedControlCount > 0) {
       uncommittedControlCount = 0;
       undoCount = 0;

@@ -62,11 +62,8 @@ public final class BookBenchmark {
       int count = endIndex - startIndex;
       StepRecords.copyFromWords(words, startIndex, count, book.getFirstRecord());
       book.stage(count);
-      int appliedCount;
-      do {
-        appliedCount = book.applyStaged(count);
-      } while (appliedCount < count && !book.isPending());
-      startIndex += appliedCount;
+      startIndex += book.applyStaged();
+
       book.commit();
       if (book.isPending()) {
         completeLongOrder(book);

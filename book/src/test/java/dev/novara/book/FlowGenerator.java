@@ -139,7 +139,7 @@ final class FlowGenerator implements AutoCloseable {
 
   private long findOrder(int firm, long id) {
     long base = book.getBaseAddress();
-    return OrderStore.findOrder(base, firm, id);
+    return OrderIndex.findOrder(base, firm, id);
   }
 
   private int chooseFirm() {

@@ -127,7 +127,7 @@ class OrderBookShapeTest {
       for (RestingOrder order : byPriority) {
         driver.applyOrder(1, OrderType.MARKET, BUY, 0, 1);
         long base = driver.book.getBaseAddress();
-        assertThat(OrderStore.findOrder(base, 0, order.clientOrderId())).isZero();
+        assertThat(OrderIndex.findOrder(base, 0, order.clientOrderId())).isZero();
       }
     }
   }
@@ -143,7 +143,7 @@ class OrderBookShapeTest {
       long hash = driver.book.computeStateHash();
       StepRecords.copyFromWords(cancels.getWords(), 0, cancelCount, driver.book.getFirstRecord());
       driver.book.stage(cancelCount);
-      driver.book.applyStaged(cancelCount);
+      driver.book.applyStaged();
       assertThat(driver.book.getRestingOrderCount()).isEqualTo(ORDER_COUNT - cancelCount);
       driver.book.rollback();
       assertThat(driver.book.computeStateHash()).isEqualTo(hash);
@@ -201,8 +201,8 @@ class OrderBookShapeTest {
   @Test
   void largestBooksFitTheirMemoryLimits() {
     assertThat(computeSizeBytes(10_000_000)).isLessThan(1300 << 20);
-    assertThat(computeSizeBytes(Limits.MAX_BOOK_CAPACITY)).isLessThan(1850 << 20);
-    assertThat(computeSizeBytes(100)).isLessThan(400 << 10);
+    assertThat(computeSizeBytes(Limits.MAX_BOOK_CAPACITY)).isLessThan(1900 << 20);
+    assertThat(computeSizeBytes(100)).isLessThan(600 << 10);
   }
 
   private static int computeSizeBytes(int capacity) {

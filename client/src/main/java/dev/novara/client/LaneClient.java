@@ -155,6 +155,7 @@ public final class LaneClient implements AutoCloseable {
 
   /** Enqueues {@code request}, and any staged requests before it. */
   public OfferResult offer(OrderRequest request) {
+    channel.loadHandle(request.header, request.targetOrderId);
     OfferResult result;
     boolean isWarmUp = !sender.hasStagedRequests();
     int passCount = 0;
@@ -166,8 +167,8 @@ public final class LaneClient implements AutoCloseable {
       if (isWarmUp) {
         discardStaged();
       }
+      publish();
     } while (isWarmUp);
-    publish();
     return result;
   }
 
@@ -180,6 +181,13 @@ public final class LaneClient implements AutoCloseable {
   }
 
   /**
+   * Loads what {@link #stageBatch} will read for {@code batch}. Call it before the clock is read.
+   */
+  public void prepareBatch(StepBatch batch) {
+    channel.findHandles(batch.getWords(), batch.getCount());
+  }
+
+  /**
    * Stages the requests of {@code batch} as {@link #stage} does, but checks for a refusal once.
    * Returns how many were staged. If that is not all, {@code stage} tells why the next is refused.
    */
@@ -189,8 +197,9 @@ public final class LaneClient implements AutoCloseable {
 
   /**
    * Forgets the staged requests. After {@link #COLD_NANOS} without a request, stage a batch,
-   * discard it, read the clock and stage it again in the same loop, as {@link #offer} does. The
-   * first pass takes the cache misses, which can last long enough to get the batch answered BUSY.
+   * discard it, publish, and then read the clock and repeat that without the discard, in the same
+   * loop, as {@link #offer} does. The first pass takes the cache misses, which can last long enough
+   * to get the batch answered BUSY.
    */
   public void discardStaged() {
     sender.discardStaged();

@@ -8,6 +8,8 @@ import static dev.novara.protocol.lane.LaneLayout.STEP_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionReader;
@@ -15,6 +17,7 @@ import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.TailWord;
 
 /** Sends one lane's requests, and delivers their first responses in sequence order. */
 final class RequestChannel {
@@ -26,6 +29,8 @@ final class RequestChannel {
 
   /** The result code of a request that was not applied. Its epoch, step and detail are 0. */
   static final int BUSY = 0;
+
+  private static final int CLAIMED_SLOT_COUNT = 4;
 
   /** Receives first responses. It may call {@link #stage} and {@link #publish}. */
   interface ResponseHandler {
@@ -45,12 +50,15 @@ final class RequestChannel {
 
   private final int indexMask;
   private final int boundNanos;
+  private final int stampShift;
   private final long tailAddress;
   private final long[] ringAddresses = new long[DecisionWord.NO_SEAT + 1];
 
   // Private copies, because reading a slot in flight would take its line from the sequencer.
   private final long[] timestamps;
   private final byte[] seats;
+  private final HandleCache handles;
+  private final int[] batchHandles;
 
   private long tailWord;
   private long publishedTailWord;
@@ -84,8 +92,11 @@ final class RequestChannel {
     LaneSettings settings = control.getSettings();
     indexMask = settings.ringCapacity() - 1;
     boundNanos = settings.boundNanos();
+    stampShift = TailWord.getStampShift(boundNanos);
     timestamps = new long[settings.ringCapacity()];
     seats = new byte[settings.ringCapacity()];
+    handles = new HandleCache(settings.venue().bookCapacity());
+    batchHandles = new int[settings.ringCapacity()];
     for (int seat = 0; seat < ringAddresses.length; seat++) {
       ringAddresses[seat] =
           laneAddress + LaneLayout.getRingOffset(settings, seat < settings.seatCount() ? seat : 0);
@@ -128,8 +139,9 @@ final class RequestChannel {
         nowNanos,
         clientOrderId,
         targetOrderId,
-        priceQuantity);
-    tailWord = LaneLayout.advanceTail(tailWord, header, nowNanos);
+        priceQuantity,
+        handles.findHandle(StepBatch.unpackFirm(header), targetOrderId));
+    tailWord = TailWord.advance(tailWord, header, nowNanos, stampShift);
     stagedEnd = sequence + 1;
     return sequence;
   }
@@ -142,12 +154,28 @@ final class RequestChannel {
     int count = (int) Math.min(maxCount, countFreeSlots(nowNanos));
     if (count > 0) {
       // Separate loops, because the variables of a single one exceed the registers.
+      findHandles(words, count);
       writeSlots(nowNanos, words, count);
       saveTimestamps(nowNanos, count);
       advanceTail(nowNanos, words, count);
       stagedEnd += count;
     }
     return count;
+  }
+
+  /** Looks up the handles of the first {@code count} requests, which also caches their entries. */
+  void findHandles(long[] words, int count) {
+    for (int index = 0, end = Math.min(count, batchHandles.length); index < end; index++) {
+      int offset = index * StepBatch.WORDS_PER_STEP;
+      batchHandles[index] =
+          handles.findHandle(
+              StepBatch.unpackFirm(words[offset]), words[offset + StepBatch.TARGET_ORDER_ID_WORD]);
+    }
+  }
+
+  /** Caches the entry of one request's handle. */
+  void loadHandle(long header, long targetOrderId) {
+    prefetchSink = handles.findHandle(StepBatch.unpackFirm(header), targetOrderId);
   }
 
   /** Forgets the staged requests. The next ones get their sequence numbers. */
@@ -158,11 +186,10 @@ final class RequestChannel {
 
   /** Enqueues the staged requests. */
   void publish() {
-    if (publishedEnd != stagedEnd) {
-      publishedEnd = stagedEnd;
-      publishedTailWord = tailWord;
-      memory.putLongRelease(tailAddress, tailWord);
-    }
+    publishedEnd = stagedEnd;
+    publishedTailWord = tailWord;
+    memory.putLongRelease(tailAddress, tailWord);
+    claimNextSlots();
   }
 
   /** Delivers at most {@code limit} first responses, and returns their count. */
@@ -215,6 +242,16 @@ final class RequestChannel {
     return control.isClosed(nowNanos) || !hasResponder(nowNanos) ? CLOSED_INTERVAL : freeCount;
   }
 
+  /** Takes the lines of the next free slots now, so that no miss delays their publication. */
+  private void claimNextSlots() {
+    long ringAddress = ringAddresses[decision.getSeat()];
+    long end = Math.min(stagedEnd + CLAIMED_SLOT_COUNT, deliveredEnd + indexMask + 1);
+    for (long sequence = stagedEnd; sequence < end; sequence++) {
+      memory.putLong(
+          ringAddress + (sequence & indexMask) * SLOT_BYTES + LaneLayout.TARGET_ORDER_ID_OFFSET, 0);
+    }
+  }
+
   private void writeSlots(long nowNanos, long[] words, int count) {
     // Locals, because each release store would make the compiler load the fields again.
     SharedMemory slots = memory;
@@ -229,9 +266,10 @@ final class RequestChannel {
           ringAddress + (sequence & mask) * SLOT_BYTES,
           LaneLayout.packHeader(words[offset], 0, sequence),
           nowNanos,
-          words[offset + 1],
-          words[offset + 2],
-          words[offset + 3]);
+          words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+          words[offset + StepBatch.TARGET_ORDER_ID_WORD],
+          words[offset + StepBatch.PRICE_QUANTITY_WORD],
+          batchHandles[offset / StepBatch.WORDS_PER_STEP]);
     }
   }
 
@@ -247,10 +285,10 @@ final class RequestChannel {
 
   /** The tail word describes only the newest requests, so the others are just counted. */
   private void advanceTail(long nowNanos, long[] words, int count) {
-    int index = Math.max(0, count - LaneLayout.CANCEL_MASK_BITS);
+    int index = Math.max(0, count - TailWord.CANCEL_FLAG_COUNT);
     long tail = (tailWord & ~(long) TAG_MASK) | ((tailWord + index) & TAG_MASK);
     for (; index < count; index++) {
-      tail = LaneLayout.advanceTail(tail, words[index * StepBatch.WORDS_PER_STEP], nowNanos);
+      tail = TailWord.advance(tail, words[index * StepBatch.WORDS_PER_STEP], nowNanos, stampShift);
     }
     tailWord = tail;
   }
@@ -324,14 +362,30 @@ final class RequestChannel {
       end = skipBusyRequests(end, maxEnd);
       handler.onBusyResponses(sequence, end);
     } else {
+      int code = LaneLayout.getResponseCode(response);
+      int epoch = LaneLayout.getResponseEpoch(response);
+      long detail = memory.getLong(slot + DETAIL_OFFSET);
+      updateHandles(slot, epoch, ResultDetail.getHandle(code, detail));
       handler.onResponse(
           sequence,
-          LaneLayout.getResponseCode(response),
-          LaneLayout.getResponseEpoch(response),
+          code,
+          epoch,
           memory.getLong(slot + STEP_OFFSET),
-          memory.getLong(slot + DETAIL_OFFSET));
+          ResultDetail.removeHandle(code, detail));
     }
     deliveredEnd = end;
+  }
+
+  private void updateHandles(long slot, int epoch, int handle) {
+    long header = memory.getLong(slot + HEADER_OFFSET);
+    int firm = StepBatch.unpackFirm(header);
+    if (handle != 0) {
+      handles.addHandle(
+          epoch, firm, memory.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET), handle);
+    }
+    if (StepBatch.unpackType(header) != OrderType.REDUCE) {
+      handles.removeHandle(firm, memory.getLong(slot + LaneLayout.TARGET_ORDER_ID_OFFSET));
+    }
   }
 
   /** Returns the first sequence from {@code sequence} on that may be undecided or have a result. */

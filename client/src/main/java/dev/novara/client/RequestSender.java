@@ -9,6 +9,9 @@ final class RequestSender {
   private final int ringCapacity;
   private long nextSequence;
 
+  /** Stays true after a discard, so that a publish without requests warms the same code. */
+  private boolean isPublishDue;
+
   /** Requests are refused from this sequence number on, with {@link #refusal}. */
   private long sequenceLimit;
 
@@ -39,6 +42,7 @@ final class RequestSender {
     }
     state.saveRequest(sequence, nowNanos, header, orderId, targetId, priceQuantity);
     nextSequence = sequence + 1;
+    isPublishDue = true;
     return OfferResult.ENQUEUED;
   }
 
@@ -49,16 +53,19 @@ final class RequestSender {
     int count = (int) Math.max(0, channel.stageBatch(nowNanos, words, maxCount));
     state.saveRequests(nextSequence, nowNanos, words, count);
     nextSequence += count;
+    isPublishDue |= count > 0;
     return count;
   }
 
   void discardStaged() {
     nextSequence = state.getPublishedEnd();
     channel.discardStaged();
+    isPublishDue = true;
   }
 
   void publish() {
-    if (hasStagedRequests()) {
+    if (isPublishDue) {
+      isPublishDue = false;
       state.storePublishedEnd(nextSequence);
       channel.publish();
     }

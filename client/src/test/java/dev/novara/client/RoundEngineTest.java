@@ -16,6 +16,7 @@ import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.TailWord;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -115,7 +116,7 @@ class RoundEngineTest {
     sequencer.engine.deactivate();
 
     assertThat(sequencer.engine.isActive()).isFalse();
-    assertThat(sequencer.drainOrderIds()).containsExactly(1L, 2L);
+    assertThat(sequencer.drainOrderIds()).containsExactly(4L, 5L);
   }
 
   @Test
@@ -170,9 +171,15 @@ class RoundEngineTest {
           timestamp,
           sequence + 1,
           0,
-          StepBatch.packPriceQuantity(1, 1));
+          StepBatch.packPriceQuantity(1, 1),
+          0);
       // The true time in the tail word keeps the sweep from skipping the lane.
-      tailWord = LaneLayout.advanceTail(tailWord, header, lanes.clock.nanoTime());
+      tailWord =
+          TailWord.advance(
+              tailWord,
+              header,
+              lanes.clock.nanoTime(),
+              TailWord.getStampShift(LaneFixture.BOUND_NANOS));
     }
     SharedMemory.DIRECT.putLongRelease(laneAddress + LaneLayout.getTailOffset(0), tailWord);
     clients.get(1).sendOrders(4);
@@ -293,6 +300,21 @@ class RoundEngineTest {
     assertThat(clients.get(1).countApplied()).isEqualTo(1);
     pausedReader.readDecision();
     assertThat(pausedReader.getCommittedStep()).isEqualTo(book.getLastStep());
+  }
+
+  /** The cutoff wraps after 39 hours. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 39, 63, 24 * 30})
+  void servesAgainAfterAllRespondersWereStopped(int hours) {
+    lanes.clock.advance(hours * 3_600_000_000_000L);
+    client.sendOrders(1);
+    assertThat(client.lastOrderId).as("the request is refused while no responder runs").isZero();
+
+    runRound();
+    client.sendOrders(1);
+    runRound();
+
+    assertThat(client.countApplied()).isEqualTo(1);
   }
 
   @Test

@@ -79,7 +79,7 @@ final class FinalCheck {
     return cluster.operator.isIdle()
         && cluster.clients.stream().allMatch(client -> client.isDrained(lastStep))
         && cluster.replicas.stream().allMatch(replica -> replica.isDrained(lastStep))
-        && cluster.sequencers.stream().allMatch(sequencer -> sequencer.isDrained(lastStep))
+        && cluster.sequencers.stream().allMatch(sequencer -> sequencer.isDrained(log))
         && cluster.feedObserver.getLastStep() == lastStep;
   }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A production sequencer. */
 final class SequencerService extends Service {
-  private record Instance(SequencerNode node, OrderBook book, Counters counters) {}
+  private record Instance(
+      SequencerNode node, OrderBook book, Counters counters, SimulatedProcess process) {}
 
   private final int index;
   private final LaneHost laneHost;
@@ -95,7 +96,7 @@ final class SequencerService extends Service {
     suspectedEpoch = 0;
     node.getReplicationAgent().setFailureDetector((epoch, _) -> epoch == suspectedEpoch);
     node.getReplicationAgent().setClientCountFilter(count -> isClientAware ? count : 1);
-    instance = new Instance(node, book, counters);
+    instance = new Instance(node, book, counters, process);
     process.addExitAction(
         () -> {
           environment
@@ -189,11 +190,15 @@ final class SequencerService extends Service {
     }
   }
 
-  boolean isDrained(long lastStep) {
+  /** A suspended process may be inside a rehearsal, whose step the book has not counted yet. */
+  boolean isDrained(FinalLog log) {
+    long lastStep = log.getLastStep();
     return instance != null
         && getLastStep() == lastStep
         && instance.book.getLastStep() == lastStep
-        && !instance.book.isPending();
+        && !instance.book.isPending()
+        && (!instance.process.isSuspended()
+            || instance.book.computeStateHash() == log.computeStateHash());
   }
 
   void checkDrained(FinalLog log) {

@@ -43,7 +43,13 @@ enum PlantedBug {
   KEEP_REVOKED_STEPS(
       "consensus.LogFollower", "discardAfter", replaceCall("restartAfter", CodeBuilder::pop2)),
   SKIP_BOOK_ROLLBACK(
-      "sequencer.round.RoundEngine", "commit", replaceCall("rollback", CodeBuilder::pop)),
+      "sequencer.round.RoundEngine",
+      "commit",
+      replaceCall(
+          "rollback",
+          code ->
+              code.invokevirtual(
+                  describeClass("book.OrderBook"), "commit", MethodTypeDesc.ofDescriptor("()V")))),
   KEEP_ROLLED_BACK_RESPONSES(
       "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),

@@ -161,24 +161,27 @@ public final class LaneDriver {
       cancelMask |= (long) ((1 << OrderType.CANCEL) >>> batch.getType(index) & 1) << index;
     }
     skewNanos = -skewNanos;
+    client.prepareBatch(batch);
 
     long sendNanos = System.nanoTime();
-    int enqueuedCount;
     boolean isWarmUp = sendNanos - lastSendNanos > LaneClient.COLD_NANOS;
     while (true) {
-      enqueuedCount = client.stageBatch(batch, sendNanos + skewNanos);
+      int enqueuedCount = client.stageBatch(batch, sendNanos + skewNanos);
+      // As in LaneClient.offer, the first pass after an idle spell only warms the caches.
+      if (isWarmUp) {
+        client.discardStaged();
+      } else {
+        recorder.recordBatch(sendNanos, skewNanos, offeredCount, enqueuedCount, cancelMask);
+      }
+      client.publish();
       if (!isWarmUp) {
         break;
       }
-      // As in LaneClient.offer, the first pass after an idle spell only warms the caches.
       isWarmUp = false;
-      client.discardStaged();
       VarHandle.fullFence();
       sendNanos = System.nanoTime();
     }
     lastSendNanos = sendNanos;
-    recorder.recordBatch(sendNanos, skewNanos, offeredCount, enqueuedCount, cancelMask);
-    client.publish();
     // The fence empties the store buffer, so that the clock is read once the batch is visible.
     VarHandle.fullFence();
     long publishedNanos = System.nanoTime();

@@ -33,6 +33,7 @@ public final class LaneRecorder {
   public void reserveBatch() {
     ring.reserveWords(MAX_BATCH_WORDS);
     ring.touchWords(MAX_BATCH_WORDS);
+    ring.commitWrites();
   }
 
   /** Call it before the publish, so that a kill cannot leave a published request unrecorded. */

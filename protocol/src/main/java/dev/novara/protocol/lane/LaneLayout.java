@@ -1,25 +1,20 @@
 package dev.novara.protocol.lane;
 
 import dev.novara.protocol.OrderType;
-import dev.novara.protocol.StepBatch;
 
 /**
- * The file of one lane: a page with the tail word, then one ring of 64-byte slots per seat. A
- * request and its first response share a slot, so both travel in one cache line.
+ * The file of one lane: a page with the {@link TailWord}, then one ring of 64-byte slots per seat.
+ * A request and its first response share a slot, so both travel in one cache line.
  *
  * <pre>
- * tail word  bits 0-23 count of published requests, modulo 2^24
- *            bits 24-47 which of the newest 24 requests are cancels; bit 47 is the newest
- *            bits 48-63 timestamp of the newest request in ticks, modulo 2^16
- *
  * slot  0  header: bits 0-23 as in StepBatch, 24-39 slack in ticks (0: the bound), 40-63 tag
  *       8  timestamp
  *      16  client order id
  *      24  target order id
  *      32  price and quantity
  *      40  response: bits 0-7 result code, 8-39 epoch, 40-63 tag; 0 if there is none
- *      48  response: step
- *      56  response: traded and removed quantities, or the last applied id
+ *      48  request: handle of the target, or 0; response: step
+ *      56  response: a ResultDetail
  * </pre>
  *
  * <p>A tag is the request's sequence number modulo 2^24.
@@ -32,6 +27,7 @@ public final class LaneLayout {
   public static final int TARGET_ORDER_ID_OFFSET = 24;
   public static final int PRICE_QUANTITY_OFFSET = 32;
   public static final int RESPONSE_OFFSET = 40;
+  public static final int HANDLE_OFFSET = 48;
   public static final int STEP_OFFSET = 48;
   public static final int DETAIL_OFFSET = 56;
 
@@ -39,10 +35,7 @@ public final class LaneLayout {
   public static final int TAG_MASK = (1 << TAG_BITS) - 1;
   public static final int TAG_SHIFT = Long.SIZE - TAG_BITS;
   public static final int STEP_HEADER_MASK = 0xFFFFFF;
-  public static final int CANCEL_MASK_BITS = 24;
-  public static final int TAIL_TIMESTAMP_RANGE_NANOS = DecisionWord.TICK_NANOS << 15;
 
-  private static final long CANCEL_MASK = (long) TAG_MASK << TAG_BITS;
   private static final int TAIL_PAGE_BYTES = 4096;
   private static final int MAX_SLACK_TICKS = 0xFFFF;
   public static final long SLACK_MASK = (long) MAX_SLACK_TICKS << 24;
@@ -65,29 +58,6 @@ public final class LaneLayout {
     return TAIL_PAGE_BYTES + (long) seat * settings.ringCapacity() * SLOT_BYTES;
   }
 
-  /** Returns the tail word that follows {@code tailWord} after one more request. */
-  public static long advanceTail(long tailWord, long header, long timestamp) {
-    long cancels =
-        ((CANCEL_TYPES >>> StepBatch.unpackType(header)) & 1) << 47
-            | (tailWord & CANCEL_MASK) >>> 1;
-    return DecisionWord.toTicks(timestamp) << 48
-        | (cancels & CANCEL_MASK)
-        | ((tailWord + 1) & TAG_MASK);
-  }
-
-  /**
-   * Returns a negative number if the newest request precedes the tick {@code referenceTicks}. They
-   * must be within {@link #TAIL_TIMESTAMP_RANGE_NANOS} of each other.
-   */
-  public static long compareNewestTimestamp(long tailWord, long referenceTicks) {
-    return tailWord - (referenceTicks << 48);
-  }
-
-  /** Returns the index of the first cancel among the newest {@code count} requests, or 64. */
-  public static int findFirstCancel(long tailWord, int count) {
-    return Long.numberOfTrailingZeros(tailWord << 16 >>> -count);
-  }
-
   /** Fills a slot. The request is enqueued once the tail word counts it. */
   public static void writeRequest(
       SharedMemory memory,
@@ -96,7 +66,8 @@ public final class LaneLayout {
       long timestamp,
       long clientOrderId,
       long targetOrderId,
-      long priceQuantity) {
+      long priceQuantity,
+      int handle) {
     // A sequencer that reads the new timestamp must also read the new tag.
     memory.putLong(slot + HEADER_OFFSET, header);
     memory.putLongRelease(slot + TIMESTAMP_OFFSET, timestamp);
@@ -104,6 +75,7 @@ public final class LaneLayout {
     memory.putLong(slot + TARGET_ORDER_ID_OFFSET, targetOrderId);
     memory.putLong(slot + PRICE_QUANTITY_OFFSET, priceQuantity);
     memory.putLong(slot + RESPONSE_OFFSET, 0);
+    memory.putLong(slot + HANDLE_OFFSET, handle);
   }
 
   /** A {@code slackNanos} of 0, or of more than 2 ms, asks for the venue's bound. */
@@ -116,7 +88,11 @@ public final class LaneLayout {
 
   /** Returns whether a request of {@code type} can only remove quantity. */
   public static boolean isCancel(int type) {
-    return (CANCEL_TYPES >>> type & 1) != 0;
+    return getCancelBit(type) != 0;
+  }
+
+  static long getCancelBit(int type) {
+    return CANCEL_TYPES >>> type & 1;
   }
 
   public static int getSlackNanos(long header) {

@@ -36,6 +36,12 @@ public final class UncheckedArrays {
     UnsafeApi.putInt(requireNonNull(array), INT_BASE + (index << 2), value);
   }
 
+  /** Stores the low half of {@code pair} at {@code index}, and its high half after that. */
+  public static void putIntPair(int[] array, long index, long pair) {
+    assert index >= 0 && index + 1 < array.length;
+    UnsafeApi.putLongUnaligned(requireNonNull(array), INT_BASE + (index << 2), pair, false);
+  }
+
   /** Returns a word whose high 57 bits are those of {@code bytes} from {@code bitPosition} on. */
   public static long getBits(byte[] bytes, long bitPosition) {
     assert bitPosition >= 0 && bitPosition / Byte.SIZE + Long.BYTES <= bytes.length;

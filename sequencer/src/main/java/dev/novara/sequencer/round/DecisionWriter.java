@@ -79,6 +79,7 @@ final class DecisionWriter {
     long found = control.exchangeDecision(word, proposal);
     commitNanos = clock.nanoTime();
     ageNanos = commitNanos - cutoffNanos;
+
     boolean isWon = found == word;
     word = isWon ? proposal : found;
     cutoffNanos = DecisionWord.getLatestCutoffNanos(word, commitNanos);
@@ -89,6 +90,7 @@ final class DecisionWriter {
   void announce(long step, int epoch) {
     control.updateBaseNanos(cutoffNanos);
     control.writeNotification(word);
+
     if (trace != null) {
       trace.append(cutoffNanos, commitNanos, step, epoch);
     }

@@ -40,14 +40,6 @@ final class FirmGate {
 
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
-  /** The valid values of a header's type and its two lowest flags, as a bit set. */
-  private static final long COMMON_OPERATIONS =
-      0x0001_0001_0001_0001L * ((2 << OrderType.MASS_CANCEL) - (1 << OrderType.LIMIT));
-
-  private static final long RARE_HEADER_BITS =
-      StepBatch.packHeader(0xFFFF & -Limits.MAX_FIRMS, 0, OrderFlags.REPLACE_OPTIONS)
-          | LaneLayout.SLACK_MASK;
-
   private final VenueControls controls;
   private final long freePenaltyNanos;
   private final int[] entries = new int[Limits.MAX_FIRMS];
@@ -68,23 +60,20 @@ final class FirmGate {
     revokePermits();
   }
 
-  /** Returns the argument of {@link #tryUsePermit}. */
+  /** Returns the argument of {@link #hasPermit} and {@link #usePermit}. */
   int[] getEntries() {
     return entries;
   }
 
-  /** Returns true if the request passes. Otherwise {@link #checkRequest} decides. */
-  static boolean tryUsePermit(int[] entries, long header, long clientOrderId, long lane) {
+  /** Returns true if a well-formed request passes. Otherwise {@link #checkRequest} decides. */
+  static boolean hasPermit(int[] entries, long header, int lane) {
+    int entry = UncheckedArrays.getInt(entries, header & (Limits.MAX_FIRMS - 1));
+    return (entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) == lane;
+  }
+
+  static void usePermit(int[] entries, long header) {
     long firm = header & (Limits.MAX_FIRMS - 1);
-    int entry = UncheckedArrays.getInt(entries, firm);
-    if ((header & RARE_HEADER_BITS) != 0
-        || (COMMON_OPERATIONS >>> (header >>> 16) & 1) == 0
-        || clientOrderId <= 0
-        || (entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) != (int) lane) {
-      return false;
-    }
-    UncheckedArrays.putInt(entries, firm, entry - ONE_PERMIT);
-    return true;
+    UncheckedArrays.putInt(entries, firm, UncheckedArrays.getInt(entries, firm) - ONE_PERMIT);
   }
 
   /** Returns 0 if the request passes, {@link #SHED}, or the code of its rejection. */
@@ -126,6 +115,13 @@ final class FirmGate {
       entries[firm] = NO_PERMITS;
     }
     penaltyEndNanos[firm] = endNanos;
+  }
+
+  /** Gives {@code firm} one permit, and returns its entry for the caller to put back. */
+  int lendPermit(int firm, int lane) {
+    int entry = entries[firm];
+    entries[firm] = lane;
+    return entry;
   }
 
   /** Makes each firm's next request read the controls again. */

@@ -1,68 +1,82 @@
 package dev.novara.sequencer.round;
 
-import static dev.novara.protocol.lane.LaneLayout.CANCEL_MASK_BITS;
 import static dev.novara.protocol.lane.LaneLayout.SLOT_BYTES;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
-import static dev.novara.protocol.lane.LaneLayout.TAG_SHIFT;
+import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
+import static dev.novara.protocol.runtime.UncheckedArrays.putInt;
+import static dev.novara.protocol.runtime.UncheckedArrays.putIntPair;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.TailWord;
 
 /**
  * Reads the lanes' tails, and selects which of the new requests a round reads. The others are shed
- * without being read. Selection takes one request from each lane in turn, which is max-min fair at
- * every prefix, so a round may stop anywhere.
+ * without being read. The first turn takes up to four requests of each lane, from a rotating first
+ * lane, and each further turn one more, so a round may stop anywhere and stay fair.
  *
- * <p>A request is named by a key: bits 0-23 hold its distance from the lane's tail, bits 32-39 the
- * lane index, and bits 40-63 its tag. The loops avoid data-dependent branches, because a
- * misprediction costs a third of a request. Those of varying length end on {@code !=} with a stride
- * above 1, which the compiler does not unroll: that would add two more mispredicted exits.
+ * <p>A request is named by a key: bits 1-6 hold the lane index and bits 8-31 the tag. The loops
+ * avoid data-dependent branches, because a misprediction costs a fifth of a request. Those of
+ * varying length end on {@code !=} with a stride above 1, which the compiler does not unroll: that
+ * would add two more mispredicted exits.
  */
 final class LaneSweeper {
   /** A round is lengthened for this many requests of each lane, but not for more. */
-  private static final int FAIR_TURN_COUNT = 4;
+  private static final int FIRST_TURN_COUNT = TailWord.STAMP_COUNT;
 
-  /** In a lengthened round, the cutoff has probably answered a lane's requests before this many. */
-  private static final int OPEN_REQUEST_COUNT = 8;
+  /** A lane above its limit may start this many requests earlier, if that is at a cancel. */
+  private static final int CANCEL_LOOK_BACK = 2;
 
-  private static final int LANE_SHIFT = 32;
-
-  /** A queue entry is a key, and for a lane's first key also its tail word. */
-  private static final int ENTRY_WORDS = 2;
+  private static final int KEY_TAG_SHIFT = 8;
 
   /** Turns a key into that of the lane's next request. */
-  private static final long KEY_INCREMENT = (1L << TAG_SHIFT) - 1;
+  private static final long KEY_INCREMENT = 1 << KEY_TAG_SHIFT;
+
+  /** Repeats a key in both halves of a word. A carry between them reaches only the unused bit 0. */
+  private static final long PAIR_MULTIPLIER = (1L << Integer.SIZE) + 1;
+
+  /** An entry of {@link #remainders} is a key, and then how many requests follow from it on. */
+  private static final int REMAINDER_INTS = 2;
 
   private static final int GOLDEN_RATIO_INCREMENT = 0x9E3779B9;
 
   private final SharedMemory memory;
   private final int laneCount;
   private final int ringCapacity;
-
-  /** All ones if the bound is short enough for the timestamps in the tail words, else 0. */
-  private final long timestampMask;
-
+  private final int stampShift;
   private final long[] tailAddresses;
   private final long[] ringAddresses;
-
   private final long[] receivedCounts;
   private final long[] countedTails;
+  private final int[] keys;
 
-  /** A queue of keys: first one for each lane with requests, then their successors. */
-  private final long[] entries;
+  /** A queue of the lanes that have requests for further turns. */
+  private final int[] remainders;
 
   private long[] tailWords;
   private long[] previousTailWords;
-  private int activeLaneCount;
+  private long packedCutoff;
+  private long openLanes;
+  private long savedTailWord;
+  private long savedRingAddress;
   private int rotation;
+  private int keyCount;
+  private int remainderEnd;
+  private int pendingCount;
 
-  /** Keeps the load of {@link #loadLastSlot} from being optimized away. */
+  /** The most requests of one lane, which feedback holds near the share that fills a round. */
+  private int laneLimit;
+
+  /** Whether the last sweep found a lane above the limit. */
+  private boolean isLaneLimited;
+
+  /** Keeps the load of {@link #startRehearsal} from being optimized away. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
@@ -71,7 +85,8 @@ final class LaneSweeper {
     LaneSettings settings = control.getSettings();
     laneCount = laneAddresses.length;
     ringCapacity = settings.ringCapacity();
-    timestampMask = settings.boundNanos() < LaneLayout.TAIL_TIMESTAMP_RANGE_NANOS / 2 ? -1 : 0;
+    laneLimit = ringCapacity;
+    stampShift = TailWord.getStampShift(settings.boundNanos());
     tailAddresses = new long[laneCount];
     ringAddresses = new long[laneCount];
     tailWords = new long[laneCount];
@@ -82,11 +97,8 @@ final class LaneSweeper {
       tailAddresses[lane] = laneAddresses[lane] + LaneLayout.getTailOffset(lane);
       ringAddresses[lane] = laneAddresses[lane] + LaneLayout.getRingOffset(settings, seat);
     }
-    entries = new long[(maxRoundSteps + laneCount + 1) * ENTRY_WORDS];
-  }
-
-  static long getLaneIndex(long key) {
-    return (key >>> LANE_SHIFT) & 0xFF;
+    keys = new int[Math.max(maxRoundSteps, laneCount * FIRST_TURN_COUNT) + FIRST_TURN_COUNT];
+    remainders = new int[(maxRoundSteps + laneCount + 1) * REMAINDER_INTS];
   }
 
   /** Ignores every request that is enqueued now. */
@@ -95,21 +107,8 @@ final class LaneSweeper {
     System.arraycopy(tailWords, 0, countedTails, 0, laneCount);
   }
 
-  /**
-   * Moves every cursor to its lane's tail, and returns the count of new requests on the lanes whose
-   * newest one follows {@code cutoffNanos}.
-   */
-  int sweepLanes(long cutoffNanos) {
-    readTails();
-    long openLanes =
-        markOpenLanes(requireNonNull(tailWords), requireNonNull(previousTailWords), cutoffNanos);
-    if (openLanes == 0) {
-      return 0;
-    }
-    return listOpenLanes(openLanes);
-  }
-
-  private void readTails() {
+  /** Moves every cursor to its lane's tail. */
+  void readTails() {
     long[] words = previousTailWords;
     previousTailWords = tailWords;
     tailWords = words;
@@ -121,86 +120,133 @@ final class LaneSweeper {
     memory.acquireFence();
   }
 
-  private int listOpenLanes(long laneMask) {
+  /** Returns whether any tail has advanced to a request after {@code cutoffNanos}. */
+  boolean findOpenLanes(long cutoffNanos) {
     long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
+    long cutoff = TailWord.packCutoff(cutoffNanos, stampShift);
+    long mask = 0;
+    for (int lane = words.length - 1; lane >= 0; lane--) {
+      long word = getLong(words, lane);
+      long hasAdvanced = (getLong(previousWords, lane) - word) << LaneLayout.TAG_SHIFT;
+      mask = 2 * mask + ((hasAdvanced & ~TailWord.compareNewest(word, cutoff)) >>> 63);
+    }
+    packedCutoff = cutoff;
+    openLanes = mask;
+    return mask != 0;
+  }
+
+  /**
+   * Lists the first turn of a round that may apply {@code allowance} requests, and has time for
+   * {@code capacity} without being lengthened. Returns its demand: the count of open requests, with
+   * at most four of each lane.
+   */
+  int listRequests(int allowance, int capacity) {
     // The first lane rotates, so that no lane index is favoured in the last, incomplete turn.
     rotation += GOLDEN_RATIO_INCREMENT;
     int firstLane = (int) ((Integer.toUnsignedLong(rotation) * laneCount) >>> 32);
-    long openLanes = Long.rotateRight(laneMask, firstLane);
-    activeLaneCount = Long.bitCount(openLanes);
-    long[] queue = requireNonNull(entries);
-
-    long pendingTotal = 0;
-    for (long offset = 0; openLanes != 0; openLanes &= openLanes - 1, offset += ENTRY_WORDS) {
-      int lane = (Long.numberOfTrailingZeros(openLanes) + firstLane) & (Long.SIZE - 1);
-      long word = getLong(words, lane);
-      long previous = getLong(previousWords, lane);
-      long pending = (word - previous) & TAG_MASK;
-
-      putLong(queue, offset, previous << TAG_SHIFT | (long) lane << LANE_SHIFT | pending);
-      putLong(queue, offset + 1, word);
-      pendingTotal += pending;
-    }
-    return (int) pendingTotal;
-  }
-
-  /**
-   * Narrows the requests of a round that has time for only {@code capacity} of them, and returns
-   * how many are in the first {@link #FAIR_TURN_COUNT} turns. A lane keeps its newest requests. If
-   * those are more than its equal share, it starts at a cancel.
-   */
-  int narrowRequests(int capacity) {
-    long[] queue = requireNonNull(entries);
-    int share = Math.ceilDiv(capacity, activeLaneCount);
-    int maxDistance =
-        Math.min(ringCapacity, Math.max(OPEN_REQUEST_COUNT, capacity - activeLaneCount + 1));
+    int otherLaneCount = Long.bitCount(openLanes) - 1;
+    int maxCount =
+        Math.min(
+            Math.max(capacity - otherLaneCount, 2 * FIRST_TURN_COUNT),
+            Math.min(laneLimit, Math.max(allowance - otherLaneCount, 1)));
+    int turnCount = Math.min(maxCount, FIRST_TURN_COUNT);
+    long[] words = requireNonNull(tailWords);
+    long[] previousWords = requireNonNull(previousTailWords);
+    int[] list = requireNonNull(keys);
+    long cutoff = packedCutoff;
+    remainderEnd = 0;
+    isLaneLimited = false;
     int demand = 0;
-    for (long offset = 0, end = (long) activeLaneCount * ENTRY_WORDS;
-        offset != end;
-        offset += ENTRY_WORDS) {
-      long key = getLong(queue, offset);
-      int pending = (int) key;
-      int distance = Math.min(pending, maxDistance);
-      int skipCount = LaneLayout.findFirstCancel(getLong(queue, offset + 1), distance);
-      distance -=
-          skipCount & (~((distance - skipCount - share) | (CANCEL_MASK_BITS - distance)) >> 31);
-      putLong(queue, offset, key + (pending - distance) * KEY_INCREMENT);
-      demand += Math.min(distance, FAIR_TURN_COUNT);
+    long pendingTotal = 0;
+    long end = 0;
+    for (long mask = Long.rotateRight(openLanes, firstLane); mask != 0; mask &= mask - 1) {
+      long lane = ((long) Long.numberOfTrailingZeros(mask) + firstLane) & (Long.SIZE - 1);
+      long word = getLong(words, lane);
+      int pending = (int) (word - getLong(previousWords, lane)) & TAG_MASK;
+      int count = Math.min(pending, TailWord.countOpen(word, cutoff));
+      pendingTotal += pending;
+      demand += count;
+      int distance = count;
+      if (count >= turnCount) {
+        distance = limitLane(word, lane, count < FIRST_TURN_COUNT ? count : pending, maxCount);
+        count = turnCount;
+      }
+      long pair = packKey(word - distance, lane) * PAIR_MULTIPLIER;
+      putIntPair(list, end, pair + (KEY_INCREMENT << Integer.SIZE));
+      putIntPair(list, end + 2, pair + (2 * KEY_INCREMENT + ((3 * KEY_INCREMENT) << Integer.SIZE)));
+      end += count;
     }
+    keyCount = (int) end;
+    pendingCount = (int) pendingTotal;
     return demand;
   }
 
-  /**
-   * Selects at most {@code limit} requests, stores their slot addresses and keys in {@code
-   * requests}, which has the layout of {@link RoundBuffer}, and returns their count.
-   */
-  int selectRequests(int limit, long[] requests) {
-    long[] queue = requireNonNull(entries);
+  /** Returns the count of the new requests on the open lanes, answered or not. */
+  int getPendingCount() {
+    return pendingCount;
+  }
+
+  /** Adds further turns up to {@code limit} requests, and returns the count of the selected. */
+  int selectRequests(int limit) {
+    int[] list = requireNonNull(keys);
+    int[] queue = requireNonNull(remainders);
+    long count = keyCount;
+    long offset = 0;
+    long end = remainderEnd;
+    for (; offset != end && count < limit; offset += REMAINDER_INTS) {
+      int key = getInt(queue, offset);
+      int remainingCount = getInt(queue, offset + 1) - 1;
+      putInt(list, count++, key);
+      putInt(queue, end, key + (int) KEY_INCREMENT);
+      putInt(queue, end + 1, remainingCount);
+      end += (-remainingCount >> 31) & REMAINDER_INTS;
+    }
+    if (count > limit || offset != end) {
+      laneLimit = Math.max(1, Math.min(laneLimit - 1 - laneLimit / 8, limit));
+    } else {
+      laneLimit =
+          Math.min(isLaneLimited ? laneLimit + 1 + laneLimit / 8 : ringCapacity, ringCapacity);
+    }
+    return (int) Math.min(count, limit);
+  }
+
+  /** Stores the slot address and the key of {@code count} requests in the layout of a buffer. */
+  void locateRequests(int count, long[] requests) {
+    int[] list = requireNonNull(keys);
     long[] rings = requireNonNull(ringAddresses);
     requireNonNull(requests);
     long indexMask = ringCapacity - 1L;
-    long limitOffset = (long) limit * ENTRY_WORDS;
-    long end = (long) activeLaneCount * ENTRY_WORDS;
-    long offset = 0;
-    for (; offset != Math.min(end, limitOffset); offset += ENTRY_WORDS) {
-      long key = getLong(queue, offset);
-      long slot =
-          getLong(rings, getLaneIndex(key)) + ((key >>> TAG_SHIFT) & indexMask) * SLOT_BYTES;
-      long requestOffset = offset * (RoundBuffer.REQUEST_WORDS / ENTRY_WORDS);
-      putLong(requests, requestOffset, slot);
-      putLong(requests, requestOffset + RoundBuffer.KEY, key);
-      key += KEY_INCREMENT;
-      putLong(queue, end, key);
-      end += (-(int) key >> 31) & ENTRY_WORDS;
+    for (long offset = 0, end = (long) count * RoundBuffer.REQUEST_WORDS;
+        offset != end;
+        offset += RoundBuffer.REQUEST_WORDS) {
+      long key = getInt(list, offset >> 2);
+      long lane = (key >>> 1) & (Limits.MAX_LANES - 1);
+      long tag = key >>> KEY_TAG_SHIFT;
+      putLong(requests, offset, getLong(rings, lane) + (tag & indexMask) * SLOT_BYTES);
+      putLong(requests, offset + RoundBuffer.KEY, tag << LaneLayout.TAG_SHIFT | lane);
     }
-    return (int) offset / ENTRY_WORDS;
   }
 
-  /** Keeps the address translation of the lane's slots cached. The next slot is the client's. */
-  void loadLastSlot(int lane) {
-    long index = (tailWords[lane] - 1) & (ringCapacity - 1);
-    prefetchSink = memory.getLong(ringAddresses[lane] + index * SLOT_BYTES);
+  /**
+   * Makes the sweep find one request on {@code lane}, in {@code slot} and with the tag 0. It also
+   * keeps the address translation of the lane's own slots cached.
+   */
+  void startRehearsal(int lane, long slot, long nowNanos) {
+    savedTailWord = tailWords[lane];
+    savedRingAddress = ringAddresses[lane];
+    // The next slot is not read, because its line should stay with the client.
+    prefetchSink =
+        memory.getLong(savedRingAddress + ((savedTailWord - 1) & (ringCapacity - 1)) * SLOT_BYTES);
+    ringAddresses[lane] = slot;
+    previousTailWords[lane] = 0;
+    tailWords[lane] = TailWord.advance(0, 0, nowNanos, stampShift);
+    openLanes = 1L << lane;
+  }
+
+  void endRehearsal(int lane) {
+    tailWords[lane] = savedTailWord;
+    ringAddresses[lane] = savedRingAddress;
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */
@@ -210,17 +256,26 @@ final class LaneSweeper {
     return receivedCounts[laneIndex];
   }
 
-  /** Returns a bit for each lane whose tail has advanced to a request after the cutoff. */
-  private long markOpenLanes(long[] words, long[] previousWords, long cutoffNanos) {
-    long cutoffTicks = DecisionWord.toTicks(cutoffNanos);
-    long mask = timestampMask;
-    long closedLanes = -1;
-    for (int lane = words.length - 1; lane >= 0; lane--) {
-      long word = getLong(words, lane);
-      long isUnchanged = ((word - getLong(previousWords, lane)) & TAG_MASK) - 1;
-      long isAnswered = LaneLayout.compareNewestTimestamp(word, cutoffTicks) & mask;
-      closedLanes = 2 * closedLanes + ((isUnchanged | isAnswered) >>> 63);
-    }
-    return ~closedLanes;
+  /**
+   * Chooses at most {@code maxCount} consecutive requests of the lane's newest {@code openCount},
+   * queues those after the first turn, and returns the distance of the first from the tail.
+   */
+  private int limitLane(long word, long lane, int openCount, int maxCount) {
+    int count = Math.min(openCount, maxCount);
+    int lookBack =
+        Math.min(
+            Math.min(openCount, ringCapacity),
+            Math.min(maxCount + CANCEL_LOOK_BACK, TailWord.CANCEL_FLAG_COUNT));
+    int distance = Math.max(count, lookBack - TailWord.findFirstCancel(word, lookBack));
+    isLaneLimited |= openCount > maxCount;
+    int[] queue = remainders;
+    putInt(queue, remainderEnd, (int) packKey(word - distance + FIRST_TURN_COUNT, lane));
+    putInt(queue, remainderEnd + 1L, count - FIRST_TURN_COUNT);
+    remainderEnd += ((FIRST_TURN_COUNT - count) >> 31) & REMAINDER_INTS;
+    return distance;
+  }
+
+  private static long packKey(long tag, long lane) {
+    return (tag & TAG_MASK) << KEY_TAG_SHIFT | 2 * lane;
   }
 }

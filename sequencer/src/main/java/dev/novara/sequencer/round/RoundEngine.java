@@ -29,7 +29,7 @@ public final class RoundEngine implements Agent {
   }
 
   /** A round that plans to end at its deadline loses too often to one slow cache miss. */
-  private static final int RESPONSE_RESERVE_NANOS = 200;
+  private static final int RESPONSE_RESERVE_NANOS = 150;
 
   /** For this many steps, another clock read costs more than it saves. */
   private static final int UNCHECKED_STEPS = 8;
@@ -56,13 +56,16 @@ public final class RoundEngine implements Agent {
   private final AtomicReference<long @Nullable []> venueStep = new AtomicReference<>();
 
   private State state = State.INACTIVE;
+
   private long nextCounterNanos;
 
-  /** The count of the book's records that are committed but not in the queue yet. */
+  /** The committed steps that wait in the book's records until their last, a long order, ends. */
   private int unqueuedStepCount;
 
   private long longOrderStartNanos;
-  private int lastGapNanos;
+
+  /** How many more steps certainly fit in the queue with their events. */
+  private int queueRoom;
 
   /** The caller holds the lock of {@code seat}, and has mapped every lane. */
   public RoundEngine(
@@ -88,7 +91,7 @@ public final class RoundEngine implements Agent {
     sweeper = new LaneSweeper(control, laneAddresses, seat, maxRoundSteps);
     firmGate = new FirmGate(book.getControls(), boundNanos);
     buffer = new RoundBuffer(control.getMemory(), book, firmGate, maxRoundSteps);
-    warmer = new CacheWarmer(book, sweeper);
+    warmer = new CacheWarmer(book, sweeper, firmGate);
   }
 
   /**
@@ -120,7 +123,6 @@ public final class RoundEngine implements Agent {
 
   /** Admits no more requests. The guards answer from then on. */
   public void deactivate() {
-    finishRound();
     seatWriter.releaseLanes();
     checkOwnership();
   }
@@ -159,7 +161,6 @@ public final class RoundEngine implements Agent {
     long startNanos = clock.nanoTime();
     long ageNanos = startNanos - decision.getCutoffNanos();
     if (ageNanos > timing.stallAgeNanos()) {
-      finishRound();
       recoverFromStall();
       return 1;
     }
@@ -168,50 +169,57 @@ public final class RoundEngine implements Agent {
       runVenueRound(stepWords, startNanos);
       return 1;
     }
-    int pendingCount = sweeper.sweepLanes(decision.getCutoffNanos());
-    if (pendingCount > 0) {
-      runRound(startNanos, pendingCount, stepWords == null ? getStepAllowance() : 0);
+    sweeper.readTails();
+    boolean hasRequests = sweeper.findOpenLanes(decision.getCutoffNanos());
+    if (hasRequests) {
+      runRound(startNanos, stepWords == null ? getStepAllowance() : 0, false);
       warmer.recordUse(startNanos);
-    } else {
-      finishRound();
-      if (ageNanos > timing.refreshAgeNanos() && commit(startNanos - timing.idleAgeNanos(), 0)) {
-        warmer.warmIfDue(startNanos);
-      }
+    } else if (ageNanos > timing.refreshAgeNanos()
+        && commit(startNanos - timing.idleAgeNanos(), 0)
+        && warmer.warmIfDue(startNanos)) {
+      runRound(startNanos, Math.min(getStepAllowance(), 1), true);
+      warmer.endRehearsal();
     }
+
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       counters.publishNext(sweeper, buffer.getAppliedCounts());
     }
-    return pendingCount;
+    return hasRequests ? 1 : 0;
   }
 
-  private void runRound(long startNanos, int pendingCount, int allowance) {
+  private void runRound(long startNanos, int allowance, boolean isRehearsal) {
     long cutoffNanos = decision.getCutoffNanos();
     long deadlineNanos = cutoffNanos + timing.commitAgeNanos() - RESPONSE_RESERVE_NANOS;
     int capacity =
         planner.getRequestCapacity(Math.min(deadlineNanos - startNanos, timing.roundNanos()));
-    boolean isGated = allowance < Math.min(capacity, pendingCount) && allowance < maxRoundSteps;
-    int limit = Math.min(capacity, allowance);
-    int demand = 0;
-    if (pendingCount > limit && limit > 0) {
-      demand = Math.min(sweeper.narrowRequests(limit), allowance);
-      if (demand > limit) {
-        limit = Math.min(planner.getRequestCapacity(deadlineNanos - startNanos) * 5 / 4, allowance);
-      }
-    }
-    int selectedCount = buffer.selectRequests(sweeper, limit);
-    buffer.loadSlots();
-    finishRound();
-    int requestCount =
-        buffer.copyRequests(
-            cutoffNanos, startNanos, startNanos + planner.predictRoundNanos(selectedCount));
-    book.stage(requestCount);
-    long readNanos = clock.nanoTime();
-    int stepCount = applyUntil(requestCount, readNanos, deadlineNanos);
-    buffer.writeResponses(stepCount, book.getLastStep() - stepCount, seatWriter.getEpoch());
 
-    planner.recordDemand(demand);
-    int shedCount = pendingCount - (selectedCount - requestCount) - stepCount;
+    int demand = Math.min(sweeper.listRequests(allowance, capacity), allowance);
+    int pendingCount = sweeper.getPendingCount();
+    boolean isLengthened = demand > capacity;
+    if (isLengthened) {
+      capacity = planner.getRequestCapacity(deadlineNanos - startNanos);
+    }
+    boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
+    int selectedCount = sweeper.selectRequests(Math.min(capacity, allowance));
+    buffer.loadRequests(
+        sweeper,
+        selectedCount,
+        seatWriter.getEpoch(),
+        cutoffNanos,
+        startNanos,
+        startNanos + planner.predictRoundNanos(selectedCount));
+    long readNanos = clock.nanoTime();
+    applyUntil(readNanos, deadlineNanos);
+    int stepCount = buffer.getStepCount();
+
+    if (isRehearsal) {
+      buffer.clearResponses();
+      book.rollback();
+      return;
+    }
+    planner.recordDemand(isLengthened ? demand : 0);
+    int shedCount = pendingCount - buffer.getDroppedCount() - stepCount;
     seatWriter.setHints(
         startNanos,
         shedCount == 0
@@ -220,42 +228,44 @@ public final class RoundEngine implements Agent {
     long commitNanos = Math.min(deadlineNanos, readNanos + planner.predictApplyNanos(stepCount));
     long previousCommitNanos = decision.getCommitNanos();
     boolean isWon =
-        commit(
-            timing.chooseCutoff(startNanos, commitNanos, planner.getDemandNanos() + lastGapNanos),
-            stepCount);
-    lastGapNanos += (int) (Math.min(startNanos - previousCommitNanos, 800) - lastGapNanos) >> 3;
+        commit(timing.chooseCutoff(startNanos, commitNanos, planner.getDemandNanos()), stepCount);
+
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
     }
     counters.recordRound(isWon, stepCount);
     counters.addBusy(isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD, shedCount);
-    planner.recordRound(
-        readNanos - startNanos,
-        decision.getCommitNanos() - readNanos,
-        stepCount,
-        shedCount > 0 && capacity <= allowance);
-    finishRound();
+    if (planner.isSample()) {
+      planner.recordRound(
+          startNanos - previousCommitNanos,
+          readNanos - startNanos,
+          decision.getCommitNanos() - readNanos,
+          stepCount,
+          buffer.hasRequests());
+    }
   }
 
-  /** Applies the staged requests that fit, and returns their count. */
-  private int applyUntil(int requestCount, long nowNanos, long deadlineNanos) {
-    int stepCount = 0;
+  /** Applies the loaded requests that fit, and reads the clock again if they might not all. */
+  private void applyUntil(long nowNanos, long deadlineNanos) {
     int fittingCount = Math.max(1, planner.getStepCapacity(deadlineNanos - nowNanos));
     while (fittingCount > 0) {
-      int partCount = Math.min(fittingCount, UNCHECKED_STEPS + 3 * fittingCount / 4);
-      stepCount = book.applyStaged(Math.min(requestCount, stepCount + partCount));
-      if (stepCount == requestCount || book.isPending()) {
-        break;
+      buffer.applyRequests(Math.min(fittingCount, UNCHECKED_STEPS + 3 * fittingCount / 4));
+      if (!buffer.hasRequests() || book.isPending()) {
+        return;
       }
       fittingCount = planner.getStepCapacity(deadlineNanos - clock.nanoTime());
     }
-    return stepCount;
   }
 
   /** Returns how many steps both replication and the queue can take now. */
   private int getStepAllowance() {
-    int freeCount = queue.getFreeStepCount(maxRoundSteps + unqueuedStepCount) - unqueuedStepCount;
-    return Math.clamp(gate.getStepLimit() - book.getLastStep(), 0, Math.max(freeCount, 0));
+    if (queueRoom < maxRoundSteps) {
+      queueRoom = queue.getFreeStepCount(2 * maxRoundSteps);
+    }
+    return (int)
+        Math.max(
+            0,
+            Math.min(gate.getStepLimit() - book.getLastStep(), Math.min(queueRoom, maxRoundSteps)));
   }
 
   /** Commits the last {@code stepCount} steps of the book, or rolls them back. */
@@ -268,22 +278,22 @@ public final class RoundEngine implements Agent {
       checkOwnership();
       return false;
     }
-    unqueuedStepCount = stepCount;
-    if (book.isPending()) {
-      book.commit();
-      queue.writeEvents(book.getEvents());
-      longOrderStartNanos = decision.getCommitNanos();
-      state = State.LONG_ORDER;
+    if (stepCount > 0) {
+      finishRound(stepCount);
     }
     return true;
   }
 
-  private void finishRound() {
-    if (unqueuedStepCount > 0 && state != State.LONG_ORDER) {
-      book.commit();
-      queue.writeEvents(book.getEvents());
-      queue.writeSteps(book.getFirstRecord(), unqueuedStepCount);
-      unqueuedStepCount = 0;
+  private void finishRound(int stepCount) {
+    book.commit();
+    queue.writeEvents(book.getEvents());
+    queueRoom -= stepCount;
+    if (book.isPending()) {
+      unqueuedStepCount = stepCount;
+      longOrderStartNanos = decision.getCommitNanos();
+      state = State.LONG_ORDER;
+    } else {
+      queue.writeSteps(book.getFirstRecord(), stepCount);
     }
   }
 
@@ -316,19 +326,18 @@ public final class RoundEngine implements Agent {
         firmGate.chargeLongOrder(
             StepBatch.unpackFirm(header), nowNanos - longOrderStartNanos, nowNanos);
       }
+      queue.writeSteps(book.getFirstRecord(), unqueuedStepCount);
+      queueRoom = 0;
       state = State.SERVING;
-      finishRound();
       checkOwnership();
     }
     return 1;
   }
 
   private void runVenueRound(long[] words, long startNanos) {
-    finishRound();
-    buffer.selectRequests(sweeper, 0);
-    book.apply(words[0] | RoundBuffer.packTime(startNanos), words[1], words[2], words[3]);
+    buffer.loadRequests(sweeper, 0, seatWriter.getEpoch(), 0, startNanos, startNanos);
+    book.apply(words[0] | StepBatch.packTimestamp(startNanos), words[1], words[2], words[3]);
     if (commit(Long.MIN_VALUE, 1)) {
-      finishRound();
       firmGate.revokePermits();
       venueStep.set(null);
     }

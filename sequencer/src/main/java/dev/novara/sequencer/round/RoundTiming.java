@@ -56,8 +56,8 @@ record RoundTiming(
         visibilityNanos,
         roundNanos,
         commitAgeNanos - roundNanos / 2,
-        (int) ((long) commitAgeNanos * 1400 / 4400),
-        (int) ((long) commitAgeNanos * 900 / 4400));
+        commitAgeNanos / 3,
+        commitAgeNanos / 4);
   }
 
   /**
@@ -67,8 +67,6 @@ record RoundTiming(
    */
   long chooseCutoff(long sweepNanos, long commitNanos, long nextRoundNanos) {
     long losslessNanos = Math.min(sweepNanos - visibilityNanos, commitNanos - idleAgeNanos);
-    return Math.max(
-        losslessNanos,
-        commitNanos - Math.max(commitAgeNanos - nextRoundNanos, 3L * visibilityNanos / 2));
+    return Math.max(losslessNanos, commitNanos - Math.max(commitAgeNanos - nextRoundNanos, 0));
   }
 }

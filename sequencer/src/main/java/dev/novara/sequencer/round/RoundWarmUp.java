@@ -2,8 +2,6 @@ package dev.novara.sequencer.round;
 
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.EventBatch;
-import dev.novara.protocol.OrderFlags;
-import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.DecisionWord;
@@ -17,7 +15,7 @@ import org.agrona.concurrent.SystemNanoClock;
 
 /**
  * Compiles the serving path before a process serves, by running it on scratch lanes and a scratch
- * book. The flow resembles real trading, because the compiler lays the code out for what it saw.
+ * book.
  */
 public final class RoundWarmUp {
   public static final VenueSettings VENUE = new VenueSettings(49, 300, 100_000);
@@ -28,15 +26,9 @@ public final class RoundWarmUp {
   private static final int ROUNDS_PER_PASS = 4000;
   private static final int MIN_PASS_COUNT = 6;
   private static final int MAX_PASS_COUNT = 40;
-  private static final int ORDERS_PER_FIRM = 64;
-  private static final int MID_PRICE = 10_000;
-  private static final int MAX_QUANTITY = 500;
 
   private final NanoClock clock = SystemNanoClock.INSTANCE;
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final long[] lastOrderIds = new long[VENUE.firmCount()];
-  private final long[][] openOrderIds = new long[VENUE.firmCount()][ORDERS_PER_FIRM];
-  private final int[] openOrderCounts = new int[VENUE.firmCount()];
+  private final WarmUpFlow flow = new WarmUpFlow(VENUE);
 
   private RoundWarmUp() {}
 
@@ -114,7 +106,11 @@ public final class RoundWarmUp {
           () -> {
             for (int round = 0; round < ROUNDS_PER_PASS; round++) {
               gate.setStepLimit(book.getLastStep() + (round % 2 == 0 ? 36 : 64));
-              enqueueRequests(lanes, round % 2 == 0 ? 48 : random.nextInt(48));
+              flow.enqueueRound(lanes, round, clock.nanoTime());
+              if (round % 10 == 5) {
+                flow.requestVenueStep(engine);
+                engine.doWork();
+              }
               if (round % 50 == 0) {
                 rival.reload();
                 rival.tryCommit(
@@ -124,6 +120,7 @@ public final class RoundWarmUp {
                 engine.doWork();
               } while (book.isPending());
               engine.doWork();
+              flow.readResponses();
               while (queue.drain(steps, events) > 0) {
                 consumer.accept(steps, events);
                 steps.setCount(0);
@@ -132,54 +129,5 @@ public final class RoundWarmUp {
             }
           });
     }
-  }
-
-  private void enqueueRequests(ScratchLanes lanes, int count) {
-    long nowNanos = clock.nanoTime();
-    for (int index = 0; index < count; index++) {
-      int firm = (int) Math.pow(VENUE.firmCount(), random.nextDouble()) - 1;
-      int type = chooseType(firm);
-      int side = random.nextInt(2);
-      long orderId = lastOrderIds[firm] += 1 + random.nextInt(2);
-      long targetId = 0;
-      if (type == OrderType.CANCEL || type == OrderType.REPLACE || type == OrderType.REDUCE) {
-        int targetIndex = random.nextInt(openOrderCounts[firm]);
-        targetId = openOrderIds[firm][targetIndex];
-        openOrderIds[firm][targetIndex] = openOrderIds[firm][--openOrderCounts[firm]];
-        side = (int) targetId & OrderFlags.SELL;
-      } else if (type == OrderType.LIMIT) {
-        side = (int) orderId & OrderFlags.SELL;
-      }
-      if (type == OrderType.LIMIT && openOrderCounts[firm] < ORDERS_PER_FIRM) {
-        openOrderIds[firm][openOrderCounts[firm]++] = orderId;
-      }
-      boolean isAggressive = type == OrderType.IOC || type == OrderType.FOK;
-      int distance = (1 + (int) (random.nextExponential() * 20)) * (isAggressive ? -1 : 1);
-      int price = side == OrderFlags.SELL ? MID_PRICE + distance : MID_PRICE - distance;
-      int quantity =
-          1
-              + random.nextInt(
-                  random.nextInt(500) == 0
-                      ? 40 * MAX_QUANTITY
-                      : MAX_QUANTITY * (isAggressive ? 2 : 1));
-      lanes.enqueue(
-          VENUE.getLane(firm),
-          nowNanos,
-          StepBatch.packHeader(firm, type, side),
-          orderId,
-          targetId,
-          StepBatch.packPriceQuantity(price, quantity));
-    }
-  }
-
-  private int chooseType(int firm) {
-    int draw = random.nextInt(1000);
-    if (draw < 30) {
-      return draw < 27 ? OrderType.IOC : OrderType.MARKET;
-    }
-    if (openOrderCounts[firm] <= random.nextInt(ORDERS_PER_FIRM)) {
-      return draw < 995 ? OrderType.LIMIT : draw < 998 ? OrderType.POST_ONLY : OrderType.FOK;
-    }
-    return draw < 170 ? OrderType.REPLACE : draw < 995 ? OrderType.CANCEL : OrderType.REDUCE;
   }
 }

@@ -1,9 +1,11 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.TailWord;
 import java.lang.foreign.Arena;
 
 /** A control block and lanes in private memory, so that a warm-up leaves no trace. */
@@ -33,14 +35,15 @@ final class ScratchLanes implements AutoCloseable {
     return laneAddresses;
   }
 
-  /** Enqueues a request for seat 0. */
-  void enqueue(
+  /** Enqueues a request for seat 0, and returns its slot. */
+  long enqueue(
       int lane,
       long nowNanos,
       long header,
       long clientOrderId,
       long targetOrderId,
-      long priceQuantity) {
+      long priceQuantity,
+      int handle) {
     LaneSettings settings = control.getSettings();
     long sequence = tailWords[lane] & LaneLayout.TAG_MASK;
     long slot =
@@ -54,10 +57,24 @@ final class ScratchLanes implements AutoCloseable {
         nowNanos,
         clientOrderId,
         targetOrderId,
-        priceQuantity);
-    tailWords[lane] = LaneLayout.advanceTail(tailWords[lane], header, nowNanos);
+        priceQuantity,
+        handle);
+    tailWords[lane] =
+        TailWord.advance(
+            tailWords[lane], header, nowNanos, TailWord.getStampShift(settings.boundNanos()));
     SharedMemory.DIRECT.putLongRelease(
         laneAddresses[lane] + LaneLayout.getTailOffset(lane), tailWords[lane]);
+    return slot;
+  }
+
+  /** Returns the handle in the slot's response, or 0. */
+  static int readHandle(long slot) {
+    int code =
+        LaneLayout.getResponseCode(SharedMemory.DIRECT.getLong(slot + LaneLayout.RESPONSE_OFFSET));
+    return code == 0
+        ? 0
+        : ResultDetail.getHandle(
+            code, SharedMemory.DIRECT.getLong(slot + LaneLayout.DETAIL_OFFSET));
   }
 
   @Override

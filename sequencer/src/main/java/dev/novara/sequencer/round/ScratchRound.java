@@ -27,6 +27,7 @@ public final class ScratchRound implements Runnable, AutoCloseable {
   private final EventBatch events = new EventBatch(1);
   private final RoundEngine engine;
   private long orderId;
+  private int handle;
 
   public ScratchRound() {
     var gate = new AdmissionGate();
@@ -52,9 +53,17 @@ public final class ScratchRound implements Runnable, AutoCloseable {
     long header = StepBatch.packHeader(0, isEmpty ? OrderType.LIMIT : OrderType.CANCEL, 0);
     long clientOrderId = book.getLastOrderId(0) + 1;
     orderId = isEmpty ? clientOrderId : orderId;
-    lanes.enqueue(
-        0, System.nanoTime(), header, clientOrderId, orderId, StepBatch.packPriceQuantity(1, 1));
+    long slot =
+        lanes.enqueue(
+            0,
+            System.nanoTime(),
+            header,
+            clientOrderId,
+            isEmpty ? 0 : orderId,
+            StepBatch.packPriceQuantity(1, 1),
+            handle);
     engine.doWork();
+    handle = ScratchLanes.readHandle(slot);
     steps.setCount(0);
     queue.drain(steps, events);
   }

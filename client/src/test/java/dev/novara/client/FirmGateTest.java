@@ -1,0 +1,107 @@
+package dev.novara.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.book.OrderBook;
+import dev.novara.client.LaneFixture.Answer;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SharedMemory;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The limits that depend on time, on a manual clock in which each duty cycle takes 300 ns. */
+class FirmGateTest {
+  private static final int CYCLE_NANOS = 300;
+  private static final VenueSettings VENUE = new VenueSettings(2, 2, 10_000);
+
+  private final OrderBook book = new OrderBook(VENUE);
+  private final LaneFixture lanes =
+      new LaneFixture(
+          SharedMemory.DIRECT, new LaneSettings(VENUE, 1, LaneFixture.BOUND_NANOS, 10_000_000));
+  private final LaneFixture.Sequencer sequencer = lanes.new Sequencer(0, book, 4096);
+  private final LaneFixture.Client client = lanes.new Client(0, -1);
+  private final LaneFixture.Client otherClient = lanes.new Client(1, -1);
+
+  @AfterEach
+  void closeBook() {
+    book.close();
+  }
+
+  @Test
+  void rateLimitRejectsOnlyTheFirmsOrdersAndRefillsWithTime() {
+    sequencer.engine.activate(1);
+    sequencer.engine.requestVenueStep(
+        StepBatch.packHeader(0, OrderType.CONTROL, 0),
+        0,
+        5,
+        StepBatch.packPriceQuantity(
+            ControlKind.SET_FIRM_LIMIT.getCode(), VenueLimit.MAX_REQUEST_RATE.getCode()));
+    runCycle();
+
+    assertThat(sendOrders(client, 7))
+        .containsExactly(1, 1, 1, 1, 1, ResultCode.RATE_LIMIT, ResultCode.RATE_LIMIT);
+    assertThat(sendOrders(otherClient, 7)).containsOnly(ResultCode.ACCEPTED);
+    client.send(OrderType.CANCEL, 0, 0, 0, 0);
+    runCycle();
+    assertThat(client.poll().getLast().code()).isEqualTo(ResultCode.UNKNOWN_ORDER);
+
+    lanes.clock.advance(410_000_000);
+    runCycle();
+    assertThat(sendOrders(client, 3)).containsExactly(1, 1, ResultCode.RATE_LIMIT);
+  }
+
+  @Test
+  void repeatedLongOrdersOfOneFirmCostTheOthersUnderFivePercent() {
+    int orderCount = 5_000;
+    for (int id = 1; id <= orderCount; id++) {
+      book.apply(
+          StepBatch.packHeader(0, OrderType.LIMIT, OrderFlags.SELL),
+          id,
+          0,
+          StepBatch.packPriceQuantity(200, 1));
+      book.commit();
+    }
+    client.lastOrderId = orderCount;
+    sequencer.engine.activate(1);
+
+    for (int cycle = 0; cycle < 300_000; cycle++) {
+      if (cycle % 10 == 0) {
+        client.send(OrderType.FOK, OrderFlags.SELF_TRADE_PREVENTION, 200, 1, 0);
+        otherClient.sendOrders(1);
+      }
+      runCycle();
+      client.poll();
+      otherClient.poll();
+    }
+
+    assertThat(client.answers)
+        .filteredOn(answer -> answer.code() == ResultCode.PENDING)
+        .hasSizeGreaterThan(10);
+    assertThat(otherClient.answers.stream().filter(Answer::isBusy).count()).isLessThan(30_000 / 20);
+    assertThat(otherClient.answers).hasSizeGreaterThan(29_900);
+  }
+
+  private List<Integer> sendOrders(LaneFixture.Client sender, int count) {
+    sender.poll().clear();
+    for (int index = 0; index < count; index++) {
+      sender.sendOrders(1);
+      runCycle();
+    }
+    return sender.poll().stream().map(Answer::code).toList();
+  }
+
+  private void runCycle() {
+    sequencer.engine.doWork();
+    sequencer.drainOrderIds();
+    lanes.guard.doWork();
+    lanes.clock.advance(CYCLE_NANOS);
+  }
+}
