@@ -17,7 +17,7 @@ import org.agrona.UnsafeApi;
  *   0  null record
  *  64  header: the scalar fields below
  * 192  PageCache, and the top page of the PriceTree
- *      StepRecords, FirmTable, and the lists of OrderIndex and RoundChanges
+ *      StepRecords, FirmTable, and the lists of RoundChanges
  *      regions that {@link Layout} assigns, ending with the orders
  * </pre>
  *
@@ -41,7 +41,7 @@ final class BookMemory implements AutoCloseable {
 
   // Fields of RoundChanges.
   static final int ADDITION_END = 108;
-  static final int REGISTERED_END = 112;
+  static final int INDEXED_END = 112;
   static final int REMOVAL_END = 116;
   static final int RESHAPE_END = 120;
 
@@ -49,31 +49,20 @@ final class BookMemory implements AutoCloseable {
   static final int MIN_PASSIVE_PRICE = 124;
   static final int MAX_PASSIVE_PRICE = 128;
 
-  // Fields of RecentOrders.
-  static final int RECENT_LENGTH = 132;
-  static final int RECENT_RINGS = 136;
-
   // Fields of OrderIndex and its BucketTable.
-  static final int FIRST_LINK = 140;
-  static final int INSERTION_END = 144;
-  static final int RETIREMENT_END = 148;
-  static final int HASH_MULTIPLIER = 152;
-  static final int HASH_SHIFT = 160;
-  static final int BUCKETS = 164;
-
-  /** Takes the sums of loads that only fetch cache lines, so that the compiler keeps those. */
-  static final int SINK = 168;
+  static final int FIRST_LINK = 132;
+  static final int HASH_MULTIPLIER = 136;
+  static final int HASH_SHIFT = 144;
+  static final int BUCKETS = 148;
 
   /** A bit for each used entry of the PageCache. */
-  static final int CACHED_PAGES = 176;
+  static final int CACHED_PAGES = 152;
 
   static final int PAGE_CACHE = 192;
   static final int TOP_PAGE = PAGE_CACHE + PageCache.ENTRY_COUNT * PageCache.ENTRY_BYTES;
   static final int STEP_RECORDS = TOP_PAGE + PriceTree.TOP_ENTRY_COUNT * PriceTree.ENTRY_BYTES;
   static final int FIRM_RECORDS = STEP_RECORDS + StepRecords.REGION_BYTES;
-  static final int RETIREMENTS = FIRM_RECORDS + FirmTable.REGION_BYTES;
-  static final int INSERTIONS = RETIREMENTS + OrderIndex.RETIREMENT_BATCH * Integer.BYTES;
-  static final int ADDITIONS = INSERTIONS + OrderIndex.INSERTION_LIST_BYTES;
+  static final int ADDITIONS = FIRM_RECORDS + FirmTable.REGION_BYTES;
   static final int RESHAPES = ADDITIONS + RoundChanges.INT_LIST_BYTES;
 
   /** The gap keeps this list's stores from aliasing with those of the additions. */

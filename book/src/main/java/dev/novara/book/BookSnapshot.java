@@ -134,8 +134,6 @@ final class BookSnapshot {
     require(
         controls.hasFirm(firm) && side <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
-    // The orders are not sorted by id, which the ring requires.
-    RecentOrders.bypassRing(base, firm);
     require(BookState.tryAddOrder(base, firm, id, side, price, quantity), "a bid crosses an ask");
   }
 

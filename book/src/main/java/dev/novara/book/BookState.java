@@ -36,14 +36,14 @@ final class BookState implements AutoCloseable {
   static final class Regions {
     private final BookMemory.Layout layout;
     private final PricePages pages;
-    private final RecentOrders recentOrders;
+
     private final OrderIndex index;
     private final OrderStore orders;
 
     Regions(int orderCapacity) {
       layout = new BookMemory.Layout(RoundChanges.getMaxRemovalCount(orderCapacity));
       pages = new PricePages(layout, orderCapacity);
-      recentOrders = new RecentOrders(layout, orderCapacity);
+
       int recordCount = OrderStore.getRecordCount(orderCapacity);
       index = new OrderIndex(layout, recordCount);
       orders = new OrderStore(layout, recordCount);
@@ -84,7 +84,7 @@ final class BookState implements AutoCloseable {
   void reset() {
     memory.clear();
     regions.orders.initialize(base);
-    regions.recentOrders.initialize(base);
+
     regions.index.initialize(base, hashSeed);
     pages.initialize(base);
     RoundChanges.clear(base);

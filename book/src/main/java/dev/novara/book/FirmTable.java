@@ -8,29 +8,26 @@ import static org.agrona.UnsafeApi.putLong;
 import dev.novara.protocol.Limits;
 
 /**
- * What a step reads and changes of its firm, in one cache line. A record is named by its absolute
- * address. The limits are copies from {@link VenueControls}, and 0 admits no order.
+ * What a passive step reads and changes of its firm, in half a cache line. A record is named by its
+ * absolute address. The limits are copies from {@link VenueControls}, and 0 admits no order.
  *
  * <pre>
- *  0  last applied id                   24  the limit from which that counts down
- *  8  greatest price times quantity     28  fields of RecentOrders
- * 16  greatest quantity                 40  the links of its list in OrderIndex
- * 20  how many more orders may rest
+ *  0  last applied id                      16  greatest quantity
+ *  8  greatest price times quantity        20  how many more orders may rest
+ *                                          24  the links of its list in {@link OrderIndex}
  * </pre>
  */
 final class FirmTable {
-  static final int RECENT_HEAD = 28;
-  static final int RECENT_TAIL = 32;
-  static final int DIRECT_COUNT = 36;
-
   private static final int MAX_NOTIONAL = 8;
   private static final int MAX_QUANTITY = 16;
   private static final int ORDER_ALLOWANCE = 20;
-  private static final int ORDER_LIMIT = 24;
-  private static final int LINKS = 40;
-  private static final int RECORD_BYTES = 64;
+  private static final int LINKS = 24;
+  private static final int RECORD_BYTES = 32;
 
-  static final int REGION_BYTES = Limits.MAX_FIRMS * RECORD_BYTES;
+  /** The records, and then for each firm the limit from which its allowance counts down. */
+  static final int REGION_BYTES = Limits.MAX_FIRMS * (RECORD_BYTES + Integer.BYTES);
+
+  private static final int ORDER_LIMITS = BookMemory.FIRM_RECORDS + Limits.MAX_FIRMS * RECORD_BYTES;
 
   private FirmTable() {}
 
@@ -64,7 +61,7 @@ final class FirmTable {
   }
 
   static int getOrderCount(long base, int firm) {
-    return getInt(getRecord(base, firm) + ORDER_LIMIT)
+    return getInt(getOrderLimitAddress(base, firm))
         - getInt(getRecord(base, firm) + ORDER_ALLOWANCE);
   }
 
@@ -72,9 +69,13 @@ final class FirmTable {
     long record = getRecord(base, firm);
     int orderLimit = controls.getMaxRestingOrders(firm);
     putInt(record + ORDER_ALLOWANCE, orderLimit - getOrderCount(base, firm));
-    putInt(getRecord(base, firm) + ORDER_LIMIT, orderLimit);
+    putInt(getOrderLimitAddress(base, firm), orderLimit);
     putInt(record + MAX_QUANTITY, controls.isSuspended(firm) ? 0 : controls.getMaxQuantity(firm));
     putLong(record + MAX_NOTIONAL, controls.getMaxNotional(firm));
+  }
+
+  private static long getOrderLimitAddress(long base, int firm) {
+    return base + ORDER_LIMITS + (long) firm * Integer.BYTES;
   }
 
   private static long getOffset(long header) {

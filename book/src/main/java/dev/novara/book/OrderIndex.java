@@ -2,42 +2,21 @@ package dev.novara.book;
 
 import static dev.novara.book.BookMemory.FIRST_LINK;
 import static dev.novara.book.BookMemory.FIRST_ORDER;
-import static dev.novara.book.BookMemory.INSERTIONS;
-import static dev.novara.book.BookMemory.INSERTION_END;
 import static dev.novara.book.BookMemory.NULL;
-import static dev.novara.book.BookMemory.RETIREMENTS;
-import static dev.novara.book.BookMemory.RETIREMENT_END;
-import static dev.novara.book.BookMemory.SINK;
 import static dev.novara.book.BookMemory.getReference;
 import static dev.novara.book.BookMemory.putReference;
 import static dev.novara.book.OrderStore.CHAIN;
 import static dev.novara.book.PriceTree.NEXT;
 import static dev.novara.book.PriceTree.PREVIOUS;
-import static org.agrona.UnsafeApi.getLong;
-import static org.agrona.UnsafeApi.putLong;
 
 import dev.novara.protocol.Limits;
 
 /**
- * Finds orders by id and by firm, when no handle names them. An order that has left {@link
- * RecentOrders} is in a hash chain (newest first) and in its firm's circular list (by id). The
- * list's links are in an array parallel to the orders.
- *
- * <p>Both structures are rarely cached, so insertions and removals wait in lists until the next
- * commit, which loads all their lines together. A retired order is a tombstone until then.
+ * Finds orders by id and by firm. An order is in a hash chain (newest first) and in its firm's
+ * circular list (by id), whose links are in an array parallel to the orders. The commit makes the
+ * changes, after the responses, unless a step needs them sooner.
  */
 final class OrderIndex {
-  /** Retired orders take this many records beyond the book's capacity. */
-  static final int RETIREMENT_BATCH = 64;
-
-  /** An insertion is an id, an order and a firm, so that its bucket is known without a miss. */
-  private static final int INSERTION_BYTES = 16;
-
-  private static final int INSERTION_ORDER = 8;
-  private static final int INSERTION_FIRM = 12;
-
-  static final int INSERTION_LIST_BYTES = 64 * INSERTION_BYTES;
-
   private static final int LINK_BYTES = 8;
   private static final int LINK_SHIFT = 2;
 
@@ -53,8 +32,7 @@ final class OrderIndex {
   void initialize(long base, long hashSeed) {
     buckets.initialize(base, hashSeed);
     putReference(base, FIRST_LINK, linkRegion);
-    putReference(base, INSERTION_END, INSERTIONS);
-    putReference(base, RETIREMENT_END, RETIREMENTS);
+
     for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
       long sentinel = FirmTable.getLinks(firm);
       putReference(base, sentinel + PREVIOUS, sentinel);
@@ -64,11 +42,8 @@ final class OrderIndex {
 
   /** Returns the firm's live order with {@code id}, or NULL. */
   static long findOrder(long base, int firm, long id) {
-    RoundChanges.registerAdditions(base);
-    if (RecentOrders.mayHoldId(base, firm, id)) {
-      return RecentOrders.findOrder(base, firm, id);
-    }
-    insertQueued(base);
+    RoundChanges.indexAdditions(base);
+
     long order = getReference(base, BucketTable.getBucket(base, firm, id));
     while (order != NULL && !OrderStore.isOrder(base, order, firm, id)) {
       order = OrderStore.getNextInChain(base, order);
@@ -76,112 +51,42 @@ final class OrderIndex {
     return order;
   }
 
-  /** Indexes all orders of the firm, so that its list is complete. */
-  static void completeFirm(long base, int firm) {
-    RoundChanges.registerAdditions(base);
-    RecentOrders.releaseAll(base, firm);
-  }
-
   /** Returns the firm's live order with the least id, or NULL. */
   static long findFirstOfFirm(long base, int firm) {
-    completeFirm(base, firm);
+    RoundChanges.indexAdditions(base);
     return findLiveOrder(base, FirmTable.getLinks(firm));
   }
 
-  /** Returns the next live order of the same firm, whose list must be complete, or NULL. */
+  /** Returns the next live order of the same firm, or NULL. */
   static long findNextOfFirm(long base, long order) {
     return findLiveOrder(base, getLinks(base, order));
   }
 
-  /** Queues an order, or nothing if it is NULL. A firm's orders must come by ascending id. */
-  static void queueInsertion(long base, long order, int firm, long id) {
-    long end = getReference(base, INSERTION_END);
-    putLong(base + end, id);
-    putReference(base, end + INSERTION_ORDER, order);
-    putReference(base, end + INSERTION_FIRM, firm);
-    // A branch for NULL would be mispredicted.
-    end += (-order >> 63) & INSERTION_BYTES;
-    putReference(base, INSERTION_END, end);
-    if (end == INSERTIONS + INSERTION_LIST_BYTES) {
-      insertQueued(base);
-    }
-  }
-
-  /** Loads the cache lines of the queued insertions and removals. See {@link Prefetcher}. */
-  static void loadQueued(long base) {
-    long sum = 0;
-    for (long item = INSERTIONS, end = getReference(base, INSERTION_END);
-        item != end;
-        item += INSERTION_BYTES) {
-      long order = getReference(base, item + INSERTION_ORDER);
-      sum += getReference(base, getInsertionBucket(base, item));
-      sum += OrderStore.getOwner(base, order) + getReference(base, getLinks(base, order));
-    }
-    for (long item = RETIREMENTS, end = getReference(base, RETIREMENT_END);
-        item != end;
-        item += Integer.BYTES) {
-      long order = getReference(base, item);
-      sum += getReference(base, getBucket(base, order)) + getReference(base, getLinks(base, order));
-    }
-    putReference(base, SINK, getReference(base, SINK) + sum);
-  }
-
-  static void insertQueued(long base) {
-    if (getReference(base, INSERTION_END) != INSERTIONS) {
-      loadQueued(base);
-      applyQueued(base);
-    }
-  }
-
-  /** Makes the queued insertions, and frees the retired orders. */
-  static void applyQueued(long base) {
-    for (long item = INSERTIONS, end = getReference(base, INSERTION_END);
-        item != end;
-        item += INSERTION_BYTES) {
-      long order = getReference(base, item + INSERTION_ORDER);
-      long bucket = getInsertionBucket(base, item);
-      putReference(base, order + CHAIN, getReference(base, bucket));
-      putReference(base, bucket, order);
-      appendToFirm(base, order);
-    }
-    putReference(base, INSERTION_END, INSERTIONS);
-    for (long item = RETIREMENTS, end = getReference(base, RETIREMENT_END);
-        item != end;
-        item += Integer.BYTES) {
-      freeRetired(base, getReference(base, item));
-    }
-    putReference(base, RETIREMENT_END, RETIREMENTS);
-  }
-
-  /** Takes an indexed tombstone that is in no queue, and frees it later. */
-  static void retireOrder(long base, long order) {
-    long end = getReference(base, RETIREMENT_END);
-    putReference(base, end, order);
-    putReference(base, RETIREMENT_END, end + Integer.BYTES);
-    if (end == RETIREMENTS + (RETIREMENT_BATCH - 1) * Integer.BYTES) {
-      loadQueued(base);
-      applyQueued(base);
-    }
-  }
-
-  static void moveToEndOfFirm(long base, long order) {
-    unlinkFromFirm(base, order);
+  /** A firm's orders must come by ascending id. */
+  static void insertOrder(long base, long order) {
+    long bucket = getBucket(base, order);
+    putReference(base, order + CHAIN, getReference(base, bucket));
+    putReference(base, bucket, order);
     appendToFirm(base, order);
   }
 
-  private static void freeRetired(long base, long order) {
+  static void removeOrder(long base, long order) {
     long link = getBucket(base, order);
     while (getReference(base, link) != order) {
       link = getReference(base, link) + CHAIN;
     }
     putReference(base, link, OrderStore.getNextInChain(base, order));
     unlinkFromFirm(base, order);
-    OrderStore.freeRecord(base, order);
   }
 
-  private static long getInsertionBucket(long base, long item) {
-    return BucketTable.getBucket(
-        base, getReference(base, item + INSERTION_FIRM), getLong(base + item));
+  /** Loads the order's record and links, and returns a meaningless value. It may be NULL. */
+  static long touchOrder(long base, long order) {
+    return OrderStore.getOwner(base, order) + getReference(base, getLinks(base, order));
+  }
+
+  static void moveToEndOfFirm(long base, long order) {
+    unlinkFromFirm(base, order);
+    appendToFirm(base, order);
   }
 
   private static long findLiveOrder(long base, long precedingLinks) {

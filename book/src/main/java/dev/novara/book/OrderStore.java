@@ -20,7 +20,7 @@ import dev.novara.protocol.StepBatch;
 
 /**
  * The resting orders. An order is in its leaf's circular queue (by time), and from the next commit
- * on in {@link RecentOrders} or {@link OrderIndex}. Its offset is also its <i>handle</i>.
+ * on in the {@link OrderIndex}. Its offset is also its <i>handle</i>.
  *
  * <pre>
  *  0  previous order of the leaf    20  quantity
@@ -56,7 +56,7 @@ final class OrderStore {
 
   /** The first record stays free, for the handles that are too low. */
   static int getRecordCount(int orderCapacity) {
-    return 1 + orderCapacity + OrderBook.MAX_STEPS_PER_ROUND + OrderIndex.RETIREMENT_BATCH;
+    return 1 + orderCapacity + OrderBook.MAX_STEPS_PER_ROUND;
   }
 
   /** Builds an empty store in zeroed memory. */
@@ -182,13 +182,6 @@ final class OrderStore {
 
   static void makeTombstone(long base, long order) {
     makeTombstone(base, order, getFirmRecord(base, order), getQuantity(base, order));
-  }
-
-  /** Loads the lines that the order's links and chain refer to, and returns a meaningless value. */
-  static long touchNeighbors(long base, long order) {
-    return getReference(base, getReference(base, order + PREVIOUS))
-        + getReference(base, getReference(base, order + NEXT))
-        + getReference(base, Math.max(0, -getInt(base + order + CHAIN)));
   }
 
   /** The record that was freed last is reused first, while it is cached. */

@@ -39,9 +39,20 @@ public final class PassiveSteps {
     return OrderStore.resolveHandle(base, handle);
   }
 
-  /** Loads the cache line of a resolved target, and returns a meaningless value. */
-  public static int touchTarget(long base, long target) {
-    return OrderStore.getOwner(base, target);
+  /**
+   * Returns the argument of {@link #touchLines} for a step. {@code id} is that of its target if it
+   * has one, and otherwise its own.
+   */
+  public static long locateLines(long base, long header, long id) {
+    return BucketTable.getBucket(base, StepBatch.unpackFirm(header), id) << Integer.SIZE
+        | FirmTable.getLinks(header);
+  }
+
+  /** Loads what a step and its commit will read, and returns a meaningless value. */
+  public static long touchLines(long base, long target, long lines) {
+    return OrderIndex.touchOrder(base, target)
+        + getInt(base + (lines >>> Integer.SIZE))
+        + getInt(base + (int) lines);
   }
 
   /**

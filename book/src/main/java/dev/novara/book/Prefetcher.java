@@ -11,13 +11,11 @@ import dev.novara.protocol.StepBatch;
  * use. Java has no prefetch instruction, and a load that misses blocks retirement. Each pass is
  * therefore a loop of a few instructions without data-dependent branches, so that all its misses
  * fit in the reorder buffer and overlap.
- *
- * <p>The steps that have a target but no handle are <i>lookups</i>. They are listed in the scratch
- * fields of the first records, each as the offset of its own record.
  */
 final class Prefetcher {
+  /** A set of types. Type 0 is the highest bit. */
   private static final int TARGETING_TYPES =
-      1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.REPLACE;
+      Integer.reverse(1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.REPLACE);
 
   /** Above one order for this many buckets, a target is often not the first of its chain. */
   private static final int CROWDED_BUCKETS_PER_ORDER = 4;
@@ -36,14 +34,10 @@ final class Prefetcher {
 
   /** Replaces the handle of each record before {@code end} by an order, live or not, or NULL. */
   void prepareSteps(long first, long end, boolean isWide) {
-    long lookupEnd = resolveHandles(base, first, end);
-    if (lookupEnd != first) {
-      hashTargetIds(base, first, lookupEnd);
-      loadBuckets(base, first, lookupEnd);
-    }
+    hashIds(base, first, end);
     long sum = loadTargets(base, first, end);
-    if (lookupEnd != first && OrderStore.getOrderCount(base) > crowdedOrderCount) {
-      sum += loadSuccessors(base, first, lookupEnd);
+    if (OrderStore.getOrderCount(base) > crowdedOrderCount) {
+      sum += loadSuccessors(base, first, end);
     }
     if (isWide) {
       findLeaves(base, first, end);
@@ -52,55 +46,43 @@ final class Prefetcher {
     checksum += sum;
   }
 
-  /** Returns the end of the list of lookups. */
-  private static long resolveHandles(long base, long first, long end) {
-
-    long lookup = first;
+  /**
+   * A step without a target gets the bucket of its own id, which the commit will change. One whose
+   * target has no handle gets the target NULL.
+   */
+  private static void hashIds(long base, long first, long end) {
     for (long record = first; record != end; record += RECORD_BYTES) {
+      long header = StepRecords.getHeader(record);
+      int targetMask = TARGETING_TYPES << StepBatch.unpackType(header) >> (Integer.SIZE - 1);
       int handle = StepRecords.getHandle(record);
-      StepRecords.setTarget(record, OrderStore.resolveHandle(base, handle));
-      StepRecords.setScratch(lookup, record - base);
-      long isTargeting = TARGETING_TYPES >>> StepBatch.unpackType(StepRecords.getHeader(record));
-      lookup += (isTargeting & ((handle - 1) >>> 31)) * RECORD_BYTES;
-    }
-    return lookup;
-  }
-
-  private static void hashTargetIds(long base, long first, long lookupEnd) {
-    for (long lookup = first; lookup != lookupEnd; lookup += RECORD_BYTES) {
-      long record = base + StepRecords.getScratch(lookup);
-      long firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
+      long id = StepRecords.selectId(record, targetMask);
+      StepRecords.setScratch(record, BucketTable.getBucket(base, StepBatch.unpackFirm(header), id));
       StepRecords.setTarget(
-          record, BucketTable.getBucket(base, firm, StepRecords.getTargetId(record)));
-    }
-  }
-
-  private static void loadBuckets(long base, long first, long lookupEnd) {
-    for (long lookup = first; lookup != lookupEnd; lookup += RECORD_BYTES) {
-      long record = base + StepRecords.getScratch(lookup);
-      StepRecords.setTarget(record, getReference(base, StepRecords.getTarget(record)));
+          record, OrderStore.resolveHandle(base, handle) & ~(targetMask & ((handle - 1) >> 31)));
     }
   }
 
   private static long loadTargets(long base, long first, long end) {
     long sum = 0;
     for (long record = first; record != end; record += RECORD_BYTES) {
-      sum += OrderStore.getOwner(base, StepRecords.getTarget(record));
+      long order = StepRecords.getTarget(record);
+      order |= getReference(base, StepRecords.getScratch(record)) & ((order - 1) >> 63);
+      StepRecords.setTarget(record, order);
+      sum += OrderIndex.touchOrder(base, order);
     }
     return sum;
   }
 
-  /** Skips the first order of each lookup's chain if it has another id. */
-  private static long loadSuccessors(long base, long first, long lookupEnd) {
+  /** Skips the first order of each chain if it has another id. */
+  private static long loadSuccessors(long base, long first, long end) {
     long sum = 0;
-    for (long lookup = first; lookup != lookupEnd; lookup += RECORD_BYTES) {
-      long record = base + StepRecords.getScratch(lookup);
+    for (long record = first; record != end; record += RECORD_BYTES) {
       long order = StepRecords.getTarget(record);
       long difference = OrderStore.getId(base, order) ^ StepRecords.getTargetId(record);
       order +=
           (OrderStore.getNextInChain(base, order) - order) & ((difference | -difference) >> 63);
       StepRecords.setTarget(record, order);
-      sum += OrderStore.getOwner(base, order);
+      sum += OrderIndex.touchOrder(base, order);
     }
     return sum;
   }

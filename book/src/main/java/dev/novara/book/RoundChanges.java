@@ -2,7 +2,7 @@ package dev.novara.book;
 
 import static dev.novara.book.BookMemory.ADDITIONS;
 import static dev.novara.book.BookMemory.ADDITION_END;
-import static dev.novara.book.BookMemory.REGISTERED_END;
+import static dev.novara.book.BookMemory.INDEXED_END;
 import static dev.novara.book.BookMemory.REMOVALS;
 import static dev.novara.book.BookMemory.REMOVAL_END;
 import static dev.novara.book.BookMemory.RESHAPES;
@@ -19,7 +19,7 @@ import static org.agrona.UnsafeApi.putLong;
  * commit does the rest from these lists, after the responses, and a rollback reverts them.
  *
  * <pre>
- * addition   int   the order; the commit registers it in RecentOrders
+ * addition   int   the order; the commit indexes it by id and by firm
  * removal    long  bits 0-31 the order, with bit 0 set if it stays, bits 32-63 the quantity;
  *                  the commit unlinks and frees an order that does not stay
  * reshape    int   a price whose leaf the commit splits, or whose page it caches
@@ -52,26 +52,17 @@ final class RoundChanges {
   }
 
   /** Lets {@link OrderIndex} find the orders of this round by id and by firm. */
-  static void registerAdditions(long base) {
-    boolean hasDirectOrder = false;
+  static void indexAdditions(long base) {
+
     long end = getReference(base, ADDITION_END);
-    for (long item = getReference(base, REGISTERED_END); item != end; item += Integer.BYTES) {
-      hasDirectOrder |= RecentOrders.addOrder(base, getReference(base, item));
+    for (long item = getReference(base, INDEXED_END); item != end; item += Integer.BYTES) {
+      OrderIndex.insertOrder(base, getReference(base, item));
     }
-    putReference(base, REGISTERED_END, end);
-    if (hasDirectOrder) {
-      OrderIndex.insertQueued(base);
-    }
+    putReference(base, INDEXED_END, end);
   }
 
   static void commit(long base, PricePages pages) {
-    // The loads come first, while the stores still wait behind the sequencer's notification.
-    OrderIndex.loadQueued(base);
-    {
-      loadChanges(base);
-    }
-    OrderIndex.applyQueued(base);
-    registerAdditions(base);
+    indexAdditions(base);
     freeRemovedOrders(base);
     long end = getReference(base, RESHAPE_END);
     for (long item = RESHAPES; item != end; item += Integer.BYTES) {
@@ -81,7 +72,7 @@ final class RoundChanges {
   }
 
   static void rollback(long base) {
-    registerAdditions(base);
+    indexAdditions(base);
     for (long item = getReference(base, REMOVAL_END); item != REMOVALS; ) {
       item -= Long.BYTES;
       long removal = getLong(base + item);
@@ -92,33 +83,16 @@ final class RoundChanges {
       item -= Integer.BYTES;
       long order = getReference(base, item);
       OrderStore.makeTombstone(base, order);
-      if (freeTombstone(base, order)) {
-        RecentOrders.dropNewest(base, OrderStore.getFirm(base, order));
-      }
+      freeTombstone(base, order);
     }
     clear(base);
   }
 
   static void clear(long base) {
     putReference(base, ADDITION_END, ADDITIONS);
-    putReference(base, REGISTERED_END, ADDITIONS);
+    putReference(base, INDEXED_END, ADDITIONS);
     putReference(base, REMOVAL_END, REMOVALS);
     putReference(base, RESHAPE_END, RESHAPES);
-  }
-
-  private static void loadChanges(long base) {
-    long sum = 0;
-    for (long item = REMOVALS, end = getReference(base, REMOVAL_END);
-        item != end;
-        item += Long.BYTES) {
-      sum += OrderStore.touchNeighbors(base, getReference(base, item) & ~ORDER_STAYS);
-    }
-    for (long item = ADDITIONS, end = getReference(base, ADDITION_END);
-        item != end;
-        item += Integer.BYTES) {
-      sum += RecentOrders.touchNextEntry(base, getReference(base, item));
-    }
-    putReference(base, BookMemory.SINK, getReference(base, BookMemory.SINK) + sum);
   }
 
   private static void freeRemovedOrders(long base) {
@@ -131,15 +105,10 @@ final class RoundChanges {
     }
   }
 
-  /** Returns whether the order was among its firm's recent ones. */
-  private static boolean freeTombstone(long base, long order) {
+  private static void freeTombstone(long base, long order) {
+    OrderIndex.removeOrder(base, order);
     OrderStore.unlinkFromList(base, order);
-    if (RecentOrders.tryRemoveOrder(base, order)) {
-      OrderStore.freeRecord(base, order);
-      return true;
-    }
-    OrderIndex.retireOrder(base, order);
-    return false;
+    OrderStore.freeRecord(base, order);
   }
 
   private static void appendInt(long base, int endField, int value) {

@@ -118,6 +118,11 @@ public final class StepRecords {
     return (int) ((record - base - STEP_RECORDS) >>> RECORD_SHIFT);
   }
 
+  /** Returns the target's id if {@code targetMask} is all ones, and the step's own if it is 0. */
+  static long selectId(long record, long targetMask) {
+    return getLong(record + ORDER_ID + (targetMask & (TARGET_ID - ORDER_ID)));
+  }
+
   static int getHandle(long record) {
     return getInt(record + TARGET);
   }

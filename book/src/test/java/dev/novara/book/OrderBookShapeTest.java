@@ -201,8 +201,8 @@ class OrderBookShapeTest {
   @Test
   void largestBooksFitTheirMemoryLimits() {
     assertThat(computeSizeBytes(10_000_000)).isLessThan(1300 << 20);
-    assertThat(computeSizeBytes(Limits.MAX_BOOK_CAPACITY)).isLessThan(1900 << 20);
-    assertThat(computeSizeBytes(100)).isLessThan(600 << 10);
+    assertThat(computeSizeBytes(Limits.MAX_BOOK_CAPACITY)).isLessThan(1850 << 20);
+    assertThat(computeSizeBytes(100)).isLessThan(400 << 10);
   }
 
   private static int computeSizeBytes(int capacity) {

@@ -14,6 +14,7 @@ import static java.util.Objects.requireNonNull;
 import dev.novara.book.OrderBook;
 import dev.novara.book.PassiveSteps;
 import dev.novara.book.StepRecords;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
@@ -30,13 +31,14 @@ import dev.novara.protocol.lane.SharedMemory;
  * word 0  slot address, or 0 once the request is dropped
  * word 1  key: the lane index, and the tag where a slot's header has it
  * word 2  probable target
- * word 3  timestamp
+ * word 3  the lines to load; then the timestamp
  * </pre>
  */
 final class RoundBuffer {
   static final int REQUEST_WORDS = 4;
   static final int KEY = 1;
   private static final int TARGET = 2;
+  private static final int LINES = 3;
   private static final int TIMESTAMP = 3;
 
   private static final long TAG_BITS = -1L << LaneLayout.TAG_SHIFT;
@@ -103,6 +105,7 @@ final class RoundBuffer {
       long commitNanos) {
     sweeper.locateRequests(count, requests);
     requestEnd = (long) count * REQUEST_WORDS;
+
     loadSlots();
     nextOffset = 0;
     nextRecord = firstRecord;
@@ -113,7 +116,10 @@ final class RoundBuffer {
     timeBits = StepBatch.packTimestamp(nowNanos);
     epochBits = LaneLayout.packResponse(epoch, 0, 0);
     stepOrigin = book.getLastStep() + 1 - (firstRecord >>> StepRecords.RECORD_SHIFT);
-    if (!loadTargets() || book.isWide()) {
+
+    if (!book.isWide() && resolveHandles()) {
+      loadTargets();
+    } else {
       lookUpTargets(count);
     }
   }
@@ -180,7 +186,7 @@ final class RoundBuffer {
   }
 
   /** Returns false if a request has a target id but no handle. */
-  private boolean loadTargets() {
+  private boolean resolveHandles() {
     SharedMemory slots = requireNonNull(memory);
     long[] list = requireNonNull(requests);
     long bookBase = base;
@@ -188,18 +194,26 @@ final class RoundBuffer {
     for (long offset = 0, end = requestEnd; offset != end; offset += REQUEST_WORDS) {
       long slot = getLong(list, offset);
       long handle = slots.getLong(slot + HANDLE_OFFSET);
-      missingSigns |= (handle - 1) & -slots.getLong(slot + TARGET_ORDER_ID_OFFSET);
+      long targetId = slots.getLong(slot + TARGET_ORDER_ID_OFFSET);
+      missingSigns |= (handle - 1) & -targetId;
+      long id = targetId | (slots.getLong(slot + CLIENT_ORDER_ID_OFFSET) & ((targetId - 1) >> 63));
+      long header = slots.getLong(slot + HEADER_OFFSET);
+      putLong(list, offset + LINES, PassiveSteps.locateLines(bookBase, header, id));
       putLong(list, offset + TARGET, PassiveSteps.resolveHandle(bookBase, (int) handle));
     }
-    if (missingSigns < 0) {
-      return false;
-    }
-    int sum = 0;
+    return missingSigns >= 0;
+  }
+
+  private void loadTargets() {
+    long[] list = requireNonNull(requests);
+    long bookBase = base;
+    long sum = 0;
     for (long offset = 0, end = requestEnd; offset != end; offset += REQUEST_WORDS) {
-      sum += PassiveSteps.touchTarget(bookBase, getLong(list, offset + TARGET));
+      sum +=
+          PassiveSteps.touchLines(
+              bookBase, getLong(list, offset + TARGET), getLong(list, offset + LINES));
     }
     prefetchSink = sum;
-    return true;
   }
 
   /** Lets the book find the targets that have no handle, and load the leaves of wide prices. */
@@ -311,7 +325,8 @@ final class RoundBuffer {
   private void writeResponse(long[] list, long offset, long record, int code, long detail) {
     long slot = getLong(list, offset);
     long key = getLong(list, offset + KEY);
-    putLong(appliedCounts, (int) key, getLong(appliedCounts, (int) key) + 1);
+    long lane = key & (Limits.MAX_LANES - 1);
+    putLong(appliedCounts, lane, getLong(appliedCounts, lane) + 1);
     memory.putLong(slot + LaneLayout.DETAIL_OFFSET, detail);
     memory.putLong(
         slot + LaneLayout.STEP_OFFSET, stepOrigin + (record >>> StepRecords.RECORD_SHIFT));
