@@ -31,7 +31,7 @@ public final class CheckCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var findings = new Findings();
     new ClusterCheck(ClusterFile.read(config), findings)
-        .check(directory, List.of(), List.of(), ClusterCheck.NO_LANE);
+        .check(directory, List.of(), List.of(), List.of(), ClusterCheck.NO_LANE);
     findings.print(System.out);
     return findings.getBrokenPromises().isEmpty() ? 0 : 1;
   }

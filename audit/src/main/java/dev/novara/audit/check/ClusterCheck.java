@@ -6,7 +6,9 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.Credentials;
@@ -67,7 +69,11 @@ public final class ClusterCheck {
    * truncatedLane} is ignored.
    */
   public void check(
-      Path recordDirectory, List<Outage> outages, List<FeedObserver> observers, int truncatedLane)
+      Path recordDirectory,
+      List<Outage> outages,
+      List<FeedObserver> observers,
+      List<ControlStep> confirmedControls,
+      int truncatedLane)
       throws IOException {
     var timings = new Timings(venue);
     List<LaneChecker> lanes = new ArrayList<>();
@@ -86,7 +92,8 @@ public final class ClusterCheck {
         FeedQueries.create(credentials, cluster.getFeedAddresses(), PROGRESS_TIMEOUT)) {
       waitUntilDisconnectedFirmsAreCancelled(queries);
       long finalStep = queries.getFinalStep();
-      var logChecker = new LogChecker(venue, lanes, findings);
+      var controlChecker = new ControlChecker(cluster.limits(), confirmedControls, findings);
+      var logChecker = new LogChecker(venue, lanes, controlChecker, findings);
       List<LogDigest> digests =
           IntStream.range(0, REPLICA_COUNT)
               .mapToObj(index -> new LogDigest("replica" + index, findings))
@@ -98,6 +105,7 @@ public final class ClusterCheck {
               index ->
                   isComplete[index] =
                       readLog(
+                          credentials,
                           index,
                           finalStep,
                           index == 0 ? digests.get(0).andThen(logChecker) : digests.get(index)));
@@ -108,7 +116,17 @@ public final class ClusterCheck {
             .flatMap(observer -> observer.getDigests().stream())
             .forEach(digest -> digest.checkIsPrefixOf(digests.getFirst(), Promise.P4));
         checkOpenOrders(queries, logChecker.getBook(), finalStep);
+        ControlState controls = queries.getControlState(finalStep);
+        if (!logChecker.getBook().getControls().isEqualTo(controls)) {
+          findings.addViolation(Promise.CONTROLS, "the log does not give " + controls);
+        }
         checkCertificates(queries, finalStep);
+        int firm = venue.firmCount() - 1;
+        readLog(
+            keys.loadCredentials(Principal.ofFirm(firm)),
+            0,
+            finalStep,
+            new AnonymityChecker(firm, findings));
       }
     } catch (FeedException exception) {
       findings.addViolation(Promise.RECOVERY, "a query failed: " + exception.getMessage());
@@ -130,12 +148,13 @@ public final class ClusterCheck {
   }
 
   /** Returns whether the replica sent every step up to {@code finalStep}. */
-  private boolean readLog(int replicaIndex, long finalStep, Consumer<LogStep> consumer) {
+  private boolean readLog(
+      Credentials reader, int replicaIndex, long finalStep, Consumer<LogStep> consumer) {
     var addresses = FeedReader.restrictTo(cluster.getFeedAddresses().get(replicaIndex));
     String failure;
     try (FeedClient client =
         FeedReader.subscribe(
-            credentials,
+            reader,
             addresses,
             step -> {
               if (step.step() <= finalStep) {

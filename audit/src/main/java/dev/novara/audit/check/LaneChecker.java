@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one lane's record by itself, and collects its outcomes for the {@link LogChecker}. */
@@ -44,6 +45,9 @@ final class LaneChecker {
   private final Set<Long> eventsAfterFinal = new HashSet<>();
   private final Map<CallbackKey, Entry> repeatableCallbacks = new HashMap<>();
   private final Map<Integer, Long> highestAnsweredIdByFirm = new HashMap<>();
+  private final ReplayChecker replay = new ReplayChecker(finalResults, finalEvents, this::report);
+  private final List<Entry> trackerEntries = new ArrayList<>();
+  private final List<FirmViews> views = new ArrayList<>();
   private Entry lastEvent = Entry.createMarker(Kind.EVENT, 0, 0, 0);
   private long openNanos;
   private long nextEventSequence;
@@ -51,6 +55,7 @@ final class LaneChecker {
   private long drainedStep = -1;
   private boolean isChecked;
   private boolean hasMoved;
+  private boolean hasResumed;
   private long busyCount;
   private long refusalCount;
   private long repeatCount;
@@ -83,6 +88,25 @@ final class LaneChecker {
 
   boolean hasMoved() {
     return hasMoved;
+  }
+
+  boolean hasResumed() {
+    return hasResumed;
+  }
+
+  long countUnresolvedRequests() {
+    return replay.countUnresolvedRequests();
+  }
+
+  /** Returns the views from the callbacks, and from the trackers if the lane has any. */
+  List<FirmViews> getViews() {
+    return views;
+  }
+
+  /** Returns the step of the views. Call it before the outcomes are consumed. */
+  long getViewStep() {
+    long eventStep = finalEvents.isEmpty() ? 0 : finalEvents.getLast().step();
+    return Math.max(drainedStep, Math.max(getLastResultStep(), eventStep));
   }
 
   /** Returns the promise that is broken if the log has an unclaimed step with this firm and id. */
@@ -129,6 +153,13 @@ final class LaneChecker {
         .values()
         .forEach(result -> report(Promise.P6, "no outcome for " + result.response()));
     openEvents.values().forEach(event -> report(Promise.P6, "no outcome for " + event));
+    replay.finish();
+    views.add(FirmViews.fromCallbacks(finalResults, finalEvents));
+    if (!trackerEntries.isEmpty()) {
+      // A firm's provisional position precedes its final one, and the last one counts.
+      views.add(FirmViews.fromTrackers(trackerEntries));
+      views.add(FirmViews.fromTrackers(trackerEntries.reversed()));
+    }
     findings.addCount("busy", busyCount);
     findings.addCount("refused", refusalCount);
     findings.addCount("final results", finalResults.size());
@@ -168,6 +199,38 @@ final class LaneChecker {
         timings.addOffers(entry.timeNanos(), entry.detail());
       }
       case DRAINED -> drainedStep = entry.step();
+      case RESUMED -> startReplay(entry.step());
+      case REPLAYED -> checkReplayedStep(entry);
+      case TRACKED_POSITION, TRACKED_ORDER -> trackerEntries.add(entry);
+      case HANDLES -> findings.addCount("handles for forging", entry.detail());
+    }
+  }
+
+  /** A resume step drops the open results and events, and the sequence numbers may restart. */
+  private void startReplay(long resumeStep) {
+    hasResumed = true;
+    findings.addCount("resumes", 1);
+    unansweredOffers.forEach(
+        offer -> highestAnsweredIdByFirm.merge(offer.firm(), offer.orderId(), Math::max));
+    replay.startReplay(
+        resumeStep,
+        Stream.concat(unansweredOffers.stream(), openResults.values().stream().map(Result::offer)));
+    unansweredOffers.clear();
+    openResults.clear();
+    openEvents.clear();
+    undelayedResults.clear();
+    delayedSequences.clear();
+    eventsAfterFinal.clear();
+    lastEvent = Entry.createMarker(Kind.EVENT, 0, 0, 0);
+    nextEventSequence = 0;
+    lastFinalStep = 0;
+  }
+
+  private void checkReplayedStep(Entry entry) {
+    findings.addCount("replayed steps", 1);
+    var result = new Result(entry.toReplayedOffer(), entry.toReplayedResponse());
+    if (replay.checkResult(result)) {
+      addFinalResult(result);
     }
   }
 
@@ -191,9 +254,12 @@ final class LaneChecker {
     hasMoved |= open.step() != entries.getFirst().step();
     // An offer is recorded before it is staged, so a kill can leave offers that were never sent.
     unansweredOffers.removeIf(offer -> offer.sequence() >= open.sequence());
+    if (hasResumed) {
+      return;
+    }
     for (Entry entry : entries.subList((int) open.detail(), index)) {
       switch (entry.kind()) {
-        case OPEN, OFFER, IDLE_POLL, REFUSALS, DRAINED -> {}
+        case OPEN, OFFER, IDLE_POLL, REFUSALS, DRAINED, HANDLES -> {}
         default ->
             splitRange(entry)
                 .forEach(
@@ -299,12 +365,20 @@ final class LaneChecker {
         report(Promise.P3, outcome + " was sent and became final during " + outage);
       }
     }
-    if (outcome.step() <= lastFinalStep) {
-      report(Promise.P5, outcome + " follows the final step " + lastFinalStep);
-      return;
+    lastFinalStep = Math.max(lastFinalStep, outcome.step());
+    addFinalResult(result);
+  }
+
+  private void addFinalResult(Result result) {
+    if (result.response().step() <= getLastResultStep()) {
+      report(Promise.P5, result.response() + " follows the final step " + getLastResultStep());
+    } else {
+      finalResults.add(result);
     }
-    lastFinalStep = outcome.step();
-    finalResults.add(result);
+  }
+
+  private long getLastResultStep() {
+    return finalResults.isEmpty() ? 0 : finalResults.getLast().response().step();
   }
 
   private void checkEvent(Entry event) {
@@ -332,7 +406,9 @@ final class LaneChecker {
     if (event == null || !outcome.hasSameContent(event)) {
       report(Promise.P6, outcome + " does not match the open event " + event);
     } else if (outcome.kind() == Kind.EVENT_FINAL) {
-      finalEvents.add(event);
+      if (replay.checkEvent(event)) {
+        finalEvents.add(event);
+      }
       if (eventsAfterFinal.remove(event.sequence())) {
         report(Promise.CALLBACKS, event + " follows the FINAL of its step or of a later one");
       }

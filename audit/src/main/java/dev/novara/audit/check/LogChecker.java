@@ -7,13 +7,17 @@ import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Request;
 import dev.novara.audit.record.Venue;
 import dev.novara.client.EventKind;
+import dev.novara.client.RejectReason;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.VenueLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
@@ -49,20 +53,42 @@ final class LogChecker implements Consumer<LogStep> {
   private final NavigableMap<Long, Integer> epochByFirstStep = new TreeMap<>();
   private final long[] countByResultCode = new long[256];
   private final boolean permitsUnclaimedMalformedSteps;
+  private final boolean permitsProbes;
+  private final ControlChecker controlChecker;
+  private final NavigableMap<Long, List<LaneChecker>> lanesByViewStep = new TreeMap<>();
+
+  /** A replay omits the steps that are logged as malformed. */
+  private long unresolvedRequestCount;
+
   private long lastStep;
   private int lastEpoch;
   private int unclaimedStepCount;
 
   /** {@code lanes} has every lane by index, already checked unless it was truncated. */
-  LogChecker(Venue venue, List<LaneChecker> lanes, Findings findings) {
+  LogChecker(
+      Venue venue, List<LaneChecker> lanes, ControlChecker controlChecker, Findings findings) {
     this.venue = venue;
     this.lanes = lanes;
     this.findings = findings;
-    book = new ReferenceBook(venue.bookCapacity());
+    this.controlChecker = controlChecker;
+    book = new ReferenceBook(venue.bookCapacity(), venue.firmCount());
+    permitsProbes = lanes.stream().anyMatch(LaneChecker::hasResumed);
+    for (LaneChecker lane : lanes) {
+      unresolvedRequestCount += lane.countUnresolvedRequests();
+      if (lane.getDrainedStep() >= 0) {
+        lanesByViewStep.computeIfAbsent(lane.getViewStep(), _ -> new ArrayList<>()).add(lane);
+      }
+    }
     lanesByNextFinalStep.addAll(lanes);
     // A move logs a probe, and cannot resolve malformed requests. The log does not name their lane.
     permitsUnclaimedMalformedSteps =
         lanes.stream().anyMatch(lane -> lane.hasMoved() || !lane.isChecked());
+  }
+
+  /** Returns whether the log hides the request that has {@code resultCode}. */
+  static boolean isLoggedAsMalformed(int resultCode) {
+    return resultCode == ResultCode.RATE_LIMIT
+        || (resultCode >= ResultCode.INVALID_TYPE && resultCode <= ResultCode.INVALID_FIRM);
   }
 
   ReferenceBook getBook() {
@@ -84,6 +110,7 @@ final class LogChecker implements Consumer<LogStep> {
     checkOutcome(step, book.apply(step.request()));
     checkClaims(step);
     step.outcome().events().forEach(event -> checkLaneEvents(step, event));
+    lanesByViewStep.getOrDefault(lastStep, List.of()).forEach(this::checkViews);
   }
 
   /** Checks what remains after the last step. */
@@ -112,7 +139,34 @@ final class LogChecker implements Consumer<LogStep> {
     findings.addCount("steps", lastStep);
     findings.addCount("epochs with steps", epochByFirstStep.size());
     findings.addCount("long orders", countByResultCode[ResultCode.PENDING]);
-    findings.addCount("book_full", countByResultCode[ResultCode.BOOK_FULL]);
+    for (int code = ResultCode.BOOK_FULL; code <= ResultCode.PRICE_BAND; code++) {
+      if (code == ResultCode.BOOK_FULL || code >= ResultCode.HALTED) {
+        String reason = RejectReason.fromCode(code).name().toLowerCase(Locale.ROOT);
+        findings.addCount("rejected: " + reason, countByResultCode[code]);
+      }
+    }
+    controlChecker.finish();
+  }
+
+  private void checkViews(LaneChecker lane) {
+    for (FirmViews views : lane.getViews()) {
+      for (int firm : venue.getFirms(lanes.indexOf(lane))) {
+        findings.addCount("compared positions", 1);
+        if (views.getPosition(firm) != book.getPosition(firm)
+            || !views.getOpenOrders(firm).equals(book.getOpenOrders(firm))) {
+          findings.addViolation(
+              Promise.POSITIONS,
+              "at step %d, firm %d sees %d and %.500s, but the log gives %d and %.500s"
+                  .formatted(
+                      lastStep,
+                      firm,
+                      views.getPosition(firm),
+                      views.getOpenOrders(firm),
+                      book.getPosition(firm),
+                      book.getOpenOrders(firm)));
+        }
+      }
+    }
   }
 
   private void checkOutcome(LogStep step, Outcome expected) {
@@ -152,17 +206,20 @@ final class LogChecker implements Consumer<LogStep> {
       claimCount++;
     }
     Request request = step.request();
+    if (request.type() != OrderType.CONTROL) {
+      controlChecker.checkRequest(step.step());
+    }
     if (claimCount > 1) {
       findings.addViolation(Promise.P5, claimCount + " final results name " + step);
     } else if (request.type() == OrderType.DISCONNECT_CANCEL) {
       findings.addCount("disconnect cancels", 1);
-      if (!Venue.hasCancelOnDisconnect(request.firm())) {
-        findings.addViolation(Promise.DISCONNECT, "the firm did not ask for " + step);
-      }
+      checkIsRegistered(step);
     } else if (request.type() == OrderType.CONTROL) {
-      if (request.price() != ControlKind.SET_CANCEL_ON_DISCONNECT.getCode()
-          || !Venue.hasCancelOnDisconnect(request.firm())) {
-        findings.addViolation(Promise.DISCONNECT, "nobody asked for " + step);
+      ControlStep control = ReferenceControls.decodeControl(request);
+      if (control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
+        checkIsRegistered(step);
+      } else {
+        controlChecker.checkControl(step.step(), control);
       }
     } else if (claimCount == 0 && requiresClaim(request)) {
       Promise promise =
@@ -173,10 +230,21 @@ final class LogChecker implements Consumer<LogStep> {
     }
   }
 
+  /** Garbage in a lane's session record may register any firm of that lane. */
+  private void checkIsRegistered(LogStep step) {
+    int firm = step.request().firm();
+    if (!Venue.hasCancelOnDisconnect(firm) && getLane(firm).isChecked()) {
+      findings.addViolation(Promise.DISCONNECT, "the firm did not ask for " + step);
+    }
+  }
+
   private boolean requiresClaim(Request request) {
-    return request.type() == OrderType.MALFORMED
-        ? !permitsUnclaimedMalformedSteps
-        : getLane(request.firm()).isChecked();
+    if (request.type() != OrderType.MALFORMED) {
+      return getLane(request.firm()).isChecked();
+    }
+    return !permitsUnclaimedMalformedSteps
+        && !(permitsProbes && request.quantity() == ResultCode.INVALID_ID)
+        && --unresolvedRequestCount < 0;
   }
 
   private void checkClaim(LogStep step, Result result, int lane) {
@@ -189,7 +257,7 @@ final class LogChecker implements Consumer<LogStep> {
             : 0;
     if (response.step() != step.step()
         || response.epoch() != step.epoch()
-        || !getLoggedForm(result.offer().toRequest(), lane).equals(request)
+        || !getLoggedForm(result.offer().toRequest(), response.flags(), lane).equals(request)
         || response.flags() != outcome.resultCode()
         || response.detail() != outcome.detail()
         || response.restingQuantity() != restingQuantity) {
@@ -197,20 +265,33 @@ final class LogChecker implements Consumer<LogStep> {
     }
   }
 
-  private Request getLoggedForm(Request request, int lane) {
+  private Request getLoggedForm(Request request, int resultCode, int lane) {
+    int validFlags =
+        OrderFlags.ALL | (request.type() == OrderType.REPLACE ? OrderFlags.REPLACE_OPTIONS : 0);
     int code;
     if (request.type() < OrderType.LIMIT || request.type() > OrderType.MASS_CANCEL) {
       code = ResultCode.INVALID_TYPE;
-    } else if ((request.flags() & ~OrderFlags.ALL) != 0) {
+    } else if ((request.flags() & ~validFlags) != 0) {
       code = ResultCode.INVALID_FLAGS;
     } else if (request.orderId() < 1) {
       code = ResultCode.INVALID_ID;
     } else if (request.firm() >= venue.firmCount() || request.firm() % venue.laneCount() != lane) {
       code = ResultCode.INVALID_FIRM;
+    } else if (resultCode == ResultCode.RATE_LIMIT && isRateLimited(request)) {
+      code = resultCode;
     } else {
       return request;
     }
     return new Request(0, OrderType.MALFORMED, 0, 0, 0, 0, code);
+  }
+
+  /** Whether the rate was exceeded depends on revoked requests too, which the log lacks. */
+  private boolean isRateLimited(Request request) {
+    return request.type() != OrderType.CANCEL
+        && request.type() != OrderType.REDUCE
+        && request.type() != OrderType.MASS_CANCEL
+        && book.getControls().getLimit(request.firm(), VenueLimit.MAX_REQUEST_RATE)
+            != VenueLimit.NONE;
   }
 
   private void checkLaneEvents(LogStep step, Event event) {

@@ -10,6 +10,9 @@ public enum Promise {
   P6("each result and event ends as final or as revoked"),
   MATCHING("results follow the matching rules"),
   CALLBACKS("callbacks are complete, in order and repeated only after a crash"),
+  POSITIONS("each firm's position and open orders equal the log's"),
+  CONTROLS("the log has every confirmed control in order, and no other"),
+  ANONYMITY("a firm's feed identifies no other firm"),
   DISCONNECT("cancel on disconnect"),
   RECOVERY("no process fails, and service resumes by itself");
 

@@ -2,7 +2,10 @@ package dev.novara.audit.check;
 
 import dev.novara.audit.check.LogStep.Event;
 import dev.novara.audit.check.LogStep.Outcome;
+import dev.novara.audit.check.ReferenceControls.Admission;
 import dev.novara.audit.record.Request;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -43,11 +46,23 @@ final class ReferenceBook {
 
   private final Map<Integer, Map<Long, Order>> ordersByFirm = new HashMap<>();
   private final Map<Integer, Long> lastIdByFirm = new HashMap<>();
+  private final Map<Integer, Long> positionByFirm = new HashMap<>();
+  private final ReferenceControls controls;
   private final int capacity;
   private int orderCount;
 
-  ReferenceBook(int capacity) {
+  ReferenceBook(int capacity, int firmCount) {
     this.capacity = capacity;
+    controls = new ReferenceControls(capacity, firmCount);
+  }
+
+  ReferenceControls getControls() {
+    return controls;
+  }
+
+  /** Returns the quantity bought minus the quantity sold. */
+  long getPosition(int firm) {
+    return positionByFirm.getOrDefault(firm, 0L);
   }
 
   long getLastId(int firm) {
@@ -72,8 +87,7 @@ final class ReferenceBook {
       return createRejection(request.quantity());
     }
     if (type == OrderType.CONTROL) {
-      // The audit's clusters log only registrations, which change no result.
-      return new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
+      return applyControl(request);
     }
     if (type == OrderType.DISCONNECT_CANCEL) {
       return cancelAll(request);
@@ -94,32 +108,85 @@ final class ReferenceBook {
       return createRejection(ResultCode.INVALID_QUANTITY);
     }
     if (type != OrderType.CANCEL && type != OrderType.REDUCE && type != OrderType.REPLACE) {
-      return match(request, request.flags() & OrderFlags.SELL);
+      int side = request.flags() & OrderFlags.SELL;
+      int code = findRejection(request, side, request.quantity());
+      return code != ReferenceControls.NO_REJECTION
+          ? createRejection(code)
+          : match(request, side, request.quantity());
     }
     Order target = getOrders(request.firm()).get(request.targetOrderId());
     if (target == null) {
       return createRejection(ResultCode.UNKNOWN_ORDER);
+    }
+    int newQuantity =
+        (request.flags() & OrderFlags.KEEP_QUANTITY) != 0
+            ? Math.min(request.quantity(), target.quantity)
+            : request.quantity();
+    if (type == OrderType.REPLACE) {
+      int code = findRejection(request, target.side, newQuantity);
+      if (code != ReferenceControls.NO_REJECTION) {
+        return createRejection(code);
+      }
     }
     int removed =
         type == OrderType.REDUCE ? Math.min(request.quantity(), target.quantity) : target.quantity;
     reduce(target, removed);
     Outcome rest =
         type == OrderType.REPLACE
-            ? match(request, target.side)
+            ? match(request, target.side, newQuantity)
             : new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
     return new Outcome(
         rest.resultCode(), rest.detail() | (long) removed << 32, target.price, rest.events());
   }
 
-  private Outcome match(Request request, int side) {
+  private Outcome applyControl(Request request) {
+    ControlStep control = ReferenceControls.decodeControl(request);
+    controls.applyControl(control);
+    if (control.kind() == ControlKind.RESET_IDS) {
+      lastIdByFirm.remove(control.firm());
+    }
+    return switch (control.kind()) {
+      case SUSPEND_FIRM, CANCEL_ALL, RESET_IDS -> cancelAll(request);
+      default -> new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
+    };
+  }
+
+  /** Applies the controls, and then the rule of a post-only order or replace. */
+  private int findRejection(Request request, int side, int quantity) {
+    int firmOrderCount = getOrders(request.firm()).size();
+    int code =
+        controls.findRejection(
+            new Admission(
+                request,
+                side,
+                quantity,
+                getBestPrice(1 - side),
+                firmOrderCount,
+                capacity - orderCount));
+    boolean isPostOnly =
+        request.type() == OrderType.POST_ONLY || (request.flags() & OrderFlags.POST_ONLY) != 0;
+    return code == ReferenceControls.NO_REJECTION
+            && isPostOnly
+            && levelsBySide.get(1 - side).floorKey(request.price()) != null
+        ? ResultCode.WOULD_CROSS
+        : code;
+  }
+
+  private int getBestPrice(int side) {
+    var levels = levelsBySide.get(side);
+    return levels.isEmpty() ? ReferenceControls.NO_PRICE : levels.firstKey();
+  }
+
+  private Outcome match(Request request, int side, int orderQuantity) {
     int type = request.type();
     NavigableMap<Integer, SequencedSet<Order>> opposite = levelsBySide.get(1 - side);
-    var crossing = type == OrderType.MARKET ? opposite : opposite.headMap(request.price(), true);
+    int limitPrice =
+        type == OrderType.MARKET
+            ? controls.getMarketLimitPrice(side, getBestPrice(1 - side))
+            : request.price();
+    var crossing = opposite.headMap(limitPrice, true);
     boolean canRest =
         type == OrderType.LIMIT || type == OrderType.POST_ONLY || type == OrderType.REPLACE;
-    if (type == OrderType.POST_ONLY && !crossing.isEmpty()) {
-      return createRejection(ResultCode.WOULD_CROSS);
-    }
     // An order that crosses and then rests has removed a maker, so it finds room.
     if (canRest && crossing.isEmpty() && orderCount == capacity) {
       return createRejection(ResultCode.BOOK_FULL);
@@ -128,7 +195,7 @@ final class ReferenceBook {
       return new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
     }
     List<Event> events = new ArrayList<>();
-    int remaining = request.quantity();
+    int remaining = orderQuantity;
     while (remaining > 0 && !crossing.isEmpty()) {
       Order maker = crossing.firstEntry().getValue().getFirst();
       if (isPrevented(request, maker)) {
@@ -137,6 +204,10 @@ final class ReferenceBook {
         int quantity = Math.min(remaining, maker.quantity);
         events.add(consume(Event.TRADE, request, maker, quantity));
         remaining -= quantity;
+        controls.recordTrade(maker.price);
+        long bought = side == OrderFlags.BUY ? quantity : -quantity;
+        positionByFirm.merge(request.firm(), bought, Long::sum);
+        positionByFirm.merge(maker.firm, -bought, Long::sum);
       }
     }
     int resultCode =
@@ -150,7 +221,7 @@ final class ReferenceBook {
       getOrders(order.firm).put(order.id, order);
       orderCount++;
     }
-    return new Outcome(resultCode, request.quantity() - remaining, 0, events);
+    return new Outcome(resultCode, orderQuantity - remaining, 0, events);
   }
 
   private static boolean canFill(Request request, Map<Integer, SequencedSet<Order>> crossing) {

@@ -70,7 +70,6 @@ final class AuditCluster implements AutoCloseable {
             List.of(
                 "init",
                 "--gateway-lanes=0",
-                "--no-limits",
                 "--lanes=" + settings.laneCount(),
                 "--firms=" + settings.firmCount(),
                 "--book-capacity=" + settings.bookCapacity()));
@@ -137,6 +136,7 @@ final class AuditCluster implements AutoCloseable {
     if (settings.hasTruncatedLane()) {
       // It sleeps, so it can share a CPU with the replicas.
       startRecorder(getTruncatedLane(), 0, seed, load, "--processes=" + settings.laneCount());
+      recorders.getLast().permitDamagedLane();
     }
   }
 

@@ -9,6 +9,8 @@ enum FaultKind {
   CRASH_IN_CALLBACK(3),
   KILL_ALL(1),
   REPLACE_LANE_DIRECTORY(2),
+  REBOOT(2),
+  LOSE_STATE(3),
   TERMINATE(2),
   PAUSE_SEQUENCER(4),
   PAUSE_OTHER(4),
@@ -22,7 +24,8 @@ enum FaultKind {
   FULL_DISK(2),
   BLOCK_THREE_DISKS(2),
   CLOCK_STEP(1),
-  TRUNCATE_LANE(8);
+  TRUNCATE_LANE(6),
+  WRITE_GARBAGE(8);
 
   final int weight;
 

@@ -39,6 +39,7 @@ final class ManagedProcess {
   private volatile @Nullable ChildProcess process;
   private int stopCount;
   private boolean isPaused;
+  private boolean hasDamagedLane;
   private boolean wasStartedOnFullDisk;
   private long startNanos;
 
@@ -75,6 +76,11 @@ final class ManagedProcess {
 
   String getName() {
     return name;
+  }
+
+  /** Lets this client exit because its lane's files are truncated or detached. */
+  void permitDamagedLane() {
+    hasDamagedLane = true;
   }
 
   boolean isAlive() {
@@ -158,8 +164,8 @@ final class ManagedProcess {
   }
 
   /**
-   * Restarts a process that exited by itself. Only a start on a full disk, or a client's start on a
-   * truncated lane file may cause that.
+   * Restarts a process that exited by itself. Only a start on a full disk, or on the damaged lane,
+   * may cause that.
    */
   void restartIfExited() throws IOException {
     ChildProcess current = process;
@@ -176,7 +182,7 @@ final class ManagedProcess {
 
   private boolean hasRefusedTruncatedFile() throws IOException {
     String log = Files.readString(logFile, StandardCharsets.ISO_8859_1).strip();
-    return !name.startsWith("sequencer")
+    return hasDamagedLane
         && log.substring(log.lastIndexOf('\n') + 1)
             .matches(
                 ".*(/lane-\\d+\\.\\w+ has \\d+ bytes, but must have|lane \\d+ is detached) .*");

@@ -7,6 +7,8 @@ import dev.novara.audit.check.Promise;
 import dev.novara.audit.fault.ManagedProcess.Control;
 import dev.novara.audit.fault.ProxyNetwork.Route;
 import dev.novara.audit.record.RecordCommand;
+import dev.novara.audit.record.RecordFile;
+import dev.novara.audit.record.Venue;
 import dev.novara.protocol.feed.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,10 +20,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
@@ -48,6 +53,7 @@ final class RandomFaultInjector {
   private final PriorityQueue<ActiveFault> activeFaults =
       new PriorityQueue<>(Comparator.comparingLong(ActiveFault::endMillis));
   private final List<Outage> outages = new ArrayList<>();
+  private final Map<Integer, RecordFile> recordsByLane = new HashMap<>();
   private long startNanos;
   private long outageStartNanos = Long.MAX_VALUE;
 
@@ -98,7 +104,10 @@ final class RandomFaultInjector {
     endOutage();
   }
 
-  /** Returns whether a step that no replica had at the first query became final in time. */
+  /**
+   * Returns whether a request that no replica had at the first query was reported final in time.
+   * The operator's steps do not count.
+   */
   private boolean waitForProgress() throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + RunCommand.RECOVERY_TIMEOUT.toNanos();
     long flushedStep = Long.MAX_VALUE;
@@ -106,8 +115,7 @@ final class RandomFaultInjector {
       cluster.restartExitedProcesses();
       Collection<ReplicaStatus> statuses = check.getStatuses().values();
       if (statuses.size() >= QUORUM_SIZE) {
-        if (statuses.stream().mapToLong(ReplicaStatus::finalStep).max().orElseThrow()
-            > flushedStep) {
+        if (hasFinalResultAfter(flushedStep)) {
           log("steps become final");
           return true;
         }
@@ -124,6 +132,16 @@ final class RandomFaultInjector {
             + RunCommand.RECOVERY_TIMEOUT.toSeconds()
             + " s without faults");
     return false;
+  }
+
+  private boolean hasFinalResultAfter(long step) throws IOException {
+    for (int lane = 0; lane < cluster.getConfig().venue().laneCount(); lane++) {
+      Path path = RecordFile.getPath(cluster.recordDirectory, lane);
+      if (!recordsByLane.containsKey(lane) && Files.exists(path)) {
+        recordsByLane.put(lane, new RecordFile(path));
+      }
+    }
+    return recordsByLane.values().stream().anyMatch(record -> record.findRecentFinalStep() > step);
   }
 
   /** Returns the sequencer of the highest promised epoch three times in four, else any. */
@@ -187,12 +205,18 @@ final class RandomFaultInjector {
         yield fault;
       }
       case KILL_ALL -> killTogether(cluster.processes);
-      case REPLACE_LANE_DIRECTORY -> replaceLaneDirectories();
-      case TRUNCATE_LANE -> {
+      case REPLACE_LANE_DIRECTORY -> replaceLaneDirectories(List.of());
+      case REBOOT -> replaceLaneDirectories(cluster.recorders);
+      case LOSE_STATE -> deleteSessionState(random);
+      case TRUNCATE_LANE, WRITE_GARBAGE -> {
         ManagedProcess recorder = cluster.recorders.getLast();
         recorder.restartIfExited();
+        var truncator = new LaneTruncator(cluster, findings);
         yield new Fault(
-            new LaneTruncator(cluster, findings).truncateFile(recorder, random), recorder::restart);
+            kind == FaultKind.TRUNCATE_LANE
+                ? truncator.truncateFile(recorder, random)
+                : truncator.writeGarbage(recorder, random),
+            recorder::restart);
       }
       case TERMINATE -> stop(random.nextBoolean() ? sequencer : server, true);
       case PAUSE_SEQUENCER -> pause(sequencer);
@@ -250,11 +274,29 @@ final class RandomFaultInjector {
         });
   }
 
-  /**
-   * Kills every sequencer and guard, and empties the lane directories under the running clients.
-   */
-  private Fault replaceLaneDirectories() throws IOException, InterruptedException {
-    Fault fault = killTogether(concatenate(cluster.sequencers, cluster.guards));
+  /** Kills a trading session, deletes its state files, and one time in three its checkpoint. */
+  private Fault deleteSessionState(RandomGenerator random)
+      throws IOException, InterruptedException {
+    int laneCount = cluster.getConfig().venue().laneCount();
+    int lane =
+        choose(
+            IntStream.range(0, laneCount).filter(Venue::hasTradingSession).boxed().toList(),
+            random);
+    Fault fault = stop(cluster.recorders.get(lane % cluster.getCheckedRecorders().size()), false);
+    for (Path laneDirectory : cluster.getConfig().getLaneDirectories()) {
+      Files.deleteIfExists(RecordCommand.getStateFile(laneDirectory, lane));
+    }
+    if (random.nextInt(3) == 0) {
+      Files.deleteIfExists(RecordCommand.getCheckpointFile(cluster.recordDirectory, lane));
+    }
+    return fault;
+  }
+
+  /** Kills {@code clients} and every sequencer and guard, and empties the lane directories. */
+  private Fault replaceLaneDirectories(List<ManagedProcess> clients)
+      throws IOException, InterruptedException {
+    Fault fault =
+        killTogether(concatenate(clients, concatenate(cluster.sequencers, cluster.guards)));
     for (Path laneDirectory : cluster.getConfig().getLaneDirectories()) {
       IoUtil.delete(laneDirectory.toFile(), true);
       Files.createDirectories(laneDirectory);

@@ -7,6 +7,7 @@ import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Outage;
 import dev.novara.audit.check.Promise;
 import dev.novara.audit.record.RecordCommand;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaState;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +36,9 @@ import picocli.CommandLine.Option;
     })
 public final class RunCommand implements Callable<Integer> {
   static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+
+  private static final List<FaultKind> LANE_DAMAGE_KINDS =
+      List.of(FaultKind.TRUNCATE_LANE, FaultKind.WRITE_GARBAGE);
 
   private static final String SHORT_LOAD = "100:500,2000:1450,100000:50";
 
@@ -120,7 +125,7 @@ public final class RunCommand implements Callable<Integer> {
   private AuditCluster.Settings chooseSettings(long seed) {
     boolean hasTruncatedLane =
         faultKinds != null
-            ? faultKinds.contains(FaultKind.TRUNCATE_LANE)
+            ? !Collections.disjoint(faultKinds, LANE_DAMAGE_KINDS)
             : !isShort && seed % 5 == 0;
     if (isSpinning) {
       int clientCpuCount = Runtime.getRuntime().availableProcessors() >= 32 ? 16 : 4;
@@ -165,11 +170,12 @@ public final class RunCommand implements Callable<Integer> {
               FaultKind.CLOSE_CONNECTIONS));
     }
     if (!chooseSettings(seed).hasTruncatedLane()) {
-      kinds.remove(FaultKind.TRUNCATE_LANE);
+      kinds.removeAll(LANE_DAMAGE_KINDS);
     }
     if (isShort && faultKinds == null) {
       // On 2 cores, the warm-up of that many processes takes 20 s each time.
-      kinds.removeAll(List.of(FaultKind.KILL_ALL, FaultKind.REPLACE_LANE_DIRECTORY));
+      kinds.removeAll(
+          List.of(FaultKind.KILL_ALL, FaultKind.REPLACE_LANE_DIRECTORY, FaultKind.REBOOT));
     }
     return kinds;
   }
@@ -210,13 +216,17 @@ public final class RunCommand implements Callable<Integer> {
       cluster.startRecorders(seed, chooseLoad());
       long durationMillis =
           1_000L * (durationSeconds != null ? durationSeconds : isShort ? 8 : isSpinning ? 12 : 40);
+      var operator = new RandomOperator(cluster.getConfig(), seed, findings);
+      operator.start();
       List<Outage> outages;
+      List<ControlStep> controls;
       // With --spin, the observer's thread would displace a pinned one.
       List<FeedObserver> observers = isSpinning ? List.of() : List.of(check.startObserver());
       try {
         outages =
             new RandomFaultInjector(cluster, check, diskDamage, findings)
                 .run(seed, chooseFaultKinds(seed), durationMillis, faultGapMillis);
+        controls = operator.stop();
         waitUntilReplicasAreSynced(cluster, check);
       } finally {
         observers.forEach(FeedObserver::close);
@@ -236,7 +246,7 @@ public final class RunCommand implements Callable<Integer> {
             "novara status is not healthy " + RECOVERY_TIMEOUT.toSeconds() + " s after the drain");
       }
       RandomFaultInjector.log("checking");
-      check.check(recordDirectory, outages, observers, cluster.getTruncatedLane());
+      check.check(recordDirectory, outages, observers, controls, cluster.getTruncatedLane());
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.novara.audit.record;
 
+import dev.novara.protocol.feed.FeedStep;
+
 /**
  * One recorded action or callback of a lane client. A field that its kind does not use is 0.
  *
@@ -46,7 +48,20 @@ public record Entry(
     /** Nothing is open, and every event up to the step was delivered. */
     DRAINED,
     /** BUSY responses without their requests' fields. The detail is their count. */
-    BUSY_RANGE
+    BUSY_RANGE,
+    /** The client of the next OPEN replays from the step. */
+    RESUMED,
+    /**
+     * A replayed request, with the fields of an offer. The type has the result code in its second
+     * byte, and the sequence is the result's detail word.
+     */
+    REPLAYED,
+    /** The detail is a tracker's position after the drain. */
+    TRACKED_POSITION,
+    /** A tracker's resting order after the drain. The flags are its side. */
+    TRACKED_ORDER,
+    /** The detail is the count of handles that the forger read since the previous such entry. */
+    HANDLES
   }
 
   /** Creates an entry that describes no request or event. */
@@ -80,16 +95,65 @@ public record Entry(
         0);
   }
 
+  static Entry createReplayed(long timeNanos, FeedStep step) {
+    return new Entry(
+        Kind.REPLAYED,
+        timeNanos,
+        step.getResultDetail(),
+        step.getFirm(),
+        step.getType() | step.getResultCode() << Byte.SIZE,
+        step.getFlags(),
+        step.getClientOrderId(),
+        step.getTargetOrderId(),
+        step.getPrice(),
+        step.getQuantity(),
+        step.getRestingQuantity(),
+        step.getEpoch(),
+        step.getStep());
+  }
+
+  /** Returns the offer of a REPLAYED entry. */
+  public Entry toReplayedOffer() {
+    return createOffer(
+        timeNanos, 0, new Request(firm, type & 0xFF, flags, orderId, detail, price, quantity));
+  }
+
+  /** Returns the response of a REPLAYED entry, without a status. */
+  public Entry toReplayedResponse() {
+    return new Entry(
+        Kind.RESPONSE,
+        timeNanos,
+        0,
+        firm,
+        0,
+        type >> Byte.SIZE,
+        orderId,
+        sequence,
+        price,
+        quantity,
+        restingQuantity,
+        epoch,
+        step);
+  }
+
   public Request toRequest() {
     return new Request(firm, type, flags, orderId, detail, price, quantity);
   }
 
   /** Returns the same content as another callback at another time. */
   public Entry copyAs(Kind newKind, long newTimeNanos) {
+    return copyWith(newKind, newTimeNanos, sequence);
+  }
+
+  public Entry copyWithSequence(long newSequence) {
+    return copyWith(kind, timeNanos, newSequence);
+  }
+
+  private Entry copyWith(Kind newKind, long newTimeNanos, long newSequence) {
     return new Entry(
         newKind,
         newTimeNanos,
-        sequence,
+        newSequence,
         firm,
         type,
         flags,

@@ -7,6 +7,7 @@ import dev.novara.client.LaneClientOptions;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
+import dev.novara.client.TradingConfig;
 import dev.novara.consensus.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
@@ -16,13 +17,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers one lane's share of the load on schedule, and records it. One thread uses it. Bit 0 of the
- * lane selects {@code stageBatch}, and bit 1 an override of {@code onBusyResponses}.
+ * lane selects {@code stageBatch}, and bit 1 an override of {@code onBusyResponses}. One lane
+ * forges its handles, and two are trading sessions with their state file in the lane directory.
  */
 final class LaneRecorder {
   private static final int BATCH_SIZE = 16;
+  private static final int FORGING_LANE = 1;
   private static final int MAX_BACKLOG = 4_096;
   private static final long MARKER_PERIOD_NANOS = 10_000_000;
   private static final long MOVE_TIMEOUT_NANOS = 1_500_000_000;
@@ -34,6 +38,7 @@ final class LaneRecorder {
   private final List<Path> laneDirectories;
   private final int lane;
   private final Path stateFile;
+  private final Path checkpointFile;
   private final RecordFile record;
   private final RequestGenerator generator;
   private final RecordingListener listener;
@@ -43,6 +48,8 @@ final class LaneRecorder {
   private final OrderRequest singleRequest = new OrderRequest();
 
   private LaneClient client;
+  private @Nullable RecordedSession session;
+  private @Nullable HandleForger forger;
   private int hostIndex;
   private long openNanos;
   private long scheduleNanos;
@@ -67,6 +74,7 @@ final class LaneRecorder {
       throw new NovaraException("none of " + cluster.getLaneDirectories() + " exists on this host");
     }
     stateFile = RecordCommand.getStateFile(directory, lane);
+    checkpointFile = RecordCommand.getCheckpointFile(directory, lane);
     record = new RecordFile(RecordFile.getPath(directory, lane));
     // Every id of an earlier process is at most its entry count plus its refusals, far below 2^36.
     long openCount = record.stream().filter(entry -> entry.kind() == Kind.OPEN).count();
@@ -90,8 +98,8 @@ final class LaneRecorder {
     backlog = Math.min(MAX_BACKLOG, backlog + dueCount);
     scheduleNanos = nowNanos;
     int count = Math.min(BATCH_SIZE, (int) backlog);
-    if (count > 0) {
-      backlog -= count;
+    backlog -= count;
+    if (count > 0 && isReady()) {
       offerBatch(count, false);
     }
     return workCount + count;
@@ -103,8 +111,7 @@ final class LaneRecorder {
 
   /** Returns true, and closes the client, once a new request is final and nothing is open. */
   boolean drain() {
-    pollClient(System.nanoTime());
-    if (client.hasOpenResults()) {
+    if (pollClient(System.nanoTime()) > 0 || client.hasOpenResults() || !isReady()) {
       return false;
     }
     if (listener.getLastFinalSequence() < drainSequence) {
@@ -114,14 +121,34 @@ final class LaneRecorder {
     }
     long nowNanos = System.nanoTime();
     record.add(Entry.createMarker(Kind.REFUSALS, nowNanos, refusalCount, 0));
+    if (session != null) {
+      session.recordTrackers(record);
+    }
     record.add(Entry.createMarker(Kind.DRAINED, nowNanos, 0, client.getDeliveredEventStep()));
-    client.close();
+    closeClient();
     return true;
   }
 
+  /** A session loads its orders only while it has no open results. */
+  private boolean isReady() {
+    return session == null || session.isReady();
+  }
+
+  private void closeClient() {
+    if (session != null) {
+      session.close();
+    } else {
+      client.close();
+    }
+  }
+
   private int pollClient(long nowNanos) {
-    int callbackCount = client.poll(nowNanos, LaneClient.DEFAULT_POLL_LIMIT);
+    int callbackCount =
+        session != null ? session.poll() : client.poll(nowNanos, LaneClient.DEFAULT_POLL_LIMIT);
     record.markPollComplete();
+    if (forger != null) {
+      forger.collectHandles(client.getUnansweredCount());
+    }
     if (nowNanos - markerNanos < MARKER_PERIOD_NANOS) {
       return callbackCount;
     }
@@ -133,11 +160,14 @@ final class LaneRecorder {
       record.add(Entry.createMarker(Kind.REFUSALS, nowNanos, refusalCount, 0));
       refusalCount = 0;
     }
+    if (forger != null) {
+      record.add(Entry.createMarker(Kind.HANDLES, nowNanos, forger.takeCollectedCount(), 0));
+    }
     boolean isMoveDue =
         laneDirectories.size() > 1
             && nowNanos - Math.max(openNanos, listener.getLastAppliedNanos()) > MOVE_TIMEOUT_NANOS;
     if (isMoveDue || client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
-      client.close();
+      closeClient();
       hostIndex = (hostIndex + 1) % laneDirectories.size();
       client = openClient();
     }
@@ -164,6 +194,9 @@ final class LaneRecorder {
     record.setTimes(firstIndex, nowNanos);
     int stagedCount =
         (lane & 1) != 0 ? client.stageBatch(batch, nowNanos) : stageEachRequest(nowNanos);
+    if (forger != null) {
+      forger.forgeHandles(stagedCount, nowNanos);
+    }
     client.publish();
     record.setSize(firstIndex + stagedCount);
     refusalCount += count - stagedCount;
@@ -188,10 +221,7 @@ final class LaneRecorder {
 
   private LaneClientOptions createOptions() {
     Venue venue = Venue.fromConfig(cluster);
-    var options =
-        new LaneClientOptions()
-            .setStateFile(stateFile)
-            .setFeed(ReplicaFeed.open(cluster.keyDirectory(), lane, cluster.getFeedAddresses()));
+    var options = new LaneClientOptions();
     int[] firms =
         Arrays.stream(venue.getFirms(lane)).filter(Venue::hasCancelOnDisconnect).toArray();
     if (firms.length > 0) {
@@ -201,13 +231,31 @@ final class LaneRecorder {
     return options;
   }
 
+  private LaneClient createClient(Path laneDirectory) {
+    if (Venue.hasTradingSession(lane)) {
+      var config =
+          new TradingConfig(
+              laneDirectory, cluster.keyDirectory(), cluster.getFeedAddresses(), checkpointFile);
+      int[] firms = Venue.fromConfig(cluster).getFirms(lane);
+      session = new RecordedSession(config, listener, createOptions(), firms);
+      record.add(Entry.createMarker(Kind.RESUMED, 0, 0, session.getResumeStep()));
+      listener.resetLastFinalSequence();
+      return session.getClient();
+    }
+    if (lane == FORGING_LANE) {
+      forger = new HandleForger(new LaneMapping(laneDirectory, lane), record.size());
+    }
+    LaneClientOptions options =
+        createOptions()
+            .setStateFile(stateFile)
+            .setFeed(ReplicaFeed.open(cluster.keyDirectory(), lane, cluster.getFeedAddresses()));
+    return LaneClient.open(laneDirectory, lane, listener, options);
+  }
+
   private LaneClient openClient() {
     Path laneDirectory = laneDirectories.get(hostIndex);
     LaneOpener.Opened<LaneClient> opened =
-        LaneOpener.openLane(
-            laneDirectory,
-            DELETION_TIMEOUT,
-            () -> LaneClient.open(laneDirectory, lane, listener, createOptions()));
+        LaneOpener.openLane(laneDirectory, DELETION_TIMEOUT, () -> createClient(laneDirectory));
     openNanos = System.nanoTime();
     scheduleNanos = openNanos;
     record.add(

@@ -86,6 +86,10 @@ public final class RecordCommand implements Callable<Integer> {
     return directory.resolve("lane-" + lane + ".state");
   }
 
+  public static Path getCheckpointFile(Path directory, int lane) {
+    return directory.resolve("lane-" + lane + ".checkpoint");
+  }
+
   @Override
   public Integer call() throws IOException {
     ClusterConfig cluster = ClusterFile.read(config);

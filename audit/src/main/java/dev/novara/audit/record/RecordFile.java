@@ -30,6 +30,7 @@ public final class RecordFile extends AbstractList<Entry> {
   private static final long HEADER_BYTES = 72;
   private static final long ENTRY_BYTES = 72;
   private static final long CAPACITY = 1 << 28;
+  private static final int RECENT_COUNT = 10_000;
   private static final Entry.Kind[] KINDS = Entry.Kind.values();
 
   private final MemorySegment memory;
@@ -98,6 +99,17 @@ public final class RecordFile extends AbstractList<Entry> {
         memory.get(JAVA_INT, offset + 48),
         memory.get(JAVA_INT, offset + 52),
         memory.get(JAVA_LONG, offset + 32));
+  }
+
+  /** Returns the step of the last FINAL among the newest entries, or 0. A writer may be running. */
+  public long findRecentFinalStep() {
+    for (int end = size(), index = end - 1; index >= Math.max(0, end - RECENT_COUNT); index--) {
+      Entry entry = get(index);
+      if (entry.kind() == Entry.Kind.FINAL) {
+        return entry.step();
+      }
+    }
+    return 0;
   }
 
   /** Allocates the pages of an empty record, so that its first entries cause no page faults. */

@@ -2,16 +2,17 @@ package dev.novara.audit.record;
 
 import dev.novara.audit.record.Entry.Kind;
 import dev.novara.client.BusyResponses;
-import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.RejectReason;
 import dev.novara.client.Response;
 import dev.novara.client.Side;
+import dev.novara.client.TradingListener;
+import dev.novara.protocol.feed.FeedStep;
 
 /** Appends every callback to the record, with a clock reading that is taken inside the callback. */
 // The ordinals are stored codes, and the checker decodes them with the same enums.
 @SuppressWarnings("EnumOrdinal")
-final class RecordingListener implements LaneListener {
+final class RecordingListener implements TradingListener {
   private final RecordFile record;
   private final RequestGenerator generator;
   private final boolean recordsBusyRanges;
@@ -28,6 +29,11 @@ final class RecordingListener implements LaneListener {
   /** Makes about every 16th callback halt the process, after it is recorded. */
   void requestCrash() {
     isCrashRequested = true;
+  }
+
+  /** A client without a state file counts from 0 again. */
+  void resetLastFinalSequence() {
+    lastFinalSequence = -1;
   }
 
   long getLastAppliedNanos() {
@@ -56,7 +62,7 @@ final class RecordingListener implements LaneListener {
           Entry.createBusyRange(
               System.nanoTime(), responses.getFirstSequence(), responses.getCount()));
     } else {
-      LaneListener.super.onBusyResponses(responses);
+      TradingListener.super.onBusyResponses(responses);
     }
   }
 
@@ -94,6 +100,12 @@ final class RecordingListener implements LaneListener {
   @Override
   public void onEventRevoked(OrderEvent event) {
     appendEvent(Kind.EVENT_REVOKED, event);
+  }
+
+  @Override
+  public void onReplayedStep(FeedStep step) {
+    lastAppliedNanos = System.nanoTime();
+    appendEntry(Entry.createReplayed(lastAppliedNanos, step));
   }
 
   private void appendEntry(Entry entry) {

@@ -93,7 +93,10 @@ final class RequestGenerator {
     } else if (draw < 9_000) {
       return new Request(firm, OrderType.REDUCE, 0, id, target, 0, quantity);
     } else if (draw < 9_995) {
-      return new Request(firm, OrderType.REPLACE, prevention, id, target, passivePrice, quantity);
+      int options = random.nextInt(16) & OrderFlags.REPLACE_OPTIONS;
+      int price = random.nextInt(8) == 0 ? aggressivePrice : passivePrice;
+      return new Request(
+          firm, OrderType.REPLACE, prevention | options, id, target, price, quantity);
     }
     return new Request(firm, OrderType.MASS_CANCEL, 0, id, 0, 0, 0);
   }

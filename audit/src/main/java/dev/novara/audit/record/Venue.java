@@ -22,6 +22,11 @@ public record Venue(
     return firm % 5 == 3;
   }
 
+  /** Returns whether the recorder opens {@code lane} as a trading session. */
+  public static boolean hasTradingSession(int lane) {
+    return lane == 2 || lane == 4;
+  }
+
   public int[] getFirms(int lane) {
     return IntStream.iterate(lane, firm -> firm < firmCount, firm -> firm + laneCount).toArray();
   }

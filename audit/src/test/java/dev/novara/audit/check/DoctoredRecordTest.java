@@ -2,85 +2,30 @@ package dev.novara.audit.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.audit.check.LogStep.Event;
 import dev.novara.audit.check.LogStep.Outcome;
 import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Entry.Kind;
 import dev.novara.audit.record.Request;
 import dev.novara.audit.record.Venue;
-import dev.novara.client.EventKind;
 import dev.novara.client.ResponseStatus;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.feed.FeedRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/**
- * Each test changes one thing in a correct history: a sell rests, a buy is BUSY, a buy trades and
- * is revoked, and a buy trades in the next epoch.
- */
-@SuppressWarnings("EnumOrdinal") // Entries store ordinals.
-class DoctoredRecordTest {
-  private static final Venue VENUE = new Venue(1, 4, 10, 5_000, 10_000_000);
-  private static final Request SELL =
-      new Request(0, OrderType.LIMIT, OrderFlags.SELL, 1, 0, 100, 5);
-  private static final Request BUSY_BUY =
-      new Request(1, OrderType.LIMIT, OrderFlags.BUY, 2, 0, 90, 1);
-  private static final Request REVOKED_BUY =
-      new Request(2, OrderType.IOC, OrderFlags.BUY, 1, 0, 100, 1);
-  private static final Request BUY = new Request(1, OrderType.IOC, OrderFlags.BUY, 1, 0, 101, 2);
-  private static final Outcome RESTS = new Outcome(ResultCode.RESTING, 0, 0, List.of());
-
-  private static final Entry SELL_RESPONSE =
-      createResponse(0, SELL, ResponseStatus.ACCEPTED, ResultCode.RESTING, 0, 5, 1, 1);
-  private static final Entry BUSY_RESPONSE =
-      createResponse(1, BUSY_BUY, ResponseStatus.BUSY, 0, 0, 0, 0, 0);
-  private static final Entry REVOKED_RESPONSE =
-      createResponse(2, REVOKED_BUY, ResponseStatus.FILLED, ResultCode.FILLED, 1, 0, 1, 2);
-  private static final Entry BUY_RESPONSE =
-      createResponse(3, BUY, ResponseStatus.FILLED, ResultCode.FILLED, 2, 0, 2, 2);
-  private static final Entry REVOKED_FILL = createEvent(0, EventKind.MAKER_FILL, SELL, 1, 1);
-  private static final Entry MAKER_FILL = createEvent(1, EventKind.MAKER_FILL, SELL, 2, 2);
-  private static final Entry TAKER_FILL = createEvent(2, EventKind.TAKER_FILL, BUY, 2, 2);
-  private static final Entry SELL_FINAL = SELL_RESPONSE.copyAs(Kind.FINAL, 1_000_000);
-  private static final Entry BUY_FINAL = BUY_RESPONSE.copyAs(Kind.FINAL, 1_000_000);
-  private static final Entry REVOCATION = REVOKED_RESPONSE.copyAs(Kind.REVOKED, 0);
-  private static final Entry FILL_REVOCATION = REVOKED_FILL.copyAs(Kind.EVENT_REVOKED, 0);
-
-  private final List<Entry> entries =
-      new ArrayList<>(
-          List.of(
-              Entry.createOpen(0, 0, 0, 0),
-              Entry.createOffer(0, 0, SELL),
-              SELL_RESPONSE,
-              SELL_FINAL,
-              Entry.createOffer(0, 1, BUSY_BUY),
-              Entry.createOffer(0, 2, REVOKED_BUY),
-              BUSY_RESPONSE,
-              REVOKED_RESPONSE,
-              REVOKED_FILL,
-              REVOCATION,
-              FILL_REVOCATION,
-              Entry.createOffer(0, 3, BUY),
-              BUY_RESPONSE,
-              MAKER_FILL,
-              TAKER_FILL,
-              MAKER_FILL.copyAs(Kind.EVENT_FINAL, 0),
-              TAKER_FILL.copyAs(Kind.EVENT_FINAL, 0),
-              BUY_FINAL,
-              Entry.createMarker(Kind.DRAINED, 0, 0, 2)));
-  private final List<LogStep> log =
-      new ArrayList<>(
-          List.of(new LogStep(1, 1, SELL, RESTS), new LogStep(2, 2, BUY, createFill(BUY, 100))));
-  private final List<Outage> outages = new ArrayList<>();
-  private final Findings findings = new Findings();
+/** Each test changes one thing in the correct history. */
+class DoctoredRecordTest extends CorrectHistory {
+  private static final ControlStep HALT = ControlStep.create(ControlKind.HALT, 0);
+  private static final ControlStep RESUME = ControlStep.create(ControlKind.RESUME, 0);
 
   @Test
   void acceptsTheCorrectHistory() {
@@ -160,11 +105,12 @@ class DoctoredRecordTest {
             0, List.of(entries.getLast()), venue, outages, findings, new Timings(venue));
     var truncatedLane = new LaneChecker(1, entries, venue, outages, findings, new Timings(venue));
     intactLane.check();
-    var logChecker = new LogChecker(venue, List.of(intactLane, truncatedLane), findings);
+    var logChecker =
+        new LogChecker(venue, List.of(intactLane, truncatedLane), createControlChecker(), findings);
     logChecker.accept(new LogStep(1, 1, BUSY_BUY, RESTS));
     assertThat(findings.getBrokenPromises()).isEmpty();
     logChecker.accept(new LogStep(2, 1, SELL, RESTS));
-    assertThat(findings.getBrokenPromises()).containsExactly(Promise.P5);
+    assertThat(findings.getBrokenPromises()).containsExactlyInAnyOrder(Promise.P5, Promise.POSITIONS);
   }
 
   @Test
@@ -280,7 +226,7 @@ class DoctoredRecordTest {
   @Test
   void rejectsTheRevocationOfAStepInTheLog() {
     replaceEntry(SELL_FINAL, SELL_FINAL.copyAs(Kind.REVOKED, 0));
-    assertThat(checkHistory()).containsExactly(Promise.P6);
+    assertThat(checkHistory()).containsExactlyInAnyOrder(Promise.P6, Promise.POSITIONS);
   }
 
   @Test
@@ -365,85 +311,74 @@ class DoctoredRecordTest {
     assertThat(checkHistory()).containsExactly(Promise.RECOVERY);
   }
 
-  private Set<Promise> checkHistory() {
-    var timings = new Timings(VENUE);
-    var lane = new LaneChecker(0, entries, VENUE, outages, findings, timings);
-    lane.check();
-    timings.report(findings);
-    var logChecker = new LogChecker(VENUE, List.of(lane), findings);
-    log.forEach(logChecker);
-    logChecker.finish();
-    return findings.getBrokenPromises();
+  @Test
+  void acceptsARepeatedControl() {
+    confirmedControls.addAll(List.of(HALT, RESUME));
+    appendControls(HALT, HALT, RESUME);
+    assertThat(checkHistory()).isEmpty();
   }
 
-  private void insertAfter(Entry predecessor, Entry... insertions) {
-    entries.addAll(entries.indexOf(predecessor) + 1, List.of(insertions));
+  @Test
+  void rejectsAControlThatIsRepeatedAfterTheNext() {
+    confirmedControls.addAll(List.of(HALT, RESUME));
+    appendControls(HALT, RESUME, HALT);
+    assertThat(checkHistory()).containsExactly(Promise.CONTROLS);
   }
 
-  /** Appends the offers with sequence numbers 4 and 5, and then {@code callbacks}. */
-  private void appendTwoOffers(Entry... callbacks) {
-    insertAfter(BUY_FINAL, callbacks);
-    insertAfter(BUY_FINAL, Entry.createOffer(0, 4, BUSY_BUY), Entry.createOffer(0, 5, BUSY_BUY));
+  @Test
+  void rejectsALostControl() {
+    confirmedControls.add(HALT);
+    assertThat(checkHistory()).containsExactly(Promise.CONTROLS);
   }
 
-  private void replaceEntry(Entry original, Entry replacement) {
-    entries.set(entries.indexOf(original), replacement);
+  @Test
+  void rejectsARequestBeforeTheInitialLimits() {
+    initialLimits.put(VenueLimit.MAX_QUANTITY, 10L);
+    appendControls(ControlStep.createVenueLimit(VenueLimit.MAX_QUANTITY, 10));
+    assertThat(checkHistory()).containsExactly(Promise.CONTROLS);
   }
 
-  private static Outcome createFill(Request taker, int price) {
-    var trade =
-        new Event(
-            Event.TRADE,
-            taker.firm(),
-            taker.orderId(),
-            0,
-            1,
-            OrderFlags.SELL,
-            price,
-            taker.quantity());
-    return new Outcome(ResultCode.FILLED, taker.quantity(), 0, List.of(trade));
+  @Test
+  void rejectsAnOrderThatRestsDuringAHalt() {
+    confirmedControls.add(HALT);
+    appendControls(HALT);
+    log.add(new LogStep(4, 2, BUSY_BUY, RESTS));
+    assertThat(checkHistory()).contains(Promise.MATCHING);
   }
 
-  private static Entry createResponse(
-      long sequence,
-      Request request,
-      ResponseStatus status,
-      int resultCode,
-      int tradedQuantity,
-      int restingQuantity,
-      int epoch,
-      long step) {
-    return new Entry(
-        Kind.RESPONSE,
-        1_000,
-        sequence,
-        request.firm(),
-        status.ordinal(),
-        resultCode,
-        request.orderId(),
-        tradedQuantity,
-        request.price(),
-        request.quantity(),
-        restingQuantity,
-        epoch,
-        step);
+  @Test
+  void rejectsAFeedThatNamesAnotherFirmOrItsOrder() {
+    int hidden = FeedRecord.HIDDEN_FIRM;
+    var blank = new Request(hidden, 0, 0, 0, 0, 0, 0);
+    var rests = new Request(hidden, OrderType.LIMIT, 0, 0, 0, 90, 1);
+    assertThat(isAnonymous(rests, RESTS)).isTrue();
+    assertThat(isAnonymous(BUSY_BUY, RESTS)).isFalse();
+    assertThat(isAnonymous(new Request(hidden, OrderType.LIMIT, 0, 7, 0, 90, 1), RESTS)).isFalse();
+    assertThat(isAnonymous(rests, new Outcome(ResultCode.HALTED, 0, 0, List.of()))).isFalse();
+    assertThat(isAnonymous(blank, new Outcome(0, 0, 0, createFill(blank, 100).events()))).isTrue();
+    assertThat(isAnonymous(blank, new Outcome(0, 0, 0, createFill(BUY, 100).events()))).isFalse();
   }
 
-  private static Entry createEvent(
-      long sequence, EventKind kind, Request order, int quantity, int epoch) {
-    return new Entry(
-        Kind.EVENT,
-        2_000,
-        sequence,
-        order.firm(),
-        kind.ordinal(),
-        order.flags(),
-        order.orderId(),
-        0,
-        100,
-        quantity,
-        0,
-        epoch,
-        2);
+  private static boolean isAnonymous(Request request, Outcome outcome) {
+    var stepFindings = new Findings();
+    new AnonymityChecker(0, stepFindings).accept(new LogStep(1, 1, request, outcome));
+    return stepFindings.getBrokenPromises().isEmpty();
+  }
+
+  private void appendControls(ControlStep... controls) {
+    for (ControlStep control : controls) {
+      var request =
+          new Request(
+              control.firm(),
+              OrderType.CONTROL,
+              0,
+              0,
+              control.value(),
+              control.kind().getCode(),
+              control.operand());
+      log.add(
+          new LogStep(
+              log.size() + 1, 2, request, new Outcome(ResultCode.ACCEPTED, 0, 0, List.of())));
+    }
   }
 }

@@ -1,0 +1,59 @@
+package dev.novara.audit.check;
+
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.VenueLimit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that the log has the initial limits before any request, and then exactly the operator's
+ * confirmed controls, in order. A control may be repeated until the next one.
+ */
+final class ControlChecker {
+  private final Set<ControlStep> missingInitialLimits = new HashSet<>();
+  private final Deque<ControlStep> missingControls;
+  private final Findings findings;
+  private @Nullable ControlStep lastControl;
+
+  /** Consecutive {@code confirmedControls} must differ. */
+  ControlChecker(
+      Map<VenueLimit, Long> initialLimits, List<ControlStep> confirmedControls, Findings findings) {
+    this.findings = findings;
+    missingControls = new ArrayDeque<>(confirmedControls);
+    initialLimits.forEach(
+        (limit, value) -> missingInitialLimits.add(ControlStep.createVenueLimit(limit, value)));
+  }
+
+  void checkControl(long step, ControlStep control) {
+    if (missingInitialLimits.remove(control)) {
+      return;
+    }
+    if (control.equals(missingControls.peekFirst())) {
+      lastControl = missingControls.removeFirst();
+      findings.addCount("operator controls", 1);
+    } else if (!control.equals(lastControl)) {
+      findings.addViolation(
+          Promise.CONTROLS,
+          "step %d is %s, but the next confirmed control is %s"
+              .formatted(step, control, missingControls.peekFirst()));
+    }
+  }
+
+  void checkRequest(long step) {
+    if (!missingInitialLimits.isEmpty()) {
+      findings.addViolation(
+          Promise.CONTROLS, "the request of step " + step + " precedes " + missingInitialLimits);
+      missingInitialLimits.clear();
+    }
+  }
+
+  void finish() {
+    missingControls.forEach(
+        control -> findings.addViolation(Promise.CONTROLS, "the log lacks the final " + control));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.novara.audit.fault;
+
+import dev.novara.audit.check.Findings;
+import dev.novara.audit.check.Promise;
+import dev.novara.audit.record.Venue;
+import dev.novara.cli.ControlSender;
+import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.VenueLimit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Sets a few random controls at a time on its own thread, and then reverts them. */
+final class RandomOperator {
+  /** Exceeds a wave of faults and its recovery. */
+  private static final int TIMEOUT_SECONDS = 120;
+
+  private record Change(ControlStep control, ControlStep inverse) {}
+
+  private final ClusterConfig config;
+  private final Venue venue;
+  private final Findings findings;
+  private final SplittableRandom random;
+  private final List<ControlStep> confirmedControls = new CopyOnWriteArrayList<>();
+  private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::sendControls);
+  private volatile boolean isStopping;
+
+  RandomOperator(ClusterConfig config, long seed, Findings findings) {
+    this.config = config;
+    this.findings = findings;
+    venue = Venue.fromConfig(config);
+    random = new SplittableRandom(~seed);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Waits until every change is reverted, and returns the confirmed controls in order. */
+  List<ControlStep> stop() throws InterruptedException {
+    isStopping = true;
+    thread.join();
+    return confirmedControls;
+  }
+
+  private void sendControls() {
+    try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
+      while (!isStopping) {
+        List<Change> changes = new ArrayList<>();
+        for (int count = random.nextInt(1, 6); count > 0; count--) {
+          changes.add(drawChange());
+          sendControl(sender, changes.getLast().control());
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(400)));
+        Collections.shuffle(changes, random);
+        changes.forEach(change -> sendControl(sender, change.inverse()));
+      }
+    } catch (RuntimeException exception) {
+      findings.addViolation(Promise.RECOVERY, "the operator failed: " + exception);
+    }
+  }
+
+  /** Skips a repeat, which the log could not tell from a retry. */
+  private void sendControl(ControlSender sender, ControlStep control) {
+    if (confirmedControls.isEmpty() || !confirmedControls.getLast().equals(control)) {
+      sender.sendControl(control);
+      confirmedControls.add(control);
+    }
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(40)));
+  }
+
+  /** The values cut through the ranges of the recorders' requests. */
+  private Change drawChange() {
+    // The firms with low numbers send most requests.
+    int firm = random.nextInt(random.nextInt(venue.firmCount()) + 1);
+    return switch (random.nextInt(16)) {
+      case 0 -> createChange(ControlKind.HALT, ControlKind.RESUME, 0);
+      case 1, 2 -> createChange(ControlKind.SUSPEND_FIRM, ControlKind.RESUME_FIRM, firm);
+      case 3 -> createChange(ControlKind.CANCEL_ALL, ControlKind.RESET_IDS, firm);
+      case 4, 5 -> drawLimit(firm, VenueLimit.MAX_QUANTITY, 10, 20);
+      case 6, 7 -> drawLimit(firm, VenueLimit.MAX_NOTIONAL, 100_000, 200_000);
+      case 8, 9 -> drawLimit(firm, VenueLimit.MAX_RESTING_ORDERS, 1, 100);
+      case 10 -> drawLimit(firm, VenueLimit.MAX_REQUEST_RATE, 10, 500);
+      case 11 -> drawLimit(firm, VenueLimit.MIN_PRICE, 9_960, 10_000);
+      case 12 -> drawLimit(firm, VenueLimit.MAX_PRICE, 10_000, 10_040);
+      case 13, 14 -> drawLimit(firm, VenueLimit.PRICE_BAND_BPS, 1, 25);
+      default -> drawLimit(firm, VenueLimit.BOOK_RESERVE_PERCENT, 0, 101);
+    };
+  }
+
+  private static Change createChange(ControlKind kind, ControlKind inverseKind, int firm) {
+    return new Change(ControlStep.create(kind, firm), ControlStep.create(inverseKind, firm));
+  }
+
+  private Change drawLimit(int firm, VenueLimit limit, long minValue, long valueBound) {
+    long value = random.nextInt(8) == 0 ? VenueLimit.NONE : random.nextLong(minValue, valueBound);
+    if (limit.isPerFirm() && random.nextInt(3) != 0) {
+      return new Change(
+          ControlStep.createFirmLimit(firm, limit, value),
+          ControlStep.createFirmLimit(firm, limit, VenueLimit.UNSET));
+    }
+    return new Change(
+        ControlStep.createVenueLimit(limit, value),
+        ControlStep.createVenueLimit(limit, config.limits().getOrDefault(limit, VenueLimit.NONE)));
+  }
+}

@@ -1,0 +1,106 @@
+package dev.novara.audit.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.audit.record.Entry;
+import dev.novara.audit.record.Entry.Kind;
+import dev.novara.audit.record.Request;
+import dev.novara.protocol.OrderFlags;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The client of the correct history dies before the outcomes of its last buy, and the next one
+ * resumes from step 1. Each test changes one thing in that.
+ */
+class DoctoredReplayTest extends CorrectHistory {
+  private static final Entry REPLAYED_SELL = createReplayed(SELL, SELL_RESPONSE);
+  private static final Entry REPLAYED_BUY = createReplayed(BUY, BUY_RESPONSE);
+  private static final Entry REPLAYED_FILL = MAKER_FILL.copyWithSequence(0);
+  private static final Entry REPLAYED_FILL_FINAL = REPLAYED_FILL.copyAs(Kind.EVENT_FINAL, 0);
+  private static final Entry RESUMED = Entry.createMarker(Kind.RESUMED, 0, 0, 1);
+  private static final Entry SELLER_POSITION = createPosition(0, -2);
+  private static final Entry SELLER_ORDER =
+      new Entry(Kind.TRACKED_ORDER, 0, 0, 0, 0, OrderFlags.SELL, 1, 0, 100, 3, 0, 0, 0);
+
+  DoctoredReplayTest() {
+    Entry takerFinal = TAKER_FILL.copyAs(Kind.EVENT_FINAL, 0);
+    entries.removeAll(List.of(takerFinal, BUY_FINAL));
+    insertAfter(
+        MAKER_FILL.copyAs(Kind.EVENT_FINAL, 0),
+        RESUMED,
+        Entry.createOpen(0, 0, 0, 0),
+        REPLAYED_SELL,
+        REPLAYED_BUY,
+        REPLAYED_FILL,
+        REPLAYED_FILL_FINAL,
+        TAKER_FILL,
+        takerFinal,
+        SELLER_POSITION,
+        createPosition(1, 2),
+        SELLER_ORDER);
+  }
+
+  @Test
+  void acceptsTheCorrectReplay() {
+    assertThat(checkHistory()).isEmpty();
+  }
+
+  @Test
+  void rejectsAFillFromBeforeTheResumeStep() {
+    replaceEntry(RESUMED, Entry.createMarker(Kind.RESUMED, 0, 0, 3));
+    entries.remove(REPLAYED_SELL);
+    assertThat(checkHistory()).contains(Promise.P4, Promise.POSITIONS);
+  }
+
+  @Test
+  void rejectsAReplayWithoutAFill() {
+    entries.removeAll(List.of(REPLAYED_FILL, REPLAYED_FILL_FINAL));
+    assertThat(checkHistory()).contains(Promise.P4, Promise.POSITIONS);
+  }
+
+  @Test
+  void rejectsAReplayWithoutAnOpenResult() {
+    entries.remove(REPLAYED_BUY);
+    assertThat(checkHistory()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void rejectsTheReplayOfABusyRequest() {
+    insertAfter(REPLAYED_BUY, createReplayed(BUSY_BUY, SELL_RESPONSE));
+    assertThat(checkHistory()).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void rejectsAWrongTrackedPosition() {
+    insertAfter(SELLER_POSITION, createPosition(0, -4));
+    assertThat(checkHistory()).containsExactly(Promise.POSITIONS);
+  }
+
+  @Test
+  void rejectsAMissingTrackedOrder() {
+    entries.remove(SELLER_ORDER);
+    assertThat(checkHistory()).containsExactly(Promise.POSITIONS);
+  }
+
+  private static Entry createPosition(int firm, long position) {
+    return new Entry(Kind.TRACKED_POSITION, 0, 0, firm, 0, 0, 0, position, 0, 0, 0, 0, 0);
+  }
+
+  private static Entry createReplayed(Request request, Entry response) {
+    return new Entry(
+        Kind.REPLAYED,
+        0,
+        response.detail(),
+        request.firm(),
+        request.type() | response.flags() << Byte.SIZE,
+        request.flags(),
+        request.orderId(),
+        0,
+        request.price(),
+        request.quantity(),
+        response.restingQuantity(),
+        response.epoch(),
+        response.step());
+  }
+}
