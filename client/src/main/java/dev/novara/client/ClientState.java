@@ -197,12 +197,8 @@ final class ClientState {
   ResumePoint getResumePoint() {
     long step =
         eventEpoch == 0 ? eventStep : Math.min(eventStep, history.getFinalStep(eventEpoch) + 1);
-    if (results.head != results.deliveredEnd) {
-      step = Math.min(step, results.getStep(results.head));
-    }
-    if (events.head != receivedEventEnd) {
-      step = Math.min(step, events.getStep(events.head));
-    }
+    step = Math.min(step, results.findMinStep(results.deliveredEnd));
+    step = Math.min(step, events.findMinStep(receivedEventEnd));
     return new ResumePoint(Math.max(1, step), getWord(CLUSTER_ID_OFFSET), history.encode());
   }
 

@@ -23,6 +23,8 @@ final class LaneTracker implements LaneListener {
   /** What one response or event did to one order, if it concerned any. */
   private record Change(@Nullable TrackedOrder order, long quantityDelta) {}
 
+  private record FinalFill(long step, int firm, long positionChange) {}
+
   private static final Change NO_CHANGE = new Change(null, 0);
 
   private final int lane;
@@ -40,7 +42,10 @@ final class LaneTracker implements LaneListener {
   private long lastEventSequence = -1;
   private long lastEventOutcomeSequence = -1;
 
-  private long lastFinalEventStep;
+  /** Events can become final before the results that hold the resume point back. */
+  private final ArrayDeque<FinalFill> fillsSinceCheckpoint = new ArrayDeque<>();
+
+  private long checkpointStep;
 
   /** The highest step of the queried orders, or -1 before the query. */
   private long queryStep = -1;
@@ -49,7 +54,7 @@ final class LaneTracker implements LaneListener {
   LaneTracker(Checkpoint checkpoint, int... firms) {
     this.firms = firms.clone();
     lane = checkpoint.lane();
-    lastFinalEventStep = checkpoint.point().getStep();
+    checkpointStep = checkpoint.point().getStep();
     checkpoint
         .positions()
         .forEach((firm, position) -> trackers.put(firm, new OrderTracker(position)));
@@ -83,11 +88,13 @@ final class LaneTracker implements LaneListener {
 
   Checkpoint createCheckpoint(LaneClient client) {
     ResumePoint point = client.getResumePoint();
-    // Events become final in step order, and can be ahead of the results that hold the point back.
-    long step = Math.max(point.getStep(), lastFinalEventStep);
+    checkpointStep = Math.max(point.getStep(), checkpointStep);
+    fillsSinceCheckpoint.removeIf(fill -> fill.step < checkpointStep);
     Map<Integer, Long> positions = new TreeMap<>();
-    trackers.forEach((firm, tracker) -> positions.put(firm, tracker.getFinalPositionBefore(step)));
-    return new Checkpoint(lane, point.withStep(step), positions);
+    trackers.forEach((firm, tracker) -> positions.put(firm, tracker.getFinalPosition()));
+    fillsSinceCheckpoint.forEach(
+        fill -> positions.merge(fill.firm, -fill.positionChange, Long::sum));
+    return new Checkpoint(lane, point.withStep(checkpointStep), positions);
   }
 
   @Override
@@ -171,9 +178,10 @@ final class LaneTracker implements LaneListener {
     endChange(tracker, eventChanges.removeFirst(), isRevoked);
     if (isRevoked) {
       tracker.addProvisionalFill(-getPositionChange(event));
-    } else {
-      lastFinalEventStep = event.getStep();
-      tracker.addFinalFill(getPositionChange(event), event.getStep());
+    } else if (getPositionChange(event) != 0) {
+      tracker.addFinalFill(getPositionChange(event));
+      fillsSinceCheckpoint.add(
+          new FinalFill(event.getStep(), event.getFirm(), getPositionChange(event)));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import java.lang.invoke.VarHandle;
+import java.util.stream.LongStream;
 import org.agrona.UnsafeApi;
 
 /**
@@ -68,6 +69,19 @@ final class OpenQueue {
 
   long getStep(long index) {
     return UnsafeApi.getLong(getEntryAddress(index) + STEP_OFFSET);
+  }
+
+  /**
+   * Returns the lowest step from the head to below {@code end}, or {@link Long#MAX_VALUE}. Entries
+   * that are about to be revoked can have higher steps than those of the next epoch.
+   */
+  long findMinStep(long end) {
+    if (head == end) {
+      return Long.MAX_VALUE;
+    }
+    return getEpoch(head) == getEpoch(end - 1)
+        ? getStep(head)
+        : LongStream.range(head, end).map(this::getStep).min().orElseThrow();
   }
 
   long getTimeNanos(long index) {

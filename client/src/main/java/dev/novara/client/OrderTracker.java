@@ -18,8 +18,6 @@ public final class OrderTracker {
   private long provisionalPosition;
   private long finalPosition;
   private long lastOrderId;
-  private long lastFillStep;
-  private long positionBeforeLastFillStep;
 
   OrderTracker(long position) {
     provisionalPosition = position;
@@ -104,16 +102,7 @@ public final class OrderTracker {
     provisionalPosition += positionChange;
   }
 
-  void addFinalFill(long positionChange, long step) {
-    if (step > lastFillStep) {
-      lastFillStep = step;
-      positionBeforeLastFillStep = finalPosition;
-    }
+  void addFinalFill(long positionChange) {
     finalPosition += positionChange;
-  }
-
-  /** Returns the final position before {@code step}, which no final fill may follow. */
-  long getFinalPositionBefore(long step) {
-    return lastFillStep == step ? positionBeforeLastFillStep : finalPosition;
   }
 }

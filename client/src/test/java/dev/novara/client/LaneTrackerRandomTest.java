@@ -74,6 +74,7 @@ final class LaneTrackerRandomTest {
     private LaneClient client;
     private LaneClient otherClient;
     private long lastOtherId;
+    private long checkpointStep;
 
     Run(ScriptedVenue venue, int seed, boolean reportsRevocations) {
       this.venue = venue;
@@ -102,6 +103,9 @@ final class LaneTrackerRandomTest {
 
     @Override
     public void onFinal(Response response) {
+      assertThat(response.getStep())
+          .as("the step of a result that was open at the last checkpoint, which a resume replays")
+          .isGreaterThanOrEqualTo(checkpointStep);
       failSometimes();
     }
 
@@ -145,6 +149,7 @@ final class LaneTrackerRandomTest {
     private void openClient() {
       Checkpoint checkpoint =
           checkpoints.get(Math.max(0, checkpoints.size() - 1 - random.nextInt(4)));
+      checkpointStep = checkpoint.point().getStep();
       tracker = new LaneTracker(checkpoint, FIRMS);
       LaneListener listener = new TrackingListener(tracker, new RequestRetrier(_ -> {}), this);
       client =
@@ -191,6 +196,7 @@ final class LaneTrackerRandomTest {
               .isEqualTo(computePosition(firm, checkpoint.point().getStep() - 1));
         }
         checkpoints.add(checkpoint);
+        checkpointStep = checkpoint.point().getStep();
       } else {
         openClient();
       }
