@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks one lane's record by itself, and collects its outcomes for the {@link LogChecker}. */
 final class LaneChecker {
-  /** A request that was answered with a step. */
-  record Result(Entry offer, Entry response) {}
+  /** A request that was answered with a step. A replayed one has the times of its replay. */
+  record Result(Entry offer, Entry response, boolean isReplayed) {}
 
   private record CallbackKey(Kind kind, long sequence) {}
 
@@ -228,7 +228,7 @@ final class LaneChecker {
 
   private void checkReplayedStep(Entry entry) {
     findings.addCount("replayed steps", 1);
-    var result = new Result(entry.toReplayedOffer(), entry.toReplayedResponse());
+    var result = new Result(entry.toReplayedOffer(), entry.toReplayedResponse(), true);
     if (replay.checkResult(result)) {
       addFinalResult(result);
     }
@@ -311,7 +311,7 @@ final class LaneChecker {
       report(
           Promise.MATCHING, "the status " + status + " contradicts the result code of " + response);
     }
-    var result = new Result(offer, response);
+    var result = new Result(offer, response, false);
     openResults.put(response.sequence(), result);
     undelayedResults.add(result);
   }

@@ -55,6 +55,7 @@ final class LogChecker implements Consumer<LogStep> {
   private final boolean permitsUnclaimedMalformedSteps;
   private final boolean permitsProbes;
   private final ControlChecker controlChecker;
+  private final RateChecker rateChecker;
   private final NavigableMap<Long, List<LaneChecker>> lanesByViewStep = new TreeMap<>();
 
   /** A replay omits the steps that are logged as malformed. */
@@ -71,6 +72,7 @@ final class LogChecker implements Consumer<LogStep> {
     this.lanes = lanes;
     this.findings = findings;
     this.controlChecker = controlChecker;
+    rateChecker = new RateChecker(findings);
     book = new ReferenceBook(venue.bookCapacity(), venue.firmCount());
     permitsProbes = lanes.stream().anyMatch(LaneChecker::hasResumed);
     for (LaneChecker lane : lanes) {
@@ -220,6 +222,9 @@ final class LogChecker implements Consumer<LogStep> {
         checkIsRegistered(step);
       } else {
         controlChecker.checkControl(step.step(), control);
+        if (control.operand() == VenueLimit.MAX_REQUEST_RATE.getCode()) {
+          rateChecker.restartWindows();
+        }
       }
     } else if (claimCount == 0 && requiresClaim(request)) {
       Promise promise =
@@ -263,6 +268,9 @@ final class LogChecker implements Consumer<LogStep> {
         || response.restingQuantity() != restingQuantity) {
       findings.addViolation(Promise.P4, result + " was final, but the log has " + step);
     }
+    if (request.type() != OrderType.MALFORMED && !result.isReplayed()) {
+      rateChecker.checkRequest(result, getRateLimit(request));
+    }
   }
 
   private Request getLoggedForm(Request request, int resultCode, int lane) {
@@ -277,7 +285,8 @@ final class LogChecker implements Consumer<LogStep> {
       code = ResultCode.INVALID_ID;
     } else if (request.firm() >= venue.firmCount() || request.firm() % venue.laneCount() != lane) {
       code = ResultCode.INVALID_FIRM;
-    } else if (resultCode == ResultCode.RATE_LIMIT && isRateLimited(request)) {
+    } else if (resultCode == ResultCode.RATE_LIMIT && getRateLimit(request) != VenueLimit.NONE) {
+      // Whether the rate was exceeded depends on revoked requests too, which the log lacks.
       code = resultCode;
     } else {
       return request;
@@ -285,13 +294,11 @@ final class LogChecker implements Consumer<LogStep> {
     return new Request(0, OrderType.MALFORMED, 0, 0, 0, 0, code);
   }
 
-  /** Whether the rate was exceeded depends on revoked requests too, which the log lacks. */
-  private boolean isRateLimited(Request request) {
-    return request.type() != OrderType.CANCEL
-        && request.type() != OrderType.REDUCE
-        && request.type() != OrderType.MASS_CANCEL
-        && book.getControls().getLimit(request.firm(), VenueLimit.MAX_REQUEST_RATE)
-            != VenueLimit.NONE;
+  private long getRateLimit(Request request) {
+    return switch (request.type()) {
+      case OrderType.CANCEL, OrderType.REDUCE, OrderType.MASS_CANCEL -> VenueLimit.NONE;
+      default -> book.getControls().getLimit(request.firm(), VenueLimit.MAX_REQUEST_RATE);
+    };
   }
 
   private void checkLaneEvents(LogStep step, Event event) {

@@ -11,7 +11,7 @@ public enum Promise {
   MATCHING("results follow the matching rules"),
   CALLBACKS("callbacks are complete, in order and repeated only after a crash"),
   POSITIONS("each firm's position and open orders equal the log's"),
-  CONTROLS("the log has every confirmed control in order, and no other"),
+  CONTROLS("the log has exactly the confirmed controls, and rate limits hold"),
   ANONYMITY("a firm's feed identifies no other firm"),
   DISCONNECT("cancel on disconnect"),
   RECOVERY("no process fails, and service resumes by itself");

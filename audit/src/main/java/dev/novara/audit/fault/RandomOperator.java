@@ -85,8 +85,8 @@ final class RandomOperator {
       case 3 -> createChange(ControlKind.CANCEL_ALL, ControlKind.RESET_IDS, firm);
       case 4, 5 -> drawLimit(firm, VenueLimit.MAX_QUANTITY, 10, 20);
       case 6, 7 -> drawLimit(firm, VenueLimit.MAX_NOTIONAL, 100_000, 200_000);
-      case 8, 9 -> drawLimit(firm, VenueLimit.MAX_RESTING_ORDERS, 1, 100);
-      case 10 -> drawLimit(firm, VenueLimit.MAX_REQUEST_RATE, 10, 500);
+      case 8 -> drawLimit(firm, VenueLimit.MAX_RESTING_ORDERS, 1, 100);
+      case 9, 10 -> drawLimit(firm, VenueLimit.MAX_REQUEST_RATE, 5, 100);
       case 11 -> drawLimit(firm, VenueLimit.MIN_PRICE, 9_960, 10_000);
       case 12 -> drawLimit(firm, VenueLimit.MAX_PRICE, 10_000, 10_040);
       case 13, 14 -> drawLimit(firm, VenueLimit.PRICE_BAND_BPS, 1, 25);

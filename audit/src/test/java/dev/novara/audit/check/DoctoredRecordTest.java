@@ -110,7 +110,8 @@ class DoctoredRecordTest extends CorrectHistory {
     logChecker.accept(new LogStep(1, 1, BUSY_BUY, RESTS));
     assertThat(findings.getBrokenPromises()).isEmpty();
     logChecker.accept(new LogStep(2, 1, SELL, RESTS));
-    assertThat(findings.getBrokenPromises()).containsExactlyInAnyOrder(Promise.P5, Promise.POSITIONS);
+    assertThat(findings.getBrokenPromises())
+        .containsExactlyInAnyOrder(Promise.P5, Promise.POSITIONS);
   }
 
   @Test
@@ -336,6 +337,17 @@ class DoctoredRecordTest extends CorrectHistory {
     initialLimits.put(VenueLimit.MAX_QUANTITY, 10L);
     appendControls(ControlStep.createVenueLimit(VenueLimit.MAX_QUANTITY, 10));
     assertThat(checkHistory()).containsExactly(Promise.CONTROLS);
+  }
+
+  @Test
+  void rejectsRequestsAboveTheRateLimit() {
+    var checker = new RateChecker(findings);
+    var result = new LaneChecker.Result(Entry.createOffer(1_000, 0, SELL), SELL_RESPONSE, false);
+    checker.checkRequest(result, 2);
+    checker.checkRequest(result, 2);
+    assertThat(findings.getBrokenPromises()).isEmpty();
+    checker.checkRequest(result, 2);
+    assertThat(findings.getBrokenPromises()).containsExactly(Promise.CONTROLS);
   }
 
   @Test
