@@ -202,6 +202,18 @@ public final class RunCommand implements Callable<Integer> {
     }
   }
 
+  /** Repeated damage detaches the lane for some seconds, during which no client can open it. */
+  private static void restartDamagedLaneClient(AuditCluster cluster, Findings findings)
+      throws IOException, InterruptedException {
+    if (!cluster.waitUntilHealthy(RECOVERY_TIMEOUT)) {
+      findings.addViolation(Promise.RECOVERY, "novara status is not healthy after the lane damage");
+    }
+    ManagedProcess recorder = cluster.recorders.getLast();
+    recorder.restartIfExited();
+    recorder.stop(false);
+    recorder.restart();
+  }
+
   private void runSeed(long seed, Path directory, Path recordDirectory, Findings findings)
       throws IOException, InterruptedException {
     try (var cluster =
@@ -230,6 +242,9 @@ public final class RunCommand implements Callable<Integer> {
         waitUntilReplicasAreSynced(cluster, check);
       } finally {
         observers.forEach(FeedObserver::close);
+      }
+      if (cluster.getTruncatedLane() != ClusterCheck.NO_LANE) {
+        restartDamagedLaneClient(cluster, findings);
       }
       RandomFaultInjector.log("draining");
       Files.createFile(recordDirectory.resolve(RecordCommand.STOP_FILE_NAME));
