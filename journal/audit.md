@@ -91,3 +91,56 @@ first input's 10 s timeout on a loaded host; `LaneFuzzer` now loads them before.
 
 A truncated lane loses its own responses, so its record is ignored rather than checked with exceptions. In those seeds
 an unclaimed malformed step is also permitted, because the log does not name its lane.
+
+## Third audit: what a firm concludes, controls, handles and garbage
+
+The second audit passed while a restarted client got old fills again, because it never lost a state file. It also ran
+without limits. The reference controls were written from `docs/matching.md` alone, and agreed with the book in the first run.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Results that a replay repeats | Keep the earlier ones, and compare | Dropping them at the resume step | A final step that was lost afterwards would go unnoticed. |
+| Progress after a wave | A client's new final result | A new final step | The operator's steps became final before any client had started. |
+| Forged handles | Overwrite the slot between `stage` and `publish` | A second lane client | The lane keeps every other check. |
+| The request rate | An upper bound from the clients' clocks | The steps' times | A clock step back holds those constant. |
+
+### Product faults
+
+Both were found while writing down what a replay must contain, and reproduced by an assertion in `LaneTrackerRandomTest`.
+The audit was not run with faults that reach them before the fix.
+
+| Fault | Seed | Fix |
+|---|---|---|
+| A session's checkpoint followed the last final event, and could pass open results. The next session reported nothing for them. | 0 | The checkpoint stays at the resume point, and subtracts the later fills. |
+| The resume point followed the oldest open entry. After a failover, that can be a revoked one with a higher step than the new epoch's. | 44 | The minimum over all open entries |
+
+### Planted bugs
+
+| Bug | Result |
+|---|---|
+| The common path accepts another firm's handle | 210 violations of P4, and a wrong position |
+| A session resumes from step 1 with its checkpoint's positions | Missed by a short run that had only one restart. With five: violations of P2 and P4, and 21 wrong views. |
+| Snapshots omit the venue's quantity and notional limits | P4, P5, matching, callbacks and controls |
+| The rate limit is not enforced | 10,415 violations |
+| A firm's feed keeps the maker's order id | 3,090 violations |
+
+No bug was planted for `WRITE_GARBAGE`.
+
+### Other runs
+
+| Run | Result |
+|---|---|
+| Seeds 5000, 5001, 5004 and 5005, before handles | passed |
+| `--short` on 2 contended cores, on 95ef437 | passed in 88 s |
+| Seed 5201 with only `TRUNCATE_LANE` and `WRITE_GARBAGE` | One epoch and no revocation in 15 faults, but it failed: the lane was still detached at the drain, as documented, and its client was not started again. The audit now waits for a healthy status first. The seed then passed. |
+
+That lane was detached after seven truncations. The runbook's limit is 16 modifications; the repairs probably count too.
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| 717d9bf: sequencers repair a lane file, instead of guards | As strict, with the same timeout. A sequencer may no longer exit on a truncated file. |
+| 717d9bf: a process may exit on "lane is detached" | Looser: it covered every client and lane, so a wrongly detached lane would have passed. It now covers the damaged lane's client alone. |
+| 717d9bf: `DamagedLaneFileTest` replaces `TruncatedLaneFileTest` | It covers more, but is looser in one point: it retries a revoked trade, so it would miss a failover that the damage caused. |
+| 580df43: any `MalformedDataException` refuses a changed block | As strict: every changed byte must still be refused, and a second test still requires the hash check. |
