@@ -3,17 +3,17 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.novara</groupId>
   <artifactId>novara-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
 
   <modules>
-    <module>runtime</module>
     <module>protocol</module>
     <module>book</module>
     <module>consensus</module>
     <module>client</module>
     <module>sequencer</module>
     <module>replica</module>
+    <module>cluster</module>
     <module>cli</module>
     <module>gateway</module>
     <module>bench</module>

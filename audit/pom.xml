@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.novara</groupId>
     <artifactId>novara-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>novara-audit</artifactId>
 
@@ -12,7 +12,13 @@
   <dependencies>
     <dependency>
       <groupId>dev.novara</groupId>
-      <artifactId>novara-cli</artifactId>
+      <artifactId>novara-client</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-cluster</artifactId>
       <version>${project.version}</version>
       <scope>provided</scope>
     </dependency>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.novara</groupId>
     <artifactId>novara-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>novara-bench</artifactId>
 
@@ -12,9 +12,21 @@
   <dependencies>
     <dependency>
       <groupId>dev.novara</groupId>
-      <artifactId>novara-cli</artifactId>
+      <artifactId>novara-client</artifactId>
       <version>${project.version}</version>
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-cluster</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
+      <artifactId>novara-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.novara</groupId>
@@ -29,6 +41,12 @@
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>2.2.2</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.novara</groupId>
     <artifactId>novara-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>novara-cli</artifactId>
 
@@ -16,28 +16,8 @@
     </dependency>
     <dependency>
       <groupId>dev.novara</groupId>
-      <artifactId>novara-sequencer</artifactId>
+      <artifactId>novara-cluster</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.novara</groupId>
-      <artifactId>novara-replica</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-      <version>2.22.4</version>
-    </dependency>
-    <dependency>
-      <groupId>org.tomlj</groupId>
-      <artifactId>tomlj</artifactId>
-      <version>2.2.0</version>
     </dependency>
     <dependency>
       <groupId>de.siegmar</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.novara</groupId>
     <artifactId>novara-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>novara-client</artifactId>
 
@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.novara</groupId>
-      <artifactId>novara-runtime</artifactId>
+      <artifactId>novara-protocol</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -4,22 +4,20 @@
   <parent>
     <groupId>dev.novara</groupId>
     <artifactId>novara-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>novara-protocol</artifactId>
 
   <dependencies>
     <dependency>
-      <groupId>dev.novara</groupId>
-      <artifactId>novara-runtime</artifactId>
-      <version>${project.version}</version>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+      <version>2.4.1</version>
     </dependency>
     <dependency>
-      <groupId>dev.novara</groupId>
-      <artifactId>novara-runtime</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+      <version>1.87</version>
     </dependency>
   </dependencies>
 </project>

@@ -75,16 +75,6 @@
     </fileSet>
     <!-- The client and its dependencies, in the layout of a Maven repository. -->
     <fileSet>
-      <directory>${project.basedir}/../runtime/target</directory>
-      <outputDirectory>maven/dev/novara/novara-runtime/${project.version}</outputDirectory>
-      <includes>
-        <include>novara-runtime-${project.version}*.jar</include>
-      </includes>
-      <excludes>
-        <exclude>*-tests.jar</exclude>
-      </excludes>
-    </fileSet>
-    <fileSet>
       <directory>${project.basedir}/../protocol/target</directory>
       <outputDirectory>maven/dev/novara/novara-protocol/${project.version}</outputDirectory>
       <includes>
@@ -110,11 +100,6 @@
       <source>${project.basedir}/../pom.xml</source>
       <outputDirectory>maven/dev/novara/novara-parent/${project.version}</outputDirectory>
       <destName>novara-parent-${project.version}.pom</destName>
-    </file>
-    <file>
-      <source>${project.basedir}/../runtime/pom.xml</source>
-      <outputDirectory>maven/dev/novara/novara-runtime/${project.version}</outputDirectory>
-      <destName>novara-runtime-${project.version}.pom</destName>
     </file>
     <file>
       <source>${project.basedir}/../protocol/pom.xml</source>

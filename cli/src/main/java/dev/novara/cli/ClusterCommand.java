@@ -1,12 +1,13 @@
 package dev.novara.cli;
 
-import dev.novara.cli.config.ClusterFile;
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Members;
-import dev.novara.cli.launch.ChildProcess;
-import dev.novara.cli.launch.ClusterFormatter;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ShutdownSignal;
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.launch.ChildProcess;
+import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import java.nio.file.Files;
 import java.nio.file.Path;

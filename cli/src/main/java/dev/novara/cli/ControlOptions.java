@@ -1,7 +1,9 @@
 package dev.novara.cli;
 
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ConfigOption;
+import dev.novara.cluster.command.ControlSender;
 import dev.novara.consensus.ControlClient;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;

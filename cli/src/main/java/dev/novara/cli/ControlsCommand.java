@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.command.JsonOutput;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.feed.ControlState;
 import java.util.ArrayList;

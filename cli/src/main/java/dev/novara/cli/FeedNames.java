@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import dev.novara.client.RejectReason;
 import dev.novara.client.RequestType;
+import dev.novara.cluster.command.EnumNames;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;

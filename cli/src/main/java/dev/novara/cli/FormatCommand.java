@@ -1,11 +1,12 @@
 package dev.novara.cli;
 
-import dev.novara.cli.config.Members;
-import dev.novara.cli.config.Role;
-import dev.novara.cli.launch.ClusterFormatter;
-import dev.novara.cli.launch.TestingMarker;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ConfigOption;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.cluster.launch.TestingMarker;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.Principal;

@@ -1,7 +1,8 @@
 package dev.novara.cli;
 
-import dev.novara.cli.config.Role;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ServeCommand;
+import dev.novara.cluster.config.Role;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.sequencer.round.GuardProcess;
 import picocli.CommandLine.Command;
 

@@ -1,8 +1,9 @@
 package dev.novara.cli;
 
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ConfigOption;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.HandoverClient;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;

@@ -1,5 +1,6 @@
 package dev.novara.cli;
 
+import dev.novara.cluster.command.ConfigOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

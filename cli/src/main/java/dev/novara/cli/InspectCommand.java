@@ -1,6 +1,7 @@
 package dev.novara.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.novara.cluster.command.JsonOutput;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.replica.storage.DirectoryInspection;
 import java.util.concurrent.Callable;

@@ -1,8 +1,8 @@
 package dev.novara.cli;
 
-import dev.novara.cli.config.Members;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.Members;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;

@@ -1,7 +1,10 @@
 package dev.novara.cli;
 
-import dev.novara.cli.config.UserPaths;
 import dev.novara.cli.replay.ReplayCommand;
+import dev.novara.cluster.command.ExtensionCommand;
+import dev.novara.cluster.command.ReplicaCommand;
+import dev.novara.cluster.command.SequencerCommand;
+import dev.novara.cluster.config.UserPaths;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
@@ -23,7 +26,7 @@ import picocli.CommandLine.ScopeType;
     name = "novara",
     description = "A replicated order sequencer.",
     mixinStandardHelpOptions = true,
-    version = "novara 0.2.0",
+    version = "novara 0.3.0",
     scope = ScopeType.INHERIT)
 public final class Main {
   /** The exit code for invalid arguments and other failures that the user can correct. */

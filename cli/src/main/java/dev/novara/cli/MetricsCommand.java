@@ -1,8 +1,10 @@
 package dev.novara.cli;
 
-import dev.novara.cli.config.Members;
 import dev.novara.cli.status.CountersCollector;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ConfigOption;
+import dev.novara.cluster.command.ShutdownSignal;
+import dev.novara.cluster.config.Members;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -8,6 +8,7 @@ import dev.novara.client.OrderEvent;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RejectReason;
 import dev.novara.client.Response;
+import dev.novara.cluster.command.EnumNames;
 import dev.novara.protocol.NovaraException;
 import java.io.PrintStream;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.command.ConfigOption;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.Principal;

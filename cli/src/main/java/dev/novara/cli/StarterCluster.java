@@ -2,10 +2,10 @@ package dev.novara.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.novara.cli.config.ClusterFileWriter;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
+import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;

@@ -1,10 +1,12 @@
 package dev.novara.cli;
 
-import dev.novara.cli.config.Members;
 import dev.novara.cli.status.ClusterStatus;
 import dev.novara.cli.status.StatusReader;
 import dev.novara.cli.status.StatusText;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ConfigOption;
+import dev.novara.cluster.command.JsonOutput;
+import dev.novara.cluster.config.Members;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Ranges;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,12 +1,13 @@
 package dev.novara.cli;
 
-import dev.novara.cli.config.ClusterFile;
-import dev.novara.cli.config.ClusterFileWriter;
-import dev.novara.cli.launch.ClusterFormatter;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.SequencerCommand;
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;

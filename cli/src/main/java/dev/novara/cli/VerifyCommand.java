@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.novara.cluster.command.ConfigOption;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.certificate.Certificate;

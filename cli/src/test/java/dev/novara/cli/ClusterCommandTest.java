@@ -3,8 +3,8 @@ package dev.novara.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.novara.cli.config.ClusterFile;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.ProcessStat;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.novara.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.cli.launch.JvmRole;
+import dev.novara.cluster.launch.JvmRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -4,10 +4,10 @@ import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.client.feed.FeedQueries.StatusResult;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;

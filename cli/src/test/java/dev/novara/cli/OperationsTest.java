@@ -6,21 +6,21 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Role;
-import dev.novara.cli.launch.ChildProcess;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.JvmRole;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.cli.status.ClusterStatus;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.cli.status.CountersCollector;
 import dev.novara.cli.status.StatusReader;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.ChildProcess;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.JvmRole;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.consensus.ClusterObserver;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.codec.SequencerState;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
@@ -221,7 +221,7 @@ class OperationsTest {
         .flatMap(MetricSnapshot::getDataPoints)
         .anyMatch(point -> "1".equals(point.getLabels().get("lane")));
     String rules =
-        Files.readString(JvmRole.getHomeDirectory().resolve("conf/prometheus/alerts.yml"));
+        Files.readString(JvmRole.getInstallationDirectory().resolve("conf/prometheus/alerts.yml"));
     assertThat(metrics)
         .contains(
             Pattern.compile("novara_\\w+")

@@ -7,11 +7,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.novara.cli.config.ClusterFile;
-import dev.novara.cli.config.ClusterFileWriter;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalClusterOptions;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import java.io.IOException;

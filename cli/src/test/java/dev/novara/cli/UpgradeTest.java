@@ -3,7 +3,7 @@ package dev.novara.cli;
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.cli.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

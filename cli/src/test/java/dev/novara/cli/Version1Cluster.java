@@ -1,8 +1,8 @@
 package dev.novara.cli;
 
-import dev.novara.cli.launch.FreePorts;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
+import dev.novara.cluster.launch.FreePorts;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 
 /** Records one lane's callbacks, and checks them against the log and the listener's contract. */
 final class CallbackChecker implements LaneListener {
-  /** Stands for a process crash inside a callback. */
+  /** Represents a process crash inside a callback. */
   static final class SimulatedCrash extends RuntimeException {
     private static final long serialVersionUID = 1;
   }

@@ -4,7 +4,7 @@ import dev.novara.consensus.codec.SequencerState;
 import dev.novara.protocol.Limits;
 
 /**
- * Decides when a standby stands for election. It needs pre-votes from an election quorum, and then
+ * Decides when a standby starts an election. It needs pre-votes from an election quorum, and then
  * waits for its rank among the standbys that report. None of this affects safety.
  */
 final class Candidacy {
@@ -73,7 +73,7 @@ final class Candidacy {
     if (!hasQuorum) {
       quorumNanos = nowNanos;
     }
-    // A new cluster has no leader to replace, so its first one warms up before it stands.
+    // A new cluster has no leader to replace, so its first one warms up before it is a candidate.
     boolean isEarly = highestEpoch == 0 && own.getState() == SequencerState.STARTING;
     hasQuorum = preVotes.isSufficient(acceptsDataLoss) && !isEarly;
     return hasQuorum

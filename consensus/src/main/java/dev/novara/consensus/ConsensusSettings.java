@@ -1,5 +1,6 @@
 package dev.novara.consensus;
 
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockHeader;
@@ -12,8 +13,8 @@ import java.util.concurrent.TimeUnit;
  * these.
  *
  * @param electionTimeoutNanos how long a replica receives no heartbeat before it gives its pre-vote
- * @param startDelayNanos how long, times its index, a sequencer waits before it stands for the
- *     first election of a cluster
+ * @param startDelayNanos how long, times its index, a sequencer waits before it is a candidate for
+ *     the first election of a cluster
  * @param sealNanos how long a step may wait for more steps to share its block
  * @param tailBytes the memory in which each sequencer and replica keeps the newest blocks
  */
@@ -124,7 +125,7 @@ public record ConsensusSettings(
     return 20 * electionTimeoutNanos;
   }
 
-  /** Returns the index of the only sequencer that may stand for {@code epoch}. */
+  /** Returns the index of the only sequencer that may be a candidate for {@code epoch}. */
   public int getEpochOwner(int epoch) {
     return getEpochOwner(epoch, sequencerCount);
   }

@@ -103,7 +103,7 @@ public final class MessageReader {
     return control;
   }
 
-  /** Sends a copy of the message, unless {@code connection} has no room for it. */
+  /** Sends a copy of the message, unless {@code connection} has no capacity for it. */
   void tryForward(Connection connection) {
     var unused = connection.send(frame, 0, dataEnd);
   }

@@ -24,8 +24,11 @@ final class OwnReportUpdater {
     this.isWarmingUp = isWarmingUp;
   }
 
-  /** {@code mayStand} says that a standby would stand now if the replicas gave their pre-votes. */
-  void updateReport(boolean isEpochStartFinal, boolean mayStand, long nowNanos) {
+  /**
+   * {@code mayStartElection} says that a standby would start an election now if the replicas gave
+   * their pre-votes.
+   */
+  void updateReport(boolean isEpochStartFinal, boolean mayStartElection, long nowNanos) {
     SequencerReport report = proposer.getOwnReport();
     SequencerLog log = proposer.getLog();
     // An active round thread must not lose the cache line of this word.
@@ -44,7 +47,7 @@ final class OwnReportUpdater {
         log.getFinalStep() - appliedStep > settings.getMaxUnfinalizedSteps()
             || !pipeline.isAdvancing(nowNanos);
     report.setProgress(
-        getStandbyState(isLagging, mayStand),
+        getStandbyState(isLagging, mayStartElection),
         proposer.getHighestEpoch(),
         appliedStep,
         proposer.getSyncedReplicaCount());
@@ -57,13 +60,13 @@ final class OwnReportUpdater {
     }
   }
 
-  private SequencerState getStandbyState(boolean isLagging, boolean mayStand) {
+  private SequencerState getStandbyState(boolean isLagging, boolean mayStartElection) {
     if (isWarmingUp) {
       return SequencerState.STARTING;
     }
     if (isLagging) {
       return SequencerState.LAGGING;
     }
-    return mayStand ? SequencerState.READY : SequencerState.WAITING;
+    return mayStartElection ? SequencerState.READY : SequencerState.WAITING;
   }
 }

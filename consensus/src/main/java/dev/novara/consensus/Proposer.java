@@ -99,13 +99,14 @@ public final class Proposer {
   }
 
   /**
-   * While it warms up, a sequencer stands only to replace another, and after those that are ready.
+   * While it warms up, a sequencer starts an election only to replace another, and after those that
+   * are ready.
    */
   public void setWarmingUp(boolean isWarmingUp) {
     reportUpdater.setWarmingUp(isWarmingUp);
   }
 
-  /** Hands over, and never stands for election again. */
+  /** Hands over, and never starts an election again. */
   public void retire() {
     isRetired = true;
     requestHandover();

@@ -106,7 +106,8 @@ public final class SequencerReport {
   }
 
   /**
-   * Returns whether the sequencer has warmed up, and neither stands for an epoch nor has won one.
+   * Returns whether the sequencer has warmed up, and neither is a candidate for an epoch nor has
+   * won one.
    */
   public boolean isStartedStandby() {
     return state == SequencerState.LAGGING

@@ -10,7 +10,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import com.tngtech.archunit.lang.CompositeArchRule;
-import dev.novara.cli.launch.JvmRole;
+import dev.novara.cluster.launch.JvmRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -122,7 +122,8 @@ class ArchitectureTest {
 
   /** Returns each module that has classes, with itself and its transitive dependencies. */
   private static Map<String, Set<String>> readModuleTable() throws IOException {
-    String page = Files.readString(JvmRole.getHomeDirectory().resolve("docs/architecture.md"));
+    String page =
+        Files.readString(JvmRole.getInstallationDirectory().resolve("docs/architecture.md"));
     Matcher row = MODULE_ROW.matcher(page.split("## Modules", -1)[1].split("\n## ", -1)[0]);
     Map<String, Set<String>> table = new HashMap<>();
     while (row.find()) {

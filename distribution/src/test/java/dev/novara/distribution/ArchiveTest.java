@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.novara.cli.CommandResult;
-import dev.novara.cli.launch.CpuLayout;
+import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.CpuList;
 import java.io.IOException;
@@ -39,7 +39,7 @@ class ArchiveTest {
   private static final List<String> SERVER_COMMANDS = List.of("replica", "sequencer", "guard");
 
   @TempDir private static Path directory;
-  private static Path home;
+  private static Path installationDirectory;
   private static String version;
 
   @BeforeAll
@@ -49,14 +49,14 @@ class ArchiveTest {
             new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
         .assertSuccess();
     String name = archive.getFileName().toString().replace(".tar.gz", "");
-    home = directory.resolve(name);
+    installationDirectory = directory.resolve(name);
     version = name.substring("novara-".length());
   }
 
   @Test
   void theClassPathOfServersHoldsOnlyTheProduct() throws IOException {
     Set<String> packageNames = new HashSet<>();
-    try (var jars = Files.newDirectoryStream(home.resolve("lib"), "*.jar")) {
+    try (var jars = Files.newDirectoryStream(installationDirectory.resolve("lib"), "*.jar")) {
       for (Path jar : jars) {
         listEntries(jar).stream()
             .filter(name -> name.startsWith("dev/novara/") && name.endsWith(".class"))
@@ -104,7 +104,7 @@ class ArchiveTest {
     }
 
     assertThat(demo.join().assertSuccess()).contains("History ok");
-    assertThat(serverClassPaths).containsExactly(home + "/lib/*");
+    assertThat(serverClassPaths).containsExactly(installationDirectory + "/lib/*");
   }
 
   @Test
@@ -119,7 +119,7 @@ class ArchiveTest {
       // The gateway holds its lane only from the first logon on.
       runNovara("order", config, "--firm=97", "--side=sell", "--price=100", "--quantity=9")
           .assertSuccess();
-      String script = home.resolve("examples/fix/first_order.py").toString();
+      String script = installationDirectory.resolve("examples/fix/first_order.py").toString();
       var client = new ProcessBuilder("python3", script, config, "buy", "100", "5");
       assertThat(CommandResult.runProcess(client).assertSuccess())
           .contains("|56=FIRM48|", "|150=0|", "|150=F|");
@@ -139,7 +139,7 @@ class ArchiveTest {
     CommandResult result =
         runNovara(
             "bench",
-            "--workload=" + home.resolve("workloads/steady.toml"),
+            "--workload=" + installationDirectory.resolve("workloads/steady.toml"),
             "--rate-scale=0.05",
             "--fault=kill:sequencer@1500",
             "--json=" + reportFile);
@@ -155,7 +155,7 @@ class ArchiveTest {
   @Test
   void everyRelativeLinkHasATarget() throws IOException {
     List<Path> targets = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(home)) {
+    try (Stream<Path> files = Files.walk(installationDirectory)) {
       for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
         Matcher matcher = RELATIVE_LINK.matcher(Files.readString(page));
         while (matcher.find()) {
@@ -169,7 +169,7 @@ class ArchiveTest {
   @Test
   void theMavenRepositoryHoldsTheClientAndItsDependencies() throws IOException {
     assertThat(getArtifact("parent", ".pom")).isNotEmptyFile();
-    for (String module : List.of("runtime", "protocol", "client")) {
+    for (String module : List.of("protocol", "client")) {
       for (String suffix : List.of(".pom", ".jar", "-sources.jar")) {
         assertThat(getArtifact(module, suffix)).isNotEmptyFile();
       }
@@ -182,7 +182,8 @@ class ArchiveTest {
 
   private static Path getArtifact(String module, String suffix) {
     String name = "novara-" + module;
-    return home.resolve("maven/dev/novara", name, version, name + "-" + version + suffix);
+    return installationDirectory.resolve(
+        "maven/dev/novara", name, version, name + "-" + version + suffix);
   }
 
   private static List<String> listEntries(Path jar) throws IOException {
@@ -196,7 +197,7 @@ class ArchiveTest {
   }
 
   private static ProcessBuilder createBuilder(String... arguments) {
-    var builder = new ProcessBuilder(home.resolve("bin/novara").toString());
+    var builder = new ProcessBuilder(installationDirectory.resolve("bin/novara").toString());
     builder.command().addAll(List.of(arguments));
     return builder.directory(directory.toFile());
   }

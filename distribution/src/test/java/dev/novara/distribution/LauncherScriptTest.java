@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.CommandResult;
 import dev.novara.cli.Main;
-import dev.novara.cli.launch.JvmRole;
+import dev.novara.cluster.launch.JvmRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,13 +20,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs a copy of {@code bin/novara} against a mock {@code mvn} and a mock {@code java}. */
 class LauncherScriptTest {
   @TempDir private Path directory;
-  private Path home;
+  private Path installationDirectory;
 
   @BeforeEach
   void createCheckout() throws IOException {
-    home = directory.toRealPath().resolve("my checkout");
+    installationDirectory = directory.toRealPath().resolve("my checkout");
     for (String name : List.of("bin/novara", "bin/find-jdk.sh")) {
-      writeFile(home.resolve(name), Files.readString(JvmRole.getHomeDirectory().resolve(name)));
+      writeFile(
+          installationDirectory.resolve(name),
+          Files.readString(JvmRole.getInstallationDirectory().resolve(name)));
     }
     for (String name :
         List.of(
@@ -35,7 +37,7 @@ class LauncherScriptTest {
             "cli/pom.xml",
             "cli/src/main/A.java",
             "distribution/src/assembly/a.xml")) {
-      writeFile(home.resolve(name), "");
+      writeFile(installationDirectory.resolve(name), "");
     }
     writeFile(directory.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");
     writeFile(directory.resolve("jdk/bin/javac"), "");
@@ -49,7 +51,8 @@ class LauncherScriptTest {
         sleep 0.2
         mkdir -p distribution/target/distribution/novara-1/lib
         """);
-    Files.createSymbolicLink(directory.resolve("link"), home.resolve("bin/novara"));
+    Files.createSymbolicLink(
+        directory.resolve("link"), installationDirectory.resolve("bin/novara"));
   }
 
   @Test
@@ -63,7 +66,7 @@ class LauncherScriptTest {
     }
     assertThat(directory.resolve("builds.txt")).content().hasLineCount(1);
 
-    writeFile(home.resolve("cli/src/main/A.java"), "changed");
+    writeFile(installationDirectory.resolve("cli/src/main/A.java"), "changed");
     runScript("status").assertSuccess();
     assertThat(directory.resolve("builds.txt")).content().hasLineCount(2);
   }
@@ -71,7 +74,7 @@ class LauncherScriptTest {
   @Test
   void aFailedBuildShowsItsOutputAndRunsNoOlderBuild() throws IOException {
     runScript("status").assertSuccess();
-    writeFile(home.resolve("cli/src/main/A.java"), "broken");
+    writeFile(installationDirectory.resolve("cli/src/main/A.java"), "broken");
 
     CommandResult result = runScript("status");
 
@@ -82,19 +85,23 @@ class LauncherScriptTest {
 
   @Test
   void aDistributionRunsItsJarsWithTheOptionsOfTheRole() throws IOException {
-    Files.delete(home.resolve("pom.xml"));
+    Files.delete(installationDirectory.resolve("pom.xml"));
 
     assertThat(runScript("guard", "two words").assertSuccess().lines())
         .containsExactly(
-            "@" + home + "/conf/jvm/common.options",
-            "@" + home + "/conf/jvm/guard.options",
+            "@" + installationDirectory + "/conf/jvm/common.options",
+            "@" + installationDirectory + "/conf/jvm/guard.options",
             "-Da=1",
             "-Xlog:gc*",
-            "-Dnovara.home=" + home,
-            "-Dnovara.server.class.path=" + home + "/lib/*",
-            "-Dnovara.gateway.class.path=" + home + "/lib/*:" + home + "/lib/gateway/*",
+            "-Dnovara.home=" + installationDirectory,
+            "-Dnovara.server.class.path=" + installationDirectory + "/lib/*",
+            "-Dnovara.gateway.class.path="
+                + installationDirectory
+                + "/lib/*:"
+                + installationDirectory
+                + "/lib/gateway/*",
             "-cp",
-            home + "/lib/*",
+            installationDirectory + "/lib/*",
             Main.class.getName(),
             "guard",
             "two words");
@@ -111,7 +118,7 @@ class LauncherScriptTest {
 
   @Test
   void saysHowToGetAJdk() throws IOException {
-    Path script = home.resolve("bin/find-jdk.sh");
+    Path script = installationDirectory.resolve("bin/find-jdk.sh");
     writeFile(
         script,
         Files.readString(script).replace("minimum_jdk_version=25", "minimum_jdk_version=999"));

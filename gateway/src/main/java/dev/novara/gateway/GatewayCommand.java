@@ -1,10 +1,10 @@
 package dev.novara.gateway;
 
-import dev.novara.cli.ExtensionCommand;
-import dev.novara.cli.ServeCommand;
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Role;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ExtensionCommand;
+import dev.novara.cluster.command.ServeCommand;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.net.KeyDirectory;

@@ -299,7 +299,7 @@ final class OrderManager {
     }
   }
 
-  /** Returns a stand-in for an order that the firm did not enter through this gateway. */
+  /** Returns a placeholder for an order that the firm did not enter through this gateway. */
   static Order createForeignOrder(Event event) {
     var order = new Order();
     order.orderId = event.bookOrderId();

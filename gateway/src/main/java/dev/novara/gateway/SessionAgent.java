@@ -1,8 +1,8 @@
 package dev.novara.gateway;
 
 import dev.novara.client.ResumePoint;
-import dev.novara.consensus.ClusterConfig;
 import dev.novara.gateway.Store.Table;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;

@@ -8,7 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -7,9 +7,9 @@ import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.CommandResult;
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Members;
-import dev.novara.cli.config.Role;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;

@@ -2,13 +2,13 @@ package dev.novara.gateway;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Role;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;

@@ -2,9 +2,9 @@ package dev.novara.gateway;
 
 import static dev.novara.cli.CommandResult.runNovara;
 
-import dev.novara.cli.config.ClusterFile;
-import dev.novara.cli.launch.ClusterFormatter;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.lane.LaneGrants;
 import java.nio.file.Path;

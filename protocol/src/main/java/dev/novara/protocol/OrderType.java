@@ -3,7 +3,7 @@ package dev.novara.protocol;
 /** Request type codes, as stored in lanes and blocks. */
 public final class OrderType {
   /**
-   * A step that stands for a request that failed validation. Its quantity holds the {@link
+   * A step that represents a request that failed validation. Its quantity holds the {@link
    * ResultCode}, and its other fields are zero. Clients cannot send it.
    */
   public static final int MALFORMED = 0;

@@ -1,8 +1,8 @@
 package dev.novara.replica;
 
 import dev.novara.consensus.AsyncEventLog;
-import dev.novara.consensus.ClusterConfig;
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;

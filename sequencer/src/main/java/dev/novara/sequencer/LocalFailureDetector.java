@@ -1,9 +1,9 @@
 package dev.novara.sequencer;
 
-import dev.novara.consensus.ClusterConfig;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.SequencerReport;
 import dev.novara.consensus.codec.SequencerState;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.FinalityRecord;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * journal/failover.md.
  */
 final class LocalFailureDetector implements FailureDetector, AutoCloseable {
-  private record Sibling(ProcessMonitor replication, ProcessMonitor round, SiblingWatch watch) {}
+  private record LocalSequencer(
+      ProcessMonitor replication, ProcessMonitor round, LocalSequencerMonitor monitor) {}
 
   private final ClusterConfig config;
   private final ConsensusSettings settings;
@@ -30,7 +31,7 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
   private final EventFiles eventFiles;
 
   private int watchedEpoch;
-  private @Nullable Sibling sibling;
+  private @Nullable LocalSequencer localSequencer;
 
   LocalFailureDetector(
       ClusterConfig config,
@@ -48,23 +49,23 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
     if (epoch != watchedEpoch) {
       watchedEpoch = epoch;
       close();
-      sibling = findSibling(settings.getEpochOwner(epoch), nowNanos);
+      localSequencer = findLocalSequencer(settings.getEpochOwner(epoch), nowNanos);
     }
-    return sibling != null
-        && sibling.watch.isDown(ownReport.getState() == SequencerState.READY, nowNanos);
+    return localSequencer != null
+        && localSequencer.monitor.isDown(ownReport.getState() == SequencerState.READY, nowNanos);
   }
 
   @Override
   public void close() {
-    if (sibling != null) {
-      sibling.replication.close();
-      sibling.round.close();
-      sibling = null;
+    if (localSequencer != null) {
+      localSequencer.replication.close();
+      localSequencer.round.close();
+      localSequencer = null;
     }
   }
 
   /** Returns null unless the sequencer uses these lanes, and its process is visible from here. */
-  private @Nullable Sibling findSibling(int index, long nowNanos) {
+  private @Nullable LocalSequencer findLocalSequencer(int index, long nowNanos) {
     int ownIndex = ownReport.getSequencerIndex();
     ClusterConfig.Sequencer own = config.sequencers().get(ownIndex);
     ClusterConfig.Sequencer other = config.sequencers().get(index);
@@ -85,7 +86,8 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
     }
   }
 
-  private @Nullable Sibling openThreads(long processId, FinalityRecord record, long nowNanos) {
+  private @Nullable LocalSequencer openThreads(
+      long processId, FinalityRecord record, long nowNanos) {
     ProcessMonitor replication =
         ProcessMonitor.openThread(processId, ReplicationAgent.ROLE_NAME).orElse(null);
     ProcessMonitor round = ProcessMonitor.openThread(processId, RoundAgent.ROLE_NAME).orElse(null);
@@ -93,10 +95,10 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
       CloseHelper.closeAll(replication, round);
       return null;
     }
-    return new Sibling(
+    return new LocalSequencer(
         replication,
         round,
-        new SiblingWatch(
+        new LocalSequencerMonitor(
             record,
             replication::getState,
             round::getState,

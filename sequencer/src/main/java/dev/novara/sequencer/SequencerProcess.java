@@ -2,9 +2,9 @@ package dev.novara.sequencer;
 
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.AsyncEventLog;
-import dev.novara.consensus.ClusterConfig;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.net.Credentials;

@@ -131,7 +131,7 @@ final class SequencerService extends Service {
     return instance != null && getProposer().isServing();
   }
 
-  /** Returns whether the sequencer stands for an epoch or has won it. */
+  /** Returns whether the sequencer is a candidate for an epoch or has won it. */
   boolean holdsEpoch() {
     return instance != null && getProposer().getRole() != Proposer.Role.STANDBY;
   }

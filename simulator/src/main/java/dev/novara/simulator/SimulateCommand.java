@@ -1,6 +1,6 @@
 package dev.novara.simulator;
 
-import dev.novara.cli.ExtensionCommand;
+import dev.novara.cluster.command.ExtensionCommand;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import java.io.PrintWriter;

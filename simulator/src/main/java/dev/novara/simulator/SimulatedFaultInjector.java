@@ -329,7 +329,7 @@ final class SimulatedFaultInjector {
             });
   }
 
-  /** Prefers a sequencer that holds an epoch or stands for one. */
+  /** Prefers a sequencer that holds an epoch or is a candidate for one. */
   private SequencerService chooseSequencer() {
     List<SequencerService> preferred =
         cluster.sequencers.stream().filter(SequencerService::holdsEpoch).toList();

@@ -11,7 +11,7 @@ import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
 /**
- * One run of a program, from its start to its exit. Each of its agents stands for a thread, which
+ * One run of a program, from its start to its exit. Each of its agents represents a thread, which
  * can be suspended at any clock read, shared-memory access, disk write or network send.
  */
 final class SimulatedProcess implements NanoClock {

@@ -128,7 +128,7 @@ class FailoverScenarioTest {
           "the tail is full",
           () ->
               scenario
-                  .streamHistorys()
+                  .streamHistories()
                   .anyMatch(clientHistory -> clientHistory.getDelayedCount() > 0));
       scenario.setOffering(false);
 
@@ -154,7 +154,7 @@ class FailoverScenarioTest {
           "every result has an outcome",
           () ->
               scenario
-                  .streamHistorys()
+                  .streamHistories()
                   .allMatch(clientHistory -> clientHistory.getOpenCount() == 0));
       scenario.runMillis(10);
 

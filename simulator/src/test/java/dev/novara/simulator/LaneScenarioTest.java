@@ -120,6 +120,6 @@ class LaneScenarioTest {
   }
 
   private static void assertOtherLanesAreOnTime(Scenario scenario) {
-    scenario.streamHistorys().skip(1).forEach(Scenario::assertIsOnTime);
+    scenario.streamHistories().skip(1).forEach(Scenario::assertIsOnTime);
   }
 }

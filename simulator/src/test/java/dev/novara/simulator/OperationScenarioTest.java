@@ -42,7 +42,7 @@ class OperationScenarioTest {
           .allMatch(
               replica ->
                   replica.getLog().getFirstBlockIndex() > cluster.finalLog.getLastBlockIndex() / 2);
-      scenario.streamHistorys().forEach(Scenario::assertIsOnTime);
+      scenario.streamHistories().forEach(Scenario::assertIsOnTime);
       scenario.getReplica(4).enable();
       scenario.waitUntilAllSynced();
       assertThat(scenario.getCount(Coverage.Event.SNAPSHOT_INSTALLS)).isPositive();

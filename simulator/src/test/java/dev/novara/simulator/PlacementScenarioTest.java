@@ -10,22 +10,22 @@ final class PlacementScenarioTest {
   @Test
   void theLeaderReturnsToItsClientsAndRevokesNothingMore() {
     try (Scenario scenario = createScenario(Scenario.TWO_HOSTS)) {
-      SequencerService home = scenario.getActive();
+      SequencerService initialLeader = scenario.getActive();
       SequencerService remote = scenario.getStandby();
-      home.disable();
+      initialLeader.disable();
       scenario.cluster.waitUntil("the remote standby serves", remote::isServing);
-      home.enable();
+      initialLeader.enable();
       scenario.cluster.waitUntil(
           "the results of the old epoch have outcomes",
           () ->
               scenario
-                  .streamHistorys()
+                  .streamHistories()
                   .allMatch(clientHistory -> clientHistory.getOpenCount() == 0));
       int revokedCount = scenario.countRevokedResults();
       assertThat(remote.isServing()).isTrue();
 
-      scenario.cluster.waitUntil("the lead returns", home::isServing);
-      int epoch = home.getEpoch();
+      scenario.cluster.waitUntil("the lead returns", initialLeader::isServing);
+      int epoch = initialLeader.getEpoch();
       scenario.runMillis(200);
 
       assertThat(scenario.getActive().getEpoch()).isEqualTo(epoch);

@@ -36,7 +36,7 @@ class ReplicaScenarioTest {
         }
       }
 
-      assertThat(scenario.streamHistorys().map(ClientHistory::getDelayedCount)).containsOnly(0);
+      assertThat(scenario.streamHistories().map(ClientHistory::getDelayedCount)).containsOnly(0);
       scenario.checkPromises();
       assertThat(scenario.getActive().getEpoch()).isEqualTo(epoch);
     }
@@ -54,9 +54,9 @@ class ReplicaScenarioTest {
 
       assertThat(active.getLastStep()).isEqualTo(lastStep);
       assertThat(scenario.getHistory(0).getBusyCount()).isGreaterThan(busyCount);
-      assertThat(scenario.streamHistorys().mapToInt(ClientHistory::getDelayedCount).sum())
+      assertThat(scenario.streamHistories().mapToInt(ClientHistory::getDelayedCount).sum())
           .isPositive();
-      assertThat(scenario.streamHistorys().map(ClientHistory::getMaxResponseNanos))
+      assertThat(scenario.streamHistories().map(ClientHistory::getMaxResponseNanos))
           .allMatch(nanos -> nanos <= Scenario.MAX_OBSERVED_RESPONSE_NANOS);
       scenario.getReplica(0).setPaused(false);
       scenario.waitForFinalResults();
@@ -83,7 +83,7 @@ class ReplicaScenarioTest {
       scenario.waitForFinalResults();
 
       assertThat(scenario.getCount(Coverage.Event.PEER_CATCH_UPS)).isPositive();
-      assertThat(scenario.streamHistorys().map(ClientHistory::getDelayedCount)).containsOnly(0);
+      assertThat(scenario.streamHistories().map(ClientHistory::getDelayedCount)).containsOnly(0);
       scenario.getReplicas(1, 2).forEach(Service::enable);
       scenario.checkPromises();
     }

@@ -70,12 +70,12 @@ final class Scenario implements AutoCloseable {
     return cluster.clients.get(lane).getHistory();
   }
 
-  Stream<ClientHistory> streamHistorys() {
+  Stream<ClientHistory> streamHistories() {
     return cluster.clients.stream().map(ClientService::getHistory);
   }
 
   int countRevokedResults() {
-    return streamHistorys()
+    return streamHistories()
         .mapToInt(clientHistory -> clientHistory.findRevokedSequences().size())
         .sum();
   }

@@ -1,6 +1,6 @@
 package dev.novara.audit.check;
 
-import dev.novara.cli.config.ClusterFile;
+import dev.novara.cluster.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

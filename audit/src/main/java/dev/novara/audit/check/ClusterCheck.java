@@ -5,7 +5,7 @@ import dev.novara.audit.record.Venue;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ControlState;

@@ -187,7 +187,7 @@ final class ReferenceBook {
     var crossing = opposite.headMap(limitPrice, true);
     boolean canRest =
         type == OrderType.LIMIT || type == OrderType.POST_ONLY || type == OrderType.REPLACE;
-    // An order that crosses and then rests has removed a maker, so it finds room.
+    // An order that crosses and then rests has removed a maker, so the book has capacity.
     if (canRest && crossing.isEmpty() && orderCount == capacity) {
       return createRejection(ResultCode.BOOK_FULL);
     }

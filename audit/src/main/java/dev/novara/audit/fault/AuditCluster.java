@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.novara.audit.check.ClusterCheck;
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.fault.ProxyNetwork.Route;
-import dev.novara.cli.config.ClusterFile;
-import dev.novara.cli.launch.ProcessSupervisor;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.launch.ProcessSupervisor;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ final class AuditCluster implements AutoCloseable {
       boolean isSpinning,
       boolean hasTruncatedLane) {}
 
-  private static final Path HOME = Path.of(System.getProperty("novara.home"));
+  private static final Path INSTALLATION_DIRECTORY = Path.of(System.getProperty("novara.home"));
 
   final List<ManagedProcess> replicas = new ArrayList<>();
   final List<ManagedProcess> sequencers = new ArrayList<>();
@@ -156,7 +156,7 @@ final class AuditCluster implements AutoCloseable {
     }
     command.addAll(
         List.of(
-            HOME.resolve("bin/audit").toString(),
+            INSTALLATION_DIRECTORY.resolve("bin/audit").toString(),
             "record",
             "--config=" + writeClusterFile(name),
             "--directory=" + recordDirectory,
@@ -194,7 +194,9 @@ final class AuditCluster implements AutoCloseable {
   /** Runs a novara command with the direct cluster file, and returns its exit code. */
   int runCommand(String... arguments) throws IOException, InterruptedException {
     var command =
-        Stream.concat(Stream.of(HOME.resolve("bin/novara").toString()), Stream.of(arguments))
+        Stream.concat(
+                Stream.of(INSTALLATION_DIRECTORY.resolve("bin/novara").toString()),
+                Stream.of(arguments))
             .toList();
     var builder =
         new ProcessBuilder(command)
@@ -218,7 +220,7 @@ final class AuditCluster implements AutoCloseable {
       addProcess(
           name,
           List.of(
-              HOME.resolve("bin/novara").toString(),
+              INSTALLATION_DIRECTORY.resolve("bin/novara").toString(),
               role,
               "--index=" + index,
               "--config=" + writeClusterFile(name)),
@@ -228,7 +230,8 @@ final class AuditCluster implements AutoCloseable {
 
   private ManagedProcess addProcess(String name, List<String> command, List<ManagedProcess> group)
       throws IOException {
-    var process = new ManagedProcess(name, command, HOME, directory, supervisor, findings);
+    var process =
+        new ManagedProcess(name, command, INSTALLATION_DIRECTORY, directory, supervisor, findings);
     group.add(process);
     processes.add(process);
     return process;

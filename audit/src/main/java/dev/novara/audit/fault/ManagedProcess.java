@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Promise;
-import dev.novara.cli.launch.ChildProcess;
-import dev.novara.cli.launch.ProcessSupervisor;
+import dev.novara.cluster.launch.ChildProcess;
+import dev.novara.cluster.launch.ProcessSupervisor;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -47,7 +47,7 @@ final class ManagedProcess {
   ManagedProcess(
       String name,
       List<String> command,
-      Path home,
+      Path installationDirectory,
       Path directory,
       ProcessSupervisor supervisor,
       Findings findings)
@@ -68,7 +68,7 @@ final class ManagedProcess {
         new ArrayList<>(
             List.of(
                 "env",
-                "LD_PRELOAD=" + home.resolve("lib/libfaults.so"),
+                "LD_PRELOAD=" + installationDirectory.resolve("lib/libfaults.so"),
                 "AUDIT_FAULT_FILE=" + controlFile,
                 "AUDIT_FAULT_DIRECTORY=" + directory.resolve("data").resolve(name)));
     this.command.addAll(command);

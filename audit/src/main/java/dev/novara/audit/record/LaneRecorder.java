@@ -8,7 +8,7 @@ import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.TradingConfig;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import java.io.IOException;

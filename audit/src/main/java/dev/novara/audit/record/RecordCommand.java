@@ -1,7 +1,7 @@
 package dev.novara.audit.record;
 
-import dev.novara.cli.config.ClusterFile;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

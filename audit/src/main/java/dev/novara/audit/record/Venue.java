@@ -1,6 +1,6 @@
 package dev.novara.audit.record;
 
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import java.util.stream.IntStream;
 

@@ -1,7 +1,7 @@
 package dev.novara.bench.command;
 
 import dev.novara.bench.workload.Workload;
-import dev.novara.cli.ExtensionCommand;
+import dev.novara.cluster.command.ExtensionCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

@@ -1,10 +1,10 @@
 package dev.novara.bench.command;
 
 import dev.novara.bench.report.WitnessStalls;
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Members;
-import dev.novara.cli.config.Role;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;

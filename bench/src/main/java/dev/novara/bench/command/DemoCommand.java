@@ -1,9 +1,9 @@
 package dev.novara.bench.command;
 
 import dev.novara.bench.workload.Workload;
-import dev.novara.cli.ExtensionCommand;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.JvmRole;
+import dev.novara.cluster.command.ExtensionCommand;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.JvmRole;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +26,8 @@ public final class DemoCommand implements ExtensionCommand {
   public Integer call() throws IOException {
     reportFiles.checkWritable();
     Workload workload =
-        WorkloadFile.readWorkload(JvmRole.getHomeDirectory().resolve("workloads/demo.toml"));
+        WorkloadFile.readWorkload(
+            JvmRole.getInstallationDirectory().resolve("workloads/demo.toml"));
     var options = new RunOptions();
     CpuLayout layout = CpuLayout.chooseForLocalCluster();
     if (!layout.isDedicated()) {

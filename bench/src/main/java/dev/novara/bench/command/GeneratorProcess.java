@@ -1,9 +1,9 @@
 package dev.novara.bench.command;
 
 import dev.novara.bench.fault.ProcessControl;
-import dev.novara.cli.launch.ChildProcess;
-import dev.novara.cli.launch.JvmRole;
-import dev.novara.cli.launch.ProcessSupervisor;
+import dev.novara.cluster.launch.ChildProcess;
+import dev.novara.cluster.launch.JvmRole;
+import dev.novara.cluster.launch.ProcessSupervisor;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.CpuList;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.novara.bench.command;
 
 import dev.novara.bench.workload.Workload;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.feed.ControlState;

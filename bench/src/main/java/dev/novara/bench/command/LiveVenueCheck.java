@@ -1,10 +1,10 @@
 package dev.novara.bench.command;
 
-import dev.novara.cli.launch.TestingMarker;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.launch.TestingMarker;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.feed.FeedFilter;

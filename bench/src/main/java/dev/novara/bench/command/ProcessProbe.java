@@ -1,8 +1,8 @@
 package dev.novara.bench.command;
 
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Members;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.client.feed.FeedQueries.StatusResult;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.novara.bench.report.HtmlReport;
 import dev.novara.bench.report.Report;
 import dev.novara.bench.report.TextReport;
-import dev.novara.cli.JsonOutput;
+import dev.novara.cluster.command.JsonOutput;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -4,7 +4,7 @@ import static dev.novara.bench.report.Units.formatBytes;
 
 import dev.novara.bench.load.RunPlan;
 import dev.novara.bench.workload.Workload;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
@@ -40,7 +40,7 @@ record ResourcePlan(
   /** Each replica keeps a few segments that it has prepared or cannot prune yet. */
   private static final long FIXED_LOG_BYTES = Limits.REPLICA_COUNT * 200_000_000L;
 
-  /** Pruning lags by up to two snapshot intervals; the rest is room for a slow check. */
+  /** Pruning lags by up to two snapshot intervals; the rest is capacity for a slow check. */
   private static final int SNAPSHOT_INTERVALS_PER_BUDGET = 8;
 
   private static final long BOOK_BYTES_PER_ORDER = 110;

@@ -2,7 +2,7 @@ package dev.novara.bench.command;
 
 import dev.novara.bench.load.RecordingRing;
 import dev.novara.bench.load.RunPlan;
-import dev.novara.cli.launch.ProcessSupervisor;
+import dev.novara.cluster.launch.ProcessSupervisor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.novara.bench.command;
 
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.protocol.ClusterConfig;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.novara.bench.command;
 
 import dev.novara.bench.load.RecordingRing;
 import dev.novara.bench.load.Witness;
-import dev.novara.cli.ExtensionCommand;
+import dev.novara.cluster.command.ExtensionCommand;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.IdleMode;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import dev.novara.bench.workload.Workload.Arrivals;
 import dev.novara.bench.workload.Workload.Burst;
 import dev.novara.bench.workload.Workload.FaultyLanes;
 import dev.novara.bench.workload.Workload.Sweep;
-import dev.novara.cli.config.TomlFile;
+import dev.novara.cluster.config.TomlFile;
 import dev.novara.protocol.NovaraException;
 import java.nio.file.Path;
 import java.util.List;

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /**
  * A fault, written {@code ACTION:TARGET@START_MS[+DURATION_MS]}.
  *
- * @param targetIndex is 0 for {@link Target#SEQUENCER}, which stands for the active one
+ * @param targetIndex is 0 for {@link Target#SEQUENCER}, which represents the active one
  * @param startMillis counts from the start of the first phase
  */
 public record Fault(

@@ -1,14 +1,14 @@
 package dev.novara.bench.fault;
 
-import dev.novara.cli.EnumNames;
-import dev.novara.cli.ExtensionCommand;
-import dev.novara.cli.ReplicaCommand;
-import dev.novara.cli.SequencerCommand;
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Role;
-import dev.novara.cli.launch.JvmRole;
-import dev.novara.cli.launch.ServerCommands;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.EnumNames;
+import dev.novara.cluster.command.ExtensionCommand;
+import dev.novara.cluster.command.ReplicaCommand;
+import dev.novara.cluster.command.SequencerCommand;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.JvmRole;
+import dev.novara.cluster.launch.ServerCommands;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Network;
 import dev.novara.replica.storage.Disk;
 import java.nio.file.Files;

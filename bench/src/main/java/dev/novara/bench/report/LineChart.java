@@ -90,7 +90,7 @@ final class LineChart {
     }
   }
 
-  /** Adds a line. On a logarithmic axis it breaks at each 0, which stands for no value. */
+  /** Adds a line. On a logarithmic axis it breaks at each 0, which represents no value. */
   LineChart addSeries(String name, double[] xValues, double[] yValues) {
     String className = "series" + legendEntries.size();
     legendEntries.add("<span class='" + className + "'>" + name + "</span>");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.bench.workload.Workload;
-import dev.novara.cli.launch.JvmRole;
+import dev.novara.cluster.launch.JvmRole;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.feed.ControlState;
 import java.util.List;
@@ -15,7 +15,8 @@ class LimitCheckTest {
   @Test
   void refusesOnlyAWorkloadAboveAFirmsRateLimit() {
     Workload workload =
-        WorkloadFile.readWorkload(JvmRole.getHomeDirectory().resolve("workloads/open.toml"));
+        WorkloadFile.readWorkload(
+            JvmRole.getInstallationDirectory().resolve("workloads/open.toml"));
     var state =
         new ControlState(
             1,

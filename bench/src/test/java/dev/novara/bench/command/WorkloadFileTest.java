@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.bench.workload.Workload;
-import dev.novara.cli.launch.JvmRole;
+import dev.novara.cluster.launch.JvmRole;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadFileTest {
-  private static final Path WORKLOADS = JvmRole.getHomeDirectory().resolve("workloads");
+  private static final Path WORKLOADS = JvmRole.getInstallationDirectory().resolve("workloads");
 
   @TempDir Path directory;
 

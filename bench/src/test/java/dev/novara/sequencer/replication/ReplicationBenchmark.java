@@ -2,10 +2,10 @@ package dev.novara.sequencer.replication;
 
 import dev.novara.bench.component.StepTrace;
 import dev.novara.book.VenueControls;
-import dev.novara.consensus.ClusterConfig;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
 import dev.novara.consensus.ProposerEndpoint;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;

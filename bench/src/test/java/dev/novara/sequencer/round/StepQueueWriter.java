@@ -11,7 +11,7 @@ public final class StepQueueWriter {
 
   private StepQueueWriter() {}
 
-  /** Returns false if the queue has no room for all {@code stepCount} steps. */
+  /** Returns false if the queue has no capacity for all {@code stepCount} steps. */
   public static boolean tryWrite(StepQueue queue, long[] words, int stepCount) {
     if (queue.getFreeStepCount(stepCount) < stepCount) {
       return false;

@@ -1,7 +1,7 @@
 package dev.novara.cli.doctor;
 
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.runtime.CpuList;
 import java.io.PrintStream;
 import java.util.List;

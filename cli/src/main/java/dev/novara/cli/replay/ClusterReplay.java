@@ -1,11 +1,11 @@
 package dev.novara.cli.replay;
 
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -59,7 +59,7 @@ final class ClusterReplay implements FeedListener {
     StepBatch page = steps.readPageOfRow(step.getStep());
     int index = StepFile.getIndexInPage(step.getStep());
     if (page.getType(index) == OrderType.MALFORMED) {
-      // A step without effect stands for an export's recorded rejection.
+      // A step without effect represents an export's recorded rejection.
       writer.beginStep(
           page.getFirm(index), OrderType.MALFORMED, 0, page.getClientOrderId(index), 0, 0, 0);
       writer.writeResult(page.getQuantity(index), 0, 0);

@@ -3,8 +3,8 @@ package dev.novara.cli.replay;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import dev.novara.cli.EnumNames;
 import dev.novara.client.RejectReason;
+import dev.novara.cluster.command.EnumNames;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
@@ -15,7 +15,7 @@ final class EventLines {
   static final String HEADER =
       "row,event,firm,client_order_id,price,quantity,maker_firm,maker_order_id,reason\n";
 
-  /** Stands for an empty cell. */
+  /** Represents an empty cell. */
   static final int EMPTY = -1;
 
   enum Event {

@@ -26,8 +26,8 @@ final class OfflineReplay implements StepListener {
   }
 
   /**
-   * Has room for every step, in a book that is sized for the orders that really rest. Before that
-   * book can fill, a larger one repeats the steps so far without output.
+   * Has capacity for every step, in a book that is sized for the orders that really rest. Before
+   * that book can fill, a larger one repeats the steps so far without output.
    */
   static void replayInGrowingBook(StepFile file, EventCsvWriter writer) {
     long pageIndex = 0;

@@ -1,6 +1,6 @@
 package dev.novara.cli.replay;
 
-import dev.novara.cli.EnumNames;
+import dev.novara.cluster.command.EnumNames;
 
 /** The columns of an order file. */
 enum OrderColumn {

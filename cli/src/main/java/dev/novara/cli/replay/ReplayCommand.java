@@ -1,6 +1,6 @@
 package dev.novara.cli.replay;
 
-import dev.novara.cli.launch.LocalClusterOptions;
+import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueSettings;

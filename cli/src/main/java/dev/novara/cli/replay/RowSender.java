@@ -1,12 +1,12 @@
 package dev.novara.cli.replay;
 
-import dev.novara.cli.ControlSender;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneListener;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.Response;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ControlSender;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;

@@ -36,7 +36,7 @@ final class StepFile implements AutoCloseable {
     return stepCount;
   }
 
-  /** Returns a book capacity with room for every step, those still to be appended included. */
+  /** Returns a book capacity with capacity for every step, those still to be appended included. */
   synchronized int getSufficientCapacity() {
     return Math.clamp(isComplete ? restingTypeCount : Long.MAX_VALUE, 1, Limits.MAX_BOOK_CAPACITY);
   }

@@ -1,6 +1,7 @@
 package dev.novara.cli.status;
 
-import dev.novara.cli.config.Role;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.consensus.ClusterObserver.ReplicaFault;
 import dev.novara.consensus.ClusterObserver.Report;
 import dev.novara.consensus.ClusterObserver.View;

@@ -1,9 +1,10 @@
 package dev.novara.cli.status;
 
-import dev.novara.cli.EnumNames;
-import dev.novara.cli.config.Role;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.client.feed.FeedQueries.StatusResult;
+import dev.novara.cluster.command.EnumNames;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.Limits;

@@ -1,12 +1,13 @@
 package dev.novara.cli.status;
 
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Members;
-import dev.novara.cli.config.Role;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.consensus.ClusterObserver;
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;

@@ -2,6 +2,7 @@ package dev.novara.cli.status;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.sequencer.round.Guard;
 import dev.novara.sequencer.round.RoundCounters;
 import java.util.ArrayList;

@@ -2,25 +2,25 @@ package dev.novara.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.cli.config.ClusterFileWriter;
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Role;
-import dev.novara.cli.launch.ClusterFormatter;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two sequencers with a lane directory each stand for two hosts. */
+/** Two sequencers with a lane directory represent two hosts. */
 final class ClientMoveTest {
   @TempDir Path directory;
   private final OrderRequest request = new OrderRequest();

@@ -12,7 +12,7 @@ import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;

@@ -2,14 +2,14 @@ package dev.novara.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Role;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import java.nio.file.Path;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.novara.cli.CommandResult;
-import dev.novara.cli.config.Member;
-import dev.novara.cli.launch.ChildProcess;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.launch.ChildProcess;
 import dev.novara.sequencer.lanefile.LaneFileMappings;
 import java.io.IOException;
 import java.nio.file.Files;

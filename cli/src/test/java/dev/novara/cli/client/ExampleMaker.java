@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.LaneClient;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.novara.cli.Main;
-import dev.novara.cli.launch.JvmRole;
-import dev.novara.cli.launch.LocalCluster;
+import dev.novara.cluster.launch.JvmRole;
+import dev.novara.cluster.launch.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

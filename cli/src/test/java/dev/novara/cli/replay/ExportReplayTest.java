@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.novara.cli.CommandResult;
-import dev.novara.cli.ControlSender;
-import dev.novara.cli.launch.CpuLayout;
-import dev.novara.cli.launch.LocalCluster;
-import dev.novara.cli.launch.LocalClusterOptions;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneListener;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
 import dev.novara.client.Response;
 import dev.novara.client.Side;
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.cluster.command.ControlSender;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.VenueLimit;
@@ -27,7 +27,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Trades on a venue with room for two orders, and replays its export. */
+/** Trades on a venue with capacity for two orders, and replays its export. */
 class ExportReplayTest implements LaneListener {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

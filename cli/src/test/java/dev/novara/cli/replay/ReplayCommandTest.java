@@ -4,7 +4,7 @@ import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cli.CommandResult;
-import dev.novara.cli.launch.JvmRole;
+import dev.novara.cluster.launch.JvmRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

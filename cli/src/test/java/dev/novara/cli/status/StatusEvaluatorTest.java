@@ -2,10 +2,10 @@ package dev.novara.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.cli.config.Member;
-import dev.novara.cli.config.Role;
 import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.client.feed.FeedQueries.StatusResult;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
 import dev.novara.consensus.ClusterObserver.ReplicaFault;
 import dev.novara.consensus.ClusterObserver.Report;
 import dev.novara.consensus.ClusterObserver.View;

@@ -32,7 +32,7 @@ class ElectionTest {
   }
 
   @Test
-  void aSequencerThatWarmsUpStandsOnlyAsTheLastResort() {
+  void aSequencerThatWarmsUpStartsAnElectionOnlyAsTheLastResort() {
     cluster = ScriptedCluster.createFormatted();
     Proposer cold = cluster.startSequencer(0);
     cold.setWarmingUp(true);

@@ -8,7 +8,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Replaces one frame from a replica to a sequencer that starts, stands for election or serves. The
+ * Replaces one frame from a replica to a sequencer that starts, starts an election or serves. The
  * first byte selects the frame, and the rest is its new content.
  */
 public final class SequencerMessageFuzzer implements Network.Handler {

@@ -40,7 +40,7 @@ public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
 
   public static final int KIND_STEP = 0;
 
-  /** Stands for a firm that the key does not cover. Its order ids are 0. */
+  /** Represents a firm that the key does not cover. Its order ids are 0. */
   public static final int HIDDEN_FIRM = 0xFFFF;
 
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);

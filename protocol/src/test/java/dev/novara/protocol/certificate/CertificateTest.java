@@ -29,7 +29,7 @@ class CertificateTest {
   static void readFixture() throws Exception {
     keys =
         KeyDirectory.open(
-            Path.of(System.getProperty("novara.home"), "runtime/src/test/resources/keys-v1"));
+            Path.of(System.getProperty("novara.home"), "protocol/src/test/resources/keys-v1"));
     bytes =
         Files.readAllBytes(
             Path.of(CertificateTest.class.getResource("/certificate-v1.bin").toURI()));

@@ -1,6 +1,6 @@
 package dev.novara.replica.feed;
 
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.net.Credentials;

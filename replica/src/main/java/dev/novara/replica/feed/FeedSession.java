@@ -73,7 +73,7 @@ final class FeedSession {
       return 1;
     }
     byte[] result = query.getResult();
-    if (result == null || !sender.hasRoom()) {
+    if (result == null || !sender.hasCapacity()) {
       return 0;
     }
     int length =

@@ -7,7 +7,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** Sends messages on one connection from a buffer that all connections of the server share. */
 final class MessageSender {
-  /** Leaves room in the connection's queue for one more message and an error. */
+  /** Leaves capacity in the connection's queue for one more message and an error. */
   private static final int MAX_QUEUED_MESSAGES = 2;
 
   private final Connection connection;
@@ -23,14 +23,14 @@ final class MessageSender {
     return buffer;
   }
 
-  boolean hasRoom() {
+  boolean hasCapacity() {
     return connection.getQueuedBytes() <= MAX_QUEUED_MESSAGES * buffer.capacity();
   }
 
   /** Returns false if the client has too much unread. {@code length} includes the header. */
   boolean sendMessage(int type, int option, int requestId, int length) {
     FeedMessages.putHeader(buffer, type, option, requestId);
-    return hasRoom() && connection.send(buffer, 0, length);
+    return hasCapacity() && connection.send(buffer, 0, length);
   }
 
   /** Closes the connection if even the error does not fit. */

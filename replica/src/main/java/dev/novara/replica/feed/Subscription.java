@@ -115,7 +115,7 @@ final class Subscription {
   boolean needsRecords() {
     return !isFinalityOnly()
         && error == null
-        && (ring != null || replay != null || sender.hasRoom());
+        && (ring != null || replay != null || sender.hasCapacity());
   }
 
   boolean isWaiting() {
@@ -180,7 +180,7 @@ final class Subscription {
   /** Sends at most one message of records, and returns a work count. */
   int sendRecords(long nowNanos) {
     FeedRecordRing source = ring;
-    if (source == null || !sender.hasRoom()) {
+    if (source == null || !sender.hasCapacity()) {
       return 0;
     }
     long progressStep = source.getCompleteStep();

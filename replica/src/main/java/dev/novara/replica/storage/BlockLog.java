@@ -79,7 +79,7 @@ public final class BlockLog {
    */
   public boolean append(DirectBuffer buffer, int offset, int length) {
     synchronized (appendLock) {
-      if (isAppendSuspended || !openGroup.hasRoomFor(length)) {
+      if (isAppendSuspended || !openGroup.hasCapacityFor(length)) {
         return false;
       }
       BlockHeader block = validator.validate(buffer, offset, length);

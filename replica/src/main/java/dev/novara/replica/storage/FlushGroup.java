@@ -25,11 +25,11 @@ final class FlushGroup {
 
   /** Returns whether another small block might not fit. */
   boolean isFull() {
-    return !hasRoomFor(Disk.PAGE_BYTES / 8);
+    return !hasCapacityFor(Disk.PAGE_BYTES / 8);
   }
 
-  /** An empty group has room for any block. */
-  boolean hasRoomFor(int length) {
+  /** An empty group has capacity for any block. */
+  boolean hasCapacityFor(int length) {
     return isEmpty() || length <= maxBlockBytes - blockBytes;
   }
 

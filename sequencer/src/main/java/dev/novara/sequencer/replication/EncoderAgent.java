@@ -37,7 +37,7 @@ public final class EncoderAgent implements Agent {
   /** Is 0 on a standby. */
   private int epoch;
 
-  /** The length of a sealed block for which the ring had no room, or 0. */
+  /** The length of a sealed block for which the ring had no capacity, or 0. */
   private int unsentBytes;
 
   private long servedRequestCount;

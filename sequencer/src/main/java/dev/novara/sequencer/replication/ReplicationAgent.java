@@ -114,7 +114,7 @@ public final class ReplicationAgent implements Agent {
     this.isWarmingUp = isWarmingUp;
   }
 
-  /** Hands over, and stands for no later election. Any thread may call it. */
+  /** Hands over, and starts no later election. Any thread may call it. */
   public void requestRetirement() {
     isRetirementRequested = true;
   }

@@ -1,6 +1,6 @@
 package dev.novara.sequencer.round;
 
-import dev.novara.consensus.ClusterConfig;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.runtime.AgentThreads;

@@ -89,7 +89,7 @@ final class FinalityPublisherTest {
       EpochHistory history = EpochHistory.EMPTY;
       for (int epoch = 1; epoch <= 100; epoch++) {
         history = history.withEpoch(epoch, 10L * epoch, epoch);
-        // Each publisher stands for a restarted process, and seat 1 lags.
+        // Each publisher represents a restarted process, and seat 1 lags.
         new FinalityPublisher(writer, 0).publish(10L * epoch, history);
         new FinalityPublisher(writer, 1).publish(0, history.getPrefix(epoch / 2));
       }

@@ -1,0 +1,25 @@
+package dev.novara.cluster.command;
+
+import dev.novara.cluster.config.Role;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.replica.ReplicaProcess;
+import dev.novara.replica.storage.Disk;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "replica",
+    description = "Runs a replica, which stores the log, votes and serves the feed.")
+public class ReplicaCommand extends ServeCommand {
+  protected ReplicaCommand() {
+    super(Role.REPLICA);
+  }
+
+  @Override
+  protected AutoCloseable startProcess(ClusterConfig config, int index) {
+    return ReplicaProcess.start(config, index, this::decorateNetwork, this::decorateDisk);
+  }
+
+  protected Disk decorateDisk(Disk disk) {
+    return disk;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.novara.cluster.command;
+
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.protocol.runtime.IdleMode;
+import dev.novara.protocol.runtime.ThreadPriority;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import org.agrona.CloseHelper;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one process of a cluster until SIGTERM or SIGINT, and then stops it in order. */
+public abstract class ServeCommand implements Callable<Integer> {
+  /** The threads that can stay busy for long, on the CPUs on which replicas flush and vote. */
+  private static final Pattern BACKGROUND_THREAD_NAMES =
+      Pattern.compile("C[12] Compiler|applier|feed-que|feed-rep");
+
+  private final Role role;
+
+  @Mixin private ConfigOption configOption = new ConfigOption();
+
+  @Option(
+      names = "--index",
+      paramLabel = "N",
+      required = true,
+      description = "The position of this process's table in the cluster file, from 0.")
+  private int index;
+
+  protected ServeCommand(Role role) {
+    this.role = role;
+  }
+
+  protected abstract AutoCloseable startProcess(ClusterConfig config, int index);
+
+  protected Network decorateNetwork(Network network) {
+    return network;
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ClusterConfig config = configOption.readConfig();
+    Member member = Members.getMember(config, role, index);
+    if (role != Role.GUARD && Files.notExists(config.keyDirectory())) {
+      throw new NovaraException(
+          "key_directory "
+              + config.keyDirectory()
+              + " does not exist: copy the cluster's keys there, or create a new cluster with 'novara format'");
+    }
+    CpuAffinity.restrictProcess(
+        Members.getBackgroundCpus(config, member, CpuAffinity.getAllowedCpus()));
+    AutoCloseable process = startProcess(config, index);
+    if (config.idleMode() == IdleMode.SPIN) {
+      ThreadPriority.BACKGROUND.applyToThreads(BACKGROUND_THREAD_NAMES);
+    }
+    System.Logger logger = System.getLogger(ServeCommand.class.getName());
+    ShutdownSignal.registerStopAction(
+        () -> {
+          CloseHelper.close(process);
+          logger.log(Level.INFO, member.getName() + " stopped");
+        });
+    logger.log(Level.INFO, member.getName() + " started");
+    ShutdownSignal.waitForExit();
+    return 0;
+  }
+}

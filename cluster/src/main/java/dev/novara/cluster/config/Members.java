@@ -1,0 +1,112 @@
+package dev.novara.cluster.config;
+
+import dev.novara.cluster.command.EnumNames;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.Ranges;
+import dev.novara.protocol.runtime.CpuAffinity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Views the replicas, sequencers, guards and gateways of a configuration as one list of processes.
+ */
+public final class Members {
+  private Members() {}
+
+  public static List<Member> listAll(ClusterConfig config) {
+    return Arrays.stream(Role.values()).flatMap(role -> listByRole(config, role).stream()).toList();
+  }
+
+  public static List<Member> listByRole(ClusterConfig config, Role role) {
+    int count =
+        switch (role) {
+          case REPLICA -> config.replicas().size();
+          case SEQUENCER -> config.sequencers().size();
+          case GUARD -> config.guards().size();
+          case GATEWAY -> config.gateways().size();
+        };
+    return IntStream.range(0, count).mapToObj(index -> new Member(role, index)).toList();
+  }
+
+  /** Refuses an {@code index} for which the cluster file has no table. */
+  public static Member getMember(ClusterConfig config, Role role, int index) {
+    List<Member> members = listByRole(config, role);
+    if (members.isEmpty()) {
+      throw new NovaraException(
+          "the cluster file has no [[" + EnumNames.toLowerCase(role) + "]] table");
+    }
+    Ranges.checkRange(
+        "the " + EnumNames.toLowerCase(role) + " index", index, 0, members.size() - 1);
+    return members.get(index);
+  }
+
+  public static String getHost(ClusterConfig config, Member member) {
+    return switch (member.role()) {
+      case REPLICA -> config.replicas().get(member.index()).host();
+      case SEQUENCER -> config.sequencers().get(member.index()).host();
+      case GUARD -> config.guards().get(member.index()).host();
+      case GATEWAY -> config.gateways().get(member.index()).host();
+    };
+  }
+
+  /**
+   * Returns the CPUs of the member's unpinned threads. Unless they are configured, they are those
+   * of {@code allowedCpus} to which no thread on the member's host is pinned.
+   */
+  public static List<Integer> getBackgroundCpus(
+      ClusterConfig config, Member member, List<Integer> allowedCpus) {
+    List<Integer> configuredCpus =
+        switch (member.role()) {
+          case REPLICA -> config.replicas().get(member.index()).cpus();
+          case GATEWAY -> config.gateways().get(member.index()).cpus();
+          case SEQUENCER, GUARD -> config.backgroundCpus();
+        };
+    if (!configuredCpus.isEmpty()) {
+      return configuredCpus;
+    }
+    Set<Integer> pinnedCpus = new HashSet<>();
+    for (Member other : listAll(config)) {
+      if (getHost(config, other).equals(getHost(config, member))) {
+        pinnedCpus.addAll(getPinnedCpus(config, other));
+      }
+    }
+    return allowedCpus.stream().filter(cpu -> !pinnedCpus.contains(cpu)).toList();
+  }
+
+  /** Returns true if {@code host} resolves to an address of this machine. */
+  public static boolean isLocalHost(String host) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Moves this process off the CPUs that any responder is pinned to, if it may use others. */
+  public static void leavePinnedCpus(ClusterConfig config) {
+    List<Integer> cpus = new ArrayList<>(CpuAffinity.getAllowedCpus());
+    listAll(config).forEach(member -> cpus.removeAll(getPinnedCpus(config, member)));
+    CpuAffinity.restrictProcess(cpus);
+  }
+
+  /** Returns the CPUs to which single threads of the member are pinned. */
+  public static List<Integer> getPinnedCpus(ClusterConfig config, Member member) {
+    return switch (member.role()) {
+      case REPLICA, GATEWAY -> List.of();
+      case SEQUENCER -> config.sequencers().get(member.index()).cpus();
+      case GUARD -> {
+        int cpu = config.guards().get(member.index()).cpu();
+        yield cpu == CpuAffinity.UNPINNED ? List.of() : List.of(cpu);
+      }
+    };
+  }
+}

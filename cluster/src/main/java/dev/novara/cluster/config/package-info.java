@@ -1,0 +1,5 @@
+/** Reads and writes TOML files. */
+@NullMarked
+package dev.novara.cluster.config;
+
+import org.jspecify.annotations.NullMarked;

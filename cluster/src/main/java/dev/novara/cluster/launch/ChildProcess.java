@@ -1,0 +1,96 @@
+package dev.novara.cluster.launch;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import dev.novara.protocol.runtime.Libc;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A process of a {@link ProcessSupervisor}. Its standard output and error go to a log file. */
+public final class ChildProcess {
+  private static final String ERROR_PREFIX = "novara: ";
+  private static final int SIGCONT = 18;
+  private static final int SIGSTOP = 19;
+  private static final MethodHandle KILL =
+      Libc.findFunction("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+
+  private final String name;
+  private final Process process;
+  private final Path logFile;
+  private final int logStartOffset;
+
+  ChildProcess(String name, Process process, Path logFile, int logStartOffset) {
+    this.name = name;
+    this.process = process;
+    this.logFile = logFile;
+    this.logStartOffset = logStartOffset;
+  }
+
+  public Process getProcess() {
+    return process;
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** Sends SIGKILL, and waits until the process has exited. */
+  public void kill() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  /** Sends SIGTERM, and waits up to {@code timeout} for the process to exit. */
+  public void terminate(Duration timeout) {
+    process.destroy();
+    process.onExit().completeOnTimeout(process, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+  }
+
+  public void pause() {
+    sendSignal(SIGSTOP);
+  }
+
+  public void resume() {
+    sendSignal(SIGCONT);
+  }
+
+  /** Returns one line that says why the process has exited. */
+  public String describeExit() {
+    try {
+      byte[] log = Files.readAllBytes(logFile);
+      List<String> lines =
+          new String(log, logStartOffset, log.length - logStartOffset, StandardCharsets.UTF_8)
+              .lines()
+              .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+              .toList();
+      for (String line : lines.reversed()) {
+        if (line.startsWith(ERROR_PREFIX)) {
+          return name + ": " + line.substring(ERROR_PREFIX.length());
+        }
+      }
+      String lastOutput = lines.isEmpty() ? "" : "; its last output was: " + lines.getLast();
+      return name + " exited with code " + process.exitValue() + lastOutput;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void sendSignal(int signal) {
+    if (!process.isAlive()) {
+      return;
+    }
+    try {
+      // The call fails only if the process has exited since the check.
+      int unused = (int) KILL.invokeExact((int) process.pid(), signal);
+    } catch (Throwable throwable) {
+      throw new IllegalStateException(throwable);
+    }
+  }
+}

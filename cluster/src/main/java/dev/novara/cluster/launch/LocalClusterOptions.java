@@ -1,0 +1,169 @@
+package dev.novara.cluster.launch;
+
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.VenueSettings;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The settings of a new cluster, from which its configuration is derived. */
+public final class LocalClusterOptions {
+  public static final int PORT_COUNT = 2 * Limits.REPLICA_COUNT + 1;
+
+  /** Not /tmp, which is often a tmpfs, where a flush costs nothing. */
+  public static final Path DEFAULT_PARENT_DIRECTORY =
+      Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+
+  private static final String HOST = "127.0.0.1";
+
+  private final VenueSettings venue;
+  private final CpuLayout layout;
+  private Map<VenueLimit, Long> limits = Map.of();
+  private int boundNanos;
+
+  private long snapshotIntervalSteps = ClusterConfig.DEFAULT_SNAPSHOT_INTERVAL_STEPS;
+  private boolean isFreezeForecastEnabled = ClusterConfig.DEFAULT_FREEZE_FORECAST;
+  private boolean isCommitTraceEnabled;
+  private boolean isKeepingFiles;
+  private List<Integer> gatewayLanes = List.of();
+  private ServerCommands serverCommands = ServerCommands.PRODUCTION;
+  private Path parentDirectory = DEFAULT_PARENT_DIRECTORY;
+
+  /** The bounds default to those of {@code layout}. */
+  public LocalClusterOptions(VenueSettings venue, CpuLayout layout) {
+    this.venue = venue;
+    this.layout = layout;
+    boundNanos = layout.getBoundNanos();
+  }
+
+  /** Sets the initial limits. By default there are none, and the log starts with no step. */
+  public LocalClusterOptions setLimits(Map<VenueLimit, Long> limits) {
+    this.limits = limits;
+    return this;
+  }
+
+  /** The cluster file rounds it up to microseconds. */
+  public LocalClusterOptions setBoundNanos(int boundNanos) {
+    this.boundNanos = boundNanos;
+    return this;
+  }
+
+  public LocalClusterOptions setSnapshotIntervalSteps(long snapshotIntervalSteps) {
+    this.snapshotIntervalSteps = snapshotIntervalSteps;
+    return this;
+  }
+
+  public LocalClusterOptions setFreezeForecastEnabled(boolean isEnabled) {
+    isFreezeForecastEnabled = isEnabled;
+    return this;
+  }
+
+  public LocalClusterOptions setCommitTraceEnabled(boolean isEnabled) {
+    isCommitTraceEnabled = isEnabled;
+    return this;
+  }
+
+  /** Adds a FIX gateway that owns {@code lanes}, unless they are none. */
+  public LocalClusterOptions setGatewayLanes(List<Integer> lanes) {
+    gatewayLanes = lanes;
+    return this;
+  }
+
+  /** Keeps the cluster file, keys, replica directories and logs after the cluster stops. */
+  public LocalClusterOptions setKeepingFiles(boolean isKeepingFiles) {
+    this.isKeepingFiles = isKeepingFiles;
+    return this;
+  }
+
+  /** Sets the directory in which the cluster's own directory is created. */
+  public LocalClusterOptions setParentDirectory(Path parentDirectory) {
+    this.parentDirectory = parentDirectory;
+    return this;
+  }
+
+  public LocalClusterOptions setServerCommands(ServerCommands serverCommands) {
+    this.serverCommands = serverCommands;
+    return this;
+  }
+
+  /** Returns a configuration whose processes are all on the loopback address. */
+  public ClusterConfig createConfig(Path dataDirectory, Path memoryDirectory) {
+    return createConfig(
+        dataDirectory,
+        memoryDirectory,
+        HOST,
+        Collections.nCopies(Limits.REPLICA_COUNT, HOST),
+        FreePorts.findPorts(PORT_COUNT));
+  }
+
+  /**
+   * Returns a configuration with keys and replicas below {@code dataDirectory}, and lanes and
+   * counters below {@code memoryDirectory}.
+   *
+   * @param ports the five replicas' ports, their feed ports, and the gateway's port
+   */
+  public ClusterConfig createConfig(
+      Path dataDirectory,
+      Path memoryDirectory,
+      String sequencerHost,
+      List<String> replicaHosts,
+      List<Integer> ports) {
+    Path laneDirectory = memoryDirectory.resolve("lanes");
+    return new ClusterConfig(
+        venue,
+        limits,
+        boundNanos,
+        layout.getFinalityBoundNanos(),
+        dataDirectory.resolve("keys"),
+        memoryDirectory.resolve("counters"),
+        layout.idleMode(),
+        layout.getElectionTimeoutNanos(),
+        snapshotIntervalSteps,
+        isFreezeForecastEnabled,
+        isCommitTraceEnabled ? memoryDirectory.resolve("trace") : null,
+        layout.backgroundCpus(),
+        IntStream.range(0, Limits.REPLICA_COUNT)
+            .mapToObj(
+                index ->
+                    new ClusterConfig.Replica(
+                        replicaHosts.get(index),
+                        ports.get(index),
+                        ports.get(Limits.REPLICA_COUNT + index),
+                        dataDirectory.resolve("replica" + index),
+                        layout.replicaCpus()))
+            .toList(),
+        layout.sequencerCpus().stream()
+            .map(cpus -> new ClusterConfig.Sequencer(sequencerHost, laneDirectory, cpus))
+            .toList(),
+        layout.guardCpus().stream()
+            .map(cpu -> new ClusterConfig.Guard(sequencerHost, laneDirectory, cpu))
+            .toList(),
+        gatewayLanes.isEmpty()
+            ? List.of()
+            : List.of(
+                new ClusterConfig.Gateway(
+                    sequencerHost,
+                    ports.getLast(),
+                    dataDirectory.resolve("gateway0"),
+                    laneDirectory,
+                    gatewayLanes,
+                    ClusterConfig.Gateway.DEFAULT_SYMBOL,
+                    List.of())));
+  }
+
+  ServerCommands getServerCommands() {
+    return serverCommands;
+  }
+
+  boolean isKeepingFiles() {
+    return isKeepingFiles;
+  }
+
+  Path getParentDirectory() {
+    return parentDirectory;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.novara.protocol;
+
+import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.protocol.runtime.IdleMode;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of a cluster file. Every process of a cluster reads the same one.
+ *
+ * @param limits the initial limits; an absent one is off
+ * @param boundNanos the deadline of a first response
+ * @param finalityBoundNanos the deadline of a finality notice
+ * @param countersDirectory holds the counters file of each process on a host
+ * @param electionTimeoutNanos how long a sequencer may show no progress before it is replaced
+ * @param snapshotIntervalSteps steps between two snapshots of a replica's book
+ * @param commitTraceDirectory if set, each responder records its commits there
+ * @param backgroundCpus where the unpinned threads of sequencers and guards run; if empty, on the
+ *     allowed CPUs to which no thread is pinned
+ */
+public record ClusterConfig(
+    VenueSettings venue,
+    Map<VenueLimit, Long> limits,
+    int boundNanos,
+    int finalityBoundNanos,
+    Path keyDirectory,
+    Path countersDirectory,
+    IdleMode idleMode,
+    long electionTimeoutNanos,
+    long snapshotIntervalSteps,
+    boolean isFreezeForecastEnabled,
+    @Nullable Path commitTraceDirectory,
+    List<Integer> backgroundCpus,
+    List<Replica> replicas,
+    List<Sequencer> sequencers,
+    List<Guard> guards,
+    List<Gateway> gateways) {
+
+  public static final int DEFAULT_BOUND_NANOS = 5_000;
+  public static final int DEFAULT_FINALITY_BOUND_NANOS = 10_000_000;
+  public static final long DEFAULT_ELECTION_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
+  public static final long DEFAULT_SNAPSHOT_INTERVAL_STEPS = 200_000_000;
+  public static final boolean DEFAULT_FREEZE_FORECAST = true;
+
+  /** One of the {@link Limits#REPLICA_COUNT} replicas. All its threads share {@code cpus}. */
+  public record Replica(String host, int port, int feedPort, Path directory, List<Integer> cpus) {
+    /** Resolves {@code host}. The result is unresolved if the lookup fails. */
+    public InetSocketAddress getAddress() {
+      return new InetSocketAddress(host, port);
+    }
+
+    public InetSocketAddress getFeedAddress() {
+      return new InetSocketAddress(host, feedPort);
+    }
+  }
+
+  /**
+   * A sequencer, active or standby.
+   *
+   * @param cpus the CPUs of the round, encoder and replication threads, where a thread without an
+   *     entry is not pinned
+   */
+  public record Sequencer(String host, Path laneDirectory, List<Integer> cpus) {
+    public int getRoundCpu() {
+      return getCpu(0);
+    }
+
+    public int getEncoderCpu() {
+      return getCpu(1);
+    }
+
+    public int getReplicationCpu() {
+      return getCpu(2);
+    }
+
+    private int getCpu(int threadIndex) {
+      return threadIndex < cpus.size() ? cpus.get(threadIndex) : CpuAffinity.UNPINNED;
+    }
+  }
+
+  /** A guard. Its {@code cpu} may be {@link CpuAffinity#UNPINNED}. */
+  public record Guard(String host, Path laneDirectory, int cpu) {}
+
+  /**
+   * A FIX gateway. All its threads share {@code cpus}.
+   *
+   * @param directory holds its store, its TLS files and its firms' passwords
+   * @param lanes the lanes that it owns
+   * @param symbol the FIX Symbol of the instrument
+   */
+  public record Gateway(
+      String host,
+      int port,
+      Path directory,
+      Path laneDirectory,
+      List<Integer> lanes,
+      String symbol,
+      List<Integer> cpus) {
+    public static final String DEFAULT_SYMBOL = "NOVARA";
+  }
+
+  /** Returns the feed address of each replica, by replica index. */
+  public List<InetSocketAddress> getFeedAddresses() {
+    return replicas.stream().map(Replica::getFeedAddress).toList();
+  }
+
+  /** Returns the distinct lane directories of the sequencers. */
+  public List<Path> getLaneDirectories() {
+    return sequencers.stream().map(Sequencer::laneDirectory).distinct().toList();
+  }
+
+  /** Returns the position of a sequencer among those that use its lane directory. */
+  public int getSeat(int sequencerIndex) {
+    Sequencer sequencer = sequencers.get(sequencerIndex);
+    return countSequencers(sequencer.host(), sequencer.laneDirectory(), sequencerIndex);
+  }
+
+  /** Returns the count of sequencers that use {@code laneDirectory} on {@code host}. */
+  public int getSeatCount(String host, Path laneDirectory) {
+    return countSequencers(host, laneDirectory, sequencers.size());
+  }
+
+  /** Returns the position of a guard among those that use its lane directory. */
+  public int getGuardSlot(int guardIndex) {
+    Guard guard = guards.get(guardIndex);
+    return (int)
+        guards.stream()
+            .limit(guardIndex)
+            .filter(other -> other.host().equals(guard.host()))
+            .filter(other -> other.laneDirectory().equals(guard.laneDirectory()))
+            .count();
+  }
+
+  /** Returns the counters file of a process, whose name is like {@code replica0}. */
+  public Path getCountersPath(String processName) {
+    return countersDirectory.resolve(processName + ".counters");
+  }
+
+  private int countSequencers(String host, Path laneDirectory, int endIndex) {
+    return (int)
+        sequencers.stream()
+            .limit(endIndex)
+            .filter(other -> other.host().equals(host))
+            .filter(other -> other.laneDirectory().equals(laneDirectory))
+            .count();
+  }
+}
