@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** The limits that depend on time, on a manual clock in which each duty cycle takes 300 ns. */
 class FirmGateTest {
   private static final int CYCLE_NANOS = 300;
-  private static final VenueSettings VENUE = new VenueSettings(2, 2, 10_000);
+  private static final VenueSettings VENUE = new VenueSettings(2, 64, 10_000);
 
   private final OrderBook book = new OrderBook(VENUE);
   private final LaneFixture lanes =
@@ -60,16 +60,7 @@ class FirmGateTest {
 
   @Test
   void repeatedLongOrdersOfOneFirmCostTheOthersUnderFivePercent() {
-    int orderCount = 5_000;
-    for (int id = 1; id <= orderCount; id++) {
-      book.apply(
-          StepBatch.packHeader(0, OrderType.LIMIT, OrderFlags.SELL),
-          id,
-          0,
-          StepBatch.packPriceQuantity(200, 1));
-      book.commit();
-    }
-    client.lastOrderId = orderCount;
+    client.lastOrderId = restOrders(0, 5_000);
     sequencer.engine.activate(1);
 
     for (int cycle = 0; cycle < 300_000; cycle++) {
@@ -87,6 +78,67 @@ class FirmGateTest {
         .hasSizeGreaterThan(10);
     assertThat(otherClient.answers.stream().filter(Answer::isBusy).count()).isLessThan(30_000 / 20);
     assertThat(otherClient.answers).hasSizeGreaterThan(29_900);
+  }
+
+  @Test
+  void stallDuringALongOrderAddsNoPenalty() {
+    client.lastOrderId = restOrders(0, 17);
+    sequencer.engine.activate(1);
+    runCycle();
+    client.send(OrderType.MASS_CANCEL, 0, 0, 0, 0);
+    runCycle();
+    assertThat(book.isPending()).isTrue();
+    lanes.clock.advance(8_000_000);
+    runCycle();
+    runCycle();
+
+    assertThat(sendOrders(client, 1)).containsExactly(ResultCode.ACCEPTED);
+  }
+
+  @Test
+  void longOrdersOfManyFirmsTogetherCostTheOthersUnderFivePercent() {
+    int orderCount = 100;
+    for (int firm = 0; firm < VENUE.firmCount(); firm += 2) {
+      restOrders(firm, orderCount);
+    }
+    sequencer.engine.activate(1);
+
+    for (int cycle = 0; cycle < 1_000_000; cycle++) {
+      if (cycle % 10 == 0) {
+        int firm = cycle / 5 % VENUE.firmCount();
+        client.channel.stage(
+            lanes.clock.nanoTime(),
+            StepBatch.packHeader(firm, OrderType.FOK, OrderFlags.SELF_TRADE_PREVENTION),
+            orderCount + 1 + cycle,
+            0,
+            StepBatch.packPriceQuantity(200, 31 * orderCount + 1),
+            0);
+        client.channel.publish();
+        otherClient.sendOrders(1);
+      }
+      runCycle();
+      client.poll();
+      otherClient.poll();
+    }
+
+    assertThat(client.answers)
+        .filteredOn(answer -> answer.code() == ResultCode.PENDING)
+        .hasSizeGreaterThan(64);
+    assertThat(otherClient.answers.stream().filter(Answer::isBusy).count()).isLessThan(5_000);
+    assertThat(otherClient.answers).hasSizeGreaterThan(99_900);
+  }
+
+  /** Returns the last id. */
+  private int restOrders(int firm, int orderCount) {
+    for (int id = 1; id <= orderCount; id++) {
+      book.apply(
+          StepBatch.packHeader(firm, OrderType.LIMIT, OrderFlags.SELL),
+          id,
+          0,
+          StepBatch.packPriceQuantity(200, 1));
+      book.commit();
+    }
+    return orderCount;
   }
 
   private List<Integer> sendOrders(LaneFixture.Client sender, int count) {

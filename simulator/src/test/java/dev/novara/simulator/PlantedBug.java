@@ -43,13 +43,7 @@ enum PlantedBug {
   KEEP_REVOKED_STEPS(
       "consensus.LogFollower", "discardAfter", replaceCall("restartAfter", CodeBuilder::pop2)),
   SKIP_BOOK_ROLLBACK(
-      "sequencer.round.RoundEngine",
-      "commit",
-      replaceCall(
-          "rollback",
-          code ->
-              code.invokevirtual(
-                  describeClass("book.OrderBook"), "commit", MethodTypeDesc.ofDescriptor("()V")))),
+      "sequencer.round.RoundEngine", "commit", replaceCall("rollback", CodeBuilder::pop)),
   KEEP_ROLLED_BACK_RESPONSES(
       "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),

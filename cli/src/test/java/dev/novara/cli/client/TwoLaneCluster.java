@@ -50,12 +50,9 @@ final class TwoLaneCluster implements AutoCloseable {
   /** The trade makes the sequencer access both files of lane 1. */
   void assertLane0Trades() {
     long expectedQuantity = taker.finalFilledQuantity + 1;
-    long revokedCount;
-    do {
-      revokedCount = taker.revokedCount;
-      taker.applyRequest(request.setOrder(0, ++lastOrderId, RequestType.MARKET, Side.BUY, 0, 1));
-      taker.pollUntilSettled();
-    } while (taker.finalFilledQuantity < expectedQuantity && taker.revokedCount > revokedCount);
+    taker.applyRequest(request.setOrder(0, ++lastOrderId, RequestType.MARKET, Side.BUY, 0, 1));
+    taker.pollUntilSettled();
+    assertThat(taker.revokedCount).isZero();
     assertThat(taker.finalFilledQuantity).isEqualTo(expectedQuantity);
   }
 

@@ -23,12 +23,6 @@ final class FirmGate {
   /** What {@link #checkRequest} returns for a request that is answered BUSY. */
   static final int SHED = -1;
 
-  /** Long orders hold all other requests up, and may take one part in this many of the time. */
-  private static final int LONG_ORDER_TIME_DIVISOR = 50;
-
-  /** A firm's long orders may take this many response bounds before it has a penalty. */
-  private static final int FREE_LONG_ORDER_BOUNDS = 40;
-
   /** An entry has the lane in its low bits, and above them the count of permits minus 1. */
   private static final int ONE_PERMIT = 1 << 8;
 
@@ -41,22 +35,16 @@ final class FirmGate {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   private final VenueControls controls;
-  private final long freePenaltyNanos;
+  private final LongOrderPenalties penalties;
   private final int[] entries = new int[Limits.MAX_FIRMS];
 
   /** For each firm, the time by which its rate has earned the permits that it took. */
   private final long[] earnedNanos = new long[Limits.MAX_FIRMS];
 
-  private final long[] penaltyEndNanos = new long[Limits.MAX_FIRMS];
-
-  /** When the last penalty ends. Each starts after the others, so firms gain nothing together. */
-  private long lastPenaltyEndNanos = Long.MIN_VALUE;
-
   FirmGate(VenueControls controls, int boundNanos) {
     this.controls = controls;
-    freePenaltyNanos = (long) FREE_LONG_ORDER_BOUNDS * LONG_ORDER_TIME_DIVISOR * boundNanos;
+    penalties = new LongOrderPenalties(boundNanos);
     Arrays.fill(earnedNanos, Long.MIN_VALUE);
-    Arrays.fill(penaltyEndNanos, Long.MIN_VALUE);
     revokePermits();
   }
 
@@ -93,8 +81,13 @@ final class FirmGate {
     if (controls.getLane(firm) != lane) {
       return ResultCode.INVALID_FIRM;
     }
+    if (type == OrderType.FOK
+        && (StepBatch.unpackFlags(header) & OrderFlags.SELF_TRADE_PREVENTION) != 0
+        && penalties.hasUncappedPenalty(firm, nowNanos)) {
+      return SHED;
+    }
     if (entries[firm] < 0) {
-      boolean hasPenalty = nowNanos < penaltyEndNanos[firm];
+      boolean hasPenalty = penalties.hasPenalty(firm, nowNanos);
       int permitCount = hasPenalty ? 0 : takePermits(firm, nowNanos);
       if (permitCount == 0) {
         return LaneLayout.isCancel(type) ? 0 : hasPenalty ? SHED : ResultCode.RATE_LIMIT;
@@ -106,15 +99,11 @@ final class FirmGate {
   }
 
   /** Charges {@code firm} for a long order that ended at {@code nowNanos}. */
-  void chargeLongOrder(int firm, long durationNanos, long nowNanos) {
-    long penaltyNanos = durationNanos * LONG_ORDER_TIME_DIVISOR;
-    long endNanos = Math.max(penaltyEndNanos[firm], nowNanos - freePenaltyNanos) + penaltyNanos;
-    if (endNanos > nowNanos) {
-      endNanos = Math.max(lastPenaltyEndNanos, nowNanos) + (endNanos - nowNanos);
-      lastPenaltyEndNanos = endNanos;
+  void chargeLongOrder(int firm, int workUnits, long nowNanos) {
+    penalties.chargeFirm(firm, workUnits, nowNanos);
+    if (penalties.hasPenalty(firm, nowNanos)) {
       entries[firm] = NO_PERMITS;
     }
-    penaltyEndNanos[firm] = endNanos;
   }
 
   /** Gives {@code firm} one permit, and returns its entry for the caller to put back. */

@@ -62,7 +62,7 @@ public final class RoundEngine implements Agent {
   /** The committed steps that wait in the book's records until their last, a long order, ends. */
   private int unqueuedStepCount;
 
-  private long longOrderStartNanos;
+  private int longOrderStartUnits;
 
   /** How many more steps certainly fit in the queue with their events. */
   private int queueRoom;
@@ -290,7 +290,7 @@ public final class RoundEngine implements Agent {
     queueRoom -= stepCount;
     if (book.isPending()) {
       unqueuedStepCount = stepCount;
-      longOrderStartNanos = decision.getCommitNanos();
+      longOrderStartUnits = book.getWorkUnits() - OrderBook.MAX_EVENTS_PER_CALL;
       state = State.LONG_ORDER;
     } else {
       queue.writeSteps(book.getFirstRecord(), stepCount);
@@ -324,7 +324,7 @@ public final class RoundEngine implements Agent {
               book.getFirstRecord() + (unqueuedStepCount - 1L) * StepRecords.RECORD_BYTES);
       if (StepBatch.unpackType(header) <= OrderType.MASS_CANCEL) {
         firmGate.chargeLongOrder(
-            StepBatch.unpackFirm(header), nowNanos - longOrderStartNanos, nowNanos);
+            StepBatch.unpackFirm(header), book.getWorkUnits() - longOrderStartUnits, nowNanos);
       }
       queue.writeSteps(book.getFirstRecord(), unqueuedStepCount);
       queueRoom = 0;
