@@ -54,6 +54,10 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
   /** Stores and delivers the result of request {@code sequence}, unless it was received. */
   void receiveResponse(long sequence, int resultCode, int epoch, long step, long detail) {
     if (sequence >= state.getReceivedEnd()) {
+      if (epoch > finality.getLastEpoch()) {
+        // The state needs the epoch's id first, because another restore can use its number again.
+        finality.readRecords();
+      }
       long entry = results.getEntryAddress(results.deliveredEnd);
       writeEntry(entry, sequence, resultCode, epoch, step, detail);
       state.storeReceivedEnd(sequence + 1);

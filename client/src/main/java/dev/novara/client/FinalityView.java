@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.FinalityRecord;
 import org.agrona.collections.IntArrayList;
@@ -25,6 +26,7 @@ final class FinalityView {
   private final KnownHistory knownHistory;
   private final IntArrayList epochs = new IntArrayList(INITIAL_EPOCH_CAPACITY, -1);
   private final LongArrayList firstSteps = new LongArrayList(INITIAL_EPOCH_CAPACITY, -1);
+  private final LongArrayList incarnations = new LongArrayList(INITIAL_EPOCH_CAPACITY, -1);
   private EpochHistory feedHistory = EpochHistory.EMPTY;
   private boolean isCurrent;
   private int lastEpoch;
@@ -98,6 +100,15 @@ final class FinalityView {
     return lastEpoch;
   }
 
+  /** Returns the id of the incarnation of {@code epoch}, whose start must be final. */
+  long getIncarnation(int epoch) {
+    int index = epoch >= lastEpoch ? epochs.size() - 1 : findNextIndex(epoch) - 1;
+    if (index < 0 || epochs.getInt(index) != epoch) {
+      throw new IllegalArgumentException("epoch " + epoch + " is not in the final history");
+    }
+    return incarnations.getLong(index);
+  }
+
   long getFinalStep() {
     return finalStep;
   }
@@ -169,7 +180,12 @@ final class FinalityView {
   private void addEpoch(int index, long epochWord, long firstStep) {
     knownHistory.verifyEpoch(index, epochWord, firstStep);
     if (index == epochs.size()) {
-      lastEpoch = (int) epochWord;
+      int epoch = (int) epochWord;
+      incarnations.addLong(
+          index > 0 && Incarnations.getGeneration(epoch) == Incarnations.getGeneration(lastEpoch)
+              ? incarnations.getLong(index - 1)
+              : Incarnations.getId(epoch, (int) (epochWord >>> Integer.SIZE)));
+      lastEpoch = epoch;
       epochs.addInt(lastEpoch);
       firstSteps.addLong(firstStep);
       advanceFinalStep(firstStep - 1);

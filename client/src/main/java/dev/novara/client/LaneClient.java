@@ -312,6 +312,15 @@ public final class LaneClient implements AutoCloseable {
     return finality.getFinalStep();
   }
 
+  /**
+   * Returns the id of the incarnation in which a response, event or replayed step of {@code epoch}
+   * was made. It is 0 until the venue's first restore or forced election, and each of those starts
+   * another. The id and a step number together never name two final steps.
+   */
+  public long getIncarnation(int epoch) {
+    return finality.getIncarnation(epoch);
+  }
+
   /** Returns the final step up to which every event of this lane has been delivered. */
   public long getDeliveredEventStep() {
     return Math.max(0, Math.min(state.eventStep - 1, finality.getFinalStep(state.eventEpoch)));

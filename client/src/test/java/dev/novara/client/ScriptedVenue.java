@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.ControlBlock;
@@ -61,6 +62,7 @@ final class ScriptedVenue implements AutoCloseable {
   private boolean isSequencerStopped;
   private int directoryCount;
   private int restoreCount;
+  private int initialPromise;
 
   private final class Host {
     final ControlBlock control;
@@ -129,7 +131,7 @@ final class ScriptedVenue implements AutoCloseable {
     log.truncate(lastSurvivingStep);
     book.reset();
     book.applyAll(log.getSteps());
-    int epoch = history.getLastEpoch() + 1;
+    int epoch = Math.max(history.getLastEpoch(), initialPromise) + 1;
     history =
         history.withEntry(
             new EpochHistory.Entry(epoch, lastSurvivingStep + 1, epoch, restoreCount));
@@ -172,6 +174,8 @@ final class ScriptedVenue implements AutoCloseable {
   /** Reboots from a backup with {@code backupHistory} that ends at {@code lastStep}. */
   void restoreBackup(EpochHistory backupHistory, long lastStep) {
     history = backupHistory;
+    initialPromise =
+        Incarnations.getInitialPromise(Incarnations.getGeneration(history.getLastEpoch()) + 1);
     restoreCount++;
     reboot(lastStep);
   }

@@ -4,8 +4,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable list of a log's epoch-start blocks. Its encoding is a 32-bit entry count, then
@@ -90,6 +92,24 @@ public record EpochHistory(List<Entry> entries) {
     return entries.isEmpty() ? 0 : entries.getLast().epoch;
   }
 
+  /** Returns the entry that begins the incarnation of {@code generation}, or null. */
+  public @Nullable Entry findFirstEntry(int generation) {
+    int count = countEntriesUpTo(entry -> Incarnations.getGeneration(entry.epoch), generation - 1);
+    return count < entries.size()
+            && Incarnations.getGeneration(entries.get(count).epoch) == generation
+        ? entries.get(count)
+        : null;
+  }
+
+  /** Returns the {@link Incarnations#getId id of the incarnation} of one of these epochs. */
+  public long getIncarnation(int epoch) {
+    Entry first = findFirstEntry(Incarnations.getGeneration(epoch));
+    if (first == null) {
+      throw new IllegalArgumentException("epoch " + epoch + " is not in the history");
+    }
+    return Incarnations.getId(first.epoch, first.id);
+  }
+
   /** Returns this history with one more entry, whose id is 0. */
   public EpochHistory withEpoch(int epoch, long firstStep, long firstBlockIndex) {
     return withEntry(new Entry(epoch, firstStep, firstBlockIndex, 0));
@@ -150,11 +170,16 @@ public record EpochHistory(List<Entry> entries) {
 
   /** Returns the count of epochs that start at or before {@code blockIndex}. */
   private int countEntriesThrough(long blockIndex) {
+    return countEntriesUpTo(Entry::firstBlockIndex, blockIndex);
+  }
+
+  /** Returns the count of entries whose ascending {@code key} is at most {@code maxKey}. */
+  private int countEntriesUpTo(ToLongFunction<Entry> key, long maxKey) {
     int low = 0;
     int high = entries.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (entries.get(middle).firstBlockIndex <= blockIndex) {
+      if (key.applyAsLong(entries.get(middle)) <= maxKey) {
         low = middle + 1;
       } else {
         high = middle;

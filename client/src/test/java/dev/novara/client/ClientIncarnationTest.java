@@ -1,0 +1,134 @@
+package dev.novara.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.protocol.EpochHistory;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** How a client tells the incarnations of a venue apart. */
+final class ClientIncarnationTest implements LaneListener {
+  private final ScriptedVenue venue = new ScriptedVenue(64);
+  private final EpochHistory backup = venue.getHistory();
+  private final MemorySegment state = venue.allocateState(new LaneClientOptions());
+  private final List<String> outcomes = new ArrayList<>();
+  private boolean isCrashDue;
+
+  @AfterEach
+  void closeVenue() {
+    venue.close();
+  }
+
+  @Test
+  void eachRestoreOfOneBackupHasItsOwnIncarnation() {
+    List<Long> incarnations = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      restoreBackup();
+      int firstEpoch = venue.getHistory().getLastEpoch();
+      venue.failOver(0, 1, 0);
+      venue.publishFinality();
+      LaneClient client = openClient(venue.allocateState(new LaneClientOptions()));
+      assertThat(client.getIncarnation(1)).isZero();
+      assertThat(client.getIncarnation(firstEpoch + 1))
+          .isEqualTo(client.getIncarnation(firstEpoch))
+          .isEqualTo(venue.getHistory().getIncarnation(firstEpoch + 1));
+      incarnations.add(client.getIncarnation(firstEpoch));
+    }
+    assertThat(incarnations).doesNotHaveDuplicates().doesNotContain(0L);
+  }
+
+  @Test
+  void openResultOfALostEpochIsNotFinalWhenASecondRestoreReusesItsNumber() {
+    restoreBackup();
+    LaneClient client = openClient(state);
+    runTicks(client);
+    venue.failOver(0, 1, 0);
+    runTicks(client);
+    venue.publishFinality();
+    applyOrder(client);
+    isCrashDue = true;
+    assertThatThrownBy(client::poll).hasMessage("crash in onResponse");
+    isCrashDue = false;
+    assertThat(client.getIncarnation(venue.getHistory().getLastEpoch())).isNotZero();
+
+    venue.restoreBackup(backup, 0);
+    venue.failOver(0, 1, 0);
+    venue.publishFinality();
+    assertThatThrownBy(() -> runTicks(openClient(state)))
+        .isInstanceOf(HistoryDivergedException.class);
+    assertThat(outcomes).isEmpty();
+  }
+
+  @Test
+  void openResultOfAnEpochThatTheClientNeverSawAsFinalIsRevokedAfterARestore() {
+    LaneClient client = openClient(state);
+    runTicks(client);
+    venue.failOver(0, 1, 0);
+    runTicks(client);
+    applyOrder(client);
+    client.poll();
+    client.close();
+
+    restoreBackup();
+    client = openClient(state);
+    runTicks(client);
+    assertThat(client.offer(createOrder())).isEqualTo(OfferResult.ENQUEUED);
+    runTicks(client);
+    venue.finalizeAll();
+    runTicks(client);
+    assertThat(outcomes).containsExactly("REVOKED 1 of epoch 2", "FINAL 1 of epoch 10000001");
+  }
+
+  @Override
+  public void onResponse(Response response) {
+    if (isCrashDue) {
+      throw new IllegalStateException("crash in onResponse");
+    }
+  }
+
+  @Override
+  public void onFinal(Response response) {
+    outcomes.add("FINAL " + response.getStep() + " of epoch " + response.getEpoch());
+  }
+
+  @Override
+  public void onRevoked(Response response) {
+    outcomes.add("REVOKED " + response.getStep() + " of epoch " + response.getEpoch());
+  }
+
+  private void restoreBackup() {
+    venue.restoreBackup(backup, 0);
+    venue.publishFinality();
+    venue.tick();
+  }
+
+  private LaneClient openClient(MemorySegment stateMemory) {
+    return venue.openClient(0, 0, stateMemory, this, new LaneClientOptions());
+  }
+
+  /** Lets the venue apply an order, and does not poll. */
+  private void applyOrder(LaneClient client) {
+    venue.tick();
+    assertThat(client.offer(createOrder())).isEqualTo(OfferResult.ENQUEUED);
+    for (int count = 0; count < 20; count++) {
+      venue.tick();
+    }
+    assertThat(venue.log.getLastStep()).isOne();
+  }
+
+  private void runTicks(LaneClient client) {
+    for (int count = 0; count < 60; count++) {
+      venue.tick();
+      client.poll();
+    }
+  }
+
+  private static OrderRequest createOrder() {
+    return new OrderRequest().setOrder(0, 1, RequestType.LIMIT, Side.BUY, 100, 5);
+  }
+}
