@@ -24,8 +24,30 @@ Without a state file, the first two trials look alike to the client. One expects
 | A default state file on a disk | Rejected. Write-back stalls stores, and after a power loss the file is up to 30 s old, so old fills come again. |
 | Replay from step 1 | Rejected: that is the first fault. |
 | The venue logs each lane's position | Rejected: a step for each acknowledgement. |
-| `onEventGap`, which throws by default | Rejected: every program that only sends orders would fail after a reboot. |
-| `onEventGap`, which logs a warning by default in this one case, and a resume step | Chosen. The rings prove many lanes to be without events, and those get no gap. |
+| `onEventGap`, which logs a warning by default in this one case | Release 0.2.0 had it, so that a program that only sends orders survives a reboot. Wrong: a firm that missed a fill saw CONNECTED and a log line. |
+| `onEventGap`, which throws by default, and a resume step | Chosen. It throws until it is overridden or a step is named, so a supervisor's restart does not hide it. The rings prove many lanes to be without events, and those get no gap. |
+
+## What a state file must not claim
+
+Each cursor was checked against the callbacks that had returned when it is stored. Three claimed too much.
+
+| Claim | Fix | Rejected |
+|---|---|---|
+| A resume step moved the event position in the file, but the replay of requests was only in memory. A client that closed before its first poll hid 10 of 10 requests. | The next step to replay is in the cursor block, so it commits with the position. | A word outside the block: a kill between the two stores leaves half a resume. |
+| `getResumePoint` was after a gap that had not been reported. | It is at or before the gap. | |
+| After a power loss, an old file implies that no later request was sent. | A new boot id starts a recovery, which replays the lane's steps that the file does not know. It costs one probe. | Refusing the file: a killed client could no longer move to another host. A flag for a clean close: it needs a flush at each open and close. |
+
+## Events lost with a lane file
+
+A zeroed tail looked like a ring without events, a zeroed entry like the end of the epoch, and a detached lane like an idle one.
+
+| Option | Verdict |
+|---|---|
+| Each lane's tail in the read-only finality file | Rejected: it shows every firm which lanes trade. |
+| Only checks in the reader | Not enough: a detached lane's file is intact, and stale. |
+| Only a report by the sequencer | Not enough: inotify comes after the hole, and a step can become final in between. |
+| Distrust the ring until the next epoch | Rejected: fills would come only when final, perhaps for the rest of the day. |
+| Both checks; after a repair the writer laps the ring and repeats its start marker | Chosen. Damage becomes a lap, which the client already handles. |
 
 ## Telling two histories apart
 

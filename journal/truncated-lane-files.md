@@ -63,5 +63,6 @@ request at a time for 20 s. For 17 s of them, a script damaged the two files of 
 
 - Each repair stalls the round thread until it is done. A client that stays under the limit of 16 modifications in 10 s
   can keep causing such stalls, and late responses with them. Spinning mode was not measured.
-- A client that survives its own damage is not told that it has missed events. Only a new client is refused.
+- A first response that is erased before its client reads it looks like BUSY. Events are covered: see
+  [client-start-and-tracking.md](client-start-and-tracking.md#events-lost-with-a-lane-file).
 - A lane's user can still fill the tmpfs. Running lanes do not notice, but a new state file there cannot be created.

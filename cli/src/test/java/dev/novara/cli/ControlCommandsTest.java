@@ -146,6 +146,9 @@ class ControlCommandsTest {
         new LaneListener() {
           @Override
           public void onResponse(Response response) {}
+
+          @Override
+          public void onEventGap(long firstStep, long lastStep) {}
         };
     return LaneClient.open(
         cluster.getConfig().sequencers().getFirst().laneDirectory(),

@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.client.FinalityView.Outcome;
+import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.ControlBlock;
 import org.agrona.UnsafeApi;
 
@@ -83,6 +84,12 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
         deliverBusyResponses(state.answeredEnd + 1);
       }
     }
+  }
+
+  void deliverReplayedStep(FeedStep step) {
+    listener.onReplayedStep(step);
+    callbackCount++;
+    state.replayStep = step.getStep() + 1;
   }
 
   /** Delivers the events that were received and committed. */

@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.UnsupportedVersionException;
+import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.runtime.MappedFile;
 import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
@@ -18,11 +19,12 @@ import org.agrona.UnsafeApi;
  *             ends of the reported outcomes of results and of events
  * offset 128  two blocks of cursors; the commit count's lowest bit selects the valid one
  * offset 384  first and last step of the unreported gap before the first position, or 0
+ * offset 400  boot id of the host on which the state was last opened
  * offset 448  open results, open events, unanswered requests, then the {@link KnownHistory}
  * </pre>
  */
 final class ClientState {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   /** "NOVASTAT" in little-endian byte order. */
   private static final long MAGIC = 0x54415453_41564F4EL;
@@ -40,6 +42,7 @@ final class ClientState {
   private static final int CURSORS_OFFSET = 128;
   private static final int CURSOR_BLOCK_BYTES = 128;
   private static final int START_GAP_OFFSET = 384;
+  private static final int BOOT_ID_OFFSET = 400;
   private static final int QUEUES_OFFSET = 448;
 
   /** A saved request is its {@link StepBatch} words, then its enqueue time. */
@@ -78,6 +81,12 @@ final class ClientState {
 
   long eventStep;
   long eventIndex;
+
+  /**
+   * The first step that may still need {@link LaneListener#onReplayedStep}, or 0 if no replay is in
+   * progress.
+   */
+  long replayStep;
 
   /** The {@code events.head} of the last commit. */
   long committedEventHead;
@@ -127,15 +136,20 @@ final class ClientState {
         + KnownHistory.SIZE_BYTES;
   }
 
-  /** Replaces a state file of version 1, which lacks the history, with one of this version. */
+  /**
+   * Replaces a state file of an earlier version with one of this version. Version 1 lacks the
+   * history, and the words that version 3 added are 0 in both.
+   */
   static void upgradeFile(Path path) {
     try (MappedFile oldFile = MappedFile.open(path, false)) {
-      if (oldFile.getSizeBytes() >= QUEUES_OFFSET
-          && UnsafeApi.getLong(oldFile.getAddress()) == MAGIC
-          && UnsafeApi.getLong(oldFile.getAddress() + VERSION_OFFSET) == 1) {
+      boolean isStateFile =
+          oldFile.getSizeBytes() >= QUEUES_OFFSET
+              && UnsafeApi.getLong(oldFile.getAddress()) == MAGIC;
+      long version = isStateFile ? UnsafeApi.getLong(oldFile.getAddress() + VERSION_OFFSET) : 0;
+      if (version == 1 || version == 2) {
         MappedFile.create(
             path,
-            oldFile.getSizeBytes() + KnownHistory.SIZE_BYTES,
+            oldFile.getSizeBytes() + (version == 1 ? KnownHistory.SIZE_BYTES : 0),
             newFile -> {
               newFile.getSegment().copyFrom(oldFile.getSegment());
               UnsafeApi.putLong(newFile.getAddress() + VERSION_OFFSET, FORMAT_VERSION);
@@ -186,11 +200,28 @@ final class ClientState {
     eventEpoch = 0;
     eventStep = point.getStep();
     eventIndex = 0;
+    replayStep = point.getStep();
     if (commitCount > 0) {
       commit();
     }
     storeReceivedEnd(publishedEnd);
     storeStartGap(0, 0);
+  }
+
+  /**
+   * Starts a replay if the host was booted since the last client. A power loss can leave an older
+   * state, which lacks requests that were sent and became final.
+   */
+  void replayAfterBoot(ControlBlock control, boolean hasFeed) {
+    if (getWord(BOOT_ID_OFFSET) == control.getBootId()) {
+      return;
+    }
+    // Without a feed, the same steps are reported as an event gap.
+    if (hasFeed && eventStep != 0 && replayStep == 0 && generation != control.getGeneration()) {
+      replayStep = 1;
+      commit();
+    }
+    UnsafeApi.putLongRelease(null, address + BOOT_ID_OFFSET, control.getBootId());
   }
 
   /** Returns the first step that may have a result or an event without a reported outcome. */
@@ -199,6 +230,9 @@ final class ClientState {
         eventEpoch == 0 ? eventStep : Math.min(eventStep, history.getFinalStep(eventEpoch) + 1);
     step = Math.min(step, results.findMinStep(results.deliveredEnd));
     step = Math.min(step, events.findMinStep(receivedEventEnd));
+    if (getStartGapFirstStep() != 0) {
+      step = Math.min(step, getStartGapFirstStep());
+    }
     return new ResumePoint(Math.max(1, step), getWord(CLUSTER_ID_OFFSET), history.encode());
   }
 
@@ -310,6 +344,7 @@ final class ClientState {
     UnsafeApi.putLong(block + 96, eventEpoch);
     UnsafeApi.putLong(block + 104, eventStep);
     UnsafeApi.putLong(block + 112, eventIndex);
+    UnsafeApi.putLong(block + 120, replayStep);
     UnsafeApi.putLongRelease(null, address + COMMIT_COUNT_OFFSET, ++commitCount);
     committedEventHead = events.head;
     // Later stores reuse what the previous commit referred to.
@@ -344,6 +379,7 @@ final class ClientState {
     eventEpoch = (int) getWord(block + 96);
     eventStep = getWord(block + 104);
     eventIndex = getWord(block + 112);
+    replayStep = getWord(block + 120);
   }
 
   private void checkHeader(long sizeBytes, int lane) {

@@ -108,12 +108,13 @@ public final class LaneClient implements AutoCloseable {
       state.resumeAt(options.resumePoint);
     }
     state.checkOpenEntries();
+    state.replayAfterBoot(memory.control(), feed != null);
     finality.readRecords();
     attachment = new LaneAttachment(state, memory);
     channel = attachment.getChannel();
     sender = new RequestSender(state, channel, settings.ringCapacity());
-    if (attachment.needsRecovery() || options.resumePoint != null) {
-      startRecovery(lane, options.resumePoint, nowNanos);
+    if (attachment.needsRecovery() || state.replayStep != 0) {
+      startRecovery(lane, nowNanos);
     }
     session.getRegistration().initialize(options);
     exchangeHeartbeats(nowNanos);
@@ -347,11 +348,15 @@ public final class LaneClient implements AutoCloseable {
     if (!isClosed) {
       isClosed = true;
       commitState();
+      session.publishExit();
       CloseHelper.closeAll(feed, files);
     }
   }
 
-  private void startRecovery(int lane, @Nullable ResumePoint resumePoint, long nowNanos) {
+  private void startRecovery(int lane, long nowNanos) {
+    if (feed == null && state.replayStep != 0) {
+      throw new NovaraException("the state file has an unfinished replay: configure a feed");
+    }
     if (feed == null) {
       throw new NovaraException(
           "the state file has %d unanswered requests that this lane cannot answer: configure a feed"
@@ -361,9 +366,6 @@ public final class LaneClient implements AutoCloseable {
     recovery =
         new RequestRecovery(
             state, finality, channel, dispatcher, lane, retryIntervalNanos, nowNanos);
-    if (resumePoint != null) {
-      recovery.startReplay(resumePoint.getStep(), listener);
-    }
     receiver.setRecovery(recovery);
   }
 

@@ -44,9 +44,9 @@ public interface LaneListener {
 
   /**
    * Events of the final steps {@code firstStep} to {@code lastStep} may be missing. It is called if
-   * no ring holds them and no feed is configured; the default then throws, so that fills are never
-   * lost silently. It is also called once if the client started with neither a state file nor a
-   * resume step, and its lane may have had events before; the default then logs a warning.
+   * no ring holds them and no feed is configured, and if the client started with neither a state
+   * file nor a resume step, and its lane may have had events before. The default throws {@link
+   * EventGapException} from every poll, also of the next client, so that no fill is lost silently.
    */
   default void onEventGap(long firstStep, long lastStep) {
     throw new EventGapException(firstStep, lastStep);
@@ -54,8 +54,8 @@ public interface LaneListener {
 
   /**
    * A final request that an earlier client of this lane sent, from the {@linkplain
-   * LaneClientOptions#setResumeStep resume step} on. It comes in step order, before the events of
-   * its step, and no other callback concerns it.
+   * LaneClientOptions#setResumeStep resume step} on, or one that the state file lacks after a power
+   * loss. It comes in step order, before the events of its step, and no other callback concerns it.
    */
   default void onReplayedStep(FeedStep step) {}
 }

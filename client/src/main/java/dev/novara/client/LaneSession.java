@@ -55,6 +55,11 @@ final class LaneSession {
     return connectionState;
   }
 
+  /** Tells the sequencers that no client reads the lane's events. */
+  void publishExit() {
+    record.publishEventStep(0);
+  }
+
   /** Publishes this client's heartbeat and event position, and reads the sequencers' heartbeats. */
   void exchangeHeartbeats(long nowNanos, long eventStep) {
     nextHeartbeatNanos = nowNanos + getHeartbeatIntervalNanos();

@@ -5,7 +5,6 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedStep;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers, from the final log, the requests that were left unanswered on another lane directory.
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that is not in the log yet could still appear in it. So a probe, which the venue
  * rejects, is sent on the new lane. The old requests' deadlines passed before it was sent, so once
  * the probe is final, an old request that does not precede it was never applied, or was revoked.
- * For the same reason, a replay from a resume step is complete at the probe.
+ * For the same reason, a replay is complete at the probe.
  */
 final class RequestRecovery {
   private final ClientState state;
@@ -26,12 +25,6 @@ final class RequestRecovery {
   private long lastProbeNanos;
   private int probeEpoch;
   private long probeStep;
-
-  /** Receives the lane's requests in a replay, and is null otherwise. */
-  private @Nullable LaneListener replayListener;
-
-  private long resumeStep;
-  private long replayedStep;
 
   RequestRecovery(
       ClientState state,
@@ -55,12 +48,6 @@ final class RequestRecovery {
         };
   }
 
-  /** Passes the lane's requests from {@code step} on to {@code listener}. None is unanswered. */
-  void startReplay(long step, LaneListener listener) {
-    resumeStep = step;
-    replayListener = listener;
-  }
-
   /** Returns true when every old request is answered and no probe is in flight. */
   boolean poll(long nowNanos) {
     channel.poll(nowNanos, probeHandler, 1);
@@ -69,17 +56,18 @@ final class RequestRecovery {
     }
     Outcome outcome =
         probeEpoch == 0 ? Outcome.REVOKED : finality.getOutcome(probeEpoch, probeStep);
-    if (outcome == Outcome.FINAL && probeStep < resumeStep) {
+    if (outcome == Outcome.FINAL && probeStep < state.replayStep) {
       throw new NovaraException(
           "cannot resume from step %d, because the venue's log ended at step %d"
-              .formatted(resumeStep, probeStep - 1));
+              .formatted(state.replayStep, probeStep - 1));
     }
     boolean isPastProbe =
         outcome == Outcome.FINAL && state.hasReceivedEvents(probeEpoch, probeStep);
     if (isPastProbe) {
       dispatcher.receiveBusyResponses(state.getPublishedEnd());
     }
-    if (state.answeredEnd == state.getPublishedEnd() && (isPastProbe || replayListener == null)) {
+    if (state.answeredEnd == state.getPublishedEnd() && (isPastProbe || state.replayStep == 0)) {
+      state.replayStep = 0;
       return true;
     }
     if (outcome == Outcome.REVOKED && nowNanos - lastProbeNanos >= retryIntervalNanos) {
@@ -90,14 +78,11 @@ final class RequestRecovery {
     return false;
   }
 
-  /** Answers the oldest open request that equals this final step, and all before it with BUSY. */
+  /**
+   * Answers the oldest open request that equals this final step, and all before it with BUSY. In a
+   * replay, it passes on a step that the state does not know.
+   */
   void matchStep(FeedStep step) {
-    if (replayListener != null
-        && step.getStep() > replayedStep
-        && RequestType.fromCode(step.getType()) != RequestType.INVALID) {
-      replayListener.onReplayedStep(step);
-      replayedStep = step.getStep();
-    }
     if (state.isAnswered(step.getEpoch(), step.getStep())) {
       return;
     }
@@ -112,6 +97,11 @@ final class RequestRecovery {
             step.getResultDetail());
         return;
       }
+    }
+    if (state.replayStep != 0
+        && step.getStep() >= state.replayStep
+        && RequestType.fromCode(step.getType()) != RequestType.INVALID) {
+      dispatcher.deliverReplayedStep(step);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.novara.client;
 
 import dev.novara.protocol.lane.EventWords;
-import java.lang.System.Logger.Level;
 
 /**
  * Decides where the events of a state without a position begin: at the step that the firm named, or
@@ -31,25 +30,13 @@ final class StartPosition {
     state.eventEpoch = finality.findEpoch(state.eventStep);
   }
 
-  /** Reports the gap before the start, if there is one that was not reported. */
+  /** Reports the gap before the start, in every poll of every client until a callback returns. */
   void reportGap(LaneListener listener) {
     long firstStep = state.getStartGapFirstStep();
     if (firstStep == 0 || state.eventEpoch == 0) {
       return;
     }
-    long lastStep = state.getStartGapLastStep();
-    try {
-      listener.onEventGap(firstStep, lastStep);
-    } catch (EventGapException _) {
-      // A program that only sends orders starts without a state file on purpose.
-      System.getLogger(LaneClient.class.getName())
-          .log(
-              Level.WARNING,
-              ("this client has no state file from an earlier run, so it does not receive the"
-                      + " events of steps %d to %d: name a step with setResumeStep, or override"
-                      + " onEventGap")
-                  .formatted(firstStep, lastStep));
-    }
+    listener.onEventGap(firstStep, state.getStartGapLastStep());
     state.storeStartGap(0, 0);
   }
 

@@ -77,15 +77,78 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
-  void listenerWithoutAGapCallbackStartsAfterAReboot() {
+  void listenerWithoutAGapCallbackGetsAnErrorUntilTheGapIsClosed() {
     restOrder();
     fillOrder();
     venue.reboot(2);
     loseState();
-    client = venue.openClient(0, 0, state, _ -> lines.add("response"), createOptions());
-    settle();
+    for (int count = 0; count < 2; count++) {
+      client = venue.openClient(0, 0, state, _ -> {}, createOptions());
+      assertThatThrownBy(this::settle)
+          .isInstanceOf(EventGapException.class)
+          .hasMessageContainingAll("steps 1 to 2", "setResumeStep(1)");
+      assertThatThrownBy(client::poll).isInstanceOf(EventGapException.class);
+      client.close();
+    }
+    client = openClient(createOptions());
+    resumeClient(client.getResumePoint());
+    assertThat(lines).containsExactly("REPLAYED 1", "FILL at 2");
+  }
+
+  @Test
+  void replayContinuesWhereverItsClientIsClosedOrKilled() {
+    List<String> expectedLines = new ArrayList<>();
+    for (int step = 1; step <= 10; step++) {
+      restOrder();
+      expectedLines.add("REPLAYED " + step);
+    }
+    fillOrder();
+    expectedLines.add("FILL at 11");
+    for (boolean isKilled : new boolean[] {false, true}) {
+      for (int pollCount = 0; pollCount < 20; pollCount++) {
+        loseState();
+        client = openClient(createOptions().setFeed(createFeed()).setResumeStep(1));
+        for (int count = 0; count < pollCount; count++) {
+          runTicks();
+          venue.finalizeAll();
+          client.poll();
+        }
+        if (!isKilled) {
+          client.close();
+        }
+        client = openClient(createOptions().setFeed(createFeed()));
+        for (int count = 0; count < 3; count++) {
+          settle();
+        }
+        assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+        assertThat(lines).as("after %d polls", pollCount).isEqualTo(expectedLines);
+      }
+    }
+  }
+
+  @Test
+  void unfinishedReplayNeedsAFeed() {
     restOrder();
-    assertThat(lines).containsExactly("response");
+    openClient(createOptions().setFeed(createFeed()).setResumeStep(1)).close();
+    assertThatThrownBy(() -> openClient(createOptions())).hasMessageContaining("unfinished replay");
+  }
+
+  @Test
+  void replaysTheRequestsThatAPowerLossRemovedFromTheStateFile() {
+    restOrder();
+    byte[] flushedBytes = state.toArray(ValueLayout.JAVA_BYTE);
+    restOrder();
+    fillOrder();
+    venue.reboot(3);
+    state.copyFrom(MemorySegment.ofArray(flushedBytes));
+    int bootIdOffset = 400;
+    state.set(ValueLayout.JAVA_LONG, bootIdOffset, 1);
+    lines.clear();
+    openClient(createOptions().setFeed(createFeed())).close();
+    client = openClient(createOptions().setFeed(createFeed()));
+    settle();
+    assertThat(lines).containsExactly("REPLAYED 2", "FILL at 3");
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
   }
 
   @Test

@@ -162,6 +162,22 @@ final class LaneClientTest {
   }
 
   @Test
+  void laneOfAClosedOrKilledClientHasNoEventLag() {
+    lapMakerRing(100);
+    var lagCounter = venue.counters.getCounter("lane_event_lag_steps", "lane", 0);
+    assertThat(lagCounter.get()).isPositive();
+    maker.getClient().close();
+    runTicks(BOUND_TICKS);
+    assertThat(lagCounter.get()).isZero();
+
+    maker.restart(0);
+    runTicks(BOUND_TICKS);
+    assertThat(lagCounter.get()).isPositive();
+    runTicks(101 * BOUND_TICKS);
+    assertThat(lagCounter.get()).isZero();
+  }
+
+  @Test
   void refillsALappedRingWhileOtherLanesContinue() {
     lapMakerRing(100);
     assertThat(venue.counters.getCounter("lane_event_lag_steps", "lane", 0).get())

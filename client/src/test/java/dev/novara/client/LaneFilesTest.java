@@ -90,7 +90,7 @@ final class LaneFilesTest {
         .hasMessageContaining("does not match");
     writeWord(stateFile, 8, 7);
     assertThatThrownBy(() -> LaneClient.open(directory, 0, NO_LISTENER, options))
-        .hasMessageContainingAll("version 7", "version 2");
+        .hasMessageContainingAll("version 7", "version 3");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.novara.sequencer;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.EventFiles;
+import dev.novara.sequencer.publish.RingDamage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +17,5 @@ public record LaneSeat(
     long[] laneAddresses,
     EventFiles eventFiles,
     int seat,
+    RingDamage ringDamage,
     @Nullable CommitTrace trace) {}

@@ -81,7 +81,7 @@ public final class SequencerNode {
         new RoundAgent(
             book, engine, queues, controller.getInitialLimits(), settings.maxBlockSteps());
 
-    var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat());
+    var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat(), lanes.ringDamage());
     encoderAgent =
         new EncoderAgent(settings, stepQueue, eventPublisher, queues, clock, utcClock, saltSource);
     replicationAgent =

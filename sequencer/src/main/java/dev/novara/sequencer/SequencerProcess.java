@@ -145,6 +145,7 @@ public final class SequencerProcess implements AutoCloseable {
         mappings.getRequestAddresses(),
         resources.add(EventFiles.open(directory, mappings.getEventAddresses())),
         seat,
+        mappings.getRingDamage(),
         ResponderFiles.createTrace(config, name));
   }
 

@@ -9,6 +9,7 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.LaneSeat;
 import dev.novara.sequencer.SequencerNode;
+import dev.novara.sequencer.publish.RingDamage;
 import dev.novara.sequencer.round.RoundCounters;
 import dev.novara.simulator.Violation.Kind;
 import java.util.SplittableRandom;
@@ -75,6 +76,7 @@ final class SequencerService extends Service {
             laneHost.getLaneAddresses(),
             laneHost.mapEventFiles(process),
             seat,
+            new RingDamage(laneHost.mapEventFiles(process).getFinalityRecord(seat)),
             null);
     var node =
         new SequencerNode(

@@ -44,6 +44,10 @@ final class RecordingListener implements TradingListener {
     return lastFinalSequence;
   }
 
+  /** With a feed, only steps before the record can be missing. The checker finds any other. */
+  @Override
+  public void onEventGap(long firstStep, long lastStep) {}
+
   @Override
   public void onResponse(Response response) {
     long nowNanos = appendResult(Kind.RESPONSE, response);

@@ -18,6 +18,10 @@ final class RecordingListener implements LaneListener {
     this.flow = flow;
   }
 
+  /** With a feed, only steps before the run can be missing. The history check finds any other. */
+  @Override
+  public void onEventGap(long firstStep, long lastStep) {}
+
   @Override
   public void onBusyResponses(BusyResponses responses) {
     recorder.recordBusy(responses.getFirstSequence(), responses.getCount());

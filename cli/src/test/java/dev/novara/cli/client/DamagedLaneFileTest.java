@@ -43,6 +43,8 @@ final class DamagedLaneFileTest {
 
   @Test
   void repeatedTruncationDetachesTheLaneUntilItStops() throws IOException {
+    Path stateFile = venue.cluster.getDirectory().resolve("maker-state");
+    new ClusterClient(venue.cluster.getConfig(), 0, 1, stateFile).close();
     Process truncator =
         new ProcessBuilder(
                 "bash",
@@ -68,6 +70,12 @@ final class DamagedLaneFileTest {
     }
 
     venue.waitUntilDetachedCountIs(0);
+    venue.assertLane0Trades();
+    try (var maker = new ClusterClient(venue.cluster.getConfig(), 0, 1, stateFile)) {
+      maker.pollUntil(() -> maker.client.getDeliveredEventStep() >= maker.client.getFinalStep());
+      maker.pollUntilSettled();
+      assertThat(maker.finalFilledQuantity).isEqualTo(52);
+    }
     venue.assertLane1Trades();
     venue.assertEveryProcessIsAlive();
   }

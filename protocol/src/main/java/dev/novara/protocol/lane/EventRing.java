@@ -6,11 +6,13 @@ package dev.novara.protocol.lane;
  *
  * <pre>
  * offset 0    tail: the count of entries ever published
+ * offset 8    the first entry since the last damage, or 0
  * offset 128  entries of {@link EventWords}, in (epoch, step) order; entry i is in slot i % capacity
  * </pre>
  */
 public final class EventRing {
   public static final int ENTRY_BYTES = EventWords.WORD_COUNT * Long.BYTES;
+  private static final int FIRST_INTACT_OFFSET = 8;
   private static final int HEADER_BYTES = 128;
 
   private final SharedMemory memory;
@@ -45,6 +47,18 @@ public final class EventRing {
     memory.putLongRelease(address, tail);
   }
 
+  /** Returns the oldest entry that is valid while the tail is {@code tail}. */
+  public long getOldestIndex(long tail) {
+    return Math.max(
+        memory.getLongAcquire(address + FIRST_INTACT_OFFSET), tail - getRetainedCount());
+  }
+
+  /** Invalidates all entries, and returns the index of the next. Every reader is then lapped. */
+  public long discardEntries(long tail) {
+    memory.putLongRelease(address + FIRST_INTACT_OFFSET, tail + capacity);
+    return tail + capacity;
+  }
+
   /**
    * Stores entry {@code index}. Each word is a release store, so a reader that sees any of them
    * also sees the preceding tail, which invalidates the entry that was in the slot.
@@ -64,7 +78,8 @@ public final class EventRing {
 
   /** Returns true if every word read so far from entry {@code index} or a later one was intact. */
   public boolean isRetained(long index) {
-    return getTail() - index <= getRetainedCount();
+    long tail = getTail();
+    return index <= tail && index >= getOldestIndex(tail);
   }
 
   private long getEntryAddress(long index) {

@@ -21,7 +21,7 @@ public final class EventWords {
   public static final int PRICE_QUANTITY = 3;
   public static final int WORD_COUNT = 4;
 
-  /** Precedes the events of an epoch in a ring. Its step is the last one before the epoch. */
+  /** Begins an epoch in a ring, or continues it after damage. All events after its step follow. */
   public static final int EPOCH_START = 0;
 
   public static final int MAKER_FILL = 1;

@@ -13,6 +13,7 @@ import dev.novara.protocol.EpochHistory;
  * offset 0    final step
  * offset 8    epoch count
  * offset 16   cluster id, or 0 before the first start
+ * offset 24   one bit per lane whose event ring of this seat may lack events
  * offset 128  heartbeat: the writer's clock in ns, or 0 before its first start
  * offset 136  the last heartbeat at which the record held the running venue's position, or 0
  * offset 256  per epoch: its {@link #packEpoch} word, its first step
@@ -24,6 +25,7 @@ public final class FinalityRecord {
   private static final int FINAL_STEP_OFFSET = 0;
   private static final int EPOCH_COUNT_OFFSET = 8;
   private static final int CLUSTER_ID_OFFSET = 16;
+  private static final int DAMAGED_LANES_OFFSET = 24;
   private static final int HEARTBEAT_OFFSET = 128;
   private static final int CURRENT_OFFSET = 136;
 
@@ -79,6 +81,15 @@ public final class FinalityRecord {
 
   public long getClusterId() {
     return memory.getLongAcquire(address + CLUSTER_ID_OFFSET);
+  }
+
+  /** Returns the lanes whose ring cannot be trusted, as bits. Call it after reading the ring. */
+  public long getDamagedLanes() {
+    return memory.getLongAcquire(address + DAMAGED_LANES_OFFSET);
+  }
+
+  public void publishDamagedLanes(long laneBits) {
+    memory.putLongRelease(address + DAMAGED_LANES_OFFSET, laneBits);
   }
 
   public long getHeartbeatNanos() {

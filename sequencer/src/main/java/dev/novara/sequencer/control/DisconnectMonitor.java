@@ -23,6 +23,9 @@ import org.agrona.concurrent.status.AtomicCounter;
  * that revokes or interrupts it then needs no state from the old sequencer.
  */
 final class DisconnectMonitor {
+  /** After 100 finality bounds without a heartbeat, a lane has no client and so no event lag. */
+  private static final int CLIENT_TIMEOUT_SCANS = 1000;
+
   private final LaneWatch[] lanes;
   private final VenueControls controls;
   private final VenueStepSink stepSink;
@@ -48,6 +51,9 @@ final class DisconnectMonitor {
     final SessionRecord record;
     final AtomicCounter lagCounter;
     long heartbeat;
+
+    /** The time on this process's clock, without its own pauses, since the heartbeat changed. */
+    long heartbeatAgeNanos;
 
     /** The record's request id before the current pass over the lane's firms. */
     long requestId;
@@ -145,7 +151,11 @@ final class DisconnectMonitor {
       watch.hasClient = hasClient;
       watch.nextFirm = lane;
     }
-    long eventStep = watch.record.getEventStep();
+    watch.heartbeatAgeNanos = hasNewHeartbeat ? 0 : watch.heartbeatAgeNanos + elapsedNanos;
+    long eventStep =
+        watch.heartbeatAgeNanos > CLIENT_TIMEOUT_SCANS * scanIntervalNanos
+            ? 0
+            : watch.record.getEventStep();
     watch.lagCounter.setRelease(eventStep <= 0 ? 0 : Math.max(0, finalStep + 1 - eventStep));
   }
 

@@ -11,6 +11,7 @@ import dev.novara.protocol.runtime.DetachableMapping;
 import dev.novara.protocol.runtime.ModificationWatcher;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.protocol.runtime.WakeUpSignal;
+import dev.novara.sequencer.publish.RingDamage;
 import java.nio.file.Path;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.concurrent.Agent;
@@ -36,12 +37,20 @@ public final class LaneFileMappings implements AutoCloseable {
   private final Path directory;
   private final long[] requestAddresses;
   private final long[] eventAddresses;
+  private final RingDamage ringDamage;
 
   /** The caller must hold the lock of {@code seat}. A lane that cannot be repaired is detached. */
   public LaneFileMappings(Path directory, LaneSettings settings, int seat, Counters counters) {
     this.directory = directory;
     requestAddresses = new long[settings.venue().laneCount()];
     eventAddresses = new long[requestAddresses.length];
+    try {
+      EventFiles finalityFile = resources.add(EventFiles.open(directory, new long[0]));
+      ringDamage = new RingDamage(finalityFile.getFinalityRecord(seat));
+    } catch (RuntimeException exception) {
+      resources.close();
+      throw exception;
+    }
     resources.closeOnFailure(() -> openLanes(settings, seat, counters));
   }
 
@@ -51,6 +60,10 @@ public final class LaneFileMappings implements AutoCloseable {
 
   public long[] getEventAddresses() {
     return eventAddresses;
+  }
+
+  public RingDamage getRingDamage() {
+    return ringDamage;
   }
 
   @Override
@@ -67,7 +80,7 @@ public final class LaneFileMappings implements AutoCloseable {
       DetachableMapping events = mapFile(lane, "events", eventBytes);
       requestAddresses[lane] = requests.getAddress();
       eventAddresses[lane] = events.getAddress();
-      lanes[lane] = new MappedLane(requests, events);
+      lanes[lane] = new MappedLane(lane, requests, events, ringDamage);
       restorers[lane] = new LaneFileRestorer(lanes[lane], directory, lane, seat, counters);
     }
     var signal = new WakeUpSignal(RESTORER_INTERVAL_NANOS);

@@ -38,6 +38,7 @@ final class LaneFileRestorer implements Agent {
     if (lane.repairFiles()) {
       attachLane();
     } else {
+      lane.markDamaged();
       reportDetachment();
     }
   }
@@ -74,6 +75,7 @@ final class LaneFileRestorer implements Agent {
   private void repairLane() {
     for (int attempt = 0; attempt < REPAIR_ATTEMPT_COUNT; attempt++) {
       if (lane.repairFiles() && lane.populatePages()) {
+        lane.markRepaired();
         if (restoreCounter.incrementRelease() == 0) {
           LOGGER.log(
               Level.WARNING,
@@ -90,6 +92,7 @@ final class LaneFileRestorer implements Agent {
   private void attachLane() {
     lane.attachFiles();
     var unused = lane.populatePages();
+    lane.markRepaired();
     try {
       Files.deleteIfExists(markerPath);
     } catch (IOException exception) {

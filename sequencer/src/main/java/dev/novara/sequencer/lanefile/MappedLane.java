@@ -1,6 +1,7 @@
 package dev.novara.sequencer.lanefile;
 
 import dev.novara.protocol.runtime.DetachableMapping;
+import dev.novara.sequencer.publish.RingDamage;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -8,12 +9,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * private memory instead: it finds no requests, and nobody reads its events.
  */
 final class MappedLane {
+  private final int index;
+  private final RingDamage ringDamage;
   private final DetachableMapping requests;
   private final DetachableMapping events;
   private final AtomicBoolean isModified = new AtomicBoolean();
   private volatile boolean isDetached = true;
 
-  MappedLane(DetachableMapping requests, DetachableMapping events) {
+  MappedLane(
+      int index, DetachableMapping requests, DetachableMapping events, RingDamage ringDamage) {
+    this.index = index;
+    this.ringDamage = ringDamage;
     this.requests = requests;
     this.events = events;
   }
@@ -22,8 +28,21 @@ final class MappedLane {
     return isDetached;
   }
 
-  void markModified() {
+  synchronized void markModified() {
+    markDamaged();
     isModified.set(true);
+  }
+
+  /** Makes the lane's client distrust this seat's event ring. */
+  void markDamaged() {
+    ringDamage.markDamaged(index);
+  }
+
+  /** Has the event ring restarted, unless the lane was detached or modified again. */
+  synchronized void markRepaired() {
+    if (!isDetached && !isModified.get()) {
+      ringDamage.markRepaired(index);
+    }
   }
 
   /** Returns true if {@link #markModified} was called since the last call. */
@@ -33,6 +52,7 @@ final class MappedLane {
 
   synchronized void detachFiles() {
     if (!isDetached) {
+      markDamaged();
       isDetached = true;
       requests.detachFile();
       events.detachFile();

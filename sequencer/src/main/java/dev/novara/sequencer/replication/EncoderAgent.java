@@ -105,6 +105,7 @@ public final class EncoderAgent implements Agent {
   }
 
   private int drainStepQueue(long nowNanos) {
+    eventPublisher.restartRepairedRings();
     int drainedCount = stepQueue.drain(steps, events);
     if (steps.getCount() < steps.getCapacity() && events.getCount() < events.getCapacity()) {
       nextDrainNanos = nowNanos + sealNanos / DRAINS_PER_SEAL_INTERVAL;
