@@ -15,8 +15,10 @@ integer of 19 digits, Latin-1 text, `~/keys`, and ids above 2^53 in JSON.
 | Locale | Detect a non-UTF-8 locale, or always set one | The launchers always set `C.UTF-8`. |
 | Large integers in JSON | Every id a string, or only values from 2^53 on | Only those, in one serializer. Programs that read small ids keep working, and depth totals and seeds are covered too. |
 | A CSV row with an extra empty cell | Allow it for trailing separators, or refuse | Refuse: it cannot be told from `1,500` in the last used cell. |
+| A short row with shifted cells | Refuse all short rows; refuse every value in an unused cell; or refuse only the two together | Only together, anywhere in one file. Each alone is documented input. A check of the short row alone fails, because `1,500` can give it the full cell count. |
+| `post_only` or `keep_quantity` on a type that lacks it | Apply it, or refuse | Refuse, as `order` and the sequencer do. Unknown text there is refused only if the row can trade. |
 
 ## What remains
 
-A short row with a thousands separator, whose shifted cell lands in a column that its type ignores, is still read
-without an error. The format allows both short rows and any text in unused cells.
+A row that both omits a cell and has a thousands separator, in a file with no other short row, is a valid complete row with a
+value in an unused cell. The format says that such a value is ignored.

@@ -25,9 +25,27 @@ along the way, so the times show the order of each gain and no more.
 
 The book's thread now limits it, at about 140 ns a row, most of it cache misses on cancels of random orders.
 
+## Back to one thread
+
+The parallel form had 1,847 lines for a command that is not on the serving path, and 1.5M rows a second are enough. It now
+parses the whole file, and then runs the book. The chunks, the executor, the batches of lines and the deferred output are gone.
+The file of steps stays, because an invalid row must print nothing and a pipe cannot be read twice.
+
+The input is the same, the host was again shared and busy, and the versions ran alternately, three times each.
+
+| Version | Seconds | CPU seconds | Memory |
+|---|---|---|---|
+| Parallel | 4.4-11.4 | 17-18.8 | 270 MB |
+| One thread, a `String` for each cell, a `StringBuilder` for the output (to a file) | 13.3-16.7 | | 160 MB |
+| Cells in one reused array | 12.1-13.8 | 13.9-14.7 | 160 MB |
+| Cached keyword spellings, and digits written straight to bytes. Chosen. | 9.9-12.3 | 12.2-15.3 | 165 MB |
+
+Strings were expected to be fast enough, and missed the goal. FastCSV's strict parser is faster than the relaxed one, but
+refuses a space before an opening quote, and a stream cannot be searched for quotes in advance.
+
 ## Decisions
 
-- **Chunks are split at line ends by assumption.** Counting quotes to find row ends fails on a stray quote in an unquoted
+- **Chunks of the parallel form were split at line ends by assumption.** Counting quotes to find row ends fails on a stray quote in an unquoted
   cell. Instead, a chunk that ends within a quoted cell has its last row parsed again with the next chunk.
 - **The book grows by starting again.** A book four times as large repeats the earlier steps without output. That needs
   nothing of the book's internals, and repeats little unless the book keeps growing.

@@ -1,9 +1,12 @@
 package dev.novara.cli.replay;
 
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
+import dev.novara.protocol.NovaraException;
+import java.io.Reader;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -11,41 +14,48 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current row of a CSV reader, reused for every row. Cells are stripped of white space, and
- * those beyond the last are empty. Rows without a non-empty cell are skipped.
+ * The current row of a CSV reader. Cells are stripped of white space, and those beyond the last are
+ * empty. Rows without a non-empty cell are skipped.
  */
 final class CsvRow extends CsvCallbackHandler<CsvRow> {
-  static final String SYNTAX_ERROR =
-      "a quoted cell must end with a closing quote, followed by a separator or a line end";
-
-  private static final int INITIAL_LENGTH = 64;
+  private static final int MAX_LENGTH = 1 << 20;
   private static final int MAX_LONG_DIGITS = 19;
 
-  private char[] text = new char[INITIAL_LENGTH];
+  private final Iterator<CsvRow> rows;
 
   /** Cell i is the text from boundary i to boundary i + 1. */
-  private int[] boundaries = new int[INITIAL_LENGTH];
+  private final char[] text = new char[MAX_LENGTH];
 
+  private final int[] boundaries = new int[MAX_LENGTH + 2];
   private int cellCount;
   private long lineNumber = 1;
-  private int innerLineEndCount;
 
-  /** Returns an iterator that loads each row of {@code content} into this object. */
-  Iterator<CsvRow> readRows(String content, char separator) {
-    return CsvReader.builder()
-        .fieldSeparator(separator)
-        // This option selects a slower parser.
-        .trimWhitespacesAroundQuotes(content.indexOf('"') >= 0)
-        .allowUnclosedQuote(false)
-        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .build(this, content)
-        .iterator();
+  CsvRow(Reader reader, char separator) {
+    rows =
+        CsvReader.builder()
+            .fieldSeparator(separator)
+            .trimWhitespacesAroundQuotes(true)
+            .allowUnclosedQuote(false)
+            .maxBufferSize(MAX_LENGTH)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .build(this, reader)
+            .iterator();
   }
 
-  /** Returns the line, from 1, on which the row ends. */
-  long getLastLineNumber() {
-    return lineNumber + innerLineEndCount;
+  /** Loads the next row, or returns false at the end of the input. */
+  boolean readNextRow() {
+    try {
+      return rows.hasNext() && rows.next() == this;
+    } catch (CsvParseException exception) {
+      if (exception.getCause() instanceof NovaraException cause) {
+        throw cause;
+      }
+      throw new NovaraException(
+          "a quoted cell must end with a closing quote, followed by a separator or a line end, and a cell has at most %d characters"
+              .formatted(MAX_LENGTH),
+          exception);
+    }
   }
 
   /** Returns the line, from 1, on which the row starts. */
@@ -53,13 +63,8 @@ final class CsvRow extends CsvCallbackHandler<CsvRow> {
     return lineNumber;
   }
 
-  @Override
-  protected int getFieldCount() {
-    return cellCount;
-  }
-
   String getCell(int index) {
-    return index < cellCount ? new String(text, boundaries[index], getLength(index)) : "";
+    return getLength(index) == 0 ? "" : new String(text, boundaries[index], getLength(index));
   }
 
   List<String> getCells() {
@@ -71,12 +76,10 @@ final class CsvRow extends CsvCallbackHandler<CsvRow> {
   }
 
   boolean isCellEqual(int index, char[] expected) {
-    if (getLength(index) != expected.length) {
-      return false;
-    }
-    return expected.length == 0
-        || Arrays.equals(
-            text, boundaries[index], boundaries[index + 1], expected, 0, expected.length);
+    return getLength(index) == expected.length
+        && (expected.length == 0
+            || Arrays.equals(
+                text, boundaries[index], boundaries[index + 1], expected, 0, expected.length));
   }
 
   /** Returns a negative number unless the cell has 1 to 19 digits alone, and fits in a long. */
@@ -97,17 +100,26 @@ final class CsvRow extends CsvCallbackHandler<CsvRow> {
     return value;
   }
 
+  boolean startsWithDigitOrSign(int index) {
+    return getLength(index) > 0 && text[boundaries[index]] <= '9';
+  }
+
+  @Override
+  protected int getFieldCount() {
+    return cellCount;
+  }
+
   @Override
   protected void beginRecord(long startingLineNumber) {
     lineNumber = startingLineNumber;
     cellCount = 0;
-    innerLineEndCount = 0;
   }
 
   @Override
   protected void addField(char[] buffer, int offset, int length, boolean isQuoted) {
-    if (isQuoted) {
-      innerLineEndCount += OrderChunk.countLineEnds(new String(buffer, offset, length));
+    int boundary = boundaries[cellCount];
+    if (boundary + length + cellCount > MAX_LENGTH) {
+      throw new NovaraException("a line has more than " + MAX_LENGTH + " characters");
     }
     int start = offset;
     int end = offset + length;
@@ -116,11 +128,6 @@ final class CsvRow extends CsvCallbackHandler<CsvRow> {
     }
     while (start < end && isSpace(buffer[end - 1])) {
       end--;
-    }
-    int boundary = boundaries[cellCount];
-    if (boundary + length > text.length || cellCount + 1 == boundaries.length) {
-      text = Arrays.copyOf(text, 2 * (boundary + length) + INITIAL_LENGTH);
-      boundaries = Arrays.copyOf(boundaries, 2 * cellCount + INITIAL_LENGTH);
     }
     System.arraycopy(buffer, start, text, boundary, end - start);
     boundaries[++cellCount] = boundary + end - start;

@@ -1,10 +1,7 @@
 package dev.novara.cli.replay;
 
-import static dev.novara.cli.replay.EventLines.EMPTY;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import dev.novara.cli.replay.EventLines.Event;
 import dev.novara.client.RejectReason;
+import dev.novara.cluster.command.EnumNames;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
@@ -12,13 +9,25 @@ import dev.novara.protocol.ResultCode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Converts steps and their events to the lines of {@code replay}, and prints them. */
 final class EventCsvWriter {
-  private final OrderedExecutor<ByteBuffer> executor;
-  private EventLines lines = new EventLines();
-  private boolean hasHeader;
+  private static final String HEADER =
+      "row,event,firm,client_order_id,price,quantity,maker_firm,maker_order_id,reason\n";
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int MAX_LINE_BYTES = 128;
+
+  /** Represents an empty cell. */
+  private static final int EMPTY = -1;
+
+  private final OutputStream output;
+
+  /** The lines that are not written yet. No value needs quoting. */
+  private final byte[] bytes = new byte[BUFFER_BYTES];
+
+  private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+  private int length;
 
   // The current step.
   private long row;
@@ -33,7 +42,8 @@ final class EventCsvWriter {
   private int remainingQuantity;
 
   EventCsvWriter(OutputStream output) {
-    executor = new OrderedExecutor<>(text -> writeText(output, text));
+    this.output = output;
+    appendText(HEADER);
   }
 
   /** Ends the previous step and starts the next row. {@link #writeResult} must follow. */
@@ -53,10 +63,10 @@ final class EventCsvWriter {
   void writeResult(int resultCode, int removedPrice, int removedQuantity) {
     if (ResultCode.isRejection(resultCode)) {
       remainingQuantity = 0;
-      addLine(Event.REJECT, orderId, EMPTY, EMPTY);
-      lines.setReason(RejectReason.fromCode(resultCode));
+      beginLine("reject", orderId, EMPTY, EMPTY);
+      appendText(",," + EnumNames.toLowerCase(RejectReason.fromCode(resultCode)) + "\n");
     } else if (removedQuantity > 0) {
-      addLine(Event.CANCEL, targetId, removedPrice, removedQuantity);
+      addLine("cancel", targetId, removedPrice, removedQuantity);
       if ((flags & OrderFlags.KEEP_QUANTITY) != 0) {
         remainingQuantity = Math.min(remainingQuantity, removedQuantity);
       }
@@ -67,18 +77,19 @@ final class EventCsvWriter {
   void writeEvent(int kind, int makerFirm, long makerOrderId, int makerPrice, int quantity) {
     if (kind == EventBatch.TRADE) {
       remainingQuantity -= quantity;
-      addLine(Event.TRADE, orderId, makerPrice, quantity);
-      lines.setMaker(makerFirm, makerOrderId);
+      beginLine("trade", orderId, makerPrice, quantity);
+      appendCell(makerFirm);
+      appendCell(makerOrderId);
+      appendText("\n");
     } else if (kind == EventBatch.CANCEL) {
-      addLine(Event.CANCEL, makerOrderId, makerPrice, quantity);
+      addLine("cancel", makerOrderId, makerPrice, quantity);
     }
   }
 
   /** Ends the last step and writes the buffered lines. */
   void finish() {
     endStep();
-    submitLines();
-    executor.waitUntilConsumed();
+    flushLines();
   }
 
   static boolean canRest(int type) {
@@ -87,34 +98,49 @@ final class EventCsvWriter {
 
   private void endStep() {
     if (remainingQuantity > 0 && canRest(type)) {
-      addLine(Event.REST, orderId, price, remainingQuantity);
+      addLine("rest", orderId, price, remainingQuantity);
     } else if (remainingQuantity > 0) {
-      addLine(Event.EXPIRE, orderId, EMPTY, remainingQuantity);
+      addLine("expire", orderId, EMPTY, remainingQuantity);
     }
     remainingQuantity = 0;
   }
 
-  private void addLine(Event event, long id, int linePrice, int quantity) {
-    if (lines.isFull()) {
-      submitLines();
-    }
-    lines.addLine(row, event, firm, id, linePrice, quantity);
+  private void addLine(String event, long id, int linePrice, int quantity) {
+    beginLine(event, id, linePrice, quantity);
+    appendText(",,\n");
   }
 
-  private void submitLines() {
-    if (!hasHeader) {
-      executor.submitTask(() -> ByteBuffer.wrap(EventLines.HEADER.getBytes(US_ASCII)));
-      hasHeader = true;
+  /** Appends the cells up to the quantity, and its separator. */
+  private void beginLine(String event, long id, int linePrice, int quantity) {
+    if (length > BUFFER_BYTES - MAX_LINE_BYTES) {
+      flushLines();
     }
-    executor.submitTask(lines::formatLines);
-    lines = new EventLines();
+    appendCell(row);
+    appendText(event);
+    appendCell(EMPTY);
+    appendCell(firm);
+    appendCell(id);
+    appendCell(linePrice);
+    appendCell(quantity);
   }
 
-  private static void writeText(OutputStream output, ByteBuffer text) {
+  private void appendCell(long value) {
+    if (value != EMPTY) {
+      length += buffer.putNaturalLongAscii(length, value);
+    }
+    bytes[length++] = ',';
+  }
+
+  private void appendText(String text) {
+    length += buffer.putStringWithoutLengthAscii(length, text);
+  }
+
+  private void flushLines() {
     try {
-      output.write(text.array(), text.arrayOffset(), text.limit());
+      output.write(bytes, 0, length);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+    length = 0;
   }
 }

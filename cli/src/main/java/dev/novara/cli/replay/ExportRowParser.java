@@ -42,66 +42,52 @@ final class ExportRowParser {
   private static final int MAX_REJECTION =
       ResultCode.DUPLICATE_ID + RejectReason.values().length - 2;
 
-  private final OrderHeader header;
-  private final IntegerCells integers;
+  private final OrderCells cells;
   private final OrderRowParser requests;
-  private long firstStep;
+  private long lastStep;
 
-  ExportRowParser(OrderHeader header) {
-    this.header = header;
-    integers = new IntegerCells(header);
-    requests = new OrderRowParser(header);
+  ExportRowParser(OrderCells cells) {
+    this.cells = cells;
+    requests = new OrderRowParser(cells);
   }
 
-  /** Returns the step number of the first row, or 0 before it. */
-  long getFirstStep() {
-    return firstStep;
-  }
-
-  static String describeGap(long step, long expectedStep) {
-    return "step is %d, not %d; an export gives its results only from step 1 and without gaps. Remove the step column to replay these rows on an empty book"
-        .formatted(step, expectedStep);
-  }
-
-  /** {@code steps} holds the earlier rows of this parser alone. */
-  void addStep(CsvRow row, StepBatch steps) {
-    long step = integers.parseBoundedInteger(row, STEP, 1, Long.MAX_VALUE);
-    if (firstStep == 0) {
-      firstStep = step;
-    } else if (step != firstStep + steps.getCount()) {
-      throw new NovaraException(describeGap(step, firstStep + steps.getCount()));
+  void addStep(StepBatch steps) {
+    long step = cells.parseBoundedInteger(STEP, 1, Long.MAX_VALUE);
+    if (step != lastStep + 1) {
+      throw new NovaraException(
+          "step is %d, not %d; an export gives its results only from step 1 and without gaps. Remove the step column to replay these rows on an empty book"
+              .formatted(step, lastStep + 1));
     }
-    int firm = (int) integers.parseBoundedInteger(row, FIRM, 0, Limits.MAX_FIRMS - 1);
-    Integer rejection = RECORDED_REJECTIONS.get(row.getCell(header.getIndex(RESULT)));
+    lastStep = step;
+    int firm = (int) cells.parseBoundedInteger(FIRM, 0, Limits.MAX_FIRMS - 1);
+    Integer rejection = RECORDED_REJECTIONS.get(cells.getCell(RESULT));
     if (rejection != null) {
-      addRejection(row, firm, rejection, steps);
+      addRejection(firm, rejection, steps);
       return;
     }
-    switch (row.getCell(header.getIndex(TYPE))) {
+    switch (cells.getCell(TYPE)) {
       case "invalid" -> {
-        long code =
-            integers.parseBoundedInteger(row, QUANTITY, ResultCode.DUPLICATE_ID, MAX_REJECTION);
-        addRejection(row, firm, (int) code, steps);
+        long code = cells.parseBoundedInteger(QUANTITY, ResultCode.DUPLICATE_ID, MAX_REJECTION);
+        addRejection(firm, (int) code, steps);
       }
       case "disconnect_cancel" ->
           addControl(ControlStep.create(ControlKind.CANCEL_ALL, firm), steps);
-      case "control" -> addControl(parseControl(row, firm), steps);
-      default -> requests.addStep(row, steps);
+      case "control" -> addControl(parseControl(firm), steps);
+      default -> requests.addStep(steps);
     }
   }
 
-  private void addRejection(CsvRow row, int firm, int resultCode, StepBatch steps) {
-    long orderId = integers.parsePositiveOrZero(row, CLIENT_ORDER_ID, Long.MAX_VALUE);
+  private void addRejection(int firm, int resultCode, StepBatch steps) {
+    long orderId = cells.parsePositiveOrZero(CLIENT_ORDER_ID, Long.MAX_VALUE);
     steps.add(firm, OrderType.MALFORMED, 0, orderId, 0, resultCode, 0);
   }
 
   /** A control without an effect on the book could hinder the replay's own client. */
-  private ControlStep parseControl(CsvRow row, int firm) {
-    long kindCode = integers.parseBoundedInteger(row, PRICE, 1, ControlKind.values().length);
+  private ControlStep parseControl(int firm) {
+    long kindCode = cells.parseBoundedInteger(PRICE, 1, ControlKind.values().length);
     ControlKind kind = Objects.requireNonNull(ControlKind.findByCode((int) kindCode));
-    int operand = (int) integers.parseBoundedInteger(row, QUANTITY, 0, Integer.MAX_VALUE);
-    long value =
-        integers.parseBoundedInteger(row, TARGET_ORDER_ID, VenueLimit.UNSET, Long.MAX_VALUE);
+    int operand = (int) cells.parseBoundedInteger(QUANTITY, 0, Integer.MAX_VALUE);
+    long value = cells.parseBoundedInteger(TARGET_ORDER_ID, VenueLimit.UNSET, Long.MAX_VALUE);
     boolean hasEffect =
         switch (kind) {
           case SET_CANCEL_ON_DISCONNECT, REVOKE_FIRM_KEY, REVOKE_LANE_KEY -> false;

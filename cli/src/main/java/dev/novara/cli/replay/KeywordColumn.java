@@ -4,11 +4,12 @@ import java.util.Map;
 
 /** Converts a column's keywords to codes. It caches their spellings, so a row allocates nothing. */
 final class KeywordColumn {
+  static final int UNKNOWN = -1;
+
   private static final int MAX_SPELLING_COUNT = 32;
 
-  private final OrderHeader header;
+  private final OrderCells cells;
   private final OrderColumn column;
-  private final int index;
   private final Map<String, Integer> codesByName;
   private final String expected;
   private final char[][] spellings = new char[MAX_SPELLING_COUNT][];
@@ -20,25 +21,30 @@ final class KeywordColumn {
    * @param expected describes the keywords in an error message
    */
   KeywordColumn(
-      OrderHeader header, OrderColumn column, Map<String, Integer> codesByName, String expected) {
-    this.header = header;
+      OrderCells cells, OrderColumn column, Map<String, Integer> codesByName, String expected) {
+    this.cells = cells;
     this.column = column;
     this.codesByName = codesByName;
     this.expected = expected;
-    index = header.getIndex(column);
   }
 
-  int parseCode(CsvRow row) {
+  int parseCode() {
+    int code = findCode();
+    if (code == UNKNOWN) {
+      throw cells.createValueException(column, expected);
+    }
+    return code;
+  }
+
+  /** Returns {@link #UNKNOWN} if the cell is no keyword. */
+  int findCode() {
     for (int entry = 0; entry < spellingCount; entry++) {
-      if (row.isCellEqual(index, spellings[entry])) {
+      if (cells.isCellEqual(column, spellings[entry])) {
         return codes[entry];
       }
     }
-    String cell = row.getCell(index);
-    Integer code = codesByName.get(OrderHeader.normalizeName(cell));
-    if (code == null) {
-      throw header.createValueException(row, column, expected);
-    }
+    String cell = cells.getCell(column);
+    int code = codesByName.getOrDefault(OrderHeader.normalizeName(cell), UNKNOWN);
     if (spellingCount < MAX_SPELLING_COUNT) {
       spellings[spellingCount] = cell.toCharArray();
       codes[spellingCount++] = code;

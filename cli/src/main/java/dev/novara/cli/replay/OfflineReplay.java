@@ -26,13 +26,13 @@ final class OfflineReplay implements StepListener {
   }
 
   /**
-   * Has capacity for every step, in a book that is sized for the orders that really rest. Before
-   * that book can fill, a larger one repeats the steps so far without output.
+   * Lets every order rest, in a book that is sized for the orders that really rest. Before that
+   * book can fill, a larger one repeats the steps so far without output.
    */
   static void replayInGrowingBook(StepFile file, EventCsvWriter writer) {
+    int maxCapacity = file.getSufficientCapacity();
     long pageIndex = 0;
-    for (int size = INITIAL_CAPACITY; file.waitForPage(pageIndex); size *= GROWTH_FACTOR) {
-      int maxCapacity = file.getSufficientCapacity();
+    for (int size = INITIAL_CAPACITY; pageIndex < file.getPageCount(); size *= GROWTH_FACTOR) {
       pageIndex =
           replayPages(Math.min(size, maxCapacity), size < maxCapacity, file, pageIndex, writer);
     }
@@ -47,7 +47,7 @@ final class OfflineReplay implements StepListener {
       EventCsvWriter writer) {
     try (var book = new OrderBook(ReplayCommand.createVenue(capacity))) {
       long pageIndex = 0;
-      for (; file.waitForPage(pageIndex); pageIndex++) {
+      for (; pageIndex < file.getPageCount(); pageIndex++) {
         StepBatch page = file.readPage(pageIndex);
         if (pageIndex < firstPageIndex) {
           book.applyAll(page);

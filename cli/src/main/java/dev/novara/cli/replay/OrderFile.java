@@ -3,150 +3,144 @@ package dev.novara.cli.replay;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.StepBatch;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PushbackInputStream;
-import java.io.Reader;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Reads an order file in one pass and in constant memory. Data row {@code n} is step {@code n}.
- *
- * <p>Chunks of whole lines are parsed in parallel, on the assumption that each starts a row. If one
- * ends within a quoted cell, its last row is parsed again together with the next chunk.
- */
+/** Reads an order file in one pass and in constant memory. Data row {@code n} is step {@code n}. */
 final class OrderFile {
-  static final int CHUNK_LENGTH = 1 << 16;
-
-  private static final int MAX_ROW_LENGTH = 1 << 20;
+  private static final int HEADER_SEARCH_LENGTH = 1 << 16;
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
-  private static final Pattern LINE_END = Pattern.compile("\r\n|\r|\n");
 
-  private final Reader reader;
-  private final StepFile steps;
-  private final char separator;
+  private final CsvRow row;
   private final OrderHeader header;
+  private final OrderCells cells;
+  private long rowNumber = 1;
+  private long firstShortRowNumber;
 
-  // The reading thread's state: characters that are in no chunk yet.
-  private final char[] buffer = new char[MAX_ROW_LENGTH];
-  private int bufferLength;
+  /** The position and the value of the first number that its row does not use. */
+  private @Nullable String firstUnreadNumber;
 
-  // The consumer's state: the text of a row that has not ended, and the count of lines before it.
-  private String openRow;
-  private long lineCount;
-
-  private OrderFile(Reader reader, StepFile steps) throws IOException {
-    this.reader = reader;
-    this.steps = steps;
-    String text = readChunk().replaceFirst("^\uFEFF", "");
-    separator = findSeparator(text);
-    var row = new CsvRow();
-    header = new OrderHeader(readHeaderCells(row, text, separator));
-    lineCount = row.getLastLineNumber();
-    openRow = skipLines(text, lineCount);
+  private OrderFile(BufferedReader reader) throws IOException {
+    row = new CsvRow(reader, findSeparator(reader));
+    header = new OrderHeader(readHeaderCells(row));
+    cells = new OrderCells(header, row);
   }
 
   /** Appends every row of {@code path}, which may be a pipe, and returns the header. */
   static OrderHeader readSteps(Path path, StepFile steps) {
     try (InputStream input = Files.newInputStream(path)) {
-      var file = new OrderFile(openReader(input), steps);
-      file.readRows();
-      steps.markComplete();
+      var file = new OrderFile(openReader(input));
+      file.readRows(steps);
       return file.header;
     } catch (IOException exception) {
       throw IoErrors.createException(path.toString(), exception);
+    } catch (UncheckedIOException exception) {
+      throw IoErrors.createException(path.toString(), Objects.requireNonNull(exception.getCause()));
     } catch (NovaraException exception) {
       throw new NovaraException(path + ": " + exception.getMessage(), exception);
     }
   }
 
-  private void readRows() throws IOException {
-    var executor = new OrderedExecutor<OrderChunk>(chunk -> appendChunk(chunk, false));
+  private void readRows(StepFile steps) {
+    Consumer<StepBatch> parser =
+        header.isExport()
+            ? new ExportRowParser(cells)::addStep
+            : new OrderRowParser(cells)::addStep;
+    var page = new StepBatch(StepFile.PAGE_STEP_COUNT);
+    for (; parseNextRow(parser, page); rowNumber++) {
+      if (!header.isExport()) {
+        checkForShiftedCells();
+      }
+      if (page.getCount() == StepFile.PAGE_STEP_COUNT) {
+        steps.appendPage(page);
+        page.setCount(0);
+      }
+    }
+    steps.appendPage(page);
+  }
+
+  private boolean parseNextRow(Consumer<StepBatch> parser, StepBatch page) {
     try {
-      for (String next = readChunk(); !next.isEmpty(); next = readChunk()) {
-        String text = next;
-        executor.submitTask(() -> OrderChunk.parseRows(text, separator, header));
+      if (!row.readNextRow()) {
+        return false;
       }
-    } finally {
-      executor.waitUntilConsumed();
+      header.checkCellCount(row);
+      parser.accept(page);
+      return true;
+    } catch (NovaraException exception) {
+      throw new NovaraException(formatPosition() + exception.getMessage(), exception);
     }
-    appendChunk(OrderChunk.parseRows("", separator, header), true);
   }
 
-  private void appendChunk(OrderChunk assumedChunk, boolean isLast) {
-    OrderChunk chunk =
-        openRow.isEmpty()
-            ? assumedChunk
-            : OrderChunk.parseRows(openRow + assumedChunk.text(), separator, header);
-    long row = steps.getStepCount() + 1;
-    if (chunk.firstStep() != 0 && chunk.firstStep() != row) {
+  /**
+   * In a file whose rows omit cells, a row's cell count does not reveal an extra or a missing
+   * separator. A number in a cell that takes none does.
+   */
+  private void checkForShiftedCells() {
+    if (firstShortRowNumber == 0 && row.getFieldCount() < header.getColumnCount()) {
+      firstShortRowNumber = rowNumber;
+    }
+    if (firstUnreadNumber == null) {
+      int index = cells.findUnreadNumber();
+      if (index >= 0) {
+        firstUnreadNumber =
+            formatPosition() + "cell %d is %s".formatted(index + 1, row.getCell(index));
+      }
+    }
+    if (firstShortRowNumber != 0 && firstUnreadNumber != null) {
       throw new NovaraException(
-          "row " + row + ": " + ExportRowParser.describeGap(chunk.firstStep(), row));
-    }
-    steps.appendSteps(chunk.steps());
-    lineCount += chunk.lineCount();
-    OrderChunk.Failure failure = chunk.failure();
-    openRow = failure == null ? "" : skipLines(chunk.text(), chunk.lineCount());
-    if (failure != null
-        && (isLast || !failure.isSyntaxError() || openRow.length() > MAX_ROW_LENGTH)) {
-      throw new NovaraException(
-          "row %d (line %d): %s"
-              .formatted(steps.getStepCount() + 1, lineCount + 1, failure.message()));
+          "%s, but this row uses no number there, and row %d is shorter than the header, so the cells may be shifted; remove thousands separators, and give every row all %d cells"
+              .formatted(firstUnreadNumber, firstShortRowNumber, header.getColumnCount()));
     }
   }
 
-  /** Returns whole lines, or the empty string at the end of the file. */
-  private String readChunk() throws IOException {
-    while (true) {
-      int readCount =
-          reader.read(buffer, bufferLength, Math.min(CHUNK_LENGTH, buffer.length - bufferLength));
-      bufferLength += Math.max(readCount, 0);
-      int end = readCount < 0 ? bufferLength : bufferLength < CHUNK_LENGTH ? 0 : findLastLineEnd();
-      if (end > 0 || readCount < 0) {
-        var text = new String(buffer, 0, end);
-        bufferLength -= end;
-        System.arraycopy(buffer, end, buffer, 0, bufferLength);
-        return text;
-      }
-      if (bufferLength == buffer.length) {
-        throw new NovaraException("a line has more than " + MAX_ROW_LENGTH + " characters");
-      }
-    }
-  }
-
-  /** A carriage return at the end of the buffer may be half of a line end. */
-  private int findLastLineEnd() {
-    int end = bufferLength;
-    while (end > 0 && buffer[end - 1] != '\n' && (buffer[end - 1] != '\r' || end == bufferLength)) {
-      end--;
-    }
-    return end;
+  private String formatPosition() {
+    return "row %d (line %d): ".formatted(rowNumber, row.getLineNumber());
   }
 
   /** Both byte-order marks of UTF-16 start with a byte that UTF-8 never has. */
-  private static Reader openReader(InputStream input) throws IOException {
+  private static BufferedReader openReader(InputStream input) throws IOException {
     var bytes = new PushbackInputStream(input);
     int firstByte = bytes.read();
     if (firstByte >= 0) {
       bytes.unread(firstByte);
     }
-    return new InputStreamReader(bytes, firstByte >= 0xFE ? UTF_16 : UTF_8);
+    var reader =
+        new BufferedReader(new InputStreamReader(bytes, firstByte >= 0xFE ? UTF_16 : UTF_8));
+    reader.mark(1);
+    if (reader.read() != '\uFEFF') {
+      reader.reset();
+    }
+    return reader;
   }
 
   /** Returns the separator with which the header has a firm column, or else a comma. */
-  private static char findSeparator(String text) {
+  private static char findSeparator(BufferedReader reader) throws IOException {
+    var start = CharBuffer.allocate(HEADER_SEARCH_LENGTH);
+    reader.mark(HEADER_SEARCH_LENGTH + 1);
+    for (int count = 0; count >= 0 && start.hasRemaining(); ) {
+      count = reader.read(start);
+    }
+    reader.reset();
+    String text = start.flip().toString();
     for (char separator : SEPARATORS) {
       try {
-        if (readHeaderCells(new CsvRow(), text, separator).stream()
+        if (readHeaderCells(new CsvRow(new StringReader(text), separator)).stream()
             .anyMatch(name -> OrderHeader.findColumn(name) == OrderColumn.FIRM)) {
           return separator;
         }
@@ -157,25 +151,14 @@ final class OrderFile {
     return SEPARATORS[0];
   }
 
-  private static List<String> readHeaderCells(CsvRow row, String text, char separator) {
+  private static List<String> readHeaderCells(CsvRow row) {
     try {
-      Iterator<CsvRow> rows = row.readRows(text, separator);
-      if (!rows.hasNext()) {
-        throw new NovaraException("the file is empty");
+      if (row.readNextRow()) {
+        return row.getCells();
       }
-      return rows.next().getCells();
-    } catch (CsvParseException exception) {
-      throw new NovaraException("the header: " + CsvRow.SYNTAX_ERROR, exception);
+    } catch (NovaraException exception) {
+      throw new NovaraException("the header: " + exception.getMessage(), exception);
     }
-  }
-
-  private static String skipLines(String text, long count) {
-    Matcher matcher = LINE_END.matcher(text);
-    for (long line = 0; line < count; line++) {
-      if (!matcher.find()) {
-        return "";
-      }
-    }
-    return count == 0 ? text : text.substring(matcher.end());
+    throw new NovaraException("the file is empty");
   }
 }

@@ -7,14 +7,13 @@ import static dev.novara.cli.replay.OrderColumn.TYPE;
 import dev.novara.protocol.NovaraException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The header row of an order file: the index of each column. */
+@SuppressWarnings("EnumOrdinal") // The ordinals only index an array of this object.
 final class OrderHeader {
   /** The index of a column that the file lacks. Its cells are empty. */
   private static final int ABSENT = Integer.MAX_VALUE;
@@ -22,12 +21,13 @@ final class OrderHeader {
   private static final Pattern WORD_SEPARATORS = Pattern.compile("(?<=\\p{L})[\\h_-]+(?=\\p{L})");
   private static final int MAX_QUOTED_LENGTH = 40;
 
-  private final Map<OrderColumn, Integer> indexes = new EnumMap<>(OrderColumn.class);
+  private final int[] indexes = new int[OrderColumn.values().length];
   private final List<String> unknownColumns = new ArrayList<>();
   private final int columnCount;
   private final boolean isExport;
 
   OrderHeader(List<String> names) {
+    Arrays.fill(indexes, ABSENT);
     columnCount = names.size();
     isExport =
         names.stream()
@@ -38,9 +38,10 @@ final class OrderHeader {
       String name = names.get(index);
       OrderColumn column = findColumn(name);
       if (column != null && (isExport || !column.isExportOnly())) {
-        if (indexes.put(column, index) != null) {
+        if (getIndex(column) != ABSENT) {
           throw new NovaraException("the header has two columns named " + column);
         }
+        indexes[column.ordinal()] = index;
       } else if (!name.isEmpty()) {
         unknownColumns.add(quoteValue(name));
       }
@@ -71,9 +72,12 @@ final class OrderHeader {
     return isExport;
   }
 
+  int getColumnCount() {
+    return columnCount;
+  }
+
   int getIndex(OrderColumn column) {
-    Integer index = indexes.get(column);
-    return index == null ? ABSENT : index;
+    return indexes[column.ordinal()];
   }
 
   /** Returns the quoted names of the columns that are not read. */

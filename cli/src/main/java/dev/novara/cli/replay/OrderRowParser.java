@@ -28,60 +28,71 @@ final class OrderRowParser {
               Collectors.toMap(
                   type -> OrderHeader.normalizeName(type.name()), RequestType::getCode));
 
-  private final OrderHeader header;
-  private final IntegerCells integers;
+  private final OrderCells cells;
   private final KeywordColumn types;
   private final KeywordColumn sides;
   private final KeywordColumn selfTradePrevention;
   private final KeywordColumn postOnly;
   private final KeywordColumn keepQuantity;
 
-  OrderRowParser(OrderHeader header) {
-    this.header = header;
-    integers = new IntegerCells(header);
+  OrderRowParser(OrderCells cells) {
+    this.cells = cells;
     types =
         new KeywordColumn(
-            header,
+            cells,
             TYPE,
             TYPE_CODES,
             "limit, ioc, market, fok, post_only, cancel, reduce, replace or mass_cancel");
     sides =
         new KeywordColumn(
-            header, SIDE, Map.of("buy", OrderFlags.BUY, "sell", OrderFlags.SELL), "buy or sell");
+            cells, SIDE, Map.of("buy", OrderFlags.BUY, "sell", OrderFlags.SELL), "buy or sell");
     selfTradePrevention = createFlagColumn(SELF_TRADE_PREVENTION, OrderFlags.SELF_TRADE_PREVENTION);
     postOnly = createFlagColumn(POST_ONLY, OrderFlags.POST_ONLY);
     keepQuantity = createFlagColumn(KEEP_QUANTITY, OrderFlags.KEEP_QUANTITY);
   }
 
-  /** Appends the row's step. Cells that its type does not use are not read. */
-  void addStep(CsvRow row, StepBatch steps) {
-    int firm = (int) integers.parseBoundedInteger(row, FIRM, 0, Limits.MAX_FIRMS - 1);
-    int type = types.parseCode(row);
-    long orderId = integers.parseBoundedInteger(row, CLIENT_ORDER_ID, 1, Long.MAX_VALUE);
+  /** Appends the current row's step. */
+  void addStep(StepBatch steps) {
+    int firm = (int) cells.parseBoundedInteger(FIRM, 0, Limits.MAX_FIRMS - 1);
+    int type = types.parseCode();
+    long orderId = cells.parseBoundedInteger(CLIENT_ORDER_ID, 1, Long.MAX_VALUE);
     boolean isNewOrder = type <= OrderType.POST_ONLY;
     boolean canTrade = isNewOrder || type == OrderType.REPLACE;
     boolean hasPrice = canTrade && type != OrderType.MARKET;
     boolean hasQuantity = canTrade || type == OrderType.REDUCE;
     boolean hasTarget = !isNewOrder && type != OrderType.MASS_CANCEL;
-    int flags = 0;
-    if (canTrade) {
-      flags =
-          isNewOrder ? sides.parseCode(row) : postOnly.parseCode(row) | keepQuantity.parseCode(row);
-      flags |= selfTradePrevention.parseCode(row);
+    int flags = isNewOrder ? sides.parseCode() : 0;
+    if (type == OrderType.REPLACE) {
+      flags |= postOnly.parseCode() | keepQuantity.parseCode();
+    } else {
+      if (type != OrderType.POST_ONLY && mayBeSet(postOnly, canTrade)) {
+        throw cells.createValueException(
+            POST_ONLY, "false or empty unless type is replace or post_only");
+      }
+      if (mayBeSet(keepQuantity, canTrade)) {
+        throw cells.createValueException(KEEP_QUANTITY, "false or empty unless type is replace");
+      }
     }
+    flags |= canTrade ? selfTradePrevention.parseCode() : 0;
     steps.add(
         firm,
         type,
         flags,
         orderId,
-        hasPrice ? (int) integers.parsePositiveOrZero(row, PRICE, Integer.MAX_VALUE) : 0,
-        hasQuantity ? (int) integers.parsePositiveOrZero(row, QUANTITY, Integer.MAX_VALUE) : 0,
-        hasTarget ? integers.parsePositiveOrZero(row, TARGET_ORDER_ID, Long.MAX_VALUE) : 0);
+        hasPrice ? (int) cells.parsePositiveOrZero(PRICE, Integer.MAX_VALUE) : 0,
+        hasQuantity ? (int) cells.parsePositiveOrZero(QUANTITY, Integer.MAX_VALUE) : 0,
+        hasTarget ? cells.parsePositiveOrZero(TARGET_ORDER_ID, Long.MAX_VALUE) : 0);
+  }
+
+  /** Unknown text may mean true, which matters only in a row that can trade. */
+  private static boolean mayBeSet(KeywordColumn option, boolean canTrade) {
+    int code = option.findCode();
+    return code == KeywordColumn.UNKNOWN ? canTrade : code != 0;
   }
 
   private KeywordColumn createFlagColumn(OrderColumn column, int flag) {
     return new KeywordColumn(
-        header,
+        cells,
         column,
         Map.of("", 0, "false", 0, "no", 0, "0", 0, "true", flag, "yes", flag, "1", flag),
         "true, false or empty");

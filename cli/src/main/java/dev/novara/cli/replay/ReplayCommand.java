@@ -9,7 +9,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,23 +38,14 @@ public final class ReplayCommand implements Callable<Integer> {
     if (bookCapacity != null) {
       Ranges.checkRange("--book-capacity", bookCapacity, 1, Limits.MAX_BOOK_CAPACITY);
     }
-    Path directory = LocalClusterOptions.DEFAULT_PARENT_DIRECTORY;
     // System.out would hide a failed write, such as to a full disk.
-    try (var steps = new StepFile(directory);
-        var output = new DeferredOutput(new FileOutputStream(FileDescriptor.out), directory)) {
-      var writer = new EventCsvWriter(output);
-      // The book starts at once, but nothing is printed until every row is known to be valid.
-      CompletableFuture<Void> offlineReplay =
-          isOffline
-              ? CompletableFuture.runAsync(
-                  () -> replayOffline(steps, writer), Thread.ofPlatform().name("book")::start)
-              : null;
+    var writer = new EventCsvWriter(new FileOutputStream(FileDescriptor.out));
+    try (var steps = new StepFile(LocalClusterOptions.DEFAULT_PARENT_DIRECTORY)) {
       for (String column : OrderFile.readSteps(path, steps).getUnknownColumns()) {
         System.err.println("novara: " + path + ": ignoring the unknown column " + column);
       }
-      output.releaseBytes();
-      if (offlineReplay != null) {
-        OrderedExecutor.joinTask(offlineReplay);
+      if (isOffline) {
+        replayOffline(steps, writer);
       } else {
         int capacity = bookCapacity != null ? bookCapacity : steps.getSufficientCapacity();
         ClusterReplay.replaySteps(createVenue(capacity), steps, writer);

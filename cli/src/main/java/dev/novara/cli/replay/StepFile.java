@@ -1,15 +1,24 @@
 package dev.novara.cli.replay;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * The steps of an order file, in a temporary file. One thread may append while another reads pages.
- * Every page but the last has {@link #PAGE_STEP_COUNT} steps.
+ * The steps of an order file, so that all rows of a pipe are checked before the first is applied.
+ * The file is unlinked from the start, and no exit leaves it behind.
  */
 final class StepFile implements AutoCloseable {
   static final int PAGE_STEP_COUNT = 4096;
@@ -17,68 +26,54 @@ final class StepFile implements AutoCloseable {
   private static final int STEP_BYTES = StepBatch.WORDS_PER_STEP * Long.BYTES;
   private static final int PAGE_BYTES = PAGE_STEP_COUNT * STEP_BYTES;
 
-  private final TemporaryFile file;
-  private final ByteBuffer writeBuffer = allocateBuffer();
-  private final ByteBuffer readBuffer = allocateBuffer();
+  private final Path directory;
+  private final FileChannel channel;
+  private final ByteBuffer buffer =
+      ByteBuffer.allocateDirect(PAGE_BYTES).order(ByteOrder.nativeOrder());
   private final StepBatch page = new StepBatch(PAGE_STEP_COUNT);
   private long loadedPageIndex = -1;
-
-  // Guarded by this object's monitor.
   private long stepCount;
   private long restingTypeCount;
-  private boolean isComplete;
 
   StepFile(Path directory) {
-    file = new TemporaryFile(directory);
+    this.directory = directory;
+    try {
+      Path path = Files.createTempFile(directory, "novara-replay-", ".tmp");
+      channel = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
+    } catch (IOException exception) {
+      throw createException(exception);
+    }
   }
 
-  synchronized long getStepCount() {
+  long getStepCount() {
     return stepCount;
   }
 
-  /** Returns a book capacity with capacity for every step, those still to be appended included. */
-  synchronized int getSufficientCapacity() {
-    return Math.clamp(isComplete ? restingTypeCount : Long.MAX_VALUE, 1, Limits.MAX_BOOK_CAPACITY);
+  long getPageCount() {
+    return Math.ceilDiv(stepCount, PAGE_STEP_COUNT);
   }
 
-  void appendSteps(StepBatch steps) {
-    for (int first = 0; first < steps.getCount(); first += PAGE_STEP_COUNT) {
-      int count = Math.min(PAGE_STEP_COUNT, steps.getCount() - first);
-      writeBuffer.clear().limit(count * STEP_BYTES);
-      writeBuffer
-          .asLongBuffer()
-          .put(
-              steps.getWords(), first * StepBatch.WORDS_PER_STEP, count * StepBatch.WORDS_PER_STEP);
-      file.appendBytes(writeBuffer);
-    }
-    int restingCount = 0;
-    for (int index = 0; index < steps.getCount(); index++) {
-      restingCount += EventCsvWriter.canRest(steps.getType(index)) ? 1 : 0;
-    }
-    synchronized (this) {
-      stepCount += steps.getCount();
-      restingTypeCount += restingCount;
-      notifyAll();
-    }
+  /** Returns a book capacity with which every step can rest. */
+  int getSufficientCapacity() {
+    return Math.clamp(restingTypeCount, 1, Limits.MAX_BOOK_CAPACITY);
   }
 
-  /** Says that no step follows. */
-  synchronized void markComplete() {
-    isComplete = true;
-    notifyAll();
-  }
-
-  /** Returns true once the page can be read, or false if the file ends before it. */
-  synchronized boolean waitForPage(long pageIndex) {
+  /** Every page but the last must have {@link #PAGE_STEP_COUNT} steps. */
+  void appendPage(StepBatch steps) {
+    int count = steps.getCount();
+    buffer.clear().limit(count * STEP_BYTES);
+    buffer.asLongBuffer().put(steps.getWords(), 0, count * StepBatch.WORDS_PER_STEP);
     try {
-      while (!isComplete && stepCount < (pageIndex + 1) * PAGE_STEP_COUNT) {
-        wait();
+      while (buffer.hasRemaining()) {
+        channel.write(buffer);
       }
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("interrupted before page " + pageIndex, exception);
+    } catch (IOException exception) {
+      throw createException(exception);
     }
-    return stepCount > pageIndex * PAGE_STEP_COUNT;
+    stepCount += count;
+    for (int index = 0; index < count; index++) {
+      restingTypeCount += EventCsvWriter.canRest(steps.getType(index)) ? 1 : 0;
+    }
   }
 
   /** Returns the page that holds {@code row}, at {@link #getIndexInPage}. Rows count from 1. */
@@ -93,23 +88,31 @@ final class StepFile implements AutoCloseable {
   /** Returns a batch that is valid until the next call. */
   StepBatch readPage(long pageIndex) {
     if (pageIndex != loadedPageIndex) {
-      int count = (int) Math.min(PAGE_STEP_COUNT, getStepCount() - pageIndex * PAGE_STEP_COUNT);
-      file.readBytes(pageIndex * PAGE_BYTES, readBuffer.clear().limit(count * STEP_BYTES));
-      readBuffer.flip().asLongBuffer().get(page.getWords(), 0, count * StepBatch.WORDS_PER_STEP);
+      int count = (int) Math.min(PAGE_STEP_COUNT, stepCount - pageIndex * PAGE_STEP_COUNT);
+      buffer.clear().limit(count * STEP_BYTES);
+      try {
+        while (buffer.hasRemaining()) {
+          if (channel.read(buffer, pageIndex * PAGE_BYTES + buffer.position()) < 0) {
+            throw new EOFException("the file ends within page " + pageIndex);
+          }
+        }
+      } catch (IOException exception) {
+        throw createException(exception);
+      }
+      buffer.flip().asLongBuffer().get(page.getWords(), 0, count * StepBatch.WORDS_PER_STEP);
       page.setCount(count);
       loadedPageIndex = pageIndex;
     }
     return page;
   }
 
-  /** A thread that still reads pages ends, or fails. */
   @Override
   public void close() throws IOException {
-    file.close();
-    markComplete();
+    channel.close();
   }
 
-  private static ByteBuffer allocateBuffer() {
-    return ByteBuffer.allocateDirect(PAGE_BYTES).order(ByteOrder.nativeOrder());
+  private NovaraException createException(IOException cause) {
+    return IoErrors.createException(
+        "cannot use a temporary file in " + directory + " (TMPDIR sets the directory)", cause);
   }
 }

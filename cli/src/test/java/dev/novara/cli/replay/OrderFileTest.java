@@ -150,7 +150,7 @@ class OrderFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 3, row 1: step is 2", "1, 3, row 2 (line 3): step is 3"})
+  @CsvSource({"2, 3, row 1 (line 2): step is 2", "1, 3, row 2 (line 3): step is 3"})
   void anExportWithMissingStepsIsRefused(int firstStep, int secondStep, String cause) {
     String export =
         "step,epoch,%s%d,1,0,mass_cancel,1%n%d,1,0,mass_cancel,2%n"
@@ -163,6 +163,53 @@ class OrderFileTest {
     String orders = HEADER.replace(",self_trade_prevention", "") + "1,limit,1,sell,101,1,500,\n";
     assertThatThrownBy(() -> replayOffline(orders.getBytes(UTF_8)))
         .hasMessageContaining("row 1 (line 2): it has 8 cells, but the header has 7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1,limit,1,sell,101,1,500                           | row 1 (line 2): cell 7 is 500
+          1,limit,1,sell,1,500,10                            | row 1 (line 2): cell 7 is 10
+          1,replace,2,101,5,7,1                              | row 1 (line 2): cell 4 is 101
+          1,limit,1,buy,5,5 / 1,replace,2,,1,500,10,1        | row 2 (line 3): cell 8 is 1
+          1,limit,1,buy,5,5 / 1,limit,2,sell,101,1,500,      | row 2 (line 3): cell 7 is 500
+          1,limit,2,sell,101,1,500, / 1,limit,3,buy,5,5      | row 1 (line 2): cell 7 is 500
+          """)
+  void shiftedCellsInAFileWithShortRowsAreRefused(String rows, String cause) {
+    assertThatThrownBy(() -> replayOffline((HEADER + rows.replace('/', '\n')).getBytes(UTF_8)))
+        .isInstanceOf(NovaraException.class)
+        .hasMessageContainingAll(cause, "the cells may be shifted");
+  }
+
+  @Test
+  void anUnusedNumberIsIgnoredIfEveryRowIsComplete() throws IOException {
+    assertThat(replayOffline((HEADER + "1,limit,1,sell,101,1,500,\n").getBytes(UTF_8)))
+        .endsWith("\n1,rest,1,1,101,1,,,\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1,limit,2,sell,5,5,,true,     | post_only
+          1,limit,2,sell,5,5,,Y,        | post_only
+          1,market,2,sell,,5,,TRUE,     | post_only
+          1,cancel,2,,,,1,true,         | post_only
+          1,limit,2,sell,5,5,,,true     | keep_quantity
+          1,post_only,2,sell,5,5,,,true | keep_quantity
+          1,reduce,2,,,1,1,,true        | keep_quantity
+          """)
+  void anOptionThatTheTypeDoesNotTakeIsRefused(String row, String column) {
+    String orders =
+        HEADER.replace("self_trade_prevention", "post_only,keep_quantity")
+            + "0,post_only,1,buy,5,5,,true,false\n"
+            + row;
+    assertThatThrownBy(() -> replayOffline(orders.getBytes(UTF_8)))
+        .isInstanceOf(NovaraException.class)
+        .hasMessageContaining("row 2 (line 3): " + column + " must be false or empty unless type");
   }
 
   @Test
@@ -178,10 +225,10 @@ class OrderFileTest {
             "2,trade,4095,9223372036854775807,2147483647,2147483647,4095,9223372036854775806,");
   }
 
-  /** Most line ends are within a quoted cell that looks like rows, so most chunks end there. */
+  /** Most line ends are within a quoted cell that looks like rows, so most reads end there. */
   @ParameterizedTest
   @ValueSource(strings = {"\n", "\r\n", "\r"})
-  void rowsAndLinesAreCountedAcrossChunks(String lineEnd) throws IOException {
+  void rowsAndLinesAreCountedAcrossReads(String lineEnd) throws IOException {
     var orders = new StringBuilder("firm,type,client_order_id,side,price,quantity,\"a\nnote\"\n");
     List<String> expectedLines = new ArrayList<>();
     for (int row = 1; row <= LARGE_ROW_COUNT; row++) {
@@ -190,7 +237,6 @@ class OrderFileTest {
       expectedLines.add("%d,rest,0,%d,5,1,,,".formatted(row, row));
     }
     String text = orders.toString().replace("\n", lineEnd);
-    assertThat(text.length()).isGreaterThan(10 * OrderFile.CHUNK_LENGTH);
 
     assertThat(replayOffline(text.getBytes(UTF_8)).lines().skip(1).toList())
         .isEqualTo(expectedLines);
