@@ -59,7 +59,8 @@ final class BookQueries {
     for (int side = BUY; side <= SELL; side++) {
       long order = BookState.findBestOrder(base, side);
       for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
-        hash = mixHash(hash, OrderStore.getFirm(base, order) * 2L + side);
+        long dayBits = (long) OrderStore.getDayFlag(base, order) << Integer.SIZE;
+        hash = mixHash(hash, dayBits + OrderStore.getFirm(base, order) * 2L + side);
         hash = mixHash(hash, OrderStore.getId(base, order));
         hash =
             mixHash(

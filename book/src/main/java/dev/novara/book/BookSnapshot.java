@@ -2,6 +2,7 @@ package dev.novara.book;
 
 import static dev.novara.book.BookMemory.NULL;
 import static dev.novara.protocol.OrderFlags.BUY;
+import static dev.novara.protocol.OrderFlags.DAY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.Limits;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  *            long last step, int order count
  * controls   as {@link VenueControls#write} describes; absent in version 1
  * each order bids, then asks, in priority order:
- *            short firm, byte side, long id, int price, int quantity
+ *            short firm, byte side | day flag, long id, int price, int quantity
  * each firm  by ascending number: long last id, the ids of its orders ascending, long 0
  * </pre>
  */
@@ -54,7 +55,7 @@ final class BookSnapshot {
       long order = BookState.findBestOrder(base, side);
       for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
         output.writeShort(OrderStore.getFirm(base, order));
-        output.writeByte(side);
+        output.writeByte(side | OrderStore.getDayFlag(base, order));
         output.writeLong(OrderStore.getId(base, order));
         output.writeInt(OrderStore.getPrice(base, order));
         output.writeInt(OrderStore.getQuantity(base, order));
@@ -127,14 +128,14 @@ final class BookSnapshot {
   private static void readOrder(DataInputStream input, long base, VenueControls controls)
       throws IOException {
     int firm = input.readUnsignedShort();
-    int side = input.readUnsignedByte();
+    int flags = input.readUnsignedByte();
     long id = input.readLong();
     int price = input.readInt();
     int quantity = input.readInt();
     require(
-        controls.hasFirm(firm) && side <= SELL && id > 0 && price > 0 && quantity > 0,
+        controls.hasFirm(firm) && (flags & ~DAY) <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
-    require(BookState.tryAddOrder(base, firm, id, side, price, quantity), "a bid crosses an ask");
+    require(BookState.tryAddOrder(base, firm, id, flags, price, quantity), "a bid crosses an ask");
   }
 
   /**

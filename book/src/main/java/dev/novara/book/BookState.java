@@ -187,12 +187,16 @@ final class BookState implements AutoCloseable {
     return true;
   }
 
-  /** Adds an order to a book that is not full and returns true, unless the order may cross. */
-  static boolean tryAddOrder(long base, int firm, long id, int side, int price, int quantity) {
-    if (!tryExtendBound(base, side, price)) {
+  /**
+   * Adds an order to a book that is not full and returns true, unless the order may cross.
+   *
+   * @param flags the side and the day flag
+   */
+  static boolean tryAddOrder(long base, int firm, long id, int flags, int price, int quantity) {
+    if (!tryExtendBound(base, flags & SELL, price)) {
       return false;
     }
-    int owner = (int) StepBatch.packHeader(firm, 0, side);
+    int owner = (int) StepBatch.packHeader(firm, 0, flags);
     OrderStore.addOrder(
         base,
         FirmTable.getRecord(base, firm),

@@ -3,14 +3,16 @@ package dev.novara.book;
 import static dev.novara.book.BookMemory.NULL;
 
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 
 /**
- * Executes the steps that can affect many resting orders: orders that may trade, and mass cancels.
- * A step that exhausts its work budget stays here as the long order until {@link #resume} ends it.
- * Work is counted from the logical state alone, so every replica splits a step at the same points.
+ * Executes the steps that can affect many resting orders: orders that may trade, mass cancels and
+ * the close. A step that exhausts its work budget stays here as the long order until {@link
+ * #resume} ends it. Work is counted from the logical state alone, so every replica splits a step at
+ * the same points.
  */
 final class Matcher {
   /** Units of work in one call. A unit is one fill or cancellation, about 25 ns in cache. */
@@ -20,7 +22,8 @@ final class Matcher {
     IDLE,
     CHECKING_FILL,
     TRADING,
-    CANCELING
+    CANCELING,
+    EXPIRING
   }
 
   private final long base;
@@ -33,12 +36,16 @@ final class Matcher {
   private int firm;
   private long orderId;
   private int side;
+  private int dayFlag;
   private int limitPrice;
   private boolean preventsSelfTrade;
   private boolean restsRemainder;
   private int remainingQuantity;
   private int tradedQuantity;
   private int workUnits;
+
+  /** In a close: the next order of {@link #firm} to visit, or NULL after its last. */
+  private long closeCursor;
 
   Matcher(long base, EventBatch events, VenueControls controls) {
     this.controls = controls;
@@ -64,6 +71,7 @@ final class Matcher {
   int startOrder(long step, int firm, long orderId, int type, int flags, int price, int quantity) {
     setRequest(step, firm, orderId);
     side = flags & OrderFlags.SELL;
+    dayFlag = flags & OrderFlags.DAY;
     preventsSelfTrade = (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0;
     restsRemainder = type == OrderType.LIMIT || type == OrderType.POST_ONLY;
     limitPrice = price;
@@ -91,6 +99,13 @@ final class Matcher {
     return cancelFirmOrders();
   }
 
+  /** Cancels all day orders, each as a mass cancel of its firm would, and returns the code. */
+  int startClose(long step) {
+    setRequest(step, 0, 0);
+    closeCursor = OrderIndex.findFirstOfFirm(base, firm);
+    return expireDayOrders();
+  }
+
   /** Continues the long order, and returns true after adding its completion event. */
   boolean resume() {
     Phase resumedPhase = phase;
@@ -100,6 +115,7 @@ final class Matcher {
           case CHECKING_FILL -> checkFill();
           case TRADING -> trade(BookState.findCrossedOrder(base, side, limitPrice), WORK_BUDGET);
           case CANCELING -> cancelFirmOrders();
+          case EXPIRING -> expireDayOrders();
           case IDLE -> throw new IllegalStateException("resume requires a pending step");
         };
     if (resultCode == ResultCode.PENDING) {
@@ -165,7 +181,8 @@ final class Matcher {
     if (!restsRemainder) {
       return ResultCode.ACCEPTED;
     }
-    if (!BookState.tryAddOrder(base, firm, orderId, side, limitPrice, remainingQuantity)) {
+    if (!BookState.tryAddOrder(
+        base, firm, orderId, side | dayFlag, limitPrice, remainingQuantity)) {
       throw new IllegalStateException("the remainder of step " + step + " crosses the book");
     }
     return ResultCode.RESTING;
@@ -181,6 +198,25 @@ final class Matcher {
       order = OrderIndex.findNextOfFirm(base, order);
     }
     return ResultCode.ACCEPTED;
+  }
+
+  private int expireDayOrders() {
+    for (int budget = WORK_BUDGET; budget > 0; budget--) {
+      long order = closeCursor;
+      if (order != NULL) {
+        if (OrderStore.getDayFlag(base, order) != 0) {
+          cancelMaker(order);
+        }
+        closeCursor = OrderIndex.findNextOfFirm(base, order);
+      } else if (++firm < Limits.MAX_FIRMS) {
+        closeCursor = OrderIndex.findFirstOfFirm(base, firm);
+      } else {
+        // The completion names the firm field of the step.
+        firm = 0;
+        return ResultCode.ACCEPTED;
+      }
+    }
+    return suspend(Phase.EXPIRING);
   }
 
   private void cancelMaker(long maker) {

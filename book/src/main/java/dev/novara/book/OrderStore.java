@@ -25,7 +25,7 @@ import dev.novara.protocol.StepBatch;
  * <pre>
  *  0  previous order of the leaf    20  quantity
  *  4  next order of the leaf        24  chain: next order of the hash bucket or of the free list
- *  8  client order id               28  owner: bits 0-15 firm, bit 20 side
+ *  8  client order id               28  owner: bits 0-15 firm, bit 20 side, bit 22 day
  * 16  price
  * </pre>
  *
@@ -118,6 +118,11 @@ final class OrderStore {
 
   static int getSide(long base, long order) {
     return unpackSide(getOwner(base, order));
+  }
+
+  /** Returns {@link OrderFlags#DAY} or 0. A replace copies it with the owner. */
+  static int getDayFlag(long base, long order) {
+    return StepBatch.unpackFlags(getOwner(base, order)) & OrderFlags.DAY;
   }
 
   static long getNextInChain(long base, long order) {

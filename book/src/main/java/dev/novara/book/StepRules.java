@@ -27,6 +27,9 @@ final class StepRules {
 
   /** Applies {@code record} as step number {@code step}, and returns its result code. */
   int applyStep(long record, long step) {
+    if (StepBatch.unpackType(StepRecords.getHeader(record)) == OrderType.AMEND) {
+      resolveAmend(record);
+    }
     long header = StepRecords.getHeader(record);
     int firm = StepBatch.unpackFirm(header);
     long firmRecord = FirmTable.getRecord(base, firm);
@@ -58,6 +61,29 @@ final class StepRules {
     return resultCode;
   }
 
+  /** Overwrites the input with the replace or cancel that is applied and logged in its stead. */
+  private void resolveAmend(long record) {
+    long header = StepRecords.getHeader(record);
+    long target = findTarget(record, StepBatch.unpackFirm(header));
+    // Without a target, any valid quantity leads to the replace's rejection.
+    long quantity =
+        target == NULL
+            ? 1
+            : (long) OrderStore.getQuantity(base, target) + StepRecords.getQuantity(record);
+    long firmAndTime = header & ~StepBatch.packHeader(0, 0xF, 0xF);
+    boolean isReplace = quantity > 0;
+    StepRecords.setInput(
+        record,
+        firmAndTime
+            | (isReplace
+                ? StepBatch.packHeader(0, OrderType.REPLACE, StepBatch.unpackFlags(header))
+                : StepBatch.packHeader(0, OrderType.CANCEL, 0)),
+        StepRecords.getOrderId(record),
+        StepRecords.getTargetId(record),
+        // A sum above the range becomes negative, which is an invalid quantity.
+        isReplace ? StepBatch.packPriceQuantity(StepRecords.getPrice(record), (int) quantity) : 0);
+  }
+
   private int applyControl(long record, long step, int firm) {
     int kindCode = StepRecords.getPrice(record);
     boolean existed = controls.hasFirm(firm);
@@ -71,6 +97,9 @@ final class StepRules {
     passiveLimits.invalidate(kind, firm);
     if (kind == ControlKind.RESET_IDS || (kind == ControlKind.ADD_FIRM && !existed)) {
       FirmTable.setLastId(FirmTable.getRecord(base, firm), 0);
+    }
+    if (kind == ControlKind.CLOSE) {
+      return matcher.startClose(step);
     }
     return kind.cancelsOrders() ? matcher.startMassCancel(step, firm, 0) : resultCode;
   }
@@ -95,12 +124,14 @@ final class StepRules {
       return reduceTarget(record, firm, quantity);
     }
     int side = flags & SELL;
+    int targetDayFlag = 0;
     if (type == OrderType.REPLACE) {
       long target = findTarget(record, firm);
       if (target == NULL) {
         return ResultCode.UNKNOWN_ORDER;
       }
       side = OrderStore.getSide(base, target);
+      targetDayFlag = OrderStore.getDayFlag(base, target);
       quantity = OrderFlags.getOrderQuantity(flags, quantity, OrderStore.getQuantity(base, target));
     }
     // The null record has the price 0.
@@ -127,7 +158,7 @@ final class StepRules {
       }
       reduceTarget(record, firm, Integer.MAX_VALUE);
       type = OrderType.LIMIT;
-      flags = (flags & SELF_TRADE_PREVENTION) | side;
+      flags = (flags & SELF_TRADE_PREVENTION) | side | targetDayFlag;
     }
 
     long handle = OrderStore.getFreeOrder(base);

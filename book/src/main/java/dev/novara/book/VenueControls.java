@@ -336,7 +336,7 @@ public final class VenueControls {
   private int changeState(long step, int firm, ControlKind kind, int operand, long value) {
     int firmIndex = firm * FIRM_WORDS;
     return switch (kind) {
-      case HALT -> setWord(HALTED, 1);
+      case HALT, CLOSE -> setWord(HALTED, 1);
       case RESUME -> setWord(HALTED, 0);
       case ADD_FIRM -> addFirm(firm);
       case SUSPEND_FIRM -> setWord(firmIndex + SUSPENDED, 1);

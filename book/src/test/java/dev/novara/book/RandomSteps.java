@@ -74,7 +74,8 @@ final class RandomSteps {
       return Step.createCancel(firm, id, chooseTarget(firm));
     }
     if (random.nextInt(100) < passivePercent) {
-      return Step.createLimit(firm, id, flags, choosePrice(side), chooseQuantity());
+      int dayFlag = random.nextInt(4) == 0 ? OrderFlags.DAY : 0;
+      return Step.createLimit(firm, id, flags | dayFlag, choosePrice(side), chooseQuantity());
     }
     if (random.nextInt(60) == 0) {
       int type = random.nextBoolean() ? OrderType.MASS_CANCEL : OrderType.DISCONNECT_CANCEL;

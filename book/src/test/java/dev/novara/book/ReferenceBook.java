@@ -13,8 +13,10 @@ import dev.novara.protocol.ResultCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The matching rules on one list of orders in arrival order. */
@@ -22,9 +24,11 @@ class ReferenceBook {
   private final int capacity;
   private List<RestingOrder> orders = new ArrayList<>();
   private Map<Integer, Long> lastIds = new HashMap<>();
+  private Set<List<Long>> dayOrderNames = new HashSet<>();
   private long lastStep;
   private List<RestingOrder> committedOrders = List.of();
   private Map<Integer, Long> committedLastIds = Map.of();
+  private Set<List<Long>> committedDayOrderNames = Set.of();
   private long committedStep;
   private ReferenceControls controls = new ReferenceControls();
   private ReferenceControls committedControls = controls.copy();
@@ -36,6 +40,7 @@ class ReferenceBook {
   void commit() {
     committedOrders = List.copyOf(orders);
     committedLastIds = Map.copyOf(lastIds);
+    committedDayOrderNames = Set.copyOf(dayOrderNames);
     committedStep = lastStep;
     committedControls = controls.copy();
   }
@@ -43,6 +48,7 @@ class ReferenceBook {
   void rollback() {
     orders = new ArrayList<>(committedOrders);
     lastIds = new HashMap<>(committedLastIds);
+    dayOrderNames = new HashSet<>(committedDayOrderNames);
     lastStep = committedStep;
     controls = committedControls.copy();
   }
@@ -118,7 +124,10 @@ class ReferenceBook {
     }
     if (!List.of(OrderType.CANCEL, OrderType.REDUCE, OrderType.REPLACE).contains(type)) {
       int rejection = checkOrder(step, step.flags() & SELL);
-      return rejection != 0 ? createResult(rejection, 0) : match(step, step.flags() & SELL);
+      boolean isDayOrder = (step.flags() & OrderFlags.DAY) != 0;
+      return rejection != 0
+          ? createResult(rejection, 0)
+          : match(step, step.flags() & SELL, isDayOrder);
     }
     for (RestingOrder target : getOpenOrders(step.firm())) {
       if (target.clientOrderId() == step.targetId()) {
@@ -132,10 +141,11 @@ class ReferenceBook {
           }
         }
         int limit = type == OrderType.REDUCE ? step.quantity() : Integer.MAX_VALUE;
+        boolean isDayOrder = dayOrderNames.contains(getName(target));
         long removed = takeQuantity(target, limit).quantity();
         StepResult result =
             type == OrderType.REPLACE
-                ? match(step, target.side())
+                ? match(step, target.side(), isDayOrder)
                 : createResult(ResultCode.ACCEPTED, 0);
         return new StepResult(
             result.code(), result.detail() | removed << 32, target.price(), result.events());
@@ -150,6 +160,14 @@ class ReferenceBook {
     if (kind == ControlKind.RESET_IDS) {
       lastIds.remove(step.firm());
     }
+    if (kind == ControlKind.CLOSE) {
+      return cancelOrders(
+          orders.stream()
+              .filter(order -> dayOrderNames.contains(getName(order)))
+              .sorted(Comparator.comparingInt(RestingOrder::firm))
+              .toList(),
+          0);
+    }
     return kind != null && kind.cancelsOrders() ? cancelAll(step.firm(), 0) : createResult(code, 0);
   }
 
@@ -157,13 +175,14 @@ class ReferenceBook {
     List<RestingOrder> makers = getCrossedOrders(side, side == BUY ? Integer.MAX_VALUE : 1);
     int rejection = controls.checkOrder(step, side, makers, orders, capacity);
     boolean isPostOnly =
-        step.type() == OrderType.POST_ONLY || (step.flags() & OrderFlags.POST_ONLY) != 0;
+        step.type() == OrderType.POST_ONLY
+            || (step.type() == OrderType.REPLACE && (step.flags() & OrderFlags.POST_ONLY) != 0);
     return rejection == 0 && isPostOnly && !getCrossedOrders(side, step.price()).isEmpty()
         ? ResultCode.WOULD_CROSS
         : rejection;
   }
 
-  private StepResult match(Step step, int side) {
+  private StepResult match(Step step, int side, boolean isDayOrder) {
     int type = step.type();
     int price = type != OrderType.MARKET ? step.price() : side == BUY ? Integer.MAX_VALUE : 1;
     List<RestingOrder> makers = getCrossedOrders(side, price);
@@ -199,6 +218,9 @@ class ReferenceBook {
       return createResult(ResultCode.BOOK_FULL, 0);
     }
     orders.add(new RestingOrder(step.firm(), step.id(), side, price, remaining));
+    if (isDayOrder) {
+      dayOrderNames.add(getName(orders.getLast()));
+    }
     return new StepResult(ResultCode.RESTING, step.quantity() - remaining, 0, events);
   }
 
@@ -213,11 +235,19 @@ class ReferenceBook {
     return (step.flags() & SELF_TRADE_PREVENTION) != 0 && maker.firm() == step.firm();
   }
 
+  private static List<Long> getName(RestingOrder order) {
+    return List.of((long) order.firm(), order.clientOrderId());
+  }
+
   private StepResult cancelAll(int firm, long id) {
+    return cancelOrders(getOpenOrders(firm), id);
+  }
+
+  private StepResult cancelOrders(List<RestingOrder> targets, long id) {
     List<Event> events = new ArrayList<>();
-    for (RestingOrder order : getOpenOrders(firm)) {
-      orders.remove(order);
-      events.add(new Event(EventBatch.CANCEL, lastStep, firm, id, order));
+    for (RestingOrder order : targets) {
+      takeQuantity(order, Integer.MAX_VALUE);
+      events.add(new Event(EventBatch.CANCEL, lastStep, order.firm(), id, order));
     }
     return new StepResult(ResultCode.ACCEPTED, 0, 0, events);
   }
@@ -226,6 +256,7 @@ class ReferenceBook {
   private RestingOrder takeQuantity(RestingOrder order, int limit) {
     if (limit >= order.quantity()) {
       orders.remove(order);
+      dayOrderNames.remove(getName(order));
       return order;
     }
     orders.set(orders.indexOf(order), copyWithQuantity(order, order.quantity() - limit));

@@ -59,7 +59,7 @@ final class ReferenceControls {
       return ResultCode.INVALID_QUANTITY;
     }
     switch (kind) {
-      case HALT, RESUME -> isHalted = kind == ControlKind.HALT;
+      case HALT, CLOSE, RESUME -> isHalted = kind != ControlKind.RESUME;
       case ADD_FIRM -> firms.add(step.firm());
       case SUSPEND_FIRM -> suspendedFirms.add(step.firm());
       case RESUME_FIRM -> suspendedFirms.remove(step.firm());

@@ -7,8 +7,10 @@ import static dev.novara.protocol.OrderFlags.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,51 @@ class VenueControlsTest {
     assertThat(book.getOpenOrders(0)).containsExactly(new RestingOrder(0, 2, BUY, 98, 70));
     driver.applyStep(new Step(0, OrderType.REPLACE, KEEP_QUANTITY, 3, 98, 60, 2));
     assertThat(book.getOpenOrders(0)).containsExactly(new RestingOrder(0, 3, BUY, 98, 60));
+  }
+
+  @Test
+  void amendChangesWhatStillRestsInOneStep() {
+    driver.applyLimit(0, BUY, 99, 100);
+    driver.applyLimit(1, SELL, 99, 30);
+    assertThat(applyAmend(2, 98, -20, 1))
+        .isEqualTo(new Step(0, OrderType.REPLACE, 0, 2, 98, 50, 1));
+    assertThat(applyAmend(3, 97, 15, 2)).isEqualTo(new Step(0, OrderType.REPLACE, 0, 3, 97, 65, 2));
+    applyAmend(4, 97, Integer.MAX_VALUE, 3);
+    applyAmend(5, 97, -70, 2);
+    applyControl(ControlKind.HALT, 0);
+    applyAmend(6, 96, 1, 3);
+    applyAmend(7, 96, -1, 3);
+    assertThat(book.getOpenOrders(0)).containsExactly(new RestingOrder(0, 3, BUY, 97, 65));
+    assertThat(applyAmend(8, 96, -65, 3)).isEqualTo(Step.createCancel(0, 8, 3));
+    assertThat(book.getOpenOrders(0)).isEmpty();
+  }
+
+  @Test
+  void closeExpiresDayOrdersAndTheirReplacementsAndHalts() {
+    driver.applyLimit(2, BUY | OrderFlags.DAY, 99, 5);
+    driver.applyLimit(2, BUY, 99, 6);
+    driver.applyLimit(1, SELL | OrderFlags.DAY, 101, 7);
+    driver.applyStep(new Step(1, OrderType.REPLACE, 0, 2, 102, 7, 1));
+    assertThat(driver.applyStep(Step.createControl(ControlKind.CLOSE, 0, 0, 0)).events())
+        .extracting(StepResult.Event::maker)
+        .containsExactly(new RestingOrder(1, 2, SELL, 102, 7), new RestingOrder(2, 1, BUY, 99, 5));
+    assertThat(book.getOpenOrders(2)).containsExactly(new RestingOrder(2, 2, BUY, 99, 6));
+    assertThat(driver.applyLimit(1, SELL, 99, 5).code()).isEqualTo(ResultCode.HALTED);
+  }
+
+  /** Applies an amend of firm 0, and returns the step that the log gets. */
+  private Step applyAmend(long id, int price, int quantityChange, long targetId) {
+    driver.applyStep(new Step(0, OrderType.AMEND, 0, id, price, quantityChange, targetId));
+    var log = new StepBatch(1);
+    StepRecords.copyToWords(book.getFirstRecord(), 1, log.getWords(), 0);
+    return new Step(
+        log.getFirm(0),
+        log.getType(0),
+        log.getFlags(0),
+        log.getClientOrderId(0),
+        log.getPrice(0),
+        log.getQuantity(0),
+        log.getTargetOrderId(0));
   }
 
   @Test

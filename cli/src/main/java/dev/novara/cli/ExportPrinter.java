@@ -11,7 +11,10 @@ import dev.novara.protocol.feed.FeedStep;
 final class ExportPrinter extends RecordPrinter {
   private static final String HEADER =
       "step,epoch,firm,type,client_order_id,side,price,quantity,target_order_id,"
-          + "self_trade_prevention,post_only,keep_quantity,time,result,removed,traded,resting";
+          + "self_trade_prevention,post_only,keep_quantity,time,result,removed,traded,resting,day";
+
+  /** The cells after the totals of the current step. */
+  private String rowEnd = "";
 
   ExportPrinter(long firstStep, long lastStep) {
     super(HEADER, firstStep, lastStep);
@@ -27,12 +30,13 @@ final class ExportPrinter extends RecordPrinter {
     appendCell(step.getPrice(), StepFormat.hasPrice(type));
     appendCell(step.getQuantity(), StepFormat.hasQuantity(type));
     appendCell(step.getTargetOrderId(), StepFormat.hasTarget(type));
-    appendFlag(step, OrderFlags.SELF_TRADE_PREVENTION);
-    appendFlag(step, OrderFlags.POST_ONLY);
-    appendFlag(step, OrderFlags.KEEP_QUANTITY);
+    appendFlag((step.getFlags() & OrderFlags.SELF_TRADE_PREVENTION) != 0);
+    appendFlag(OrderFlags.isPostOnlyReplace(type, step.getFlags()));
+    appendFlag((step.getFlags() & OrderFlags.KEEP_QUANTITY) != 0);
+    rowEnd = OrderFlags.isDayOrder(type, step.getFlags()) ? ",true\n" : ",\n";
     rows.append(timeFormat.formatTime(step.getTimeMicros())).append(',');
     if (step.isBlank()) {
-      rows.append(",,,\n");
+      rows.append(",,,").append(rowEnd);
       return;
     }
     rows.append(FeedNames.getResultName(step.getResultCode())).append(',');
@@ -51,11 +55,11 @@ final class ExportPrinter extends RecordPrinter {
   }
 
   private void appendTotals(int tradedQuantity, int restingQuantity) {
-    rows.append(tradedQuantity).append(',').append(restingQuantity).append('\n');
+    rows.append(tradedQuantity).append(',').append(restingQuantity).append(rowEnd);
   }
 
-  private void appendFlag(FeedStep step, int flag) {
-    rows.append((step.getFlags() & flag) == 0 ? "," : "true,");
+  private void appendFlag(boolean isSet) {
+    rows.append(isSet ? "true," : ",");
   }
 
   private void appendCell(long value, boolean isUsed) {

@@ -45,6 +45,7 @@ public final class Main {
           GuardCommand.class,
           HandoverCommand.class,
           HaltCommand.class,
+          CloseCommand.class,
           ResumeCommand.class,
           FirmCommand.class,
           KeyCommand.class,

@@ -91,7 +91,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   private static String describeRequest(StepStatement statement) {
     int flags = statement.flags();
-    return "request  firm=%d client_order_id=%d type=%s side=%s price=%d quantity=%d target_order_id=%d self_trade_prevention=%b%s%s"
+    return "request  firm=%d client_order_id=%d type=%s side=%s price=%d quantity=%d target_order_id=%d self_trade_prevention=%b%s%s%s"
         .formatted(
             statement.firm(),
             statement.clientOrderId(),
@@ -101,7 +101,8 @@ final class VerifyCommand implements Callable<Integer> {
             statement.quantity(),
             statement.targetOrderId(),
             (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0,
-            (flags & OrderFlags.POST_ONLY) == 0 ? "" : " post_only=true",
+            OrderFlags.isDayOrder(statement.type(), flags) ? " day=true" : "",
+            OrderFlags.isPostOnlyReplace(statement.type(), flags) ? " post_only=true" : "",
             (flags & OrderFlags.KEEP_QUANTITY) == 0 ? "" : " keep_quantity=true");
   }
 }

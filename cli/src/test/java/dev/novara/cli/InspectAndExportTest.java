@@ -46,12 +46,12 @@ class InspectAndExportTest {
     assertThat(runNovara("export", directory, "--from", 8, "--to", 12).assertSuccess())
         .isEqualTo(
             """
-        step,epoch,firm,type,client_order_id,side,price,quantity,target_order_id,self_trade_prevention,post_only,keep_quantity,time,result,removed,traded,resting
-        8,1,1,replace,3,,100,9,1,,,,,resting,8,0,9
-        9,2,2,ioc,2,sell,100,3,,,,,,filled,0,3,0
-        10,2,3,market,3,buy,,6,,,,,,filled,0,6,0
-        11,2,3,limit,1,buy,50,1,,,,,,duplicate_id,0,0,0
-        12,2,2,limit,3,buy,102,2,,true,,,,resting,0,0,2
+        step,epoch,firm,type,client_order_id,side,price,quantity,target_order_id,self_trade_prevention,post_only,keep_quantity,time,result,removed,traded,resting,day
+        8,1,1,replace,3,,100,9,1,,,,,resting,8,0,9,
+        9,2,2,ioc,2,sell,100,3,,,,,,filled,0,3,0,
+        10,2,3,market,3,buy,,6,,,,,,filled,0,6,0,
+        11,2,3,limit,1,buy,50,1,,,,,,duplicate_id,0,0,0,
+        12,2,2,limit,3,buy,102,2,,true,,,,resting,0,0,2,
         """);
     assertThat(runNovara("trades", "--directory", directory).assertSuccess()).isEqualTo(TRADES);
     assertThat(

@@ -33,8 +33,11 @@ public enum RequestType {
     this.code = code;
   }
 
-  /** Returns the type with the {@link OrderType} {@code code}. */
+  /** Returns the type with the {@link OrderType} {@code code}. An amend is a replace. */
   public static RequestType fromCode(int code) {
+    if (code == OrderType.AMEND) {
+      return REPLACE;
+    }
     return code >= OrderType.LIMIT && code <= OrderType.MASS_CANCEL
         ? VALUES[code - OrderType.LIMIT]
         : INVALID;

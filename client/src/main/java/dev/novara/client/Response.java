@@ -112,6 +112,9 @@ public final class Response {
     if (getResultCode() != ResultCode.RESTING) {
       return 0;
     }
+    if (StepBatch.unpackType(getHeader()) == OrderType.AMEND) {
+      return getRemovedQuantity() + getQuantity() - getTradedQuantity();
+    }
     boolean keepsQuantity = (StepBatch.unpackFlags(getHeader()) & OrderFlags.KEEP_QUANTITY) != 0;
     return (keepsQuantity ? Math.min(getQuantity(), getRemovedQuantity()) : getQuantity())
         - getTradedQuantity();

@@ -30,7 +30,9 @@ public enum ControlKind {
   /** Revokes the firm's key. The book only stores the step's number. */
   REVOKE_FIRM_KEY(11),
   /** Revokes the key of the lane in the quantity field, in the same way. */
-  REVOKE_LANE_KEY(12);
+  REVOKE_LANE_KEY(12),
+  /** Halts, and cancels every order with {@link OrderFlags#DAY}, by ascending firm and id. */
+  CLOSE(13);
 
   private static final ControlKind[] VALUES = values();
 
@@ -56,7 +58,7 @@ public enum ControlKind {
 
   /** Returns whether the step concerns all firms, so that each may see it. */
   public boolean isPublic() {
-    return this == HALT || this == RESUME || this == SET_VENUE_LIMIT;
+    return this == HALT || this == CLOSE || this == RESUME || this == SET_VENUE_LIMIT;
   }
 
   /** Returns whether the step removes the firm's resting orders, as a mass cancel does. */

@@ -14,13 +14,37 @@ public final class OrderFlags {
   /** Limits a replace's quantity to the quantity that its target still has. */
   public static final int KEEP_QUANTITY = 8;
 
+  /**
+   * Makes a limit or post-only order expire at the next {@link ControlKind#CLOSE}. A replace passes
+   * it on from its target, and uses this bit for {@link #POST_ONLY}.
+   */
+  public static final int DAY = 4;
+
   /** The flags that are valid for all types. */
   public static final int ALL = SELL | SELF_TRADE_PREVENTION;
 
-  /** The flags that are valid only for {@link OrderType#REPLACE}. */
+  /** The flags that are options of an {@link OrderType#REPLACE}. */
   public static final int REPLACE_OPTIONS = POST_ONLY | KEEP_QUANTITY;
 
   private OrderFlags() {}
+
+  /** Returns the flags that a request of {@code type} may have. */
+  public static int getValidFlags(int type) {
+    return switch (type) {
+      case OrderType.LIMIT, OrderType.POST_ONLY -> ALL | DAY;
+      case OrderType.REPLACE -> ALL | REPLACE_OPTIONS;
+      case OrderType.AMEND -> ALL | POST_ONLY;
+      default -> ALL;
+    };
+  }
+
+  public static boolean isDayOrder(int type, int flags) {
+    return (type == OrderType.LIMIT || type == OrderType.POST_ONLY) && (flags & DAY) != 0;
+  }
+
+  public static boolean isPostOnlyReplace(int type, int flags) {
+    return type == OrderType.REPLACE && (flags & POST_ONLY) != 0;
+  }
 
   /** Returns the quantity of the order that a request with {@code flags} creates. */
   public static int getOrderQuantity(int flags, int requestedQuantity, int removedQuantity) {

@@ -26,5 +26,11 @@ public final class OrderType {
   /** A change of the venue's rules: see {@link ControlKind}. Clients cannot send it. */
   public static final int CONTROL = 11;
 
+  /**
+   * A replace whose quantity is a signed change of what its target still has. It exists only in
+   * lanes: the step is the {@link #REPLACE} with the sum, or a {@link #CANCEL} if nothing remains.
+   */
+  public static final int AMEND = 12;
+
   private OrderType() {}
 }

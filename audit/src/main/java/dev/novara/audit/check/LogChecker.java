@@ -274,12 +274,10 @@ final class LogChecker implements Consumer<LogStep> {
   }
 
   private Request getLoggedForm(Request request, int resultCode, int lane) {
-    int validFlags =
-        OrderFlags.ALL | (request.type() == OrderType.REPLACE ? OrderFlags.REPLACE_OPTIONS : 0);
     int code;
     if (request.type() < OrderType.LIMIT || request.type() > OrderType.MASS_CANCEL) {
       code = ResultCode.INVALID_TYPE;
-    } else if ((request.flags() & ~validFlags) != 0) {
+    } else if ((request.flags() & ~OrderFlags.getValidFlags(request.type())) != 0) {
       code = ResultCode.INVALID_FLAGS;
     } else if (request.orderId() < 1) {
       code = ResultCode.INVALID_ID;

@@ -164,7 +164,8 @@ final class ReferenceBook {
                 firmOrderCount,
                 capacity - orderCount));
     boolean isPostOnly =
-        request.type() == OrderType.POST_ONLY || (request.flags() & OrderFlags.POST_ONLY) != 0;
+        request.type() == OrderType.POST_ONLY
+            || OrderFlags.isPostOnlyReplace(request.type(), request.flags());
     return code == ReferenceControls.NO_REJECTION
             && isPostOnly
             && levelsBySide.get(1 - side).floorKey(request.price()) != null

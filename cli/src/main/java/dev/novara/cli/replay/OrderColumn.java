@@ -20,7 +20,8 @@ enum OrderColumn {
   RESULT,
   REMOVED,
   TRADED,
-  RESTING;
+  RESTING,
+  DAY;
 
   /** Returns true for a column that has no meaning in other files than those of {@code export}. */
   boolean isExportOnly() {

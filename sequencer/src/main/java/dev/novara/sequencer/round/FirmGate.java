@@ -68,11 +68,10 @@ final class FirmGate {
   int checkRequest(long header, long clientOrderId, int lane, long nowNanos) {
     int type = StepBatch.unpackType(header);
     int firm = StepBatch.unpackFirm(header);
-    int validFlags = OrderFlags.ALL | (type == OrderType.REPLACE ? OrderFlags.REPLACE_OPTIONS : 0);
-    if (type < OrderType.LIMIT || type > OrderType.MASS_CANCEL) {
+    if ((type < OrderType.LIMIT || type > OrderType.MASS_CANCEL) && type != OrderType.AMEND) {
       return ResultCode.INVALID_TYPE;
     }
-    if ((StepBatch.unpackFlags(header) & ~validFlags) != 0) {
+    if ((StepBatch.unpackFlags(header) & ~OrderFlags.getValidFlags(type)) != 0) {
       return ResultCode.INVALID_FLAGS;
     }
     if (clientOrderId < 1) {

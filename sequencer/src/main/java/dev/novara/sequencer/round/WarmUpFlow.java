@@ -60,7 +60,7 @@ final class WarmUpFlow {
   void requestVenueStep(RoundEngine engine) {
     int firm = venue.firmCount() - 1;
     ControlKind kind = CONTROL_KINDS.get(random.nextInt(CONTROL_KINDS.size()));
-    if (kind == ControlKind.HALT || kind == ControlKind.SET_VENUE_LIMIT) {
+    if (kind.isPublic() && kind != ControlKind.RESUME) {
       kind = ControlKind.SET_FIRM_LIMIT;
     }
     engine.requestVenueStep(
