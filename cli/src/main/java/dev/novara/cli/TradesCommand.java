@@ -8,6 +8,7 @@ import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.StoredLog;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
     })
 final class TradesCommand implements Callable<Integer> {
   private static final String HEADER =
-      "step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id";
+      "step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id";
 
   @Mixin private FeedAccess.Options options = new FeedAccess.Options();
   @Mixin private StepRange range = new StepRange();
@@ -111,7 +112,11 @@ final class TradesCommand implements Callable<Integer> {
         rows.append(formatFirm(event.getTakerFirm())).append(',');
         rows.append(formatNonzero(event.getTakerOrderId())).append(',');
         rows.append(formatFirm(event.getMakerFirm())).append(',');
-        rows.append(formatNonzero(event.getMakerOrderId())).append('\n');
+        rows.append(formatNonzero(event.getMakerOrderId())).append(',');
+        rows.append(
+            FeedRecord.formatRecordId(
+                event.getStep(), event.getRecordIndex(), event.getTimeMicros()));
+        rows.append('\n');
       }
     }
   }

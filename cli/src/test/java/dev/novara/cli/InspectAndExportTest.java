@@ -19,14 +19,14 @@ import org.junit.jupiter.api.io.TempDir;
 class InspectAndExportTest {
   static final String TRADES =
       """
-      step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id
-      4,,101,4,buy,3,1,0,1
-      9,,100,3,sell,2,2,1,3
-      10,,101,4,buy,3,3,0,1
-      10,,102,2,buy,3,3,2,1
-      15,,102,2,sell,3,4,2,3
-      15,,100,2,sell,3,4,1,3
-      20,,110,1,buy,1,5,0,9007199254740993
+      step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id
+      4,,101,4,buy,3,1,0,1,4-1-0
+      9,,100,3,sell,2,2,1,3,9-1-0
+      10,,101,4,buy,3,3,0,1,10-1-0
+      10,,102,2,buy,3,3,2,1,10-2-0
+      15,,102,2,sell,3,4,2,3,15-1-0
+      15,,100,2,sell,3,4,1,3,15-2-0
+      20,,110,1,buy,1,5,0,9007199254740993,20-1-0
       """;
 
   @TempDir private Path clusterDirectory;
@@ -59,7 +59,8 @@ class InspectAndExportTest {
                 .assertSuccess()
                 .lines()
                 .skip(1))
-        .containsExactly("15,,100,2,sell,3,4,1,3", "20,,110,1,buy,1,5,0,9007199254740993");
+        .containsExactly(
+            "15,,100,2,sell,3,4,1,3,15-2-0", "20,,110,1,buy,1,5,0,9007199254740993,20-1-0");
   }
 
   @Test
@@ -103,7 +104,7 @@ class InspectAndExportTest {
     assertThat(export.output())
         .hasLineCount(20)
         .contains(
-            "\n2,1,2,limit,1,sell,102,7,,,,,,resting,0,0,7\n4,1,3,limit,1,buy,101,4,,,,,,,,,\n");
+            "\n2,1,2,limit,1,sell,102,7,,,,,,resting,0,0,7,\n4,1,3,limit,1,buy,101,4,,,,,,,,,,\n");
     runNovara("trades", "--directory", directory).assertUserError("block 4 in ");
     assertThat(segment).hasBinaryContent(content);
     assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);

@@ -82,7 +82,7 @@ class TradingDayTest {
           .isSorted()
           .allMatch(time -> time.isAfter(start) && time.isBefore(Instant.now()));
       assertThat(runNovara("export", replica).assertSuccess())
-          .contains(",halted,0,0,0\n", ",firm_suspended,0,0,0\n");
+          .contains(",halted,0,0,0,\n", ",firm_suspended,0,0,0,\n");
 
       for (Path file : firstArchive) {
         Files.delete(file);

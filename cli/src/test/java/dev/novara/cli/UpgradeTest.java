@@ -43,7 +43,8 @@ class UpgradeTest {
       List<String> cells =
           List.of(trades.substring(InspectAndExportTest.TRADES.length()).strip().split(","));
       assertThat(Instant.parse(cells.get(1))).isBetween(start, Instant.now());
-      assertThat(cells).endsWith("110", "4", "buy", "3", "7", "0", "9007199254740993");
+      assertThat(cells.subList(2, 9))
+          .containsExactly("110", "4", "buy", "3", "7", "0", "9007199254740993");
       runNovara("snapshot", "-c", config).assertSuccess();
       runNovara("prune", "-c", config).assertSuccess();
       assertThat(

@@ -2,6 +2,7 @@ package dev.novara.protocol;
 
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
+import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +100,7 @@ public record ClusterConfig(
       Path laneDirectory,
       List<Integer> lanes,
       String symbol,
+      BigDecimal tickSize,
       List<Integer> cpus) {
     public static final String DEFAULT_SYMBOL = "NOVARA";
   }

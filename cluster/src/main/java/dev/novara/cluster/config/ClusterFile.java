@@ -10,6 +10,7 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
@@ -156,6 +157,7 @@ public final class ClusterFile {
       Path laneDirectory,
       List<Integer> lanes,
       @Nullable String symbol,
+      @Nullable Double tickSize,
       @Nullable List<Integer> cpus) {
     Gateway {
       checkRange("port", port, 1, MAX_PORT);
@@ -164,6 +166,17 @@ public final class ClusterFile {
       if (symbol != null && !symbol.matches("\\p{Print}{1,64}")) {
         throw new NovaraException("symbol must have 1 to 64 printable ASCII characters");
       }
+      // A double keeps 15 decimal digits, so a shorter number is recovered exactly.
+      if (tickSize != null
+          && (tickSize < 1e-9 || tickSize > 1e9 || convertTickSize(tickSize).precision() > 9)) {
+        throw new NovaraException(
+            "tick_size must be from 1e-9 to 1e9, with at most 9 significant digits, but is "
+                + tickSize);
+      }
+    }
+
+    private static BigDecimal convertTickSize(@Nullable Double tickSize) {
+      return tickSize == null ? BigDecimal.ONE : BigDecimal.valueOf(tickSize).stripTrailingZeros();
     }
 
     ClusterConfig.Gateway createConfig() {
@@ -174,6 +187,7 @@ public final class ClusterFile {
           laneDirectory,
           lanes,
           requireNonNullElse(symbol, ClusterConfig.Gateway.DEFAULT_SYMBOL),
+          convertTickSize(tickSize),
           requireNonNullElse(cpus, List.of()));
     }
   }
@@ -190,6 +204,10 @@ public final class ClusterFile {
       for (int lane : gateway.lanes()) {
         checkRange("each entry of " + prefix + "lanes", lane, 0, venue.lanes() - 1);
         claimResource(keysByResource, "lane " + lane, prefix + "lanes");
+      }
+      BigDecimal firstTickSize = Gateway.convertTickSize(gateways.getFirst().tickSize());
+      if (Gateway.convertTickSize(gateway.tickSize()).compareTo(firstTickSize) != 0) {
+        throw new NovaraException(prefix + "tick_size must equal that of gateway[0]");
       }
       if (sequencers.stream()
           .noneMatch(sequencer -> sequencer.laneDirectory().equals(gateway.laneDirectory()))) {

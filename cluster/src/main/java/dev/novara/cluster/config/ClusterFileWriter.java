@@ -104,6 +104,7 @@ public final class ClusterFileWriter {
       appendEntry("lane_directory", gateway.laneDirectory());
       appendEntry("lanes", gateway.lanes());
       appendEntry("symbol", gateway.symbol());
+      appendEntry("tick_size", gateway.tickSize());
       appendEntry("cpus", gateway.cpus());
     }
   }

@@ -4,6 +4,7 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -152,6 +153,7 @@ public final class LocalClusterOptions {
                     laneDirectory,
                     gatewayLanes,
                     ClusterConfig.Gateway.DEFAULT_SYMBOL,
+                    BigDecimal.ONE,
                     List.of())));
   }
 

@@ -77,6 +77,14 @@ class ClusterFileTest {
         .hasMessageEndingWith("gateway[0].lanes and gateway[1].lanes both name lane 48");
     assertThatThrownBy(() -> readVariant(text -> text + table.formatted(7410, "49")))
         .hasMessageContaining("each entry of gateway[0].lanes must be from 0 to 48");
+    String tickSize = "tick_size = 0.07\n";
+    assertThat(readVariant(text -> text + first + tickSize).gateways().getFirst().tickSize())
+        .isEqualByComparingTo("0.07");
+    assertThatThrownBy(() -> readVariant(text -> text + first + "tick_size = 0\n"))
+        .hasMessageContaining("tick_size must be from");
+    assertThatThrownBy(
+            () -> readVariant(text -> text + first + table.formatted(7411, "1") + tickSize))
+        .hasMessageEndingWith("gateway[1].tick_size must equal that of gateway[0]");
   }
 
   @Test

@@ -76,6 +76,14 @@ public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
     return unpackKind(header) == KIND_STEP ? 0 : detail;
   }
 
+  /**
+   * Returns a name for one record, which for a trade is its trade id. The time tells it from the
+   * record that had the same step before a restore.
+   */
+  public static String formatRecordId(long step, long recordIndex, long timeMicros) {
+    return step + "-" + recordIndex + "-" + Long.toString(timeMicros, Character.MAX_RADIX);
+  }
+
   public final void wrap(DirectBuffer buffer, int offset) {
     this.buffer = buffer;
     this.offset = offset;
