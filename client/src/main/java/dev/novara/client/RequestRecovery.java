@@ -108,6 +108,13 @@ final class RequestRecovery {
   private boolean isRequestOf(FeedStep step, long sequence) {
     long header = state.getRequestWord(sequence, 0);
     long priceQuantity = state.getRequestWord(sequence, 3);
+    if (StepBatch.unpackType(header) == OrderType.AMEND) {
+      // Its step has another type and quantity.
+      return StepBatch.unpackFirm(header) == step.getFirm()
+          && state.getRequestWord(sequence, 1) == step.getClientOrderId()
+          && state.getRequestWord(sequence, 2) == step.getTargetOrderId()
+          && isLoggedAs(priceQuantity << 32, (long) step.getPrice() << 32);
+    }
     return StepBatch.unpackFirm(header) == step.getFirm()
         && StepBatch.unpackType(header) == step.getType()
         && state.getRequestWord(sequence, 1) == step.getClientOrderId()
