@@ -51,6 +51,10 @@ I expected the cache's profiles to remove most of the warm-up. They did not: it 
 cache is trained without a warm-up, which also keeps its profiles out of the serving path, and the warm-up left the path to readiness.
 The sequencer first follows the log, and warms up meanwhile. If it is the only one left, it takes over with cold code.
 
+The JVM maps the cache without a check: with 8 MB of it zeroed, every start crashed. `-XX:+VerifySharedSpaces` would skip a damaged cache at
+every later start, and in JDK 25 does not cover its code region. `bin/novara` instead flushes the file, puts its `cksum` into its name, and
+rebuilds it if the two differ. `-XX:-AOTAdapterCaching` keeps machine code out of it.
+
 The replay was up to 200M steps. A replica now takes a snapshot when a sequencer without a book asks and the newest one is old.
 
 ## Leaving nothing behind

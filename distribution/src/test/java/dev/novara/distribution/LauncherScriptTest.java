@@ -108,6 +108,38 @@ class LauncherScriptTest {
     assertThat(directory.resolve("builds.txt")).doesNotExist();
   }
 
+  @Test
+  void aDamagedCacheIsRebuiltBeforeTheSequencerUsesIt() throws IOException {
+    Files.delete(installationDirectory.resolve("pom.xml"));
+    for (String name :
+        List.of(
+            "lib/a.jar",
+            "conf/jvm/common.options",
+            "conf/jvm/sequencer.options",
+            "../jdk/lib/modules")) {
+      writeFile(installationDirectory.resolve(name), "");
+    }
+    writeFile(
+        directory.resolve("jdk/bin/java"),
+        """
+        #!/bin/sh
+        for option; do
+          case $option in
+            -XX:AOTCacheOutput=*) echo intact >"${option#*=}"; echo training >>trainings.txt ;;
+            -XX:AOTCache=*) echo "${option#*=}" ;;
+          esac
+        done
+        """);
+    Path cache = Path.of(runScript("sequencer").assertSuccess().strip());
+    runScript("sequencer").assertSuccess();
+    assertThat(directory.resolve("trainings.txt")).content().hasLineCount(1);
+
+    Files.writeString(cache, "in\0\0ct\n");
+
+    assertThat(Path.of(runScript("sequencer").assertSuccess().strip())).hasContent("intact");
+    assertThat(directory.resolve("trainings.txt")).content().hasLineCount(2);
+  }
+
   /** The JVM takes the encoding of paths from the locale. */
   @Test
   void runsJavaInAUtf8LocaleWhateverTheCallerHas() throws IOException {
