@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="2" byteOrder="littleEndian">
+                   id="1" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -33,6 +33,7 @@
       <validValue name="READY">3</validValue>
       <validValue name="ELECTING">4</validValue>
       <validValue name="ACTIVE">5</validValue>
+      <validValue name="WARMING_UP">6</validValue>
     </enum>
     <enum name="Stall" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -119,13 +120,15 @@
     <field name="appliedStep" id="2" type="int64"/>
     <field name="lastStep" id="3" type="int64"/>
     <field name="finalStep" id="4" type="int64"/>
-    <field name="epoch" id="5" type="int32"/>
-    <field name="sequencerIndex" id="6" type="int32"/>
-    <field name="clientCount" id="7" type="uint8"/>
-    <field name="priority" id="8" type="uint8"/>
-    <field name="syncedCount" id="9" type="uint8"/>
-    <field name="state" id="10" type="SequencerState"/>
-    <field name="stall" id="11" type="Stall"/>
+    <field name="laneDirectoryId" id="5" type="int64"/>
+    <field name="clientLaneMask" id="6" type="int64"/>
+    <field name="senderLaneMask" id="7" type="int64"/>
+    <field name="epoch" id="8" type="int32"/>
+    <field name="sequencerIndex" id="9" type="int32"/>
+    <field name="priority" id="10" type="uint8"/>
+    <field name="syncedCount" id="11" type="uint8"/>
+    <field name="state" id="12" type="SequencerState"/>
+    <field name="stall" id="13" type="Stall"/>
   </sbe:message>
   <sbe:message name="ReportsEnd" id="7"/>
   <sbe:message name="ReportsRequest" id="16"/>

@@ -95,7 +95,8 @@ final class Candidacy {
    */
   private long computeDelayNanos(boolean isOnlyTimedOut, long nowNanos) {
     // Without clients a takeover serves nobody, so a slow link or a busy host gets time to recover.
-    long delayNanos = isOnlyTimedOut && own.getClientCount() == 0 ? settings.getSettleNanos() : 0;
+    long delayNanos =
+        isOnlyTimedOut && own.getClientLaneMask() == 0 ? settings.getSettleNanos() : 0;
     if (!preVotes.isConclusive()) {
       delayNanos += settings.getPresenceTimeoutNanos();
     }
@@ -112,7 +113,7 @@ final class Candidacy {
               * settings.electionTimeoutNanos()
               / RANKS_PER_TIMEOUT;
     }
-    int ranksPerTimeout = own.getState() == SequencerState.READY ? RANKS_PER_TIMEOUT : 1;
+    int ranksPerTimeout = own.canTakeOver() ? RANKS_PER_TIMEOUT : 1;
     for (int index = 0; index < reports.getCount(); index++) {
       SequencerReport other = reports.getReport(index);
       if (other.isPresent(nowNanos) && precedesOwn(other)) {
@@ -122,14 +123,19 @@ final class Candidacy {
     return delayNanos;
   }
 
-  /** Orders by readiness, by preference, and then in turn after the last active sequencer. */
+  /**
+   * Orders by demand, by readiness, by priority, and then in turn after the last active sequencer.
+   */
   private boolean precedesOwn(SequencerReport other) {
     int lastIndex = settings.getEpochOwner(highestEpoch);
     if (other.getState() == SequencerState.ELECTING) {
       return other.getEpoch() != replaceableEpoch;
     }
+    if (other.canTakeOver() && own.canTakeOver() && other.compareDemand(own) != 0) {
+      return other.compareDemand(own) > 0;
+    }
     if (other.getState() != own.getState()) {
-      return other.getState() == SequencerState.READY;
+      return other.canTakeOver() && own.getState() != SequencerState.READY;
     }
     int preference = other.comparePreference(own);
     return preference != 0

@@ -45,7 +45,9 @@ public final class ClusterObserver implements Network.Handler {
       long appliedStep,
       long lastStep,
       long finalStep,
-      int clientCount,
+      long laneDirectoryId,
+      long clientLaneMask,
+      long senderLaneMask,
       int syncedCount) {}
 
   private final ReplicaSession[] sessions = new ReplicaSession[Limits.REPLICA_COUNT];
@@ -102,7 +104,9 @@ public final class ClusterObserver implements Network.Handler {
                 report.getAppliedStep(),
                 report.getLastStep(),
                 report.getFinalStep(),
-                report.getClientCount(),
+                report.getLaneDirectoryId(),
+                report.getClientLaneMask(),
+                report.getSenderLaneMask(),
                 report.getSyncedCount()));
       }
     }

@@ -2,10 +2,13 @@ package dev.novara.consensus;
 
 import dev.novara.consensus.codec.SequencerState;
 
-/** Decides when the active sequencer hands over to a standby that has more clients or priority. */
+/** Decides when the active sequencer hands over to a standby that is better placed. */
 final class LeaderPlacement {
   /** Handovers in a row wait up to this many times as long, so that a faulty host causes few. */
   private static final int MAX_DELAY_FACTOR = 64;
+
+  /** A sequencer that gets no requests interrupts nobody, so it waits this many times less. */
+  private static final int UNUSED_DELAY_DIVISOR = 10;
 
   private final long settleNanos;
   private final SequencerReport own;
@@ -29,16 +32,33 @@ final class LeaderPlacement {
     if (nowNanos - handoverNanos > 2 * MAX_DELAY_FACTOR * settleNanos) {
       delayNanos = settleNanos;
     }
-    if (!isServing || !hasPreferredStandby(nowNanos)) {
+    boolean isUnused = hasStandbyWithAllSenders(nowNanos);
+    if (!isServing || !(isUnused || hasPreferredStandby(nowNanos))) {
       preferredNanos = nowNanos;
     }
-    if (nowNanos - preferredNanos < delayNanos) {
+    long waitNanos =
+        isUnused ? Math.min(delayNanos / UNUSED_DELAY_DIVISOR, settleNanos) : delayNanos;
+    if (nowNanos - preferredNanos < waitNanos) {
       return false;
     }
     handoverNanos = nowNanos;
     preferredNanos = nowNanos;
     delayNanos = Math.min(2 * delayNanos, MAX_DELAY_FACTOR * settleNanos);
     return true;
+  }
+
+  /** Returns whether requests arrive only at a standby, which need not have warmed up. */
+  private boolean hasStandbyWithAllSenders(long nowNanos) {
+    for (int index = 0; index < reports.getCount() && own.getSenderLaneMask() == 0; index++) {
+      SequencerReport other = reports.getReport(index);
+      if (other.isPresent(nowNanos)
+          && other.canTakeOver()
+          && other.getSenderLaneMask() != 0
+          && other.compareDemand(own) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasPreferredStandby(long nowNanos) {

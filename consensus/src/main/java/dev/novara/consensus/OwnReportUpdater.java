@@ -62,7 +62,9 @@ final class OwnReportUpdater {
 
   private SequencerState getStandbyState(boolean isLagging, boolean mayStartElection) {
     if (isWarmingUp) {
-      return SequencerState.STARTING;
+      return hasCaughtUp && !isLagging && mayStartElection
+          ? SequencerState.WARMING_UP
+          : SequencerState.STARTING;
     }
     if (isLagging) {
       return SequencerState.LAGGING;

@@ -162,7 +162,7 @@ public final class Proposer {
         !isRetired && !candidacy.isPostponed(nowNanos) && monitor.hasElectionQuorum(),
         nowNanos);
     if (placement.isHandoverDue(isServing(), nowNanos)) {
-      eventLog.log("handing over to a standby with more clients or more pinned threads");
+      eventLog.log("handing over to a standby with more requests, clients or pinned threads");
       requestHandover();
     }
     int workCount = pipeline.pollSealedBlocks(sealedBlockConsumer);

@@ -16,7 +16,8 @@ final class ReportPublisher {
   private final ReplicaSession[] sessions;
   private final MessageWriter writer;
   private SequencerState sentState = SequencerState.NULL_VAL;
-  private int sentClientCount;
+  private long sentClientLaneMask;
+  private long sentSenderLaneMask;
   private int sentReplicaCount;
   private long sentAppliedStep;
   private long sentNanos;
@@ -36,12 +37,14 @@ final class ReportPublisher {
   void doWork(ReplicaSession source, long nowNanos) {
     boolean isForAll =
         report.getState() != sentState
-            || report.getClientCount() != sentClientCount
+            || report.getClientLaneMask() != sentClientLaneMask
+            || report.getSenderLaneMask() != sentSenderLaneMask
             || report.getSyncedCount() != sentReplicaCount
             || nowNanos - sentNanos >= settings.electionTimeoutNanos() / 2;
     if (isForAll) {
       sentState = report.getState();
-      sentClientCount = report.getClientCount();
+      sentClientLaneMask = report.getClientLaneMask();
+      sentSenderLaneMask = report.getSenderLaneMask();
       sentReplicaCount = report.getSyncedCount();
       sentNanos = nowNanos;
     } else if (report.getAppliedStep() - sentAppliedStep

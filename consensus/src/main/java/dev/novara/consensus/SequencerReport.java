@@ -19,7 +19,9 @@ public final class SequencerReport {
   private long lastStep;
   private long finalStep;
   private int epoch;
-  private int clientCount;
+  private long laneDirectoryId;
+  private long clientLaneMask;
+  private long senderLaneMask;
   private int priority;
   private int syncedCount;
   private SequencerState state = SequencerState.STARTING;
@@ -32,7 +34,7 @@ public final class SequencerReport {
 
   /** Returns whether {@code report} was new. A sender's clock restarts when its host boots. */
   boolean update(ReportDecoder report, long nowNanos) {
-    if (report.stateRaw() > SequencerState.ACTIVE.value()
+    if (report.stateRaw() > SequencerState.WARMING_UP.value()
         || report.stallRaw() > Stall.REQUESTS.value()) {
       throw new MalformedDataException(
           "report has the unknown state " + report.stateRaw() + " or stall " + report.stallRaw());
@@ -45,7 +47,8 @@ public final class SequencerReport {
     isKnown = true;
     setProgress(report.state(), report.epoch(), report.appliedStep(), report.syncedCount());
     setLog(report.lastStep(), report.finalStep());
-    setLanes(report.clientCount(), report.stall());
+    laneDirectoryId = report.laneDirectoryId();
+    setLanes(report.clientLaneMask(), report.senderLaneMask(), report.stall());
     priority = report.priority();
     return true;
   }
@@ -57,9 +60,11 @@ public final class SequencerReport {
         .appliedStep(appliedStep)
         .lastStep(lastStep)
         .finalStep(finalStep)
+        .laneDirectoryId(laneDirectoryId)
+        .clientLaneMask(clientLaneMask)
+        .senderLaneMask(senderLaneMask)
         .epoch(epoch)
         .sequencerIndex(sequencerIndex)
-        .clientCount((short) clientCount)
         .priority((short) priority)
         .syncedCount((short) syncedCount)
         .state(state)
@@ -82,22 +87,56 @@ public final class SequencerReport {
     this.finalStep = finalStep;
   }
 
-  /** Sets the count of this sequencer's lanes that have a client, and why it applies nothing. */
-  public void setLanes(int clientCount, Stall stall) {
-    this.clientCount = clientCount;
+  /** Sets a value that is equal for exactly the sequencers that serve the same lanes. */
+  public void setLaneDirectoryId(long laneDirectoryId) {
+    this.laneDirectoryId = laneDirectoryId;
+  }
+
+  /**
+   * Sets what this sequencer observes on its lanes. A mask has one bit for each lane.
+   *
+   * @param clientLaneMask the lanes whose client is running
+   * @param senderLaneMask those of them whose client has sent a request recently
+   * @param stall why the sequencer applies nothing
+   */
+  public void setLanes(long clientLaneMask, long senderLaneMask, Stall stall) {
+    this.clientLaneMask = clientLaneMask;
+    this.senderLaneMask = senderLaneMask;
     this.stall = stall;
   }
 
-  /** Among sequencers with equally many clients, that with the highest {@code priority} leads. */
+  /** Among the sequencers of one lane directory, that with the highest {@code priority} leads. */
   public void setPriority(int priority) {
     this.priority = priority;
   }
 
   /** Returns a positive number if this sequencer should lead rather than {@code other}. */
   int comparePreference(SequencerReport other) {
-    return clientCount != other.clientCount
-        ? clientCount - other.clientCount
+    boolean haveBothClients = clientLaneMask != 0 && other.clientLaneMask != 0;
+    int demandOrder = compareDemand(other);
+    // A priority must not take the lead from clients that are idle for a moment.
+    return demandOrder != 0 || (haveBothClients && laneDirectoryId != other.laneDirectoryId)
+        ? demandOrder
         : priority - other.priority;
+  }
+
+  /**
+   * Compares lane directories by their sending clients, and then by whether they have a client. Two
+   * observations of one directory are equal, although they were made at different times.
+   */
+  int compareDemand(SequencerReport other) {
+    if (laneDirectoryId == other.laneDirectoryId) {
+      return 0;
+    }
+    int senderOrder = Long.bitCount(senderLaneMask) - Long.bitCount(other.senderLaneMask);
+    return senderOrder != 0
+        ? senderOrder
+        : Boolean.compare(clientLaneMask != 0, other.clientLaneMask != 0);
+  }
+
+  /** Returns whether this standby can serve at once, with compiled code or without. */
+  boolean canTakeOver() {
+    return state == SequencerState.READY || state == SequencerState.WARMING_UP;
   }
 
   /** Returns whether a new report arrived recently. Otherwise the other values are outdated. */
@@ -144,8 +183,21 @@ public final class SequencerReport {
     return finalStep;
   }
 
-  public int getClientCount() {
-    return clientCount;
+  /** Returns 0 for a lane without a client, 1 for an idle client, and 2 for one that sends. */
+  public static long getClientState(long clientLaneMask, long senderLaneMask, int lane) {
+    return (clientLaneMask >>> lane & 1) + (senderLaneMask >>> lane & 1);
+  }
+
+  public long getLaneDirectoryId() {
+    return laneDirectoryId;
+  }
+
+  public long getClientLaneMask() {
+    return clientLaneMask;
+  }
+
+  public long getSenderLaneMask() {
+    return senderLaneMask;
   }
 
   public int getSyncedCount() {

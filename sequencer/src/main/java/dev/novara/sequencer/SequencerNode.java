@@ -11,6 +11,7 @@ import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.control.VenueController;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
+import dev.novara.sequencer.replication.ClientMonitor;
 import dev.novara.sequencer.replication.EncoderAgent;
 import dev.novara.sequencer.replication.LaneMonitor;
 import dev.novara.sequencer.replication.PipelineQueues;
@@ -65,8 +66,13 @@ public final class SequencerNode {
             clock,
             counters,
             lanes.trace());
+    // The decision word can still name this seat for a process that crashed. Clients would then
+    // take
+    // this standby's heartbeat for that of an active sequencer.
+    engine.deactivate();
     var endpoint = new ProposerEndpoint(settings, sequencerIndex, clock, network, queues, eventLog);
     proposer = endpoint.getProposer();
+    proposer.getOwnReport().setLaneDirectoryId(lanes.control().getGeneration());
     var controller =
         new VenueController(
             limits,
@@ -94,8 +100,8 @@ public final class SequencerNode {
             gate,
             new FinalityPublisher(lanes.eventFiles(), lanes.seat()),
             controller,
-            LaneMonitor.create(
-                settings, lanes.control(), lanes.eventFiles(), counters, clock.nanoTime()),
+            LaneMonitor.create(lanes.control(), counters),
+            ClientMonitor.create(settings, lanes, clock.nanoTime()),
             counters);
   }
 

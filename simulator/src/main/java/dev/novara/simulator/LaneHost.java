@@ -1,6 +1,7 @@
 package dev.novara.simulator;
 
 import dev.novara.protocol.lane.ControlBlock;
+import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneLayout;
@@ -53,6 +54,11 @@ final class LaneHost {
 
   ControlBlock mapControl(SimulatedProcess process) {
     return new ControlBlock(process.getMemory(), controlAddress);
+  }
+
+  int getNotifiedSeat() {
+    return DecisionWord.getSeat(
+        new ControlBlock(SharedMemory.DIRECT, controlAddress).readNotification());
   }
 
   EventFiles mapEventFiles(SimulatedProcess process) {

@@ -28,7 +28,6 @@ final class SequencerService extends Service {
   private @Nullable Instance instance;
   private boolean acceptsDataLoss;
   private int suspectedEpoch;
-  private boolean isClientAware;
 
   SequencerService(
       Environment environment,
@@ -97,7 +96,6 @@ final class SequencerService extends Service {
     }
     suspectedEpoch = 0;
     node.getReplicationAgent().setFailureDetector((epoch, _) -> epoch == suspectedEpoch);
-    node.getReplicationAgent().setClientCountFilter(count -> isClientAware ? count : 1);
     instance = new Instance(node, book, counters, process);
     process.addExitAction(
         () -> {
@@ -177,13 +175,6 @@ final class SequencerService extends Service {
   /** Makes this standby's failure detector report that the active sequencer is down. */
   void suspectActiveSequencer() {
     suspectedEpoch = instance != null && !holdsEpoch() ? getProposer().getHighestEpoch() : 0;
-  }
-
-  /**
-   * Makes the sequencer report its real clients. Until then all hosts seem to have equally many.
-   */
-  void enableClientAwareness() {
-    isClientAware = true;
   }
 
   void requestHandover() {

@@ -35,10 +35,6 @@ public final class Simulation {
         new Environment(new Scheduler(), random, Profile.draw(random), new Coverage(), traceSink);
     environment.trace(environment.profile().toString());
     try (var cluster = new Cluster(environment)) {
-      // A leader that follows its clients changes hosts less often, which hides divergent logs.
-      if (seed % 3 == 0) {
-        cluster.sequencers.forEach(SequencerService::enableClientAwareness);
-      }
       if (environment.drawChance(0.8)) {
         cluster.waitUntil("a sequencer is active", () -> cluster.findActiveSequencer().isPresent());
       }

@@ -2,6 +2,7 @@ package dev.novara.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.lane.DecisionWord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,41 @@ final class PlacementScenarioTest {
       assertThat(scenario.getActive().getEpoch()).isEqualTo(epoch);
       scenario.checkPromises();
       assertThat(scenario.countRevokedResults()).isEqualTo(revokedCount);
+    }
+  }
+
+  @Test
+  void theLeadGoesToOneSenderFromSeveralIdleClients() {
+    try (Scenario scenario = createScenario(Scenario.TWO_HOSTS)) {
+      SequencerService remote = scenario.getStandby();
+      ClientService sender = scenario.cluster.clients.getFirst();
+      scenario.setOffering(false);
+      sender.moveTo(remote.getLaneHost());
+      sender.setOffering(true);
+
+      assertServesWithin(scenario, remote, 50 * Profile.ELECTION_TIMEOUT_NANOS);
+
+      scenario.setOffering(true);
+      scenario.checkPromises();
+    }
+  }
+
+  /** Clients derive the BUSY cause NO_SEQUENCER from the decision word's seat. */
+  @Test
+  void aRestartedStandbyReleasesTheLanesOfItsPredecessor() {
+    try (Scenario scenario = createScenario(Scenario.TWO_HOSTS)) {
+      SequencerService restarted = scenario.getActive();
+      SequencerService remote = scenario.getStandby();
+      restarted.disable();
+      scenario.cluster.waitUntil("the remote standby serves", remote::isServing);
+      assertThat(restarted.getLaneHost().getNotifiedSeat()).isZero();
+
+      restarted.enable();
+      scenario.cluster.waitUntil("it is a standby", restarted::isReady);
+
+      assertThat(remote.isServing()).isTrue();
+      assertThat(restarted.getLaneHost().getNotifiedSeat()).isEqualTo(DecisionWord.NO_SEAT);
+      scenario.checkPromises();
     }
   }
 
@@ -160,7 +196,6 @@ final class PlacementScenarioTest {
 
   private static Scenario createScenario(List<Integer> sequencerHosts) {
     var scenario = new Scenario(1, sequencerHosts);
-    scenario.cluster.sequencers.forEach(SequencerService::enableClientAwareness);
     scenario.runMillis(20);
     return scenario;
   }

@@ -189,7 +189,8 @@ final class ReplicationBenchmark {
                 files,
                 laneSettings,
                 counters),
-            new LaneMonitor(0, 0, _ -> 0, () -> 0, _ -> true, 0),
+            new LaneMonitor(() -> 0, _ -> true),
+            new ClientMonitor(0, 0, _ -> 0, _ -> 0, _ -> false, 0),
             counters));
   }
 

@@ -5,7 +5,10 @@ import dev.novara.cluster.launch.CounterNames;
 import dev.novara.consensus.ClusterObserver.ReplicaFault;
 import dev.novara.consensus.ClusterObserver.Report;
 import dev.novara.consensus.ClusterObserver.View;
+import dev.novara.consensus.SequencerReport;
 import dev.novara.consensus.codec.SequencerState;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.runtime.Counters;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -32,7 +35,7 @@ final class RelayedObservations {
       } else {
         state =
             switch (report.state()) {
-              case STARTING -> ProcessState.STARTING;
+              case STARTING, WARMING_UP -> ProcessState.STARTING;
               case LAGGING -> ProcessState.LAGGING;
               default -> ProcessState.RUNNING;
             };
@@ -52,7 +55,13 @@ final class RelayedObservations {
     counters.put(
         CounterNames.STANDBY_LAG,
         isActive ? 0 : Math.max(0, report.finalStep() - report.appliedStep()));
-    counters.put(CounterNames.CLIENT_LANES, (long) report.clientCount());
+    counters.put(CounterNames.CLIENT_LANES, (long) Long.bitCount(report.clientLaneMask()));
+    counters.put(CounterNames.LANE_DIRECTORY_ID, report.laneDirectoryId());
+    for (int lane = 0; lane < Limits.MAX_LANES; lane++) {
+      counters.put(
+          Counters.formatName(CounterNames.LANE_CLIENT_STATE, "lane", lane),
+          SequencerReport.getClientState(report.clientLaneMask(), report.senderLaneMask(), lane));
+    }
     counters.put(CounterNames.STALL, (long) report.stall().value());
   }
 }

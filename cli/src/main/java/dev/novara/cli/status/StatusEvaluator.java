@@ -75,7 +75,9 @@ final class StatusEvaluator {
             ? observedLeader.member().getName()
             : hasQuorum ? findRemoteLeader((int) epoch) : null;
     addOutageCauses(leaderName, voterCount);
-    boolean isAvailable = problems.isEmpty();
+    boolean hasOutageCause = !problems.isEmpty();
+    boolean areAllClientsUnserved = observedLeader != null && addUnservedClients(observedLeader);
+    boolean isAvailable = !hasOutageCause && !areAllClientsUnserved;
     if (voterCount < Math.min(followerCount, countAbleReplicas())) {
       problems.add(
           "%s gets votes from only %d of %d synced replicas: check their disks and links"
@@ -145,6 +147,13 @@ final class StatusEvaluator {
     }
   }
 
+  /** Returns whether those clients make the venue unavailable. */
+  private boolean addUnservedClients(ProcessObservation leader) {
+    var unserved = new UnservedClients(leader, selectProcesses(Role.SEQUENCER));
+    problems.addAll(unserved.describeDirectories());
+    return unserved.isOutage();
+  }
+
   private void addStallCauses(ProcessObservation leader) {
     String name = leader.member().getName();
     switch (Stall.get((short) leader.getCounter(CounterNames.STALL))) {
@@ -160,15 +169,6 @@ final class StatusEvaluator {
           problems.add(
               name + " applies nothing: every request of the last second or more was BUSY");
       default -> {}
-    }
-    for (ProcessObservation other : selectProcesses(Role.SEQUENCER)) {
-      if (leader.getCounter(CounterNames.CLIENT_LANES) == 0
-          && other.getCounter(CounterNames.CLIENT_LANES) > 0
-          && !other.host().equals(leader.host())) {
-        problems.add(
-            "the clients are on the lanes of %s, but %s on another host is active"
-                .formatted(other.member().getName(), name));
-      }
     }
   }
 

@@ -186,22 +186,31 @@ class StatusEvaluatorTest {
     assertThat(status.problems()).singleElement().asString().contains(expectedCause);
   }
 
-  @Test
-  void aLeaderAwayFromAllClientsIsUnavailable() {
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 0, UNAVAILABLE",
+    "1, 0, 4, UNAVAILABLE",
+    "1, 0, 0, DEGRADED",
+    "1, 1, 4, DEGRADED"
+  })
+  void namesTheClientsThatNoSequencerServes(
+      long leaderClients, long leaderSenders, long standbySenders, Health expectedHealth) {
     putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
-    var standby = new Member(Role.SEQUENCER, 1);
-    processes.put(
-        standby,
-        new ProcessObservation(standby, "other", ProcessState.LAGGING, Map.of("client_lanes", 3L)));
+    putProcess(Role.SEQUENCER, 1, ProcessState.REMOTE, Map.of());
+    var leader =
+        new Report(
+            SequencerState.ACTIVE, Stall.NONE, 7, 9, 9, 9, 1, leaderClients, leaderSenders, 5);
+    var standby =
+        new Report(SequencerState.READY, Stall.NONE, 7, 9, 9, 9, 2, 0b101, standbySenders, 5);
 
-    ClusterStatus status =
-        evaluateStatus(
-            new View(
-                5, Map.of(), Map.of(0, createReport(SequencerState.ACTIVE, Stall.NONE, 0, 5))));
+    ClusterStatus status = evaluateStatus(new View(5, Map.of(), Map.of(0, leader, 1, standby)));
 
-    assertThat(status.health()).isEqualTo(Health.UNAVAILABLE);
-    assertThat(status.problems().getFirst())
-        .startsWith("the clients are on the lanes of sequencer1");
+    assertThat(status.health()).isEqualTo(expectedHealth);
+    assertThat(status.problems())
+        .singleElement()
+        .asString()
+        .startsWith("no sequencer serves the clients on these lanes of sequencer1")
+        .endsWith(": 0, 2");
   }
 
   private ClusterStatus evaluateStatus() {
@@ -214,7 +223,7 @@ class StatusEvaluatorTest {
   }
 
   private static Report createReport(
-      SequencerState state, Stall stall, int clientCount, int syncedCount) {
-    return new Report(state, stall, 7, 1_000, 1_004, 1_000, clientCount, syncedCount);
+      SequencerState state, Stall stall, long clientLaneMask, int syncedCount) {
+    return new Report(state, stall, 7, 1_000, 1_004, 1_000, 0, clientLaneMask, 0, syncedCount);
   }
 }

@@ -18,6 +18,12 @@ public final class CounterNames {
   public static final String DISK_FULL = "disk_full";
   public static final String CONFLICTING_LOG = "conflicting_log";
   public static final String CLIENT_LANES = "client_lanes";
+  public static final String LANE_DIRECTORY_ID = "lane_directory_id";
+  public static final String LANE_CLIENT_STATE = "lane_client_state";
+
+  /** The value of {@link #LANE_CLIENT_STATE} for a client that sends requests. */
+  public static final long SENDING = 2;
+
   public static final String STALL = "stall";
 
   private CounterNames() {}

@@ -68,7 +68,7 @@ class MemoryCluster {
     var network = new MemoryNetwork(Principal.ofSequencer(index), listeners, this::isLinkUp);
     var endpoint =
         new ProposerEndpoint(settings, index, () -> nowNanos, network, pipeline, eventLog);
-    endpoint.getProposer().getOwnReport().setLanes(1, Stall.NONE);
+    endpoint.getProposer().getOwnReport().setLanes(1, 1, Stall.NONE);
     var sequencer = new Sequencer(network, pipeline, endpoint);
     sequencers.put(index, sequencer);
     return sequencer;

@@ -1,21 +1,17 @@
 package dev.novara.sequencer.replication;
 
-import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
-import dev.novara.protocol.lane.EventFiles;
-import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RoundCounters;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.status.AtomicCounter;
 
-/** Observes a sequencer's lanes: how many have a client, and why the venue applies nothing. */
+/** Observes the lanes of the active sequencer, to tell why the venue applies nothing. */
 public final class LaneMonitor {
   /** How long a condition must last to be a stall. */
   static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -26,12 +22,8 @@ public final class LaneMonitor {
   /** A few requests in a row can be BUSY by chance. */
   static final int MIN_REFUSED_COUNT = 10;
 
-  private final long clientTimeoutNanos;
-  private final IntToLongFunction heartbeats;
   private final LongSupplier requestCount;
   private final LongPredicate isCutoffCurrent;
-  private final long[] lastHeartbeats;
-  private final long[] clientEndNanos;
   private long finalStep;
   private long finalNanos;
   private long cutoffNanos;
@@ -46,65 +38,28 @@ public final class LaneMonitor {
   /**
    * Reads the lanes through the given functions.
    *
-   * @param heartbeats by lane, a value that changes while its client runs
    * @param requestCount the count of requests that this sequencer has swept
    * @param isCutoffCurrent whether the decision word's cutoff is near the given time
    */
-  public LaneMonitor(
-      int laneCount,
-      long clientTimeoutNanos,
-      IntToLongFunction heartbeats,
-      LongSupplier requestCount,
-      LongPredicate isCutoffCurrent,
-      long nowNanos) {
-    this.clientTimeoutNanos = clientTimeoutNanos;
-    this.heartbeats = heartbeats;
+  public LaneMonitor(LongSupplier requestCount, LongPredicate isCutoffCurrent) {
     this.requestCount = requestCount;
     this.isCutoffCurrent = isCutoffCurrent;
-    lastHeartbeats = new long[laneCount];
-    Arrays.setAll(lastHeartbeats, heartbeats);
-    clientEndNanos = new long[laneCount];
-    Arrays.fill(clientEndNanos, nowNanos);
   }
 
   /**
    * Returns a monitor of a lane directory, and of the round thread that writes {@code counters}.
    */
-  public static LaneMonitor create(
-      ConsensusSettings settings,
-      ControlBlock control,
-      EventFiles files,
-      Counters counters,
-      long nowNanos) {
-    int laneCount = settings.venue().laneCount();
-    var sessions = new SessionRecord[laneCount];
-    Arrays.setAll(sessions, files::getSessionRecord);
+  public static LaneMonitor create(ControlBlock control, Counters counters) {
+    int laneCount = control.getSettings().venue().laneCount();
     var requestCounters = new AtomicCounter[laneCount];
     Arrays.setAll(
         requestCounters, lane -> counters.getCounter(RoundCounters.REQUESTS, "lane", lane));
     long maxAgeNanos = STALL_NANOS + control.getSettings().boundNanos();
     return new LaneMonitor(
-        laneCount,
-        settings.getSettleNanos() / 2,
-        lane -> sessions[lane].getHeartbeat(),
         () -> sumCounters(requestCounters),
         nanos ->
             Math.abs(nanos - DecisionWord.getLatestCutoffNanos(control.readNotification(), nanos))
-                <= maxAgeNanos,
-        nowNanos);
-  }
-
-  int countClients(long nowNanos) {
-    int clientCount = 0;
-    for (int lane = 0; lane < lastHeartbeats.length; lane++) {
-      long heartbeat = heartbeats.applyAsLong(lane);
-      if (heartbeat != lastHeartbeats[lane]) {
-        lastHeartbeats[lane] = heartbeat;
-        clientEndNanos[lane] = nowNanos + clientTimeoutNanos;
-      }
-      clientCount += nowNanos - clientEndNanos[lane] < 0 ? 1 : 0;
-    }
-    return clientCount;
+                <= maxAgeNanos);
   }
 
   /** While steps become final, it reads no cache line of the round thread. */

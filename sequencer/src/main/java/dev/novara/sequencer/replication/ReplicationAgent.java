@@ -14,7 +14,6 @@ import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.AdmissionGate;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
@@ -41,6 +40,7 @@ public final class ReplicationAgent implements Agent {
   private final VenueController controller;
   private final SequencerCounters counters;
   private final LaneMonitor laneMonitor;
+  private final ClientMonitor clientMonitor;
   private final StandbyLagLimit[] lagLimits;
 
   private volatile boolean isHandoverRequested;
@@ -52,7 +52,6 @@ public final class ReplicationAgent implements Agent {
   private int servedEpoch;
 
   private FailureDetector failureDetector = FailureDetector.DISABLED;
-  private IntUnaryOperator clientCountFilter = IntUnaryOperator.identity();
 
   /** The epoch whose sequencer the detector reports as failed, or 0. */
   private int failedEpoch;
@@ -71,8 +70,10 @@ public final class ReplicationAgent implements Agent {
       FinalityPublisher finalityPublisher,
       VenueController controller,
       LaneMonitor laneMonitor,
+      ClientMonitor clientMonitor,
       Counters counters) {
     this.laneMonitor = laneMonitor;
+    this.clientMonitor = clientMonitor;
     this.settings = settings;
     this.clock = clock;
     this.network = network;
@@ -81,7 +82,7 @@ public final class ReplicationAgent implements Agent {
     this.gate = gate;
     this.finalityPublisher = finalityPublisher;
     this.controller = controller;
-    this.counters = new SequencerCounters(counters, settings.finalityBoundNanos());
+    this.counters = new SequencerCounters(counters, settings);
     proposer = endpoint.getProposer();
     log = proposer.getLog();
     admission =
@@ -97,11 +98,6 @@ public final class ReplicationAgent implements Agent {
   /** Call it before the agent runs. */
   public void setFailureDetector(FailureDetector detector) {
     failureDetector = detector;
-  }
-
-  /** Replaces the count of clients that this sequencer reports. Call it before the agent runs. */
-  public void setClientCountFilter(IntUnaryOperator filter) {
-    clientCountFilter = filter;
   }
 
   /** Starts a planned handover if this sequencer is active. Any thread may call it. */
@@ -159,9 +155,10 @@ public final class ReplicationAgent implements Agent {
     Stall stall =
         laneMonitor.findStall(
             proposer.isServing(), log.getTail().getLastStep(), log.getFinalStep(), nowNanos);
+    clientMonitor.sampleLanes(nowNanos);
     proposer
         .getOwnReport()
-        .setLanes(clientCountFilter.applyAsInt(laneMonitor.countClients(nowNanos)), stall);
+        .setLanes(clientMonitor.getClientLaneMask(), clientMonitor.getSenderLaneMask(), stall);
   }
 
   private void applyRequests() {

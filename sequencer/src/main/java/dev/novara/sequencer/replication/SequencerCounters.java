@@ -1,6 +1,7 @@
 package dev.novara.sequencer.replication;
 
 import dev.novara.consensus.BlockBuffer;
+import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.ProposerEndpoint;
 import dev.novara.consensus.ReplicaSession;
@@ -10,6 +11,7 @@ import dev.novara.consensus.codec.SequencerState;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
+import java.util.Arrays;
 import org.agrona.concurrent.status.AtomicCounter;
 
 /** The counters that the replication thread writes. */
@@ -30,6 +32,8 @@ final class SequencerCounters {
   private final AtomicCounter standbyLimited;
   private final AtomicCounter standbyReady;
   private final AtomicCounter clientLanes;
+  private final AtomicCounter laneDirectoryId;
+  private final AtomicCounter[] laneClientStates;
   private final AtomicCounter stall;
   private final AtomicCounter admissionWindow;
   private final AtomicCounter lateSteps;
@@ -37,8 +41,8 @@ final class SequencerCounters {
   private final AtomicCounter[] replicaStates = new AtomicCounter[Limits.REPLICA_COUNT];
   private final AtomicCounter[] replicaSteps = new AtomicCounter[Limits.REPLICA_COUNT];
 
-  SequencerCounters(Counters counters, long finalityBoundNanos) {
-    this.finalityBoundNanos = finalityBoundNanos;
+  SequencerCounters(Counters counters, ConsensusSettings settings) {
+    finalityBoundNanos = settings.finalityBoundNanos();
     active = counters.getCounter("active");
     roundCycles = counters.getCounter(ReplicationAgent.ROUND_CYCLES_COUNTER);
     epoch = counters.getCounter("epoch");
@@ -50,6 +54,9 @@ final class SequencerCounters {
     standbyLimited = counters.getCounter("standby_limited_total");
     standbyReady = counters.getCounter("standby_ready");
     clientLanes = counters.getCounter("client_lanes");
+    laneDirectoryId = counters.getCounter("lane_directory_id");
+    laneClientStates = new AtomicCounter[settings.venue().laneCount()];
+    Arrays.setAll(laneClientStates, lane -> counters.getCounter("lane_client_state", "lane", lane));
     stall = counters.getCounter("stall");
     elections = counters.getCounter("elections_total");
     admissionWindow = counters.getCounter("admission_window_steps");
@@ -98,7 +105,13 @@ final class SequencerCounters {
     standbyLag.setRelease(isActive ? 0 : Math.max(0, log.getFinalStep() - appliedStep));
     SequencerReport report = proposer.getOwnReport();
     standbyReady.setRelease(report.getState() == SequencerState.READY ? 1 : 0);
-    clientLanes.setRelease(report.getClientCount());
+    clientLanes.setRelease(Long.bitCount(report.getClientLaneMask()));
+    laneDirectoryId.setRelease(report.getLaneDirectoryId());
+    for (int lane = 0; lane < laneClientStates.length; lane++) {
+      laneClientStates[lane].setRelease(
+          SequencerReport.getClientState(
+              report.getClientLaneMask(), report.getSenderLaneMask(), lane));
+    }
     stall.setRelease(report.getStall().value());
     elections.setRelease(proposer.getElectionCount());
     admissionWindow.setRelease(isActive ? windowSteps : 0);

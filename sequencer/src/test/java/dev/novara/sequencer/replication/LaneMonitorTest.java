@@ -8,29 +8,12 @@ import org.junit.jupiter.api.Test;
 final class LaneMonitorTest {
   private static final long SAMPLE_NANOS = 100_000_000;
 
-  private final long[] heartbeats = {5, 0, 9};
   private long requestCount = 1000;
   private boolean isCutoffCurrent = true;
   private long nowNanos = 1L << 50;
   private long lastStep = 7;
   private long finalStep = 7;
-  private final LaneMonitor monitor =
-      new LaneMonitor(
-          3,
-          2 * SAMPLE_NANOS,
-          lane -> heartbeats[lane],
-          () -> requestCount,
-          _ -> isCutoffCurrent,
-          nowNanos);
-
-  @Test
-  void onlyAChangingHeartbeatIsAClient() {
-    assertThat(monitor.countClients(nowNanos)).isZero();
-    heartbeats[1]++;
-    assertThat(monitor.countClients(nowNanos)).isOne();
-    assertThat(monitor.countClients(nowNanos + SAMPLE_NANOS)).isOne();
-    assertThat(monitor.countClients(nowNanos + 2 * SAMPLE_NANOS)).isZero();
-  }
+  private final LaneMonitor monitor = new LaneMonitor(() -> requestCount, _ -> isCutoffCurrent);
 
   @Test
   void anIdleVenueAndAShortBurstOfBusyAreNoStall() {

@@ -1,0 +1,86 @@
+package dev.novara.consensus.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.consensus.Proposer;
+import dev.novara.consensus.codec.Stall;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two sequencers on different lane directories. */
+class LeaderPlacementTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createServing();
+  private final Proposer first = cluster.getProposer(0);
+  private final Proposer second = cluster.startSequencer(1);
+
+  @BeforeEach
+  void separateLaneDirectories() {
+    second.getOwnReport().setLaneDirectoryId(2);
+    setLanes(second, 0, 0);
+    cluster.runTimeouts(5);
+  }
+
+  @Test
+  void theLeadReturnsToARestartedSenderFromAnIdleClient() {
+    setLanes(second, 1, 0);
+    setLanes(first, 0, 0);
+    cluster.runUntil(second::isServing);
+    cluster.runTimeouts(20);
+
+    setLanes(first, 1, 1);
+    cluster.runTimeouts(4);
+
+    assertThat(first.isServing()).isTrue();
+  }
+
+  @Test
+  void idleClientsAndAPriorityDoNotTakeTheLeadFromAClient() {
+    setLanes(first, 1, 0);
+    setLanes(second, 0b111, 0);
+    second.getOwnReport().setPriority(3);
+
+    cluster.runTimeouts(100);
+
+    assertThat(second.getElectionCount()).isZero();
+  }
+
+  @Test
+  void moreSendersTakeTheLeadAfterTheSettleTime() {
+    setLanes(first, 0b111, 1);
+    setLanes(second, 0b11, 0b11);
+    cluster.runTimeouts(9);
+    assertThat(second.getElectionCount()).isZero();
+
+    cluster.runTimeouts(3);
+
+    assertThat(second.isServing()).isTrue();
+  }
+
+  @Test
+  void aStandbyThatWarmsUpTakesTheLeadOnlyIfItHasAllSenders() {
+    second.setWarmingUp(true);
+    setLanes(second, 0b11, 0b11);
+    cluster.runTimeouts(100);
+    assertThat(second.getElectionCount()).isZero();
+
+    setLanes(first, 1, 0);
+    cluster.runTimeouts(3);
+
+    assertThat(second.isServing()).isTrue();
+  }
+
+  @Test
+  void differentObservationsOfOneDirectoryMoveNothing() {
+    second.getOwnReport().setLaneDirectoryId(first.getOwnReport().getLaneDirectoryId());
+    setLanes(first, 0, 0);
+    setLanes(second, 1, 1);
+
+    cluster.runTimeouts(100);
+
+    assertThat(second.getElectionCount()).isZero();
+  }
+
+  private static void setLanes(Proposer proposer, long clientLaneMask, long senderLaneMask) {
+    proposer.getOwnReport().setLanes(clientLaneMask, senderLaneMask, Stall.NONE);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.novara.sequencer.replication;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.lane.SessionRecord;
+import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.sequencer.LaneSeat;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+
+/** Observes which lanes have a running client, and which of those send requests. */
+public final class ClientMonitor {
+  /** A client counts as a sender for this many settle times after its last request. */
+  private static final int SENDER_SETTLE_TIMES = 4;
+
+  /** Tells for each lane whether a word has changed within a timeout. */
+  private static final class ChangeDetector {
+    private final IntToLongFunction words;
+    private final long timeoutNanos;
+    private final long[] lastWords;
+    private final long[] expiryNanos;
+
+    ChangeDetector(int laneCount, IntToLongFunction words, long timeoutNanos, long nowNanos) {
+      this.words = words;
+      this.timeoutNanos = timeoutNanos;
+      lastWords = new long[laneCount];
+      Arrays.setAll(lastWords, words);
+      expiryNanos = new long[laneCount];
+      Arrays.fill(expiryNanos, nowNanos);
+    }
+
+    boolean hasChanged(int lane, long nowNanos) {
+      long word = words.applyAsLong(lane);
+      if (word != lastWords[lane]) {
+        lastWords[lane] = word;
+        expiryNanos[lane] = nowNanos + timeoutNanos;
+      }
+      return nowNanos - expiryNanos[lane] < 0;
+    }
+  }
+
+  private final int laneCount;
+  private final ChangeDetector heartbeats;
+  private final ChangeDetector tails;
+  private final IntPredicate isRegistrationPending;
+  private long clientLaneMask;
+  private long senderLaneMask;
+
+  /**
+   * Reads the lanes through the given functions of the lane index.
+   *
+   * @param heartbeatWords a value that changes while the client runs
+   * @param tailWords a value that changes with each request
+   * @param isRegistrationPending whether the client waits for a step of cancel on disconnect
+   */
+  public ClientMonitor(
+      int laneCount,
+      long settleNanos,
+      IntToLongFunction heartbeatWords,
+      IntToLongFunction tailWords,
+      IntPredicate isRegistrationPending,
+      long nowNanos) {
+    this.laneCount = laneCount;
+    this.isRegistrationPending = isRegistrationPending;
+    heartbeats = new ChangeDetector(laneCount, heartbeatWords, settleNanos / 2, nowNanos);
+    tails = new ChangeDetector(laneCount, tailWords, SENDER_SETTLE_TIMES * settleNanos, nowNanos);
+  }
+
+  public static ClientMonitor create(ConsensusSettings settings, LaneSeat lanes, long nowNanos) {
+    var sessions = new SessionRecord[settings.venue().laneCount()];
+    Arrays.setAll(sessions, lanes.eventFiles()::getSessionRecord);
+    SharedMemory memory = lanes.control().getMemory();
+    long[] laneAddresses = lanes.laneAddresses();
+    return new ClientMonitor(
+        sessions.length,
+        settings.getSettleNanos(),
+        lane -> sessions[lane].getHeartbeat(),
+        lane -> memory.getLongAcquire(laneAddresses[lane] + LaneLayout.getTailOffset(lane)),
+        lane -> sessions[lane].getRegistrationRequestId() != sessions[lane].getConfirmedRequestId(),
+        nowNanos);
+  }
+
+  void sampleLanes(long nowNanos) {
+    clientLaneMask = 0;
+    senderLaneMask = 0;
+    for (int lane = 0; lane < laneCount; lane++) {
+      boolean hasSent = tails.hasChanged(lane, nowNanos);
+      if (heartbeats.hasChanged(lane, nowNanos)) {
+        clientLaneMask |= 1L << lane;
+        senderLaneMask |= hasSent || isRegistrationPending.test(lane) ? 1L << lane : 0;
+      }
+    }
+  }
+
+  long getClientLaneMask() {
+    return clientLaneMask;
+  }
+
+  long getSenderLaneMask() {
+    return senderLaneMask;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.novara.sequencer.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class ClientMonitorTest {
+  private static final long SETTLE_NANOS = 400;
+
+  private final long[] heartbeats = {5, 0, 9};
+  private final long[] tails = {7, 7, 7};
+  private final boolean[] pendingRegistrations = {true, false, false};
+  private long nowNanos = 1L << 50;
+  private final ClientMonitor monitor =
+      new ClientMonitor(
+          3,
+          SETTLE_NANOS,
+          lane -> heartbeats[lane],
+          lane -> tails[lane],
+          lane -> pendingRegistrations[lane],
+          nowNanos);
+
+  @Test
+  void onlyAChangingHeartbeatIsAClient() {
+    assertMasksAfter(0, 0, 0);
+    heartbeats[1]++;
+    assertMasksAfter(0, 0b010, 0);
+    assertMasksAfter(SETTLE_NANOS / 4, 0b010, 0);
+    assertMasksAfter(SETTLE_NANOS / 4, 0, 0);
+  }
+
+  @Test
+  void aClientIsASenderForFourSettleTimesAfterARequest() {
+    tails[2]++;
+    for (int sampleCount = 0; sampleCount < 4; sampleCount++) {
+      heartbeats[2]++;
+      assertMasksAfter(SETTLE_NANOS, 0b100, 0b100);
+    }
+    heartbeats[2]++;
+    assertMasksAfter(SETTLE_NANOS, 0b100, 0);
+  }
+
+  @Test
+  void aPendingRegistrationIsARequestWhileItsClientRuns() {
+    heartbeats[0]++;
+    assertMasksAfter(0, 0b001, 0b001);
+    assertMasksAfter(SETTLE_NANOS, 0, 0);
+  }
+
+  private void assertMasksAfter(long delayNanos, long expectedClients, long expectedSenders) {
+    nowNanos += delayNanos;
+    monitor.sampleLanes(nowNanos);
+    assertThat(monitor.getClientLaneMask()).isEqualTo(expectedClients);
+    assertThat(monitor.getSenderLaneMask()).isEqualTo(expectedSenders);
+  }
+}
