@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  * </pre>
  */
 final class BookSnapshot {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private static final int MAGIC = 0x4E56424B;
   private static final int BUFFER_BYTES = 1 << 14;
@@ -94,6 +94,9 @@ final class BookSnapshot {
       long listedCount = 0;
       for (int firm : listFirms(controls)) {
         listedCount += readFirm(input, base, firm);
+        if (version == 2 && FirmTable.getLastId(FirmTable.getRecord(base, firm)) == 0) {
+          controls.assumeIdsWereReset(firm);
+        }
       }
       require(listedCount == orderCount, "the firms' id lists omit an order");
       return lastStep;

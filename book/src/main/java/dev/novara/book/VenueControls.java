@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  *          + 5     1 if suspended                   32784 + lane   step that revoked its key
  *          + 6     disconnect timeout in ns
  *          + 7     step that revoked its key
+ * 32848 + firm     twice the step that added it, plus 1 if its ids may have been reset
  * </pre>
  */
 public final class VenueControls {
@@ -45,13 +46,18 @@ public final class VenueControls {
   private static final int VENUE = Limits.MAX_FIRMS * FIRM_WORDS;
   private static final int HALTED = VENUE;
   private static final int LANE_KEY_STEPS = VENUE + 16;
-  private static final int STORED_WORDS = LANE_KEY_STEPS + Limits.MAX_LANES;
+
+  /** These change no result, and older snapshots lack them, so the hash leaves them out. */
+  private static final int FIRM_ORIGINS = LANE_KEY_STEPS + Limits.MAX_LANES;
+
+  private static final long RESET_FLAG = 1;
+  private static final int STORED_WORDS = FIRM_ORIGINS + Limits.MAX_FIRMS;
 
   // These two follow from the stored words.
   private static final int ADDED_FIRM_COUNT = STORED_WORDS;
   private static final int LAST_KEY_STEP = STORED_WORDS + 1;
 
-  private static final int MAX_CHANGES_PER_CONTROL = 2;
+  private static final int MAX_CHANGES_PER_CONTROL = 3;
   private static final int BASIS_POINTS = 10_000;
 
   private final VenueSettings settings;
@@ -145,6 +151,15 @@ public final class VenueControls {
   /** Returns 0 unless the firm is registered for cancel on disconnect. */
   public long getDisconnectTimeoutNanos(int firm) {
     return words.get(firm * FIRM_WORDS + DISCONNECT_TIMEOUT);
+  }
+
+  /**
+   * Returns a step before which the firm has had no order, given its last applied id after {@code
+   * lastStep}.
+   */
+  public long findFirstOrderStep(int firm, long lastOrderId, long lastStep) {
+    long origin = words.get(FIRM_ORIGINS + firm);
+    return lastOrderId == 0 && (origin & RESET_FLAG) == 0 ? lastStep + 1 : Math.max(1, origin >> 1);
   }
 
   /** Returns the step that last revoked the firm's key, or 0. */
@@ -289,7 +304,7 @@ public final class VenueControls {
   /** Returns 0 for the initial state. */
   long computeHash() {
     long hash = lastTradePrice;
-    for (int index = findNextWord(0); index < STORED_WORDS; index = findNextWord(index + 1)) {
+    for (int index = findNextWord(0); index < FIRM_ORIGINS; index = findNextWord(index + 1)) {
       hash = ((hash ^ hash >>> 29) + index + 1) * 0x9E3779B97F4A7C15L + words.get(index);
     }
     return hash;
@@ -320,7 +335,9 @@ public final class VenueControls {
       storeWord(index, value);
       if (index < VENUE && index % FIRM_WORDS == ADDED) {
         storeWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
-      } else if (index < VENUE ? index % FIRM_WORDS == KEY_STEP : index >= LANE_KEY_STEPS) {
+      } else if (index < VENUE
+          ? index % FIRM_WORDS == KEY_STEP
+          : index >= LANE_KEY_STEPS && index < FIRM_ORIGINS) {
         storeWord(LAST_KEY_STEP, Math.max(getLastKeyStep(), value));
       }
       previousIndex = index;
@@ -333,15 +350,21 @@ public final class VenueControls {
     commit();
   }
 
+  /** For a snapshot that does not record resets of ids. */
+  void assumeIdsWereReset(int firm) {
+    storeWord(FIRM_ORIGINS + firm, words.get(FIRM_ORIGINS + firm) | RESET_FLAG);
+  }
+
   private int changeState(long step, int firm, ControlKind kind, int operand, long value) {
     int firmIndex = firm * FIRM_WORDS;
     return switch (kind) {
       case HALT, CLOSE -> setWord(HALTED, 1);
       case RESUME -> setWord(HALTED, 0);
-      case ADD_FIRM -> addFirm(firm);
+      case ADD_FIRM -> addFirm(firm, step);
       case SUSPEND_FIRM -> setWord(firmIndex + SUSPENDED, 1);
       case RESUME_FIRM -> setWord(firmIndex + SUSPENDED, 0);
-      case CANCEL_ALL, RESET_IDS -> ResultCode.ACCEPTED;
+      case CANCEL_ALL -> ResultCode.ACCEPTED;
+      case RESET_IDS -> setWord(FIRM_ORIGINS + firm, words.get(FIRM_ORIGINS + firm) | RESET_FLAG);
       case SET_FIRM_LIMIT -> setLimit(firmIndex, operand, value);
       case SET_VENUE_LIMIT -> setLimit(VENUE, operand, value);
       case SET_CANCEL_ON_DISCONNECT ->
@@ -355,11 +378,12 @@ public final class VenueControls {
   }
 
   /** Accepts an existing firm, so that a command can be repeated after a failover. */
-  private int addFirm(int firm) {
+  private int addFirm(int firm, long step) {
     if (hasFirm(firm)) {
       return ResultCode.ACCEPTED;
     }
     setWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
+    setWord(FIRM_ORIGINS + firm, step << 1);
     return setWord(firm * FIRM_WORDS + ADDED, 1);
   }
 
@@ -410,6 +434,9 @@ public final class VenueControls {
   private boolean isValidWord(int index, long value) {
     if (value == 0) {
       return false;
+    }
+    if (index >= FIRM_ORIGINS) {
+      return hasFirm(index - FIRM_ORIGINS) && value > 0;
     }
     if (index >= LANE_KEY_STEPS) {
       return index - LANE_KEY_STEPS < settings.laneCount() && value > 0;

@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,21 @@ class BookSnapshotTest {
               """
                   .replaceAll("\\s", ""));
 
+  /** The same state, with the step that added firm 7. */
+  private static final byte[] VERSION_3_FIXTURE =
+      HexFormat.of()
+          .parseHex(
+              """
+              4e56424b 00000003 00000001 00000002 0000000a 0000000000000004 00000001
+              00000038 0000000000000001 00000039 0000000000000033 00008000 0000000000000001
+              00008057 0000000000000002 ffffffff 00000000
+              0007 01 0000000000000005 7fffffff 00000008
+              0000000000000000 0000000000000000
+              0000000000000000 0000000000000000
+              0000000000000005 0000000000000005 0000000000000000
+              """
+                  .replaceAll("\\s", ""));
+
   private final OrderBook book = new OrderBook(new VenueSettings(1, 2, 10));
 
   @AfterEach
@@ -62,7 +78,26 @@ class BookSnapshotTest {
         .applyTo(book);
     Step.createLimit(7, 5, SELL, Integer.MAX_VALUE, 8).applyTo(book);
     Step.createControl(ControlKind.HALT, 0, 0, 0).applyTo(book);
-    assertThat(writeSnapshot(book)).isEqualTo(VERSION_2_FIXTURE);
+    assertThat(writeSnapshot(book)).isEqualTo(VERSION_3_FIXTURE);
+    long expectedHash = book.computeStateHash();
+    readSnapshot(VERSION_2_FIXTURE);
+    assertThat(book.computeStateHash()).isEqualTo(expectedHash);
+  }
+
+  @Test
+  void firstOrderStepIsNeverAfterAnOrderOfTheFirm() throws IOException {
+    Step.createLimit(0, 5, SELL, 100, 8).applyTo(book);
+    Step.createControl(ControlKind.ADD_FIRM, 7, 0, 0).applyTo(book);
+    Step.createControl(ControlKind.ADD_FIRM, 8, 0, 0).applyTo(book);
+    Step.createLimit(7, 5, SELL, 100, 8).applyTo(book);
+    Step.createControl(ControlKind.RESET_IDS, 7, 0, 0).applyTo(book);
+    readSnapshot(writeSnapshot(book));
+    assertThat(listFirstOrderSteps(0, 1, 7, 8)).containsExactly(1L, 6L, 2L, 6L);
+
+    // Version 2 does not say whether a firm without a last id has had orders.
+    readSnapshot(VERSION_2_FIXTURE);
+    readSnapshot(writeSnapshot(book));
+    assertThat(listFirstOrderSteps(0, 1, 7)).containsOnly(1L);
   }
 
   @Test
@@ -78,19 +113,23 @@ class BookSnapshotTest {
   }
 
   @Test
-  void flippedBitInVersion2IsRefusedOrChangesTheState() throws IOException {
-    readSnapshot(VERSION_2_FIXTURE);
+  void flippedBitInVersion3IsRefusedOrChangesTheState() throws IOException {
+    readSnapshot(VERSION_3_FIXTURE);
     long originalHash = book.computeStateHash();
-    for (int bit = 0; bit < VERSION_2_FIXTURE.length * Byte.SIZE; bit++) {
-      byte[] bytes = VERSION_2_FIXTURE.clone();
+    int originOffset = 32 + 3 * 12;
+    for (int bit = 0; bit < VERSION_3_FIXTURE.length * Byte.SIZE; bit++) {
+      byte[] bytes = VERSION_3_FIXTURE.clone();
       bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      boolean isVersion2 = bit == 7 * Byte.SIZE;
+      // The hash leaves out the word with the step that added the firm.
+      boolean isOrigin = bit / Byte.SIZE >= originOffset && bit / Byte.SIZE < originOffset + 12;
       try {
         readSnapshot(bytes);
-        assertThat(writeSnapshot(book)).isEqualTo(bytes);
+        assertThat(isVersion2 || Arrays.equals(writeSnapshot(book), bytes)).isTrue();
       } catch (NovaraException exception) {
         assertThat(book.getControls().computeHash()).isZero();
       }
-      assertThat(book.computeStateHash()).isNotEqualTo(originalHash);
+      assertThat(isVersion2 || isOrigin || book.computeStateHash() != originalHash).isTrue();
     }
   }
 
@@ -108,9 +147,9 @@ class BookSnapshotTest {
 
   @Test
   void refusesAnotherVersionOrCapacityByName() {
-    assertThatThrownBy(() -> readSnapshot(copyWithByte(7, 3)))
+    assertThatThrownBy(() -> readSnapshot(copyWithByte(7, 4)))
         .isInstanceOf(NovaraException.class)
-        .hasMessageContainingAll("version 3", "version 2");
+        .hasMessageContainingAll("version 4", "version 3");
     assertThatThrownBy(() -> readSnapshot(copyWithByte(19, 11)))
         .isInstanceOf(NovaraException.class)
         .hasMessageContainingAll("bookCapacity=11", "bookCapacity=10");
@@ -140,6 +179,15 @@ class BookSnapshotTest {
       }
       assertThat(book.computeStateHash()).isNotEqualTo(originalHash);
     }
+  }
+
+  private List<Long> listFirstOrderSteps(int... firms) {
+    return Arrays.stream(firms)
+        .mapToObj(
+            firm ->
+                book.getControls()
+                    .findFirstOrderStep(firm, book.getLastOrderId(firm), book.getLastStep()))
+        .toList();
   }
 
   private static byte[] copyWithByte(int index, int value) {

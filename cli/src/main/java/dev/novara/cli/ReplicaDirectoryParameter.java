@@ -30,9 +30,8 @@ final class ReplicaDirectoryParameter {
 
   static StoredLog openLogWithArchive(Path directory) {
     Disk disk = openDisk(directory);
-    Path archive = directory.resolve(FileSystemDisk.ARCHIVE_NAME);
-    return new StoredLog(
-        Files.exists(archive) ? new ArchiveDisk(disk, new FileSystemDisk(archive)) : disk);
+    Disk archive = disk.openArchive();
+    return new StoredLog(archive == null ? disk : new ArchiveDisk(disk, archive));
   }
 
   static Disk openDisk(Path directory) {

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     name = "trades",
     description = {
       "Prints the final trades as CSV, from the running replicas or from one replica's files.",
-      "It fails unless it can read every step of the range. Pruned steps need --directory."
+      "It fails unless it can read every step of the range."
     })
 final class TradesCommand implements Callable<Integer> {
   private static final String HEADER =
@@ -66,12 +66,7 @@ final class TradesCommand implements Callable<Integer> {
     }
     var printer =
         new TradePrinter(range.getFirstStep(), range.getLastStep(finalStep, "final step"));
-    try {
-      printer.printSubscription(access, firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE, false);
-    } catch (NovaraException exception) {
-      throw new NovaraException(
-          exception.getMessage() + "; --directory reads pruned steps", exception);
-    }
+    printer.printSubscription(access, firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE, false);
     printer.checkOutput();
   }
 

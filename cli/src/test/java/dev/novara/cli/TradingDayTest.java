@@ -63,7 +63,7 @@ class TradingDayTest {
     }
 
     try (var cluster = LocalCluster.start(configFile, directory)) {
-      runCommand("trades").assertUserError("pruned", "--directory");
+      assertThat(runCommand("trades").assertSuccess()).isEqualTo(firstDay);
       assertRejected("order --firm 1 --side buy --price 100 --quantity 1", "halted");
       runCommand("resume").assertSuccess();
       assertRejected("order --firm 2 --side buy --price 100 --quantity 1", "firm_suspended");

@@ -11,18 +11,67 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The final positions of a lane's firms before the step of {@code point}. Any earlier checkpoint is
  * as right as the newest, because the feed has the fills since. Its file holds Java properties:
- * {@code lane}, {@code step}, {@code position.FIRM} and, optionally, {@code history}.
+ * {@code lane}, {@code step}, {@code position.FIRM} and, optionally, {@code history} and {@code
+ * firms}.
+ *
+ * @param firms the firms whose positions it knows, or null for all firms of the lane
  */
-record Checkpoint(int lane, ResumePoint point, Map<Integer, Long> positions) {
+record Checkpoint(
+    int lane, ResumePoint point, Map<Integer, Long> positions, @Nullable Set<Integer> firms) {
   private static final String POSITION_PREFIX = "position.";
+
+  Checkpoint(int lane, ResumePoint point, Map<Integer, Long> positions) {
+    this(lane, point, positions, null);
+  }
+
+  /** Returns whether it precedes step 1, so that it holds nothing. */
+  boolean isEmpty() {
+    return point.getStep() == 1 && positions.values().stream().allMatch(value -> value == 0);
+  }
+
+  /**
+   * Returns a checkpoint that covers {@code requiredFirms} too. An empty one moves up to their
+   * first order.
+   *
+   * @param firstOrderSteps gives a step before which a firm has had no order
+   * @throws NovaraException if a firm that it does not cover may have had an order before its step
+   */
+  Checkpoint includeFirms(int[] requiredFirms, IntToLongFunction firstOrderSteps) {
+    Set<Integer> allFirms = new TreeSet<>(Arrays.stream(requiredFirms).boxed().toList());
+    if (isEmpty()) {
+      long step = Arrays.stream(requiredFirms).mapToLong(firstOrderSteps).min().orElse(1);
+      // An empty history replaces that of the state file, as a resume from step 1 does.
+      var start = new ResumePoint(step, point.clusterId, KnownHistory.encodeEmpty());
+      return new Checkpoint(lane, start, Map.of(), step == 1 ? null : allFirms);
+    }
+    if (firms == null) {
+      return this;
+    }
+    for (int firm : allFirms) {
+      if (!firms.contains(firm) && firstOrderSteps.applyAsLong(firm) < point.getStep()) {
+        throw new NovaraException(
+            ("the checkpoint lacks firm %d, which may have traded before step %d: add it to the key"
+                    + " firms and give its position, or delete the checkpoint to replay its fills")
+                .formatted(firm, point.getStep()));
+      }
+    }
+    allFirms.addAll(firms);
+    return new Checkpoint(lane, point, positions, allFirms);
+  }
 
   /** Reads {@code file}, or returns the checkpoint before step 1 if it does not exist. */
   static Checkpoint read(Path file, int lane) {
@@ -45,6 +94,10 @@ record Checkpoint(int lane, ResumePoint point, Map<Integer, Long> positions) {
     var text = new StringBuilder("lane=" + lane + "\nstep=" + point.getStep() + "\n");
     positions.forEach(
         (firm, position) -> text.append(POSITION_PREFIX + firm + "=" + position + "\n"));
+    if (firms != null) {
+      text.append(
+          "firms=" + firms.stream().map(String::valueOf).collect(Collectors.joining(",")) + "\n");
+    }
     text.append("history=" + Base64.getEncoder().encodeToString(point.encode()) + "\n");
     Path temporaryFile = Path.of(file + ".tmp");
     try {
@@ -70,6 +123,12 @@ record Checkpoint(int lane, ResumePoint point, Map<Integer, Long> positions) {
         properties.remove("history") instanceof String history
             ? ResumePoint.decode(Base64.getDecoder().decode(history.strip())).withStep(step)
             : ResumePoint.ofStep(step);
+    Set<Integer> firms =
+        properties.remove("firms") instanceof String list
+            ? Arrays.stream(list.split(",", -1))
+                .map(firm -> Integer.valueOf(firm.strip()))
+                .collect(Collectors.toCollection(TreeSet::new))
+            : null;
     Map<Integer, Long> positions = new TreeMap<>();
     for (String key : properties.stringPropertyNames()) {
       if (!key.startsWith(POSITION_PREFIX)) {
@@ -80,7 +139,10 @@ record Checkpoint(int lane, ResumePoint point, Map<Integer, Long> positions) {
         throw new NovaraException("firm " + firm + " has two positions");
       }
     }
-    return new Checkpoint(lane, point, positions);
+    if (firms != null && !firms.containsAll(positions.keySet())) {
+      throw new NovaraException("it has a position of a firm that is not among its firms " + firms);
+    }
+    return new Checkpoint(lane, point, positions, firms);
   }
 
   private static long takeNumber(Properties properties, String key) {

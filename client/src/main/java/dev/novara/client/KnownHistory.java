@@ -37,6 +37,11 @@ final class KnownHistory {
     return epochCount >= 0 && bytes.remaining() == getEncodedLength(epochCount);
   }
 
+  /** Returns the encoding of a history without epochs. */
+  static byte[] encodeEmpty() {
+    return new byte[EPOCHS_OFFSET];
+  }
+
   /** Compares entry {@code index} of a source's history with this one, or appends it. */
   void verifyEpoch(int index, long epochWord, long firstStep) {
     long entry = getEntryAddress(index);

@@ -4,6 +4,7 @@ import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class LaneTracker implements LaneListener {
 
   private final int lane;
   private final int[] firms;
+  private final @Nullable Set<Integer> checkpointFirms;
   private final Map<Integer, OrderTracker> trackers = new TreeMap<>();
 
   /** Two for each open result: to its target, and to its own order. */
@@ -50,10 +52,11 @@ final class LaneTracker implements LaneListener {
   /** The highest step of the queried orders, or -1 before the query. */
   private long queryStep = -1;
 
-  /** Tracks the orders of {@code firms}, and the positions of all firms of the lane. */
+  /** Tracks the orders of {@code firms}, and the positions of the checkpoint's firms. */
   LaneTracker(Checkpoint checkpoint, int... firms) {
     this.firms = firms.clone();
     lane = checkpoint.lane();
+    checkpointFirms = checkpoint.firms();
     checkpointStep = checkpoint.point().getStep();
     checkpoint
         .positions()
@@ -94,7 +97,10 @@ final class LaneTracker implements LaneListener {
     trackers.forEach((firm, tracker) -> positions.put(firm, tracker.getFinalPosition()));
     fillsSinceCheckpoint.forEach(
         fill -> positions.merge(fill.firm, -fill.positionChange, Long::sum));
-    return new Checkpoint(lane, point.withStep(checkpointStep), positions);
+    if (checkpointFirms != null) {
+      positions.keySet().retainAll(checkpointFirms);
+    }
+    return new Checkpoint(lane, point.withStep(checkpointStep), positions, checkpointFirms);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.novara.client;
 
+import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
@@ -40,7 +41,7 @@ public final class TradingSession implements AutoCloseable {
     this.firms = firms;
     int lane = findLane(LaneClient.readSettings(config.laneDirectory()).venue(), firms);
     credentials = KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
-    Checkpoint checkpoint = Checkpoint.read(config.checkpointFile(), lane);
+    Checkpoint checkpoint = loadCheckpoint(config, credentials, lane, firms);
     tracker = new LaneTracker(checkpoint, firms);
     retrier = new RequestRetrier(listener::onTimeout);
     checkpointWriter = new CheckpointWriter(config.checkpointFile());
@@ -159,6 +160,21 @@ public final class TradingSession implements AutoCloseable {
       AutoCloseable lastCheckpoint =
           () -> tracker.createCheckpoint(client).write(config.checkpointFile());
       CloseHelper.closeAll(checkpointWriter::finishWrite, lastCheckpoint, queries, client);
+    }
+  }
+
+  private static Checkpoint loadCheckpoint(
+      TradingConfig config, Credentials credentials, int lane, int[] firms) {
+    Checkpoint stored = Checkpoint.read(config.checkpointFile(), lane);
+    long minStep = stored.point().getStep() - 1;
+    try (var queries = FeedQueries.create(credentials, config.feedAddresses(), QUERY_TIMEOUT)) {
+      return stored.includeFirms(firms, firm -> queries.getFirstOrderStep(firm, minStep));
+    } catch (FeedException exception) {
+      if (!stored.isEmpty()) {
+        throw exception;
+      }
+      // A session may open while the replicas start. A replay from step 1 is right for any firm.
+      return stored;
     }
   }
 

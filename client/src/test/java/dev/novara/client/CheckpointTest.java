@@ -28,6 +28,17 @@ final class CheckpointTest {
   }
 
   @Test
+  void startsAtTheFirstOrderAndAddsOnlyFirmsWithoutEarlierOrders() {
+    Path file = directory.resolve("checkpoint");
+    Checkpoint.read(file, 1).includeFirms(new int[] {3, 5}, firm -> 100L * firm).write(file);
+    Checkpoint stored = Checkpoint.read(file, 1);
+    assertThat(stored.point().getStep()).isEqualTo(300);
+    assertThat(stored.includeFirms(new int[] {5, 7}, _ -> 300).firms()).containsExactly(3, 5, 7);
+    assertThatThrownBy(() -> stored.includeFirms(new int[] {5, 7}, _ -> 299))
+        .hasMessageContainingAll("firm 7", "step 300");
+  }
+
+  @Test
   void refusesAFileThatItCannotReadInFull() throws IOException {
     Path file = directory.resolve("checkpoint");
     for (Map.Entry<String, String> entry :

@@ -114,6 +114,17 @@ public final class FeedQueries implements AutoCloseable {
         new FeedRequest(FeedRequest.ORDERS, firm, 0, minStep, afterOrderId), OpenOrders::decode);
   }
 
+  /**
+   * Returns a step before which {@code firm} has had no order, so that a replay from there has all
+   * its fills. For a firm that has never sent a request, it is after {@code minStep}.
+   */
+  public long getFirstOrderStep(int firm, long minStep) {
+    Ranges.checkRange("firm", firm, 0, Limits.MAX_FIRMS - 1);
+    return queryAny(
+        new FeedRequest(FeedRequest.FIRST_ORDER_STEP, firm, 0, minStep, 0),
+        bytes -> FeedMessages.decodeFully("first order step", bytes, ByteBuffer::getLong));
+  }
+
   /** Returns this client's firms that exist after {@code minStep} or a later step. */
   public List<Integer> getFirms(long minStep) {
     return getControlState(minStep).firms().stream().map(ControlState.Firm::firm).toList();

@@ -7,7 +7,7 @@ public enum FeedError {
   FORBIDDEN("the key does not permit this request, as it covers other firms"),
   NOT_SYNCED("the replica has not caught up"),
   NOT_FINAL("the step is not final on this replica"),
-  PRUNED("the step was pruned"),
+  PRUNED("the step was pruned, and is not in the archive"),
   OVERLOADED("the replica has too many requests in progress"),
   STORAGE_FAILURE("the replica cannot read or change its files"),
   KEY_REVOKED("the key was revoked; ask the operator for its replacement"),

@@ -45,6 +45,9 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
   /** Returns the {@link ControlState} at {@code step} or later. */
   public static final int CONTROLS = 9;
 
+  /** Returns, as i64, a step before which firm {@code option} has had no order. */
+  public static final int FIRST_ORDER_STEP = 10;
+
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);
     FeedMessages.checkLength(length == BYTES, length);

@@ -2,16 +2,19 @@ package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepListener;
+import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.ChainCursor;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.replica.storage.LogArchive;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
+import org.jspecify.annotations.Nullable;
 
 /** A book that follows the final blocks of the log and writes their records to a ring. */
 final class BookFollower implements AutoCloseable {
@@ -19,6 +22,7 @@ final class BookFollower implements AutoCloseable {
   private final FeedRecordRing ring;
   private final OrderBook book;
   private final LogReader reader;
+  private final LogArchive.Reader archiveReader;
   private final BlockDecoder decoder = new BlockDecoder();
   private final ChainCursor cursor = new ChainCursor();
   private final RecordWriter writer;
@@ -36,6 +40,7 @@ final class BookFollower implements AutoCloseable {
     book = new OrderBook(venue);
     recorder = new ResultRecorder(book, writer);
     reader = directory.getLog().newReader();
+    archiveReader = directory.getArchive().newReader();
   }
 
   OrderBook getBook() {
@@ -52,7 +57,16 @@ final class BookFollower implements AutoCloseable {
    * none. Returns false if the blocks that follow were pruned.
    */
   boolean restoreBook(long maxStep) {
-    LogPrefix prefix = directory.getSnapshots().loadNewestAtOrBefore(maxStep, book::readSnapshot);
+    return continueAfter(
+        directory.getSnapshots().loadNewestAtOrBefore(maxStep, book::readSnapshot));
+  }
+
+  /** As {@link #restoreBook}, among the archived snapshots too. */
+  void restoreArchivedBook(long maxStep) {
+    continueAfter(directory.getArchive().loadNewestAtOrBefore(maxStep, book::readSnapshot));
+  }
+
+  private boolean continueAfter(@Nullable LogPrefix prefix) {
     if (prefix == null) {
       book.reset();
       prefix = LogPrefix.EMPTY;
@@ -83,16 +97,42 @@ final class BookFollower implements AutoCloseable {
     if (nextBlock == null) {
       return false;
     }
-    block = nextBlock;
-    if (!cursor.isFollowedBy(block)) {
+    if (!cursor.isFollowedBy(nextBlock)) {
       throw new IllegalStateException(
-          "final block " + block.getBlockIndex() + " does not follow " + cursor.getPosition());
+          "final block " + nextBlock.getBlockIndex() + " does not follow " + cursor.getPosition());
     }
+    beginBlock(nextBlock);
+    return true;
+  }
+
+  /**
+   * As {@link #readBlock}, for a block that {@link #isBeforeFirstBlock}.
+   *
+   * @throws MalformedDataException if the archive cannot supply it
+   */
+  boolean readArchivedBlock() {
+    BlockHeader nextBlock = archiveReader.readBlock(cursor.getBlockIndex() + 1);
+    if (nextBlock == null) {
+      return false;
+    }
+    if (!cursor.isFollowedBy(nextBlock)) {
+      throw new MalformedDataException(
+          "archived block "
+              + nextBlock.getBlockIndex()
+              + " does not follow "
+              + cursor.getPosition());
+    }
+    beginBlock(nextBlock);
+    seekNextBlock();
+    return true;
+  }
+
+  private void beginBlock(BlockHeader nextBlock) {
+    block = nextBlock;
     steps = decoder.decodeSteps(block);
     writer.beginBlock(block, steps);
     cursor.advanceTo(block);
     nextStepIndex = 0;
-    return true;
   }
 
   /** Returns the block that {@link #readBlock} has just read. */
@@ -169,6 +209,7 @@ final class BookFollower implements AutoCloseable {
   @Override
   public void close() {
     reader.close();
+    archiveReader.close();
     book.close();
   }
 }

@@ -135,6 +135,11 @@ final class QueryService implements Agent, AutoCloseable {
         var query = new Query(finalStep, () -> encodeOpenOrders(option, request.argument()));
         yield applier.getQueries().submitQuery(query);
       }
+      case FeedRequest.FIRST_ORDER_STEP -> {
+        refuseUnless(access.ownsFirm(option), FeedError.FORBIDDEN);
+        var query = new Query(finalStep, () -> encodeFirstOrderStep(option));
+        yield applier.getQueries().submitQuery(query);
+      }
       case FeedRequest.CONTROLS -> {
         var query =
             new Query(
@@ -221,6 +226,16 @@ final class QueryService implements Agent, AutoCloseable {
             count < orders.size(),
             orders.subList(0, count))
         .encode();
+  }
+
+  private byte[] encodeFirstOrderStep(int firm) {
+    OrderBook book = applier.getBook();
+    VenueControls controls = book.getControls();
+    refuseUnless(controls.hasFirm(firm), FeedError.INVALID_REQUEST);
+    byte[] result = new byte[Long.BYTES];
+    FeedMessages.wrapBytes(result)
+        .putLong(controls.findFirstOrderStep(firm, book.getLastOrderId(firm), book.getLastStep()));
+    return result;
   }
 
   private byte[] encodeVote(long step, FirmAccess access) {

@@ -1,17 +1,20 @@
 package dev.novara.replica.feed;
 
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.ReplicaDirectory;
+import java.lang.System.Logger.Level;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the records of steps that have left the live ring, from a snapshot and the log, on a
- * scratch book that is freed after a time without replays. It pauses when its ring is half unread.
+ * Derives the records of steps that have left the live ring, from a snapshot and the log or its
+ * archive, on a scratch book that is freed after a time without replays. It pauses when its ring is
+ * half unread.
  */
 final class Replayer implements Agent, AutoCloseable {
   private static final int MAX_RECORDS_PER_CYCLE = 8192;
@@ -82,7 +85,7 @@ final class Replayer implements Agent, AutoCloseable {
       }
       currentReplay = replay;
       if (!follower.restoreBook(replay.firstStep - 1)) {
-        replay.error = FeedError.PRUNED;
+        restoreFromArchive(replay, follower);
       }
     } catch (LogDamageException exception) {
       replay.error = FeedError.STORAGE_FAILURE;
@@ -103,10 +106,7 @@ final class Replayer implements Agent, AutoCloseable {
 
   private int continueReplay(Replay replay, BookFollower source) {
     if (source.isBlockApplied()) {
-      if (!source.readBlock()) {
-        if (source.isBeforeFirstBlock()) {
-          replay.error = FeedError.PRUNED;
-        }
+      if (!(source.isBeforeFirstBlock() ? readFromArchive(replay, source) : source.readBlock())) {
         return 0;
       }
       if (source.getBlockLastStep() < replay.firstStep) {
@@ -133,6 +133,32 @@ final class Replayer implements Agent, AutoCloseable {
     }
     source.publishRecords();
     return 1;
+  }
+
+  private static void restoreFromArchive(Replay replay, BookFollower source) {
+    try {
+      source.restoreArchivedBook(replay.firstStep - 1);
+    } catch (NovaraException exception) {
+      reportMissingStep(replay, exception);
+    }
+  }
+
+  private static boolean readFromArchive(Replay replay, BookFollower source) {
+    try {
+      return source.readArchivedBlock();
+    } catch (NovaraException exception) {
+      reportMissingStep(replay, exception);
+      return false;
+    }
+  }
+
+  /** The replica needs nothing in its archive, so a failure there ends only the replay. */
+  private static void reportMissingStep(Replay replay, NovaraException cause) {
+    System.getLogger(Replayer.class.getName())
+        .log(
+            Level.WARNING,
+            "cannot replay from step " + replay.firstStep + ": " + cause.getMessage());
+    replay.error = FeedError.PRUNED;
   }
 
   private void closeFollower() {

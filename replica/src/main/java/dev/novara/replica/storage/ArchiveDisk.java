@@ -1,6 +1,7 @@
 package dev.novara.replica.storage;
 
 import dev.novara.protocol.block.LogPosition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,10 +20,17 @@ public final class ArchiveDisk extends ForwardingDisk {
   /** By original name. A name that the archive already had got a numeric suffix. */
   private final Map<String, String> archivedNames = new TreeMap<>();
 
+  /** The log's first segment, and then the archived ones before it. */
+  private final List<Segment> newestSegmentsFirst = new ArrayList<>();
+
   public ArchiveDisk(Disk directory, Disk archive) {
+    this(directory, archive, SegmentChain.read(directory).segments(), 0);
+  }
+
+  /** Adds only the segments before {@code segments} that hold {@code minBlockIndex} or later. */
+  ArchiveDisk(Disk directory, Disk archive, List<Segment> segments, long minBlockIndex) {
     super(directory);
     this.archive = archive;
-    List<Segment> segments = SegmentChain.read(directory).segments();
     var namesByOriginal =
         archive.listFiles().stream()
             .collect(Collectors.groupingBy(name -> name.replaceFirst("\\.[0-9]+$", "")));
@@ -35,9 +43,18 @@ public final class ArchiveDisk extends ForwardingDisk {
         });
     Segment segment = segments.isEmpty() ? null : segments.getFirst();
     while (segment != null) {
+      newestSegmentsFirst.add(segment);
+      if (segment.base().blockIndex() < minBlockIndex) {
+        break;
+      }
       String name = FileNames.formatSegmentName(segment.previousSequence());
       segment = addPredecessor(segment, namesByOriginal.getOrDefault(name, List.of()));
     }
+  }
+
+  /** Returns the added segments, oldest first, and then the one that continues them. */
+  List<Segment> getSegments() {
+    return List.copyOf(newestSegmentsFirst.reversed());
   }
 
   @Override

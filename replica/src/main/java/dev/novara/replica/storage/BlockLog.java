@@ -249,6 +249,10 @@ public final class BlockLog {
     return new LogReader(disk, view, cache);
   }
 
+  List<Segment> getSegments() {
+    return view.getState().segments();
+  }
+
   SegmentMaintenance getMaintenance() {
     return maintenance;
   }

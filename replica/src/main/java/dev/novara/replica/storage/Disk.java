@@ -2,6 +2,7 @@ package dev.novara.replica.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's directory: a flat set of named files. Any thread may call it. A creation, rename or
@@ -46,8 +47,11 @@ public interface Disk {
 
   void delete(String name);
 
-  /** Moves a file to the archive subdirectory, which the replica never reads. */
+  /** Moves a file to the archive subdirectory, which only the feed reads. */
   void archive(String name);
+
+  /** Returns the archive subdirectory, for reading, or null if it does not exist. */
+  @Nullable Disk openArchive();
 
   void syncDirectory();
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory of the local file system. It uses direct I/O where the file system supports it. */
 public final class FileSystemDisk implements Disk {
@@ -159,6 +160,12 @@ public final class FileSystemDisk implements Disk {
     } catch (IOException exception) {
       throw translateException("archive", directory.resolve(name), exception);
     }
+  }
+
+  @Override
+  public @Nullable Disk openArchive() {
+    Path archive = directory.resolve(ARCHIVE_NAME);
+    return Files.exists(archive) ? new FileSystemDisk(archive, isDirectPreferred) : null;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.novara.replica.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A base class for decorators that delay or fail a disk's writes and flushes. */
 public abstract class ForwardingDisk implements Disk {
@@ -61,6 +62,11 @@ public abstract class ForwardingDisk implements Disk {
   @Override
   public void archive(String name) {
     delegate.archive(name);
+  }
+
+  @Override
+  public @Nullable Disk openArchive() {
+    return delegate.openArchive();
   }
 
   @Override

@@ -16,6 +16,7 @@ public final class ReplicaDirectory implements AutoCloseable {
   private final ReplicaMetadata metadata;
   private final BlockLog log;
   private final SnapshotStore snapshots;
+  private final LogArchive archive;
   private volatile boolean isSnapshotLost;
 
   private ReplicaDirectory(
@@ -31,6 +32,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     this.metadata = metadata;
     this.log = log;
     this.snapshots = snapshots;
+    archive = new LogArchive(disk, log, snapshots);
   }
 
   /** Creates a member of a new cluster. Refuses a directory that holds replica state. */
@@ -145,6 +147,10 @@ public final class ReplicaDirectory implements AutoCloseable {
     return snapshots;
   }
 
+  public LogArchive getArchive() {
+    return archive;
+  }
+
   /**
    * Returns the agent that prepares and removes segment files. It blocks on the disk, and needs no
    * core.
@@ -170,17 +176,15 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   /**
    * Archives the segments that end at or before both {@code blockIndex} and the newest intact
-   * snapshot, with the oldest snapshot from which they can be replayed, and returns their count.
-   * Any thread may call it.
+   * snapshot, with the snapshots from which they can be replayed, and returns their count. Any
+   * thread may call it.
    */
   public int archiveSegments(long blockIndex) {
     long snapshotBlockIndex = snapshots.findNewestPrefix().position().blockIndex();
     disk.syncDirectory();
     log.getMaintenance().completeCompaction();
     long limit = Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex());
-    long boundary = log.findSegmentBoundary(limit);
-    snapshots.archiveOldestSnapshot(log.getFirstBlockIndex() - 1, boundary);
-    return log.archiveSegments(boundary);
+    return archive.moveFiles(log.findSegmentBoundary(limit));
   }
 
   /** Writes nothing. No other thread may still use the directory. */

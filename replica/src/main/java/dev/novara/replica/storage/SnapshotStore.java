@@ -131,14 +131,13 @@ public final class SnapshotStore {
   }
 
   /**
-   * Archives the oldest snapshot from {@code fromBlockIndex} and before {@code toBlockIndex}.
-   * Blocks from the log's start need none.
+   * Archives the snapshots from {@code fromBlockIndex} and before {@code toBlockIndex}, so that a
+   * replay of an archived step starts as near to it as before.
    */
-  void archiveOldestSnapshot(long fromBlockIndex, long toBlockIndex) {
+  void archiveSnapshots(long fromBlockIndex, long toBlockIndex) {
     listSnapshots().reversed().stream()
-        .filter(index -> fromBlockIndex > 0 && index >= fromBlockIndex && index < toBlockIndex)
-        .findFirst()
-        .ifPresent(index -> disk.archive(formatName(index)));
+        .filter(index -> index >= fromBlockIndex && index < toBlockIndex)
+        .forEach(index -> disk.archive(formatName(index)));
   }
 
   void setFirstBlockIndexSupplier(LongSupplier supplier) {

@@ -263,20 +263,57 @@ class FeedSubscriptionTest extends FeedFixture {
   }
 
   @Test
-  void prunedStepsFailAndLaterOnesAreServed() {
-    log.addRandomBlocks(600);
+  void prunedStepsComeFromTheArchiveAfterARestart() {
+    long firstPruneStep = addAndPruneBlocks();
+    addAndPruneBlocks();
+    for (ScriptedReplica replica : replicas) {
+      replica.stop();
+      replica.start();
+    }
+    log.addRandomBlocks(10);
     applyLog();
+    for (long fromStep : new long[] {1, firstPruneStep - 5, firstPruneStep + 5}) {
+      RecordingSubscriber subscriber = subscribe(OPERATOR, fromStep, ALL);
+      runUntilComplete(subscriber);
+      assertThat(subscriber.rows).isEqualTo(log.getRows(fromStep));
+    }
+  }
+
+  @Test
+  void stepsOfADeletedOrDamagedArchiveFileFailAndLaterOnesAreServed() {
+    long fromStep = addAndPruneBlocks() - 100;
+    addAndPruneBlocks();
     for (int index = 0; index < replicas.size(); index++) {
-      assertThat(openQueries(OPERATOR).pruneSegments(index, Long.MAX_VALUE)).isPositive();
+      var archive = replicas.get(index).disk.openArchive();
+      String oldestName =
+          archive.listFiles().stream()
+              .filter(name -> name.endsWith(".segment"))
+              .findFirst()
+              .orElseThrow();
+      if (index % 2 == 0) {
+        archive.delete(oldestName);
+      } else {
+        archive.flipBit(oldestName, 300);
+      }
     }
     RecordingSubscriber early = subscribe(OPERATOR, 1, ALL);
     assertThatThrownBy(() -> runUntilComplete(early))
         .isInstanceOf(FeedException.class)
         .hasMessageContainingAll("step 1", "pruned");
-    long fromStep = replicas.getFirst().getCounter(Applier.SNAPSHOT_STEP_COUNTER) - 100;
     RecordingSubscriber later = subscribe(OPERATOR, fromStep, ALL);
     runUntilComplete(later);
     assertThat(later.rows).isEqualTo(log.getRows(fromStep));
+    assertThat(replicas).noneMatch(replica -> replica.directory.discardDamagedBlocks());
+  }
+
+  /** Returns the last step. */
+  private long addAndPruneBlocks() {
+    log.addRandomBlocks(600);
+    applyLog();
+    for (int index = 0; index < replicas.size(); index++) {
+      assertThat(openQueries(OPERATOR).pruneSegments(index, Long.MAX_VALUE)).isPositive();
+    }
+    return log.getLastStep();
   }
 
   private ScriptedReplica restartWithRingCapacity(int capacity) {

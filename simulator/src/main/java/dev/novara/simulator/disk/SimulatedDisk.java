@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seeded in-memory disk with the weakest behavior that {@link Disk} allows. On a power loss, each
@@ -52,6 +53,7 @@ public final class SimulatedDisk implements Disk {
   private final List<String> archivedNames = new ArrayList<>();
   private SortedMap<String, SimulatedFile> files = new TreeMap<>();
   private SortedMap<String, SimulatedFile> durableFiles = new TreeMap<>();
+  private @Nullable SimulatedDisk archive;
   private long operationCount;
   private long crashOperation = Long.MAX_VALUE;
   private long fullOperation = Long.MAX_VALUE;
@@ -85,6 +87,7 @@ public final class SimulatedDisk implements Disk {
   /** Crashes the process and deletes every file. */
   public synchronized void wipe() {
     restoreImage(new Image(new TreeMap<>()));
+    archive = null;
   }
 
   public synchronized Image copyImage() {
@@ -208,8 +211,18 @@ public final class SimulatedDisk implements Disk {
   public synchronized void archive(String name) {
     beginOperation();
     checkSpace();
-    apply(new DirectoryOperation(name, "", getFile(name)));
+    SimulatedFile file = getFile(name);
+    apply(new DirectoryOperation(name, "", file));
     archivedNames.add(name);
+    if (archive == null) {
+      archive = new SimulatedDisk(0);
+    }
+    archive.addCopy(name, file);
+  }
+
+  @Override
+  public synchronized @Nullable SimulatedDisk openArchive() {
+    return archive;
   }
 
   @Override
@@ -217,6 +230,14 @@ public final class SimulatedDisk implements Disk {
     beginOperation();
     checkSpace();
     replaceFiles(files);
+  }
+
+  private synchronized void addCopy(String name, SimulatedFile file) {
+    String targetName = name;
+    for (int copyIndex = 1; files.containsKey(targetName); copyIndex++) {
+      targetName = name + "." + copyIndex;
+    }
+    files.put(targetName, file.copyDurableContent());
   }
 
   private synchronized void releaseLock(int generation) {
