@@ -1,16 +1,10 @@
 package dev.novara.cli;
 
 import dev.novara.cluster.command.ConfigOption;
+import dev.novara.cluster.command.ControlSender;
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.HandoverClient;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.net.Credentials;
-import dev.novara.protocol.net.KeyDirectory;
-import dev.novara.protocol.net.Principal;
-import dev.novara.protocol.net.TcpNetwork;
-import dev.novara.protocol.net.TcpSettings;
 import java.util.concurrent.Callable;
-import org.agrona.concurrent.SystemNanoClock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -21,16 +15,16 @@ import picocli.CommandLine.Mixin;
       "The old sequencer becomes a standby. The exit code is 1 if no other sequencer took over."
     })
 final class HandoverCommand implements Callable<Integer> {
+  private static final int TIMEOUT_SECONDS = 15;
+
   @Mixin private ConfigOption configOption = new ConfigOption();
 
   @Override
   public Integer call() {
     ClusterConfig config = configOption.readConfig();
     var settings = ConsensusSettings.from(config);
-    Credentials credentials =
-        KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR);
-    try (var network = new TcpNetwork(credentials, TcpSettings.REPLICATION)) {
-      var result = HandoverClient.requestHandover(settings, network, SystemNanoClock.INSTANCE);
+    try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
+      ControlSender.Handover result = sender.sendHandover();
       int oldIndex = settings.getEpochOwner(result.oldEpoch());
       int newIndex = settings.getEpochOwner(result.newEpoch());
       if (newIndex == oldIndex) {

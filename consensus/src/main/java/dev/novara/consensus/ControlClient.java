@@ -12,9 +12,9 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends an operator's control step through the replicas to the active sequencer, until it is final.
- * A sequencer applies a request once in its epoch. After a failover the step can be in the log
- * twice, but never after the step that {@link #getResult} reports.
+ * Sends an operator's requests through the replicas to the active sequencer: a handover, or a
+ * control step until it is final. A sequencer applies a request once in its epoch. After a failover
+ * the step can be in the log twice, but never after the step that {@link #getResult} reports.
  */
 public final class ControlClient implements Network.Handler {
   /**
@@ -66,6 +66,22 @@ public final class ControlClient implements Network.Handler {
     return epoch > 0;
   }
 
+  /** Returns an epoch above {@code minEpoch} in which a quorum has a live sequencer, or 0. */
+  public int findServedEpochAbove(int minEpoch) {
+    for (ReplicaSession session : sessions) {
+      if (session.getPromisedEpoch() > minEpoch && isServed(session.getPromisedEpoch())) {
+        return session.getPromisedEpoch();
+      }
+    }
+    return 0;
+  }
+
+  /** Asks the sequencer of {@code servedEpoch} to hand over to a standby. It is not resent. */
+  public void requestHandover(int servedEpoch) {
+    writer.beginHandoverRequest().epoch(servedEpoch);
+    ReplicaSession.sendToAll(sessions, writer);
+  }
+
   /** Connects and resends. Call it after each poll of the network. */
   public void doWork() {
     long nowNanos = clock.nanoTime();
@@ -115,6 +131,18 @@ public final class ControlClient implements Network.Handler {
     if (session != null) {
       session.disconnect(clock.nanoTime());
     }
+  }
+
+  private boolean isServed(int promisedEpoch) {
+    int count = 0;
+    for (ReplicaSession session : sessions) {
+      if (session.getConnection() != null
+          && !session.isPreVoteGiven()
+          && session.getFinalEpoch() == promisedEpoch) {
+        count++;
+      }
+    }
+    return count >= Limits.QUORUM_SIZE;
   }
 
   /** Ignores an earlier epoch's response: the copy sent to the next epoch may still be applied. */

@@ -11,12 +11,20 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import java.security.SecureRandom;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.SystemNanoClock;
 
-/** Makes control steps final on a running cluster, with the operator's key. */
+/**
+ * Sends control steps and handovers to a running cluster with the operator's key, and waits for
+ * them.
+ */
 public final class ControlSender implements AutoCloseable {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** The epochs before and after a handover. Without a standby, one sequencer owns both. */
+  public record Handover(int oldEpoch, int newEpoch) {}
 
   private final Network network;
   private final ControlClient client;
@@ -34,23 +42,45 @@ public final class ControlSender implements AutoCloseable {
   /** Blocks until {@code control} is final. It may have been rejected. */
   public ControlClient.Result sendControl(ControlStep control) {
     client.submit(new SecureRandom().nextLong(), control);
+    if (!pollUntil(() -> client.getResult() != null)) {
+      throw new NovaraException(
+          "%s is not final after %d s: %s"
+              .formatted(
+                  control.formatAction(),
+                  timeoutSeconds,
+                  client.hasFoundSequencer()
+                      ? "it may still be applied; check `novara status` and repeat the command"
+                      : "no replica that accepts the operator's key has named a sequencer"));
+    }
+    return Objects.requireNonNull(client.getResult());
+  }
+
+  /** Blocks until the start of a later epoch is final. */
+  public Handover sendHandover() {
+    int oldEpoch = waitForEpochAbove(0, "no sequencer is active");
+    client.requestHandover(oldEpoch);
+    return new Handover(
+        oldEpoch, waitForEpochAbove(oldEpoch, "no sequencer took over from epoch " + oldEpoch));
+  }
+
+  private int waitForEpochAbove(int epoch, String failure) {
+    if (!pollUntil(() -> client.findServedEpochAbove(epoch) != 0)) {
+      throw new NovaraException(failure + " after " + timeoutSeconds + " s");
+    }
+    return client.findServedEpochAbove(epoch);
+  }
+
+  /** Returns false on a timeout. */
+  private boolean pollUntil(BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
-    ControlClient.Result result;
-    while ((result = client.getResult()) == null) {
+    while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {
-        throw new NovaraException(
-            "%s is not final after %d s: %s"
-                .formatted(
-                    control.formatAction(),
-                    timeoutSeconds,
-                    client.hasFoundSequencer()
-                        ? "it may still be applied; check `novara status` and repeat the command"
-                        : "no replica that accepts the operator's key has named a sequencer"));
+        return false;
       }
       network.poll(client, POLL_NANOS);
       client.doWork();
     }
-    return result;
+    return true;
   }
 
   @Override
