@@ -63,7 +63,7 @@ final class EventCsvWriter {
   void writeResult(int resultCode, int removedPrice, int removedQuantity) {
     if (ResultCode.isRejection(resultCode)) {
       remainingQuantity = 0;
-      beginLine("reject", orderId, EMPTY, EMPTY);
+      beginLine("reject", firm, orderId, EMPTY, EMPTY);
       appendText(",," + EnumNames.toLowerCase(RejectReason.fromCode(resultCode)) + "\n");
     } else if (removedQuantity > 0) {
       addLine("cancel", targetId, removedPrice, removedQuantity);
@@ -77,12 +77,14 @@ final class EventCsvWriter {
   void writeEvent(int kind, int makerFirm, long makerOrderId, int makerPrice, int quantity) {
     if (kind == EventBatch.TRADE) {
       remainingQuantity -= quantity;
-      beginLine("trade", orderId, makerPrice, quantity);
+      beginLine("trade", firm, orderId, makerPrice, quantity);
       appendCell(makerFirm);
       appendCell(makerOrderId);
       appendText("\n");
     } else if (kind == EventBatch.CANCEL) {
-      addLine("cancel", makerOrderId, makerPrice, quantity);
+      // A close removes the orders of other firms than the step's.
+      beginLine("cancel", makerFirm, makerOrderId, makerPrice, quantity);
+      appendText(",,\n");
     }
   }
 
@@ -106,19 +108,19 @@ final class EventCsvWriter {
   }
 
   private void addLine(String event, long id, int linePrice, int quantity) {
-    beginLine(event, id, linePrice, quantity);
+    beginLine(event, firm, id, linePrice, quantity);
     appendText(",,\n");
   }
 
   /** Appends the cells up to the quantity, and its separator. */
-  private void beginLine(String event, long id, int linePrice, int quantity) {
+  private void beginLine(String event, int lineFirm, long id, int linePrice, int quantity) {
     if (length > BUFFER_BYTES - MAX_LINE_BYTES) {
       flushLines();
     }
     appendCell(row);
     appendText(event);
     appendCell(EMPTY);
-    appendCell(firm);
+    appendCell(lineFirm);
     appendCell(id);
     appendCell(linePrice);
     appendCell(quantity);

@@ -34,6 +34,7 @@ final class OrderRowParser {
   private final KeywordColumn selfTradePrevention;
   private final KeywordColumn postOnly;
   private final KeywordColumn keepQuantity;
+  private final KeywordColumn day;
 
   OrderRowParser(OrderCells cells) {
     this.cells = cells;
@@ -49,6 +50,7 @@ final class OrderRowParser {
     selfTradePrevention = createFlagColumn(SELF_TRADE_PREVENTION, OrderFlags.SELF_TRADE_PREVENTION);
     postOnly = createFlagColumn(POST_ONLY, OrderFlags.POST_ONLY);
     keepQuantity = createFlagColumn(KEEP_QUANTITY, OrderFlags.KEEP_QUANTITY);
+    day = createFlagColumn(OrderColumn.DAY, OrderFlags.DAY);
   }
 
   /** Appends the current row's step. */
@@ -74,6 +76,7 @@ final class OrderRowParser {
       }
     }
     flags |= canTrade ? selfTradePrevention.parseCode() : 0;
+    flags |= OrderFlags.isDayOrder(type, OrderFlags.DAY) ? day.parseCode() : 0;
     steps.add(
         firm,
         type,

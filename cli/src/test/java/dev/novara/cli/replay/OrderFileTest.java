@@ -159,6 +159,20 @@ class OrderFileTest {
   }
 
   @Test
+  void aCloseInAnExportCancelsTheDayOrdersOfEachFirm() throws IOException {
+    String export =
+        """
+        step,epoch,firm,type,client_order_id,side,price,quantity,target_order_id,day
+        1,1,3,limit,1,buy,5,1,,true
+        2,1,3,limit,2,buy,5,2,,
+        3,1,4,post_only,1,buy,6,3,,true
+        4,1,0,control,0,,13,0,0,
+        """;
+    assertThat(replayOffline(export.getBytes(UTF_8)).lines().skip(4))
+        .containsExactly("4,cancel,3,1,5,1,,,", "4,cancel,4,1,6,3,,,");
+  }
+
+  @Test
   void anExtraEmptyCellIsAnError() {
     String orders = HEADER.replace(",self_trade_prevention", "") + "1,limit,1,sell,101,1,500,\n";
     assertThatThrownBy(() -> replayOffline(orders.getBytes(UTF_8)))
