@@ -32,8 +32,8 @@ public final class ClusterFile {
   private static final int MAX_PORT = 65_535;
   private static final int MAX_SEQUENCERS = 16;
 
-  /** Three are used. Cluster files of release 0.1.0 can name two more. */
-  private static final int MAX_SEQUENCER_THREADS = 5;
+  /** The round, encoder and replication threads. */
+  private static final int MAX_SEQUENCER_THREADS = 3;
 
   private ClusterFile() {}
 

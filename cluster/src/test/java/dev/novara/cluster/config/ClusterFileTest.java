@@ -184,6 +184,7 @@ class ClusterFileTest {
           port = 7400       | port = 7401              | replica[0].port and replica[0].feed_port both name 192.0.2.10:7401
           "192.0.2.11"      | "192.0.2.10"             | replica[0].port and replica[1].port both name
           cpu = 7           | cpu = 6                  | sequencer[0].cpus and guard[0].cpu both name CPU 6 of 192.0.2.1
+          cpus = [6, 5, 4]  | cpus = [6, 5, 4, 9]      | sequencer[0]: the length of cpus must be from 0 to 3, but is 4
           cpus = [6, 5, 4]  | cpus = 6                 | sequencer[0].cpus must be an array, but is 6
           novara/lanes      | novara/other             | the count of guards on lane_directory 192.0.2.1:/run/novara/other must be from 1 to 4, but is 0
           """)
