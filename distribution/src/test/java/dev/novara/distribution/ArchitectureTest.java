@@ -46,6 +46,13 @@ class ArchitectureTest {
   }
 
   @Test
+  void eachPackageIsInTheModuleThatItsNameStartsWith() {
+    assertThat(CLASSES)
+        .allSatisfy(
+            type -> assertThat(type.getName()).startsWith("dev.novara." + getModule(type) + "."));
+  }
+
+  @Test
   void moduleRuleDetectsAViolation() throws IOException {
     Map<String, Set<String>> table = readModuleTable();
     table.get("sequencer").remove("book");
@@ -160,7 +167,7 @@ class ArchitectureTest {
             .toList());
   }
 
-  /** The module is the parent of the {@code target} directory; a package can span two modules. */
+  /** The module is the parent of the {@code target} directory. */
   private static String getModule(JavaClass type) {
     return type.getSource()
         .orElseThrow()

@@ -7,6 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.novara.cli.CommandResult;
 import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.CpuList;
 import java.io.IOException;
@@ -20,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -65,7 +71,7 @@ class ArchiveTest {
     }
     assertThat(packageNames)
         .containsExactlyInAnyOrder(
-            "protocol", "book", "consensus", "client", "sequencer", "replica", "cli");
+            "protocol", "book", "consensus", "client", "sequencer", "replica", "cluster", "cli");
   }
 
   @Test
@@ -178,6 +184,52 @@ class ArchiveTest {
         .contains("dev/novara/client/LaneClient.java");
     assertThat(listEntries(getArtifact("client", "-javadoc.jar")))
         .contains("dev/novara/client/LaneClient.html");
+  }
+
+  @Test
+  void aFirmsModuleTradesWithTheClientOnTheModulePath() throws IOException {
+    List<String> modulePath = new ArrayList<>();
+    String jarPattern = "{novara-client,novara-protocol,agrona,bcprov}-*.jar";
+    try (var jars = Files.newDirectoryStream(installationDirectory.resolve("lib"), jarPattern)) {
+      jars.forEach(jar -> modulePath.add(jar.toString()));
+    }
+    Path classDirectory = directory.resolve("firm-module");
+    int exitCode =
+        ToolProvider.findFirst("javac")
+            .orElseThrow()
+            .run(
+                System.out,
+                System.err,
+                "--module-path=" + String.join(":", modulePath),
+                "-d",
+                classDirectory.toString(),
+                "src/test/resources/firm-module/module-info.java",
+                "src/test/resources/firm-module/firm/FirstOrder.java");
+    assertThat(exitCode).isZero();
+    modulePath.add(classDirectory.toString());
+    var options = new LocalClusterOptions(new VenueSettings(1, 1, 10), CpuLayout.createSleeping());
+    try (var cluster = LocalCluster.start(options)) {
+      ClusterConfig config = cluster.getConfig();
+      var program =
+          new ProcessBuilder(
+              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+              "--module-path=" + String.join(":", modulePath),
+              "--add-modules=ALL-MODULE-PATH",
+              "--add-opens=java.base/jdk.internal.misc=org.agrona",
+              "--enable-native-access=dev.novara.protocol",
+              "--module=firm/firm.FirstOrder",
+              config.sequencers().getFirst().laneDirectory().toString(),
+              config.keyDirectory().toString(),
+              config.replicas().stream()
+                  .map(replica -> replica.host() + ":" + replica.feedPort())
+                  .collect(Collectors.joining(",")),
+              directory.resolve("firm.checkpoint").toString());
+
+      CommandResult result = CommandResult.runProcess(program);
+
+      assertThat(result.assertSuccess()).isEqualTo("module dev.novara.client: 1 order\n");
+      assertThat(result.errorOutput()).doesNotContain("restricted method");
+    }
   }
 
   private static Path getArtifact(String module, String suffix) {

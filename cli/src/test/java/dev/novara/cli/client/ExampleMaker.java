@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.LaneClient;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.feed.OpenOrders;
@@ -34,7 +33,7 @@ final class ExampleMaker implements AutoCloseable {
     this.config = config;
     this.firm = firm;
     String classPath =
-        Stream.of(LaneClient.class, EpochHistory.class, Limits.class, UnsafeApi.class, Digest.class)
+        Stream.of(LaneClient.class, Limits.class, UnsafeApi.class, Digest.class)
             .map(type -> type.getProtectionDomain().getCodeSource().getLocation().getPath())
             .collect(Collectors.joining(File.pathSeparator));
     String feedAddresses =

@@ -1,0 +1,3 @@
+module firm {
+  requires dev.novara.client;
+}
