@@ -83,6 +83,18 @@ listeners that throw.
 | A checkpoint includes the fills of its own step | `LaneTrackerRandomTest` |
 | The depth book treats all pages as of the last step | `DepthBookTest` |
 
+## A cancel behind a BUSY order
+
+The retrier had one queue, so a cancel waited behind an order under a penalty, and expired with it. A cancel has the higher id, so
+once it is applied, the orders before it are duplicates.
+
+| Option | Verdict |
+|---|---|
+| Give the passed orders new ids | Rejected: the firm names its orders by those ids, also in the cancel. |
+| Send the cancel first, and end every waiting order | Rejected: on an idle venue, three orders and a cancel would lose orders that nothing refused. |
+| Withdraw a waiting target, and answer the cancel locally | Rejected: a response without a step. |
+| Send the waiting orders and the cancel back to back; end an order only if it gets BUSY and is passed | Chosen. Cancels still go one at a time, or one could pass another. |
+
 ## The cause of BUSY
 
 A cause in each response would cost a store for each shed request, which is what makes overload collapse. The client derives it

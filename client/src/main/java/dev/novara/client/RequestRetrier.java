@@ -1,7 +1,10 @@
 package dev.novara.client;
 
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.lane.LaneLayout;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.function.Consumer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
@@ -11,18 +14,41 @@ import org.agrona.concurrent.SystemNanoClock;
  * BackOff}. One request is in flight at a time, so a retry can keep its client order id. Rejections
  * are not retried, but count for the back-off of the next request.
  *
+ * <p>A cancel, reduce or mass cancel never waits for an order. Ids must increase, so the orders
+ * before it are sent at once, directly ahead of it. One that gets BUSY while a later request of its
+ * firm is applied can no longer use its id, and times out early.
+ *
  * <p>Call {@link #poll} in the client's duty cycle, and {@link #onResponse} from its listener.
  */
 public final class RequestRetrier {
   private static final long NO_SEQUENCE = -1;
 
-  private record Entry(OrderRequest request, long deadlineNanos) {}
+  private static final class Entry {
+    final OrderRequest request;
+    final long deadlineNanos;
+    final boolean isCancel;
+    long sentSequence = NO_SEQUENCE;
+
+    Entry(OrderRequest request, long deadlineNanos) {
+      this.request = request;
+      this.deadlineNanos = deadlineNanos;
+      isCancel = LaneLayout.isCancel(StepBatch.unpackType(request.header));
+    }
+  }
 
   private final NanoClock clock;
   private final Consumer<OrderRequest> timeoutHandler;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final BackOff backOff = new BackOff();
-  private long sentSequence = NO_SEQUENCE;
+
+  /** The cancels among {@link #entries}. Only the first is sent, so none passes another. */
+  private final ArrayDeque<Entry> cancels = new ArrayDeque<>();
+
+  /** The entries that await a response, in the order of {@link #entries}. */
+  private final ArrayDeque<Entry> sentEntries = new ArrayDeque<>();
+
+  private final ArrayDeque<OrderRequest> timedOutRequests = new ArrayDeque<>();
+  private final BackOff orderBackOff = new BackOff();
+  private final BackOff cancelBackOff = new BackOff();
 
   /** {@code timeoutHandler} receives each request that timed out. It was never applied. */
   public RequestRetrier(Consumer<OrderRequest> timeoutHandler) {
@@ -39,52 +65,125 @@ public final class RequestRetrier {
     if (!timeout.isPositive()) {
       throw new IllegalArgumentException("timeout must be positive, but is " + timeout);
     }
-    entries.add(new Entry(request.copy(), clock.nanoTime() + timeout.toNanos()));
+    var entry = new Entry(request.copy(), clock.nanoTime() + timeout.toNanos());
+    entries.add(entry);
+    if (entry.isCancel) {
+      cancels.add(entry);
+    }
   }
 
   /** Returns true if every submitted request has been applied or has timed out. */
   public boolean isIdle() {
-    return entries.isEmpty();
+    return entries.isEmpty() && timedOutRequests.isEmpty();
   }
 
   /** Returns true if a request that is submitted now would be sent by the next {@link #poll}. */
   public boolean isReady() {
-    return isIdle() && backOff.isDue(clock.nanoTime());
+    long nowNanos = clock.nanoTime();
+    return isIdle() && orderBackOff.isDue(nowNanos) && cancelBackOff.isDue(nowNanos);
   }
 
-  /** Offers the oldest request to {@code client}, if it is due. */
+  /** Offers the requests that are due to {@code client}, and reports those that have timed out. */
   public void poll(LaneClient client) {
-    while (sentSequence == NO_SEQUENCE && !entries.isEmpty()) {
-      long nowNanos = clock.nanoTime();
-      if (nowNanos - entries.getFirst().deadlineNanos > 0) {
-        timeoutHandler.accept(entries.removeFirst().request);
-        continue;
-      }
-      if (backOff.isDue(nowNanos)) {
-        long sequence = client.getNextSequence();
-        if (client.offer(entries.getFirst().request) == OfferResult.ENQUEUED) {
-          sentSequence = sequence;
-        } else {
-          backOff.onFailure(nowNanos);
-        }
-      }
+    if (isIdle()) {
       return;
+    }
+    long nowNanos = clock.nanoTime();
+    removeTimedOutEntries(entries, nowNanos);
+    removeTimedOutEntries(cancels, nowNanos);
+    if (!cancels.isEmpty()) {
+      Entry cancel = cancels.getFirst();
+      if (cancel.sentSequence == NO_SEQUENCE
+          && cancelBackOff.isDue(nowNanos)
+          && !sendThroughCancel(client, nowNanos)) {
+        cancelBackOff.onFailure(nowNanos);
+      }
+    } else if (!entries.isEmpty()
+        && sentEntries.isEmpty()
+        && orderBackOff.isDue(nowNanos)
+        && !trySend(client, entries.getFirst())) {
+      orderBackOff.onFailure(nowNanos);
+    }
+    while (!timedOutRequests.isEmpty()) {
+      timeoutHandler.accept(timedOutRequests.removeFirst());
     }
   }
 
   /** Takes note of a first response. It ignores those to requests that it did not send. */
   public void onResponse(Response response) {
-    if (response.getSequence() != sentSequence) {
+    if (sentEntries.isEmpty() || response.getSequence() != sentEntries.getFirst().sentSequence) {
       return;
     }
-    sentSequence = NO_SEQUENCE;
+    Entry entry = sentEntries.removeFirst();
+    entry.sentSequence = NO_SEQUENCE;
     if (!response.isBusy()) {
-      entries.removeFirst();
+      removePassedOrders(entry);
+      removeEntry(entry);
     }
     if (response.isBusy() || response.getStatus() == ResponseStatus.REJECTED) {
-      backOff.onFailure(clock.nanoTime());
+      (entry.isCancel ? cancelBackOff : orderBackOff).onFailure(clock.nanoTime());
     } else {
-      backOff.onSuccess();
+      cancelBackOff.onSuccess();
+      if (!entry.isCancel) {
+        orderBackOff.onSuccess();
+      }
+    }
+  }
+
+  /** Sends the orders after the last one in flight, and then the first cancel. */
+  private boolean sendThroughCancel(LaneClient client, long nowNanos) {
+    int remainingSentCount = sentEntries.size();
+    for (Entry entry : entries) {
+      if (entry.isCancel) {
+        return trySend(client, entry);
+      }
+      if (remainingSentCount > 0) {
+        remainingSentCount -= entry.sentSequence == NO_SEQUENCE ? 0 : 1;
+      } else if (nowNanos - entry.deadlineNanos <= 0
+          // The last free slot is the cancel's.
+          && client.getFreeSlotCount() > 1
+          && !trySend(client, entry)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private boolean trySend(LaneClient client, Entry entry) {
+    long sequence = client.getNextSequence();
+    if (client.offer(entry.request) != OfferResult.ENQUEUED) {
+      return false;
+    }
+    entry.sentSequence = sequence;
+    sentEntries.add(entry);
+    return true;
+  }
+
+  private void removeTimedOutEntries(ArrayDeque<Entry> queue, long nowNanos) {
+    while (!queue.isEmpty()
+        && queue.getFirst().sentSequence == NO_SEQUENCE
+        && nowNanos - queue.getFirst().deadlineNanos > 0) {
+      timedOutRequests.add(queue.getFirst().request);
+      removeEntry(queue.getFirst());
+    }
+  }
+
+  /** Ends the earlier orders of the firm of {@code answered}. None of them is in flight. */
+  @SuppressWarnings("ReferenceEquality") // Each submission is one object.
+  private void removePassedOrders(Entry answered) {
+    Iterator<Entry> iterator = entries.iterator();
+    for (Entry entry = iterator.next(); entry != answered; entry = iterator.next()) {
+      if (entry.request.getFirm() == answered.request.getFirm()) {
+        timedOutRequests.add(entry.request);
+        iterator.remove();
+      }
+    }
+  }
+
+  private void removeEntry(Entry entry) {
+    entries.remove(entry);
+    if (entry.isCancel) {
+      cancels.remove(entry);
     }
   }
 }

@@ -5,6 +5,6 @@ public interface TradingListener extends LaneListener {
   @Override
   default void onResponse(Response response) {}
 
-  /** A submitted request was not applied within its timeout, and will not be. */
+  /** A submitted request timed out, or a later cancel passed it. It will never be applied. */
   default void onTimeout(OrderRequest request) {}
 }

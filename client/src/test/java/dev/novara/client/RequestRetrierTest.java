@@ -66,6 +66,50 @@ final class RequestRetrierTest implements LaneListener {
     assertThat(lines).allMatch(line -> line.startsWith("REJECTED")).hasSizeBetween(20, 60);
   }
 
+  @Test
+  void cancelPassesAnOrderThatIsAlwaysBusy() {
+    retrier.submit(createOrder(1), LONG_TIMEOUT);
+    retrier.submit(createOrder(2).setSlackNanos(1), LONG_TIMEOUT);
+    runFor(Duration.ofMillis(200));
+    assertThat(lines).containsExactly("ACCEPTED 1");
+
+    retrier.submit(request.setCancel(0, 3, 1), Duration.ofNanos(ScriptedVenue.TICK_NANOS));
+    runFor(Duration.ofNanos(4 * ScriptedVenue.TICK_NANOS));
+    assertThat(lines).containsExactly("ACCEPTED 1", "ACCEPTED 3", "TIMEOUT 2");
+    assertThat(retrier.isIdle()).isTrue();
+  }
+
+  @Test
+  void cancelsKeepTheirOrderBehindWaitingOrdersAndTheirTargets() {
+    retrier.submit(createOrder(1), LONG_TIMEOUT);
+    retrier.poll(client);
+    retrier.submit(createOrder(2), LONG_TIMEOUT);
+    retrier.submit(request.setCancel(0, 3, 2), LONG_TIMEOUT);
+    retrier.submit(request.setCancel(0, 4, 1), LONG_TIMEOUT);
+    retrier.submit(createOrder(5), LONG_TIMEOUT);
+    venue.setSequencerStopped(true);
+    runFor(Duration.ofMillis(5));
+    venue.setSequencerStopped(false);
+    runFor(Duration.ofMillis(120));
+    assertThat(lines)
+        .containsExactly("ACCEPTED 1", "ACCEPTED 2", "ACCEPTED 3", "ACCEPTED 4", "ACCEPTED 5");
+  }
+
+  @Test
+  void cancelPassesMoreBusyOrdersThanTheRingHoldsAndSparesOtherFirms() {
+    retrier.submit(
+        request.setOrder(2, 1, RequestType.LIMIT, Side.SELL, 100, 1).setSlackNanos(1),
+        LONG_TIMEOUT);
+    int orderCount = 2 * ScriptedVenue.REQUEST_CAPACITY;
+    for (int id = 1; id <= orderCount; id++) {
+      retrier.submit(createOrder(id).setSlackNanos(1), LONG_TIMEOUT);
+    }
+    retrier.submit(request.setMassCancel(0, 100), LONG_TIMEOUT);
+    runFor(Duration.ofMillis(1));
+    assertThat(lines).startsWith("ACCEPTED 100").hasSize(1 + orderCount);
+    assertThat(retrier.isIdle()).isFalse();
+  }
+
   @Override
   public void onResponse(Response response) {
     retrier.onResponse(response);
