@@ -6,20 +6,34 @@
 accepted a hidden `--fault-switch`. `testkit` also held about 6,900 lines of other modules' tests, because it alone
 could see their fixtures.
 
-## Where `runtime` stands
+## The position of `runtime`
 
 | Option | Result |
 |---|---|
 | Above `protocol` | Rejected. Lane files need `MappedFile` and `ProcessLock`, the codec needs `UncheckedArrays`, and certificates need `KeyDirectory`. Three packages would have been cut in the middle. |
 | Below `protocol` | Chosen. The transport and the process code need only the exceptions and `Limits`, and `ClusterConfig` adds `VenueSettings` and `Ranges`. |
 
-The classes kept their package names, because programs import `KeyDirectory` and `NovaraException`. The cost is that
-`dev.novara.protocol` and `dev.novara.consensus` each span two jars, so the client works on the class path but not on the
-module path. For the same reason, `ArchitectureTest` finds a class's module from its file, and not from its package.
+The classes kept their package names, because programs import `KeyDirectory` and `NovaraException`. So `dev.novara.protocol` and
+`dev.novara.consensus` each spanned two jars, and the client did not run on the module path.
+
+## One module for each package
+
+| Option | Result |
+|---|---|
+| Rename the packages of `runtime` | Rejected. Programs import `NovaraException` and `KeyDirectory` from it. |
+| Move all of `dev.novara.protocol` down into `runtime` | Rejected. Programs also import `StepBatch`, so the order types and the step layout would be in a module about transport and threads. |
+| Merge `runtime` into `protocol` | Chosen. No name that a program uses changes, and it needs one jar fewer. Only `ClusterConfig` changed its package. |
+
+The client's two jars are automatic modules with fixed names, as Agrona is. `ArchiveTest` compiles a firm's module with `javac`: the source
+launcher resolved the automatic modules a second time, and refused the result. The module name also moved every Javadoc page
+into a subdirectory, until `legacyMode` was set.
+
+`cluster` holds the cluster file, the launcher and the server commands. Those commands are there because `bench` and `gateway`
+extend them. The launcher names the entry point of `cli` only as a string, so the tools need `cli` for their tests alone.
 
 ## Commands outside `cli`
 
-`bench` and `simulator` depend on `cli`, and `Main` finds their commands with `ServiceLoader`. `bin/novara` adds their
+`bench` and `simulator` depend on `cluster`, and `Main` finds their commands with `ServiceLoader`. `bin/novara` adds their
 directories to the class path for their own commands. A second main class for each would have repeated the error handling
 and split `--help`.
 
@@ -27,7 +41,7 @@ and split `--help`.
 only then does it start subclasses of the server commands.
 
 The first assembly used one `moduleSet` for each directory. The plugin resolved them together, and each directory got all
-26 jars. Dependency sets with transitive filtering work, provided that the tools declare `cli` as `provided`.
+26 jars. Dependency sets with transitive filtering work, provided that the tools declare the modules below them as `provided`.
 `ArchiveTest` lists the packages in `lib/*.jar`, and reads the class paths of the demo's servers.
 
 ## Test fixtures

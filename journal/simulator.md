@@ -71,3 +71,64 @@ replica always keeps the whole history there. A scripted test interrupts twelve 
 Two empty replicas and one restarted replica block elections by design. About a tenth of the runs
 ended there and skipped their final checks. The simulator now applies the operator's override with
 all five replicas present, which can lose nothing within the fault model, and runs every check.
+
+## Counts of release 0.1.0
+
+These were measured on commit `644154a`.
+
+`bin/novara simulate --seed 1 --runs 100000` found no violation. It took 2 min 38 s on 32 shared
+virtual AMD EPYC cores, or 49 ms of CPU time a seed.
+
+| Exercised | Count | Injected | Count |
+|---|---:|---|---:|
+| Final results | 36,309,135 | Sequencer kills | 194,352 |
+| Revoked results | 572,280 | Sequencer pauses | 130,872 |
+| Revoked fills and other events | 358,195 | False reports of a sequencer's exit | 137,680 |
+| BUSY responses | 58,553,222 | Client kills | 47,853 |
+| Lost rounds, rolled back | 564,607 | Replica kills | 120,550 |
+| Elections | 668,555 | Power losses of one replica | 189,395 |
+| Epochs in final logs | 409,819 | Power losses everywhere | 46,363 |
+| Log truncations | 39,639 | Wiped disks | 127,970 |
+| Catch-ups from a peer | 222,012 | Rolled-back disks | 93,447 |
+| Damage found by a running replica | 409 | Flipped bits | 46,578 |
+| Snapshot installs | 72 | Full disks | 114,997 |
+| Client moves between hosts | 136,575 | One-way partitions | 127,507 |
+
+At most two replicas have lost data at a time. If that makes the cluster
+wait (10,242 times), the run applies the operator's override with all five replicas present.
+
+Each planted bug ran on up to 2,000 seeds.
+
+| Bug | Failing seeds | The test uses |
+|---|---:|---|
+| Vote before the flush | 93% | Seeds |
+| Count votes for blocks of an old epoch | 42% | Seeds |
+| Skip the book's rollback | 29% | Seeds |
+| Ignore a lost compare-and-set | 27% | Seeds |
+| Keep revoked steps in a sequencer's book | 12% | Seeds |
+| Keep the responses of a rolled-back round | 6% | Seeds |
+| Decide FINAL by step, without the epoch | 5% | Seeds |
+| Let a wiped replica vote | 3% | A scenario |
+| Ignore a promise | 2% | Seeds |
+| Let a restarted replica vote | 2% | A scenario |
+| Rejoin without a new final block | 0.6% | A scenario |
+| Elect by log length | 0.5% | A scenario |
+| Count empty replicas in an election | 0.3% | A scenario |
+| Grant before the promise is flushed | Not measured | A scenario |
+
+Each fuzz target ran for 180 s on one shared virtual CPU. `FixMessageFuzzer` ran on 0.2.0.
+
+| Target | Inputs run |
+|---|---:|
+| `LaneFuzzer` | 22,130 |
+| `FrameFuzzer` | 8,110,052 |
+| `HandshakeFuzzer` | 14,439,494 |
+| `ReplicationMessageFuzzer` | 1,450,632 |
+| `SequencerMessageFuzzer` | 146,143 |
+| `FeedServerFuzzer` | 232,251 |
+| `FeedClientFuzzer` | 13,100,759 |
+| `FeedResultFuzzer` | 12,114,844 |
+| `BlockFuzzer` | 2,262,499 |
+| `DirectoryFuzzer` | 111,409 |
+| `BookSnapshotFuzzer` | 844,665 |
+| `FixMessageFuzzer` | 17,580,968 |
