@@ -26,6 +26,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- The JVMs that run the test classes of one module. bin/test raises it on a large host. -->
+    <test.fork.count>1</test.fork.count>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
   </properties>
 
@@ -85,6 +87,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</argLine>
+          <forkCount>${test.fork.count}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- A test that ignores the interrupt of its timeout, or a jqwik property, ends with its JVM. -->
           <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
@@ -92,6 +95,7 @@
             <configurationParameters>
               junit.jupiter.execution.timeout.default = 5 m
               junit.jupiter.execution.timeout.threaddump.enabled = true
+              jqwik.database =
             </configurationParameters>
           </properties>
           <systemPropertyVariables>
