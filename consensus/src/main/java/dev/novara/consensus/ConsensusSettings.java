@@ -134,7 +134,7 @@ public record ConsensusSettings(
     return Math.floorMod(epoch - 1, sequencerCount);
   }
 
-  /** Returns the lowest epoch above {@code epoch} for which a sequencer may stand. */
+  /** Returns the lowest epoch above {@code epoch} for which a sequencer is a candidate. */
   int getNextEpoch(int epoch, int sequencerIndex) {
     return Math.addExact(epoch, 1 + Math.floorMod(sequencerIndex - epoch, sequencerCount));
   }

@@ -40,7 +40,7 @@ record ResourcePlan(
   /** Each replica keeps a few segments that it has prepared or cannot prune yet. */
   private static final long FIXED_LOG_BYTES = Limits.REPLICA_COUNT * 200_000_000L;
 
-  /** Pruning lags by up to two snapshot intervals; the rest is capacity for a slow check. */
+  /** Pruning lags by up to two snapshot intervals; the rest is a margin for a slow check. */
   private static final int SNAPSHOT_INTERVALS_PER_BUDGET = 8;
 
   private static final long BOOK_BYTES_PER_ORDER = 110;

@@ -74,7 +74,7 @@ public final class BlockFuzzer {
       if (block.isEpochStart()) {
         BlockDecoder.decodeVenueSettings(block);
       }
-      // A decoder of the least capacity has the least capacity for an access out of bounds.
+      // A decoder of the least capacity is the most likely to access out of bounds.
       new BlockDecoder().decodeTimedSteps(block, new StepBatch(block.getStepCount()));
       DECODER.decodeSteps(block, STEPS);
     } catch (MalformedDataException | UnsupportedVersionException exception) {
