@@ -55,7 +55,7 @@ class TradingDayTest {
       runCommand("order --firm 1 --side buy --price 100 --quantity 3").assertSuccess();
       firstClose = findStep(runCommand("halt").assertSuccess());
       firstDay = runCommand("trades --to " + firstClose).assertSuccess();
-      assertThat(removeStepsAndTimes(firstDay))
+      assertThat(removeStepsTimesAndTradeIds(firstDay))
           .containsExactly("99,2,buy,1,1,2,1", "100,3,buy,1,2,0,1");
       archiveLog();
       assertThat(findStep(runNovara("backup", replica, "-o", backup).assertSuccess()))
@@ -72,7 +72,7 @@ class TradingDayTest {
           "--from %d --to %d"
               .formatted(firstClose + 1, findStep(runCommand("halt").assertSuccess()));
       String secondDay = runCommand("trades " + range).assertSuccess();
-      assertThat(removeStepsAndTimes(secondDay)).containsExactly("100,4,buy,3,1,0,1");
+      assertThat(removeStepsTimesAndTradeIds(secondDay)).containsExactly("100,4,buy,3,1,0,1");
       List<Path> firstArchive = listFiles(replica.resolve("archive"));
       archiveLog();
 
@@ -105,7 +105,8 @@ class TradingDayTest {
       runCommand("resume").assertSuccess();
       runCommand("order --firm 3 --side buy --price 100 --quantity 20").assertSuccess();
       assertThat(
-              removeStepsAndTimes(runCommand("trades --from " + (firstClose + 1)).assertSuccess()))
+              removeStepsTimesAndTradeIds(
+                  runCommand("trades --from " + (firstClose + 1)).assertSuccess()))
           .containsExactly("100,7,buy,3,1,0,1");
     }
   }
@@ -133,8 +134,12 @@ class TradingDayTest {
     return Long.parseLong(matcher.group(1));
   }
 
-  private static List<String> removeStepsAndTimes(String trades) {
-    return trades.lines().skip(1).map(row -> row.split(",", 3)[2]).toList();
+  private static List<String> removeStepsTimesAndTradeIds(String trades) {
+    return trades
+        .lines()
+        .skip(1)
+        .map(row -> row.substring(0, row.lastIndexOf(',')).split(",", 3)[2])
+        .toList();
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {
