@@ -104,3 +104,12 @@ when asked, from the last round's cause, the decision's seat and that seat's hea
 
 One snapshot of all levels of a full book would take hundreds of megabytes on a replica, at a firm's request. It is read in pages by price. Each page has
 its own step, and an update counts only if it is later than the page of its price.
+
+## A test that failed once under load
+
+The output of the failure of `ClientProgramsTest` was not kept, so these are the causes that could be reproduced.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| The test pauses five replicas and expects the next order to be revoked. `kill` returns before SIGSTOP has stopped the threads, so a replica could still store the order. | With 16 busy loops on 8 shared CPUs, a paused replica stored it in 1 of 296 trials; after the fix, in 0 of 381. A first count by `flushed_step` found none, because that counter follows the write. | `LocalCluster.pause` waits until every thread is stopped. |
+| The example maker had no quotes within two minutes. | 2 of 3 runs, with three clusters on two CPUs, where each process had about 5% of a CPU. Meanwhile the test made five handshakes in a tight loop. | The loop waits 50 ms. That load was not run again. |

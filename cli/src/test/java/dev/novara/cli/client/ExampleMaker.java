@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.UnsafeApi;
@@ -24,6 +25,8 @@ final class ExampleMaker implements AutoCloseable {
       Path.of(
           System.getProperty("novara.home"),
           "examples/market-maker/src/main/java/com/example/maker/MarketMaker.java");
+
+  private static final Duration QUERY_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterConfig config;
   private final int firm;
@@ -61,6 +64,8 @@ final class ExampleMaker implements AutoCloseable {
   /** Returns whether the maker has ten final quotes, with this best ask and this total quantity. */
   boolean isQuoting(int bestAskPrice, int totalQuantity) {
     assertThat(process.isAlive()).as("the maker runs").isTrue();
+    // Each query makes five handshakes, so a tight loop would take the maker's CPU time.
+    LockSupport.parkNanos(QUERY_INTERVAL.toNanos());
     List<OpenOrders.Order> orders = ClusterClient.queryOrders(config, firm);
     return orders.size() == 10
         && orders.stream().mapToInt(OpenOrders.Order::quantity).sum() == totalQuantity

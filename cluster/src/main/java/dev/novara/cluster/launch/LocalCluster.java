@@ -213,8 +213,10 @@ public final class LocalCluster implements AutoCloseable {
     getProcess(member).kill();
   }
 
+  /** Returns once every thread of the process has stopped. */
   public void pause(Member member) {
     getProcess(member).pause();
+    getProcess(member).waitUntilPaused();
   }
 
   public void resume(Member member) {
