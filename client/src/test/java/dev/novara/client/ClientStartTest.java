@@ -7,14 +7,19 @@ import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.feed.FeedStep;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Where a client starts after a lost state file, a named step or a restore. It is firm 0's. */
 final class ClientStartTest implements LaneListener {
@@ -124,6 +129,25 @@ final class ClientStartTest implements LaneListener {
         assertThat(lines).as("after %d polls", pollCount).isEqualTo(expectedLines);
       }
     }
+  }
+
+  /** Release 0.2.0 wrote the file, with one open result at step 1. */
+  @Test
+  void continuesFromAStateFileOfVersion2(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("state");
+    try (var input =
+        new GZIPInputStream(
+            getClass().getResourceAsStream("/fixtures/client-v2/lane-0.state.gz"))) {
+      Files.copy(input, file);
+    }
+    ClientState.upgradeFile(file);
+    restOrder();
+    fillOrder();
+    loseState();
+    state.copyFrom(MemorySegment.ofArray(Files.readAllBytes(file)));
+    client = openClient(createOptions());
+    settle();
+    assertThat(lines).containsExactlyInAnyOrder("FINAL 1", "FILL at 2");
   }
 
   @Test
