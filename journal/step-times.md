@@ -14,8 +14,13 @@ old offset cannot explain it. The block stores runs of equal time after the step
 **Never decreasing.** A new sequencer must know the last time of the log that it adopts. My first plan was to read it from the last
 block, but a standby that loaded a snapshot may hold no block. The time is therefore part of every log position, and so of
 snapshots, segment heads and the chain check of every replica. The simulator's UTC clocks differ between hosts and step back every
-30 ms. The price is that a clock set into the future freezes the step times until that moment. Letting a later step go back would
-break the order of the record, which is worse.
+30 ms.
+
+**A clock in the future** at first froze the step times until that moment. Letting a later step go back would break the order of the
+record, so the wrong time must not be logged. Slewing toward the clock fails after an idle night, in which the allowance grows to hours. A
+fixed delay only postpones the damage. A jump is now followed once it has lasted as long as it is large, so the error never exceeds the
+duration of the fault. The price is that a real step of one hour, as after a suspension, is followed an hour late or at a restart. A sequencer
+that starts on a wrong clock has no reference; times then advance at half speed instead of standing still.
 
 ## Cost
 

@@ -94,10 +94,12 @@ public final class EncoderAgent implements Agent {
   private int startEpoch() {
     LogPosition epochStart = queues.pollEncoderStart();
     if (epochStart == null) {
+      stepClock.update();
       return 0;
     }
     epoch = epochStart.epoch();
     encoder.getCursor().setPosition(epochStart);
+    stepClock.startEpoch(epochStart.lastTimeMicros());
     eventPublisher.startEpoch(epoch, epochStart.lastStep() + 1);
     nextSealNanos = clock.nanoTime();
     nextDrainNanos = nextSealNanos;

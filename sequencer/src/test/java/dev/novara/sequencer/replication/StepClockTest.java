@@ -3,11 +3,14 @@ package dev.novara.sequencer.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.StepBatch;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StepClockTest {
   private static final long START_MICROS = 1_800_000_000_000_000L;
+
+  private static final long YEAR_MICROS = 365 * 86_400_000_000L;
 
   private long nowNanos;
   private long utcMicros = START_MICROS;
@@ -32,7 +35,63 @@ class StepClockTest {
     utcMicros -= 3_600_000_000L;
     readingNanos = 0;
     clock.update();
-    assertThat(clock.applyAsLong(getTimestamp(nowNanos))).isEqualTo(utcMicros);
+    assertThat(clock.applyAsLong(getTimestamp(nowNanos))).isEqualTo(utcMicros + 3_600_000_000L);
+    advanceClocks(7_200_000_000L);
+    assertThat(readTime(clock)).isEqualTo(utcMicros);
+  }
+
+  @Test
+  void aJumpIntoTheFutureThatIsCorrectedLeavesNoTrace() {
+    StepClock clock = startClock(0);
+    utcMicros += YEAR_MICROS;
+    for (int count = 0; count < 100; count++) {
+      advanceClocks(64_000_000);
+      assertThat(readTime(clock)).isEqualTo(utcMicros - YEAR_MICROS);
+    }
+    utcMicros -= YEAR_MICROS;
+    advanceClocks(128_000);
+    assertThat(readTime(clock)).isEqualTo(utcMicros);
+  }
+
+  @Test
+  void aJumpIsFollowedOnceItHasLastedAsLongAsItIsLarge() {
+    StepClock clock = startClock(0);
+    utcMicros += 64_000_000;
+    for (int count = 0; count < 2; count++) {
+      advanceClocks(32_000_000);
+      assertThat(readTime(clock)).isEqualTo(utcMicros - 64_000_000);
+    }
+    advanceClocks(32_000_000);
+    assertThat(readTime(clock)).isEqualTo(utcMicros);
+  }
+
+  @Test
+  void timesAdvanceAfterALogThatEndsInTheFuture() {
+    StepClock clock = startClock(START_MICROS + YEAR_MICROS);
+    for (int count = 1; count <= 3; count++) {
+      advanceClocks(128_000);
+      assertThat(readTime(clock)).isEqualTo(START_MICROS + YEAR_MICROS + count * 64_000L);
+    }
+  }
+
+  @Test
+  void aClockThatIsFarBehindTheLogIsCorrectedAtOnce() {
+    utcMicros -= YEAR_MICROS;
+    StepClock clock = startClock(START_MICROS - 3_600_000_000L);
+    utcMicros += YEAR_MICROS;
+    advanceClocks(128_000);
+    assertThat(readTime(clock)).isEqualTo(utcMicros);
+  }
+
+  private StepClock startClock(long lastTimeMicros) {
+    var clock = new StepClock(() -> nowNanos, this::readUtcMicros);
+    clock.startEpoch(lastTimeMicros);
+    return clock;
+  }
+
+  private long readTime(StepClock clock) {
+    clock.update();
+    return clock.applyAsLong(getTimestamp(nowNanos));
   }
 
   private static long getTimestamp(long nanos) {
