@@ -36,6 +36,8 @@
 #define RESTARTED 1
 #define ROLLED_BACK 2 /* the protocol cannot distinguish it from RESTARTED */
 #define EMPTY 3
+/* A formatted directory, or one of another incarnation, is marked empty before its first promise.
+   It grants nothing or counts as empty until then, so it is modelled as a wiped one. */
 
 /* Sequencer.phase */
 #define COLLECTING 0
@@ -409,6 +411,10 @@ active proctype cluster() {
        transition(e == 1 && restartCount < RESTARTS, restartCount++; restartReplica())
        transition(e == 1 && diskFaultCount < DISK_FAULTS,
                   diskFaultCount++; restartReplica(); self.status = EMPTY; self.log = 0; self.promise = 0)
+#ifdef TRUST_FORMATTED
+       transition(e == 1 && diskFaultCount < DISK_FAULTS,
+                  diskFaultCount++; restartReplica(); self.status = RESTARTED; self.log = 0; self.promise = 0)
+#endif
        /* Detected damage: the promise survives, and the log is cut before the damaged block. */
        transition(e == 1 && diskFaultCount < DISK_FAULTS && self.log > 0,
                   diskFaultCount++; restartReplica(); self.status = EMPTY; self.log = parentOf(self.log))

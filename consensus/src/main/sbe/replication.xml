@@ -65,6 +65,7 @@
     <field name="diskFull" id="11" type="Flag"/>
     <field name="bound" id="12" type="Flag"/>
     <field name="conflicting" id="13" type="Flag"/>
+    <field name="lastStep" id="14" type="int64"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>
@@ -92,6 +93,7 @@
   <sbe:message name="ElectionRequest" id="10">
     <field name="epoch" id="1" type="int32"/>
     <field name="replacedEpoch" id="2" type="int32"/>
+    <field name="firstElection" id="3" type="Flag"/>
   </sbe:message>
   <sbe:message name="ConfirmRequest" id="11">
     <field name="epoch" id="1" type="int32"/>

@@ -369,11 +369,11 @@ public final class VenueControls {
       case SET_VENUE_LIMIT -> setLimit(VENUE, operand, value);
       case SET_CANCEL_ON_DISCONNECT ->
           value < 0 ? ResultCode.INVALID_QUANTITY : setWord(firmIndex + DISCONNECT_TIMEOUT, value);
-      case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, step);
+      case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, Math.max(step, value));
       case REVOKE_LANE_KEY ->
           operand < 0 || operand >= settings.laneCount()
               ? ResultCode.INVALID_QUANTITY
-              : revokeKey(LANE_KEY_STEPS + operand, step);
+              : revokeKey(LANE_KEY_STEPS + operand, Math.max(step, value));
     };
   }
 
@@ -397,9 +397,9 @@ public final class VenueControls {
     return setWord(firstIndex + limitCode, value + 1);
   }
 
-  private int revokeKey(int index, long step) {
-    setWord(LAST_KEY_STEP, step);
-    return setWord(index, step);
+  private int revokeKey(int index, long keyStep) {
+    setWord(LAST_KEY_STEP, Math.max(getLastKeyStep(), keyStep));
+    return setWord(index, Math.max(words.get(index), keyStep));
   }
 
   /** Changes a word with undo, and returns ACCEPTED. */

@@ -67,8 +67,10 @@ final class ReferenceControls {
       case SET_FIRM_LIMIT -> setLimit(step.firm(), step);
       case SET_VENUE_LIMIT -> setLimit(VENUE, step);
       case SET_CANCEL_ON_DISCONNECT -> disconnectTimeouts.put(step.firm(), step.targetId());
-      case REVOKE_FIRM_KEY -> firmKeySteps.put(step.firm(), stepNumber);
-      case REVOKE_LANE_KEY -> laneKeySteps.put(step.quantity(), stepNumber);
+      case REVOKE_FIRM_KEY ->
+          firmKeySteps.merge(step.firm(), Math.max(stepNumber, step.targetId()), Math::max);
+      case REVOKE_LANE_KEY ->
+          laneKeySteps.merge(step.quantity(), Math.max(stepNumber, step.targetId()), Math::max);
     }
     return ResultCode.ACCEPTED;
   }

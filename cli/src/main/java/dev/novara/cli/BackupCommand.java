@@ -1,8 +1,13 @@
 package dev.novara.cli;
 
+import dev.novara.protocol.NovaraException;
+import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaBackup;
+import dev.novara.replica.storage.StoredLog;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +19,9 @@ import picocli.CommandLine.Option;
       "The archive, the keys and the cluster file are not copied."
     })
 final class BackupCommand implements Runnable {
+  private static final Duration FINALITY_RECORD_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
   @Mixin private ReplicaDirectoryParameter directory = new ReplicaDirectoryParameter();
 
   @Option(
@@ -25,8 +33,41 @@ final class BackupCommand implements Runnable {
 
   @Override
   public void run() {
-    long lastStep =
+    waitForFinalityRecord(directory.openDisk());
+    ReplicaBackup.Contents contents =
         ReplicaBackup.createBackup(directory.openDisk(), new FileSystemDisk(outputDirectory));
-    System.out.println("Copied the log up to step " + lastStep + " to " + outputDirectory + ".");
+    System.out.println(
+        "Copied the log up to step " + contents.lastStep() + " to " + outputDirectory + ".");
+    printUnfinalizedSteps(contents, outputDirectory);
+  }
+
+  /** An idle replica records only after a delay that its last steps are final. */
+  private static void waitForFinalityRecord(Disk disk) {
+    long deadlineNanos = System.nanoTime() + FINALITY_RECORD_TIMEOUT.toNanos();
+    try {
+      var log = new StoredLog(disk);
+      long lastStep = log.findLastStep();
+      while (log.recordsFinality()
+          && log.findFinalStep() < lastStep
+          && System.nanoTime() - deadlineNanos < 0) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        log = new StoredLog(disk);
+      }
+    } catch (NovaraException _) {
+      // The verification of the copy names any damage.
+    }
+  }
+
+  /** Names the steps of {@code backupDirectory} that are not known to be final. */
+  static void printUnfinalizedSteps(ReplicaBackup.Contents contents, Path backupDirectory) {
+    if (!contents.recordsFinality()) {
+      System.out.println(
+          "Files of version 1 do not show whether their last steps are final. A restore keeps all.");
+    } else if (contents.lastStep() > contents.finalStep()) {
+      System.out.printf(
+          "Steps %d to %d are not known to be final, so a restore omits them."
+              + " 'novara export %s --from %d' prints them.%n",
+          contents.finalStep() + 1, contents.lastStep(), backupDirectory, contents.finalStep() + 1);
+    }
   }
 }

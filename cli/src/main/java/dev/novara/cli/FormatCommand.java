@@ -81,7 +81,7 @@ final class FormatCommand implements Callable<Integer> {
     }
   }
 
-  /** A formatted replica votes at once, which is safe only if it has never made a promise. */
+  /** A cluster that is stopped cannot be asked. Its sequencer later counts the replica as empty. */
   private static void checkNoPeerHasHistory(ClusterConfig config, int index) {
     try (FeedQueries queries =
         FeedAccess.load(config, Principal.ofReplica(index), PEER_TIMEOUT).openQueries()) {

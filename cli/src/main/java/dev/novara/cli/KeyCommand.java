@@ -64,13 +64,19 @@ final class KeyCommand {
     System.out.println("The new key is " + keys.getKeyPath(holder) + ".");
   }
 
+  /** Returns the key step of the holder's next key. */
   private static long submitRevocation(ControlOptions control, Principal holder) {
+    KeyDirectory keys = KeyDirectory.open(control.readConfig().keyDirectory());
+    // After a restore, step numbers can be below those of keys that were issued before it.
+    long minKeyStep = keys.findLastKeyStep(holder) + 1;
     long step =
         control.submitControl(
             holder.role() == Principal.Role.FIRM
-                ? ControlStep.create(ControlKind.REVOKE_FIRM_KEY, holder.index())
-                : new ControlStep(ControlKind.REVOKE_LANE_KEY, 0, holder.index(), 0));
+                ? new ControlStep(ControlKind.REVOKE_FIRM_KEY, holder.index(), 0, minKeyStep)
+                : new ControlStep(ControlKind.REVOKE_LANE_KEY, 0, holder.index(), minKeyStep));
     System.out.printf("The key of %s is revoked from step %d.%n", holder.getName(), step);
-    return step;
+    long keyStep = Math.max(step, minKeyStep);
+    keys.recordRevocation(holder, keyStep);
+    return keyStep;
   }
 }

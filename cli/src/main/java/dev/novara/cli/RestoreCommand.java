@@ -14,12 +14,14 @@ import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaBackup;
 import dev.novara.replica.storage.ReplicaIdentity;
+import dev.novara.replica.storage.StorageSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.SystemNanoClock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +31,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Creates replica directories from a backup of any one replica. It never overwrites.",
-      "Restore all five before you start any. Every step after the backup is lost.",
+      "Restore all five before you start any. Every step that the backup does not show as final is lost.",
       "To replace one replica, do not restore: start it on an empty directory."
     })
 final class RestoreCommand implements Runnable {
@@ -63,8 +65,17 @@ final class RestoreCommand implements Runnable {
     for (int index : indexes) {
       Path directory = config.replicas().get(index).directory();
       var identity = new ReplicaIdentity(access.keys().getClusterId(), index, config.venue());
-      long lastStep = ReplicaBackup.restoreBackup(backup, new FileSystemDisk(directory), identity);
-      System.out.println("Restored " + directory + " up to step " + lastStep + ".");
+      ReplicaBackup.Contents contents =
+          ReplicaBackup.restoreBackup(
+              backup,
+              new FileSystemDisk(directory),
+              identity,
+              StorageSettings.DEFAULT,
+              SystemNanoClock.INSTANCE);
+      System.out.println("Restored " + directory + " up to step " + contents.finalStep() + ".");
+      if (index == indexes.getLast()) {
+        BackupCommand.printUnfinalizedSteps(contents, backupDirectory);
+      }
     }
   }
 
@@ -88,7 +99,7 @@ final class RestoreCommand implements Runnable {
     }
   }
 
-  /** A restored replica votes at once, although it has forgotten its later votes. */
+  /** A running replica would be of the previous incarnation. */
   private static void checkNoReplicaRuns(FeedAccess access) {
     try (FeedQueries queries = access.openQueries()) {
       for (FeedQueries.StatusResult result : queries.getStatuses()) {

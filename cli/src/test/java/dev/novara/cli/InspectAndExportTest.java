@@ -34,7 +34,7 @@ class InspectAndExportTest {
 
   @BeforeEach
   void unpackFixture() throws IOException {
-    Version1Cluster.unpackFiles(clusterDirectory);
+    StoredCluster.VERSION_1.unpackFiles(clusterDirectory);
     directory = clusterDirectory.resolve("data/replica0");
   }
 

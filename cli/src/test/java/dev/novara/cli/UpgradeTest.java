@@ -2,11 +2,22 @@ package dev.novara.cli;
 
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.novara.client.LaneClient;
+import dev.novara.client.LaneClientOptions;
+import dev.novara.client.LaneListener;
+import dev.novara.client.OrderEvent;
+import dev.novara.client.ReplicaFeed;
+import dev.novara.client.Response;
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,26 +25,26 @@ import org.junit.jupiter.api.io.TempDir;
 class UpgradeTest {
   @Test
   void clusterOfVersion1OpensWholeAndContinues(@TempDir Path directory) throws IOException {
-    Path config = Version1Cluster.unpackFiles(directory);
+    Path config = StoredCluster.VERSION_1.unpackFiles(directory);
     Path certificate = directory.resolve("step4.cert");
     Path newCertificate = directory.resolve("new.cert");
     assertThat(runNovara("verify", certificate, "-c", config).assertSuccess())
-        .isEqualTo(Version1Cluster.readOutput("verify.txt"));
+        .isEqualTo(StoredCluster.VERSION_1.readOutput("verify.txt"));
     Instant start = Instant.now();
 
     try (var _ = LocalCluster.start(config, directory.resolve("logs"))) {
       String records = runNovara("tail", "-c", config, "--from", 1, "--to", 20).assertSuccess();
       assertThat(records.replaceAll(",(time)?\n", "\n"))
-          .isEqualTo(Version1Cluster.readOutput("tail.csv"));
+          .isEqualTo(StoredCluster.VERSION_1.readOutput("tail.csv"));
       assertThat(runNovara("book", "-c", config).assertSuccess().lines().skip(1))
           .containsExactlyElementsOf(
-              Version1Cluster.readOutput("book.txt").lines().skip(1).toList());
+              StoredCluster.VERSION_1.readOutput("book.txt").lines().skip(1).toList());
       String signed =
           runNovara("certificate", "-c", config, "--lane", 1, "--step", 4, "-o", newCertificate)
               .assertSuccess();
       assertThat(signed.lines().limit(3))
           .containsExactlyElementsOf(
-              Version1Cluster.readOutput("verify.txt").lines().limit(3).toList());
+              StoredCluster.VERSION_1.readOutput("verify.txt").lines().limit(3).toList());
 
       runNovara(
               "order", "-c", config, "--firm", 3, "--side", "buy", "--price", 110, "--quantity", 4)
@@ -51,6 +62,70 @@ class UpgradeTest {
               runNovara("trades", "--directory", directory.resolve("data/replica0"))
                   .assertSuccess())
           .isEqualTo(trades);
+    }
+  }
+
+  @Test
+  void directoryOfVersion1RestoresWhole(@TempDir Path directory) throws IOException {
+    Path config = StoredCluster.VERSION_1.unpackFiles(directory);
+    Path replica = directory.resolve("data/replica0");
+    Path backup = Files.move(replica, directory.resolve("backup"));
+
+    assertThat(runNovara("restore", backup, "-c", config, "--replica", 0).assertSuccess())
+        .contains("up to step 20.", "version 1 do not show");
+
+    assertThat(runNovara("trades", "--directory", replica).assertSuccess())
+        .isEqualTo(InspectAndExportTest.TRADES);
+  }
+
+  @Test
+  void clusterAndClientStateOfVersion2OpenWhole(@TempDir Path directory) throws IOException {
+    StoredCluster stored = StoredCluster.VERSION_2;
+    Path configFile = stored.unpackFiles(directory);
+    try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
+      assertThat(runNovara("trades", "-c", configFile).assertSuccess())
+          .isEqualTo(stored.readOutput("trades.csv"));
+      assertThat(runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess())
+          .isEqualTo(stored.readOutput("book.txt"));
+      assertThat(runNovara("controls", "-c", configFile).assertSuccess().lines())
+          .containsAll(stored.readOutput("controls.txt").lines().toList());
+
+      ClusterConfig config = cluster.getConfig();
+      List<String> outcomes = new ArrayList<>();
+      var listener =
+          new LaneListener() {
+            @Override
+            public void onResponse(Response response) {
+              outcomes.add("response " + response.getStep());
+            }
+
+            @Override
+            public void onFinal(Response response) {
+              outcomes.add("final " + response.getStep());
+            }
+
+            @Override
+            public void onEventFinal(OrderEvent event) {
+              outcomes.add("fill of " + event.getQuantity() + " at " + event.getStep());
+            }
+          };
+      var options =
+          new LaneClientOptions()
+              .setStateFile(directory.resolve("lane0.state"))
+              .setFeed(ReplicaFeed.open(config.keyDirectory(), 0, config.getFeedAddresses()));
+      try (var client =
+          LaneClient.open(config.sequencers().getFirst().laneDirectory(), 0, listener, options)) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .pollInSameThread()
+            .pollInterval(Duration.ofMillis(1))
+            .until(
+                () ->
+                    client.poll() == 0
+                        && client.getDeliveredEventStep() >= 14
+                        && !client.hasOpenResults());
+      }
+      assertThat(outcomes).containsExactlyInAnyOrder("final 13", "fill of 2 at 14");
     }
   }
 }

@@ -65,7 +65,10 @@ final class Candidacy {
     preVotes.clear();
     int timedOutCount = 0;
     for (ReplicaSession session : sessions) {
-      if (session.isPresent(nowNanos) && !session.isDiskFull() && hasPreVote(session)) {
+      if (session.isPresent(nowNanos)
+          && session.isMember()
+          && !session.isDiskFull()
+          && hasPreVote(session)) {
         preVotes.add(session.getState());
         timedOutCount += session.isBound() && !isReplaceable(session) ? 1 : 0;
       }
@@ -147,10 +150,17 @@ final class Candidacy {
     return Math.floorMod(index - lastIndex - 1, settings.sequencerCount());
   }
 
-  /** Returns the epoch of the next election. This process never uses it again. */
-  int takeNextEpoch() {
+  /** Returns whether the pre-votes of the due election suffice only with an accepted data loss. */
+  boolean isForced() {
+    return !preVotes.isSafe();
+  }
+
+  /** Returns an epoch above {@code minPromise} for the next election. It is never used again. */
+  int takeNextEpoch(int minPromise) {
     hasQuorum = false;
-    lastOwnEpoch = settings.getNextEpoch(Math.max(highestEpoch, lastOwnEpoch), sequencerIndex);
+    lastOwnEpoch =
+        settings.getNextEpoch(
+            Math.max(minPromise, Math.max(highestEpoch, lastOwnEpoch)), sequencerIndex);
     return lastOwnEpoch;
   }
 

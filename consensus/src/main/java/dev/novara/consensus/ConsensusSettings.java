@@ -1,6 +1,7 @@
 package dev.novara.consensus;
 
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockHeader;
@@ -136,6 +137,7 @@ public record ConsensusSettings(
 
   /** Returns the lowest epoch above {@code epoch} for which a sequencer is a candidate. */
   int getNextEpoch(int epoch, int sequencerIndex) {
-    return Math.addExact(epoch, 1 + Math.floorMod(sequencerIndex - epoch, sequencerCount));
+    int nextEpoch = Math.addExact(epoch, 1 + Math.floorMod(sequencerIndex - epoch, sequencerCount));
+    return Incarnations.isInitialPromise(nextEpoch) ? nextEpoch + sequencerCount : nextEpoch;
   }
 }

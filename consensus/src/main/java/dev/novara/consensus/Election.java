@@ -37,7 +37,7 @@ final class Election {
 
     Ballot(ReplicaSession session) {
       this.session = session;
-      connection = session.getConnection();
+      connection = session.isMember() ? session.getConnection() : null;
       state = session.getState();
     }
 
@@ -66,6 +66,7 @@ final class Election {
       MessageWriter writer,
       int epoch,
       int replacedEpoch,
+      boolean isFirstElection,
       boolean acceptsDataLoss,
       long nowNanos) {
     this.settings = settings;
@@ -74,7 +75,11 @@ final class Election {
     this.acceptsDataLoss = acceptsDataLoss;
     startNanos = nowNanos;
     ballots = new Ballot[sessions.length];
-    writer.beginElectionRequest().epoch(epoch).replacedEpoch(replacedEpoch);
+    writer
+        .beginElectionRequest()
+        .epoch(epoch)
+        .replacedEpoch(replacedEpoch)
+        .firstElection(MessageWriter.toFlag(isFirstElection));
     for (int index = 0; index < sessions.length; index++) {
       var ballot = new Ballot(sessions[index]);
       ballots[index] = ballot;
@@ -163,6 +168,10 @@ final class Election {
       }
     }
     return quorum;
+  }
+
+  boolean acceptsDataLoss() {
+    return acceptsDataLoss;
   }
 
   /** Returns whether an election quorum has granted the epoch. */

@@ -127,7 +127,9 @@ final class LogFollower implements LogFetcher.Listener {
 
   private boolean isSourceUseful(long nowNanos) {
     ReplicaSession source = sessions[sourceIndex];
-    if (source.getConnection() != fetcher.getSource() || !source.isPresent(nowNanos)) {
+    if (source.getConnection() != fetcher.getSource()
+        || !source.isPresent(nowNanos)
+        || !source.isMember()) {
       return false;
     }
     if (adopted != null || fetcher.isReceivingSnapshot()) {
@@ -166,6 +168,9 @@ final class LogFollower implements LogFetcher.Listener {
 
   private boolean canSupply(ReplicaSession session) {
     long lastIndex = tail.getLastBlockIndex();
+    if (!session.isMember()) {
+      return false;
+    }
     if (adopted != null) {
       return adopted.findLastCommonBlock(session.getHistory(), session.getLastBlockIndex())
           > lastIndex;

@@ -6,6 +6,8 @@ import dev.novara.consensus.TakeoverTimeline.Stage;
 import dev.novara.consensus.codec.ConfirmResponseDecoder;
 import dev.novara.consensus.codec.ElectionResponseDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
@@ -37,6 +39,7 @@ public final class Proposer {
   private final SequencerLog log;
   private final LogTail tail;
   private final LogFollower follower;
+  private final IncarnationSelector incarnations;
   private final Candidacy candidacy;
   private final QuorumMonitor monitor;
   private final SequencerReports reports;
@@ -77,6 +80,7 @@ public final class Proposer {
     writer = new MessageWriter(settings);
     log = new SequencerLog(settings.tailBytes(), pipeline);
     tail = log.getTail();
+    incarnations = new IncarnationSelector(sessions, log);
     int sourceIndex = sessions.length - 1 - sequencerIndex % sessions.length;
     follower = new LogFollower(settings, sessions, sourceIndex, log, writer, eventLog, nowNanos);
     reports = new SequencerReports(settings);
@@ -130,10 +134,21 @@ public final class Proposer {
     }
   }
 
-  void onStatus(ReplicaSession session) {
-    candidacy.onStatus(session);
-    log.advanceFinalPosition(
-        session.getHistory(), session.getFinalBlockIndex(), session.getFinalStep());
+  /** One replica's status can change the membership of each. */
+  void onStatus() {
+    incarnations.update(acceptsDataLoss);
+    for (ReplicaSession session : sessions) {
+      if (session.getConnection() == null) {
+        continue;
+      }
+      if (incarnations.isPromiseRelevant(session)) {
+        candidacy.onStatus(session);
+      }
+      if (session.isMember()) {
+        log.advanceFinalPosition(
+            session.getHistory(), session.getFinalBlockIndex(), session.getFinalStep());
+      }
+    }
   }
 
   void onElectionResponse(ReplicaSession session, ElectionResponseDecoder response) {
@@ -216,12 +231,20 @@ public final class Proposer {
         && !isRetired
         && pipeline.isAdvancing(cycleNanos)) {
       int replacedEpoch = candidacy.getReplaceableEpoch();
-      epoch = candidacy.takeNextEpoch();
+      boolean isForced = candidacy.isForced();
+      epoch = candidacy.takeNextEpoch(isForced ? incarnations.getForcedPromise() : 0);
       electionCount++;
       heartbeatNanos = cycleNanos;
       election =
           new Election(
-              settings, sessions, writer, epoch, replacedEpoch, acceptsDataLoss, cycleNanos);
+              settings,
+              sessions,
+              writer,
+              epoch,
+              replacedEpoch,
+              incarnations.isFirstElection(),
+              isForced,
+              cycleNanos);
       timeline = new TakeoverTimeline(eventLog, epoch, ownReport.getAppliedStep(), cycleNanos);
       follower.startFetchingAhead(cycleNanos);
       follower.doWork(cycleNanos);
@@ -242,7 +265,7 @@ public final class Proposer {
   }
 
   private void adoptLog(Election won) {
-    LogSummary chosen = selectLog(won.findHighestLog());
+    LogSummary chosen = selectLog(won.findHighestLog(), won.acceptsDataLoss());
     if (!won.getGranters().isSafe()) {
       eventLog.log(
           "epoch %d is forced with %s: any final step after step %d is lost",
@@ -255,6 +278,7 @@ public final class Proposer {
       return;
     }
     acceptsDataLoss = false;
+    incarnations.onElectionWon(epoch);
     adopted = chosen;
     follower.setTarget(chosen, cycleNanos);
     follower.preferSource(won.findMostAdvancedIndex());
@@ -264,9 +288,18 @@ public final class Proposer {
     runRecovering(chosen);
   }
 
-  /** Prefers this sequencer's own log if it can supply the difference, which revokes nothing. */
-  private LogSummary selectLog(LogSummary highestGranted) {
+  /**
+   * Prefers this sequencer's own log if it can supply the difference, which revokes nothing. A log
+   * from before a restore takes no part.
+   */
+  private LogSummary selectLog(LogSummary highestGranted, boolean isForced) {
     LogSummary own = LogSummary.of(tail);
+    int generation = Incarnations.getGeneration(isForced ? own.history().getLastEpoch() : epoch);
+    EpochHistory.Entry firstEntry = own.history().findFirstEntry(generation);
+    if (firstEntry == null
+        || !firstEntry.equals(highestGranted.history().findFirstEntry(generation))) {
+      return highestGranted;
+    }
     long commonIndex = highestGranted.findLastCommonBlock(own.history(), own.lastBlockIndex());
     return own.isAheadOf(highestGranted) && tail.getBlocks().contains(commonIndex + 1)
         ? own

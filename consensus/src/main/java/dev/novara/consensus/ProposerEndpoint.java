@@ -128,7 +128,7 @@ public final class ProposerEndpoint implements Network.Handler {
       case VoteDecoder.TEMPLATE_ID -> proposer.onVote(session, reader.readFields(vote), nowNanos);
       case ReplicaStatusDecoder.TEMPLATE_ID -> {
         session.onStatus(reader);
-        proposer.onStatus(session);
+        proposer.onStatus();
       }
       case ReportDecoder.TEMPLATE_ID -> proposer.getReports().onReport(reader, nowNanos);
       case HistoryUpdateDecoder.TEMPLATE_ID -> session.onHistoryUpdate(reader);

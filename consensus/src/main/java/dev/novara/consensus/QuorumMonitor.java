@@ -57,6 +57,13 @@ final class QuorumMonitor {
         causes.add("replica" + session.getReplicaIndex() + ": " + session.getLastFailure());
       } else if (session.isDiskFull()) {
         causes.add("replica" + session.getReplicaIndex() + ": its disk is full");
+      } else if (session.getState() != session.getReportedState()) {
+        causes.add(
+            "replica"
+                + session.getReplicaIndex()
+                + (session.isMember()
+                    ? ": it was formatted or restored, and missed the first election"
+                    : ": it is of another incarnation"));
       }
     }
     return causes.toString();

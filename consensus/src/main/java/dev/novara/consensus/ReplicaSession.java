@@ -35,7 +35,10 @@ public final class ReplicaSession {
   private boolean isDiskFull;
   private boolean isBound;
   private boolean isConflicting;
+  private boolean isMember;
+  private boolean isCountedAsEmpty;
   private long lastBlockIndex;
+  private long lastStep;
   private long finalBlockIndex;
   private long finalStep;
   private long flushedStep;
@@ -144,6 +147,7 @@ public final class ReplicaSession {
     isBound = status.boundRaw() == Flag.TRUE.value();
     isConflicting = status.conflictingRaw() == Flag.TRUE.value();
     lastBlockIndex = status.lastBlockIndex();
+    lastStep = status.lastStep();
     finalBlockIndex = status.finalBlockIndex();
     finalStep = status.finalStep();
   }
@@ -166,8 +170,27 @@ public final class ReplicaSession {
     return history;
   }
 
+  /** Returns the state with which the replica counts toward a quorum. */
   public ReplicaState getState() {
+    return isCountedAsEmpty ? ReplicaState.EMPTY : state;
+  }
+
+  ReplicaState getReportedState() {
     return state;
+  }
+
+  /** Returns whether the replica belongs to the incarnation that the sequencer has selected. */
+  boolean isMember() {
+    return isMember;
+  }
+
+  void setMembership(boolean isMember, boolean isCountedAsEmpty) {
+    this.isMember = isMember;
+    this.isCountedAsEmpty = isCountedAsEmpty;
+  }
+
+  long getLastStep() {
+    return lastStep;
   }
 
   int getPromisedEpoch() {

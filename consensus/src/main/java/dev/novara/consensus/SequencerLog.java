@@ -1,6 +1,8 @@
 package dev.novara.consensus;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -76,12 +78,25 @@ public final class SequencerLog {
     int epoch = history.getEpochOfBlock(blockIndex);
     int finalEpoch = finalHistory.getLastEpoch();
     if (epoch > finalEpoch) {
+      if (Incarnations.getGeneration(epoch) > Incarnations.getGeneration(finalEpoch)
+          && history.findLastCommonBlock(blockIndex, finalHistory, finalBlockIndex)
+              < finalBlockIndex) {
+        throw createLostHistoryException();
+      }
       finalHistory = history.getPrefix(blockIndex);
     } else if (epoch < finalEpoch || blockIndex <= finalBlockIndex) {
       return;
     }
     finalBlockIndex = blockIndex;
     finalStep = step;
+  }
+
+  NovaraException createLostHistoryException() {
+    return new NovaraException(
+        ("the replicas are of another incarnation than step %d, which this sequencer knows to be"
+                + " final: after a restore or a data loss, stop the processes of its lane directory"
+                + " and delete it")
+            .formatted(finalStep));
   }
 
   /** Forgets the final position, which an operator's override has made invalid. */

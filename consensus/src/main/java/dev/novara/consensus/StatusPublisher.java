@@ -108,6 +108,7 @@ final class StatusPublisher {
         .beginReplicaStatus()
         .bootId(voter.getBootId())
         .lastBlockIndex(storage.getTail().getLastBlockIndex())
+        .lastStep(storage.getTail().getLastStep())
         .finalBlockIndex(voter.getFinalBlockIndex())
         .finalStep(voter.getFinalStep())
         .promisedEpoch(sentPromisedEpoch)

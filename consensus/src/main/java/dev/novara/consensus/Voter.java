@@ -5,6 +5,7 @@ import static dev.novara.consensus.MessageWriter.toFlag;
 import dev.novara.consensus.codec.AppendDecoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;
@@ -40,6 +41,13 @@ public final class Voter {
   private @Nullable Connection sequencer;
   private ReplicaState state;
   private int promisedEpoch;
+
+  /** Whether the empty flag must be stored before the promise. */
+  private boolean isEmptyMarkDue;
+
+  /** Whether the last sequencer that asked this replica to join is of another incarnation. */
+  private boolean isOfOtherIncarnation;
+
   private EpochHistory sequencerHistory = EpochHistory.EMPTY;
   private long silenceNanos;
   private long tickNanos;
@@ -74,13 +82,18 @@ public final class Voter {
     return storage.isMarkedEmpty() ? ReplicaState.EMPTY : ReplicaState.RESTARTED;
   }
 
-  void onElectionRequest(Connection connection, int epoch, int replacedEpoch, long nowNanos) {
+  void onElectionRequest(
+      Connection connection, int epoch, int replacedEpoch, boolean isFirstElection, long nowNanos) {
     boolean isHearingOther = sequencer != null && sequencer != connection && !isSequencerSilent();
     if (!isGrantable(epoch)
         || storage.isDiskFull()
         || (isHearingOther && promisedEpoch > replacedEpoch)) {
       sendElectionResponse(connection, epoch, false);
       return;
+    }
+    if (Incarnations.isInitialPromise(promisedEpoch)
+        && !(isFirstElection && isOfPromisedGeneration(epoch))) {
+      becomeEmpty(epoch);
     }
     bind(connection, epoch, Phase.GRANTING, nowNanos);
   }
@@ -95,10 +108,54 @@ public final class Voter {
   }
 
   void onJoin(Connection connection, int epoch, EpochHistory history, long nowNanos) {
-    if (!isFenced(epoch)) {
+    if (isIncarnationConflict(epoch, history)) {
+      refuseIncarnation(epoch, history);
+    } else if (!isFenced(epoch)) {
+      if (Incarnations.isInitialPromise(promisedEpoch) || !isOfPromisedGeneration(epoch)) {
+        becomeEmpty(epoch);
+      }
       bind(connection, epoch, Phase.JOINING, nowNanos);
       sequencerHistory = history;
     }
+  }
+
+  private boolean isOfPromisedGeneration(int epoch) {
+    return Incarnations.getGeneration(epoch) == Incarnations.getGeneration(promisedEpoch);
+  }
+
+  /** Steps of another incarnation may have been final there, so they are never truncated. */
+  private boolean isIncarnationConflict(int epoch, EpochHistory history) {
+    int generation = Incarnations.getGeneration(promisedEpoch);
+    EpochHistory.Entry firstEntry = tail.getHistory().findFirstEntry(generation);
+    if (isOfPromisedGeneration(epoch)
+        && (firstEntry == null || firstEntry.equals(history.findFirstEntry(generation)))) {
+      return false;
+    }
+    return Incarnations.getGeneration(epoch) < generation
+        || tail.getLastStep() > tail.getHistory().findLastCommonStep(history);
+  }
+
+  private void refuseIncarnation(int epoch, EpochHistory history) {
+    if (sequencer != null && !isSequencerSilent()) {
+      return;
+    }
+    isOfOtherIncarnation = true;
+    if (state == ReplicaState.SYNCED && epoch > promisedEpoch) {
+      state = ReplicaState.RESTARTED;
+    }
+    eventLog.log(
+        "not voting in epoch %d, which is of another incarnation and shares only the steps up to"
+            + " %d; if that epoch serves, archive and empty this replica's directory",
+        epoch, Math.min(tail.getLastStep(), tail.getHistory().findLastCommonStep(history)));
+  }
+
+  /** A directory that missed the start of an incarnation may have replaced one that voted in it. */
+  private void becomeEmpty(int epoch) {
+    if (state != ReplicaState.EMPTY) {
+      eventLog.log("empty until it has caught up: epoch %d has votes that it lacks", epoch);
+    }
+    state = ReplicaState.EMPTY;
+    isEmptyMarkDue = true;
   }
 
   private boolean isFenced(int epoch) {
@@ -129,6 +186,9 @@ public final class Voter {
     if (phase != Phase.JOINED || !isInSequencerLog(block.getBlockIndex(), block.getEpoch())) {
       return false;
     }
+    if (block.isEpochStart() && !sequencerHistory.containsEntry(block.getEpochEntry())) {
+      return false;
+    }
     return block.getBlockIndex() <= tail.getLastBlockIndex()
         || (tail.isFollowedBy(block) && storage.append(block));
   }
@@ -139,7 +199,10 @@ public final class Voter {
     if (phase != Phase.JOINED
         || !isLogDurable()
         || position.blockIndex() <= tail.getLastBlockIndex()
-        || !isInSequencerLog(position.blockIndex(), position.epoch())) {
+        || snapshot
+                .history()
+                .findLastCommonBlock(position.blockIndex(), sequencerHistory, Long.MAX_VALUE)
+            < position.blockIndex()) {
       return false;
     }
     eventLog.log("installing a peer's snapshot at step %d", position.lastStep());
@@ -198,8 +261,13 @@ public final class Voter {
     if (connection == null) {
       return;
     }
-    if (storage.getStoredPromise() < promisedEpoch && !storage.isBusy()) {
-      storage.beginPromise(promisedEpoch);
+    if (!storage.isBusy()) {
+      isEmptyMarkDue &= !storage.isMarkedEmpty();
+      if (isEmptyMarkDue) {
+        storage.beginEmptyMark(true);
+      } else if (storage.getStoredPromise() < promisedEpoch) {
+        storage.beginPromise(promisedEpoch);
+      }
     }
     if (phase == Phase.JOINING && isPromiseDurable() && isLogDurable()) {
       truncateDivergentSuffix();
@@ -260,7 +328,7 @@ public final class Voter {
       return;
     }
     if (storage.isMarkedEmpty()) {
-      storage.beginClearEmptyMark();
+      storage.beginEmptyMark(false);
     } else {
       state = ReplicaState.SYNCED;
       eventLog.log("synced in epoch %d at block %d", promisedEpoch, syncBlockIndex);
@@ -319,6 +387,7 @@ public final class Voter {
     unbind();
     sequencer = connection;
     promisedEpoch = epoch;
+    isOfOtherIncarnation = false;
     phase = nextPhase;
     silenceNanos = 0;
     tickNanos = nowNanos;
@@ -345,9 +414,9 @@ public final class Voter {
     return isSequencerSilent() && !storage.isDiskFull();
   }
 
-  /** Returns whether the log of the sequencer lacks a block that is final here. */
+  /** Returns whether the log of the sequencer lacks a block that is or may have been final. */
   boolean isConflicting() {
-    return phase == Phase.CONFLICTING;
+    return phase == Phase.CONFLICTING || isOfOtherIncarnation;
   }
 
   /** Returns whether this replica votes for a sequencer whose heartbeats it receives. */

@@ -172,7 +172,11 @@ public final class VoterEndpoint implements Network.Handler {
       case ElectionRequestDecoder.TEMPLATE_ID -> {
         reader.readFields(electionRequest);
         voter.onElectionRequest(
-            connection, electionRequest.epoch(), electionRequest.replacedEpoch(), clock.nanoTime());
+            connection,
+            electionRequest.epoch(),
+            electionRequest.replacedEpoch(),
+            electionRequest.firstElectionRaw() == Flag.TRUE.value(),
+            clock.nanoTime());
       }
       case ConfirmRequestDecoder.TEMPLATE_ID ->
           voter.onConfirmRequest(connection, reader.readFields(confirmRequest).epoch());

@@ -38,5 +38,5 @@ public interface VoterStorage {
   /** Replaces the log with a snapshot that is ahead of it. All blocks must be flushed. */
   void beginSnapshotInstall(BookSnapshot snapshot);
 
-  void beginClearEmptyMark();
+  void beginEmptyMark(boolean isEmpty);
 }

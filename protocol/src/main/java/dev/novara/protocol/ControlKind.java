@@ -27,7 +27,10 @@ public enum ControlKind {
   SET_VENUE_LIMIT(9),
   /** Sets the firm's disconnect timeout to the target field, in ns. 0 ends the registration. */
   SET_CANCEL_ON_DISCONNECT(10),
-  /** Revokes the firm's key. The book only stores the step's number. */
+  /**
+   * Revokes the firm's key. The book only stores the key step of the next key: the highest of the
+   * step's number, its value and the previous key step.
+   */
   REVOKE_FIRM_KEY(11),
   /** Revokes the key of the lane in the quantity field, in the same way. */
   REVOKE_LANE_KEY(12),

@@ -134,6 +134,11 @@ public record EpochHistory(List<Entry> entries) {
     return getFirstEntries(countEntriesThrough(lastBlockIndex));
   }
 
+  public boolean containsEntry(Entry entry) {
+    int count = countEntriesThrough(entry.firstBlockIndex);
+    return count > 0 && entries.get(count - 1).equals(entry);
+  }
+
   /** Returns the epoch that owns {@code blockIndex}, or 0. The last epoch has no end. */
   public int getEpochOfBlock(long blockIndex) {
     int count = countEntriesThrough(blockIndex);
@@ -152,6 +157,16 @@ public record EpochHistory(List<Entry> entries) {
     }
     return Math.min(
         getEndOfEntries(count, lastBlockIndex), other.getEndOfEntries(count, otherLastBlockIndex));
+  }
+
+  /** Returns the last step that logs of both histories can share, or {@code Long.MAX_VALUE}. */
+  public long findLastCommonStep(EpochHistory other) {
+    int count = countCommonEntries(other);
+    return Math.min(getLastStepOfEntries(count), other.getLastStepOfEntries(count));
+  }
+
+  private long getLastStepOfEntries(int count) {
+    return count == entries.size() ? Long.MAX_VALUE : entries.get(count).firstStep - 1;
   }
 
   private static boolean hasIds(List<Entry> entries) {

@@ -169,10 +169,10 @@ final class DiskVoterStorage implements VoterStorage {
   }
 
   @Override
-  public void beginClearEmptyMark() {
+  public void beginEmptyMark(boolean isEmpty) {
     beginTask(
         () -> {
-          directory.getMetadata().storeEmptyFlag(false);
+          directory.getMetadata().storeEmptyFlag(isEmpty);
           return true;
         });
   }

@@ -36,6 +36,7 @@ final class ClientHistory implements LaneListener {
   /** For each applied request's sequence number, its index among the applied requests. */
   private final Map<Long, Integer> appliedIndexes = new TreeMap<>();
 
+  private long startGapLastStep;
   private int publishedCount;
   private long lastFinalSequence = -1;
   private int delayedCount;
@@ -125,9 +126,15 @@ final class ClientHistory implements LaneListener {
     callbackHook.run();
   }
 
-  /** A client that starts late has sent nothing before, and {@link #checkEvents} finds any loss. */
+  /**
+   * Only orders from a backup can trade before the first client starts. Any other loss is found.
+   */
   @Override
-  public void onEventGap(long firstStep, long lastStep) {}
+  public void onEventGap(long firstStep, long lastStep) {
+    if (firstStep == 1) {
+      startGapLastStep = lastStep;
+    }
+  }
 
   @Override
   public void onEventFinal(OrderEvent event) {
@@ -264,7 +271,9 @@ final class ClientHistory implements LaneListener {
   }
 
   private void checkEvents(FinalLog log, Coverage coverage) {
-    List<Event> expectedEvents = log.getEvents(lane);
+    long skippedStep = log.getInheritedStep() == 0 ? 0 : startGapLastStep;
+    List<Event> expectedEvents =
+        log.getEvents(lane).stream().filter(event -> event.step() > skippedStep).toList();
     int finalEventCount = 0;
     for (int index = 0; index < events.getCount(); index++) {
       Event event = events.get(index);

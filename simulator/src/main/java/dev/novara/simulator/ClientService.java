@@ -69,6 +69,12 @@ final class ClientService extends Service {
     return clientHistory;
   }
 
+  void skipUsedOrderIds(FinalLog log) {
+    for (long step = 1; step <= log.getInheritedStep(); step++) {
+      generator.skipOrderId(log.getStep(step).input().clientOrderId());
+    }
+  }
+
   OfferResult getLastOfferResult() {
     return lastOfferResult;
   }

@@ -27,7 +27,9 @@ public final class Coverage {
     BOOK_REBUILDS,
     KILLS_INSIDE_A_DUTY_CYCLE,
     CLIENT_MOVES,
-    OPERATOR_OVERRIDES
+    OPERATOR_OVERRIDES,
+    RESTORES,
+    REFUSED_DISKS
   }
 
   private final long[] eventCounts = new long[Event.values().length];

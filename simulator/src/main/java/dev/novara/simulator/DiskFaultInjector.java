@@ -31,15 +31,19 @@ final class DiskFaultInjector {
   }
 
   boolean tryLoseData(Fault fault, ReplicaService replica) {
-    List<ReplicaService> others = replicas.stream().filter(other -> other != replica).toList();
-    if (isProtected(replica)
-        || others.stream().filter(ReplicaService::isSuspect).count() >= MAX_SUSPECT_COUNT
-        || (fault != Fault.WIPE_DISK
-            && others.stream().anyMatch(ReplicaService::mayBeRolledBack))) {
+    // Only a replica that has the first epoch shows that a formatted one is not new.
+    boolean isHidden =
+        fault == Fault.FORMAT_DISK
+            ? !replicas.stream().allMatch(ReplicaService::hasStartedIncarnation)
+            : fault != Fault.WIPE_DISK;
+    if (!isWithinModel(replica, isHidden)
+        || (fault == Fault.FORMAT_DISK && replica.getHost().hasDiskFault())) {
       return false;
     }
     if (fault == Fault.WIPE_DISK) {
       replica.wipeDisk();
+    } else if (fault == Fault.FORMAT_DISK) {
+      replica.formatDisk(isHidden);
     } else if (fault == Fault.FLIP_BIT) {
       if (environment.drawChance(0.5)) {
         replica.kill();
@@ -51,6 +55,29 @@ final class DiskFaultInjector {
       replica.restoreImage(candidates.get(environment.random().nextInt(candidates.size())).image);
     }
     return true;
+  }
+
+  /** A disk from another restore of the same backup can look like a rolled-back one. */
+  boolean tryReturnOldDisk(ReplicaService replica, BackupStore backups) {
+    List<BackupStore.OldDisk> disks = backups.getOldDisks(replica);
+    if (disks.isEmpty()) {
+      return false;
+    }
+    BackupStore.OldDisk disk = disks.get(environment.random().nextInt(disks.size()));
+    boolean isHidden = disk.generation() >= backups.getRestoredGeneration();
+    if (!isWithinModel(replica, isHidden)) {
+      return false;
+    }
+    replica.returnOldDisk(disk.image(), isHidden);
+    return true;
+  }
+
+  private boolean isWithinModel(ReplicaService replica, boolean isHidden) {
+    List<ReplicaService> others = replicas.stream().filter(other -> other != replica).toList();
+    return !isProtected(replica)
+        && !replica.hasOldDisk()
+        && others.stream().filter(ReplicaService::isSuspect).count() < MAX_SUSPECT_COUNT
+        && !(isHidden && others.stream().anyMatch(ReplicaService::mayBeRolledBack));
   }
 
   boolean tryPruneLogs() {

@@ -75,6 +75,12 @@ final class FeedObserver extends Service implements FeedListener {
                 step.getEpoch(), step.getStep(), step.getResultCode(), step.getResultDetail())));
   }
 
+  void skipInheritedSteps(FinalLog log) {
+    for (long step = 1; step <= log.getInheritedStep(); step++) {
+      steps.add(log.getStep(step));
+    }
+  }
+
   long getLastStep() {
     return steps.size();
   }

@@ -33,7 +33,7 @@ final class FinalCheck {
     var claimedSteps = new BitSet();
     cluster.clients.forEach(
         client -> client.getHistory().checkDrained(log, claimedSteps, coverage));
-    for (int step = claimedSteps.nextClearBit(1);
+    for (int step = claimedSteps.nextClearBit((int) log.getInheritedStep() + 1);
         step <= log.getLastStep();
         step = claimedSteps.nextClearBit(step + 1)) {
       checkUnclaimedStep(log.getStep(step));
@@ -84,23 +84,39 @@ final class FinalCheck {
   }
 
   /**
-   * Moves the clients, and overrides the election rule if it makes the cluster wait. At most two
-   * replicas have lost data, so an election among all five loses nothing.
+   * Moves the clients, empties a disk of another incarnation, and overrides the election rule if it
+   * makes the cluster wait. At most two replicas have lost data, so an election among all five
+   * loses nothing.
    */
   private void actAsOperator() {
     cluster.moveClientsToActiveHost();
+    cluster.replicas.stream().filter(ReplicaService::isRefused).forEach(ReplicaService::wipeDisk);
     boolean isWaiting =
         cluster.findActiveSequencer().isEmpty()
             && cluster.services.stream().allMatch(Service::isRunning)
-            && countReplicas(ReplicaState.EMPTY)
-                    + Math.min(countReplicas(ReplicaState.RESTARTED), 1)
-                > 2;
+            && countLostReplicas() + Math.min(countReplicas(ReplicaState.RESTARTED), 1) > 2;
     waitingCount = isWaiting ? waitingCount + 1 : 0;
     if (waitingCount == OVERRIDE_DELAY_CHECKS) {
       cluster.environment.trace("the operator accepts data loss");
       cluster.environment.coverage().increment(Coverage.Event.OPERATOR_OVERRIDES);
       cluster.sequencers.getFirst().restartWithOverride();
     }
+  }
+
+  /**
+   * Counts the empty replicas, the old disks, and the directories that missed the first election.
+   */
+  private long countLostReplicas() {
+    boolean hasStarted =
+        cluster.replicas.stream()
+            .anyMatch(replica -> !replica.hasOldDisk() && replica.hasStartedIncarnation());
+    return cluster.replicas.stream()
+        .filter(
+            replica ->
+                replica.hasState(ReplicaState.EMPTY)
+                    || replica.hasOldDisk()
+                    || (hasStarted && replica.isUnused()))
+        .count();
   }
 
   private long countReplicas(ReplicaState state) {

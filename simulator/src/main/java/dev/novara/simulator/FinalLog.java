@@ -12,6 +12,7 @@ import dev.novara.protocol.lane.EventWords;
 import dev.novara.simulator.Violation.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Every block that any replica has ever exposed as final, and the results of replaying them. */
 final class FinalLog implements AutoCloseable {
@@ -35,6 +36,8 @@ final class FinalLog implements AutoCloseable {
   private final List<BlockHash> blockHashes = new ArrayList<>(List.of(BlockHash.ZERO));
   private final List<Step> steps = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
+  private final List<BlockHeader> blocks = new ArrayList<>();
+  private long inheritedStep;
   private int epochCount;
   private long lastTimeMicros = StepBatch.NO_TIME + 1;
 
@@ -65,10 +68,28 @@ final class FinalLog implements AutoCloseable {
               .formatted(index, block.getFirstStep(), getLastStep()));
     }
     blockHashes.add(block.getHash());
+    var copy = new UnsafeBuffer(new byte[block.getLength()]);
+    copy.putBytes(0, block.getBuffer(), block.getOffset(), block.getLength());
+    blocks.add(new BlockHeader().wrap(copy, 0));
     epochCount += block.isEpochStart() ? 1 : 0;
     decoder.decodeTimedSteps(block, batch);
     checkTimes(block);
     book.applyAll(batch, new Recorder(block.getEpoch()));
+  }
+
+  /** Starts the log with the blocks that a restore must keep. */
+  void inheritBlocks(List<BlockHeader> inherited) {
+    inherited.forEach(block -> recordBlock(block, "the backup"));
+    inheritedStep = getLastStep();
+  }
+
+  /** Returns the last step that an earlier cluster made, or 0. */
+  long getInheritedStep() {
+    return inheritedStep;
+  }
+
+  List<BlockHeader> getBlocks() {
+    return List.copyOf(blocks);
   }
 
   private void checkTimes(BlockHeader block) {

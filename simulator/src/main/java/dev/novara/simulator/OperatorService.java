@@ -122,7 +122,8 @@ final class OperatorService extends Service {
         if (!missingLimits.remove(control)) {
           throw new Violation(Kind.DIVERGENCE, step + " precedes " + missingLimits);
         }
-      } else if (StepBatch.unpackType(step.input().header()) == OrderType.CONTROL
+      } else if (number > log.getInheritedStep()
+          && StepBatch.unpackType(step.input().header()) == OrderType.CONTROL
           && (control == null || control.kind() != ControlKind.SET_CANCEL_ON_DISCONNECT)
           && !copies.add(List.of(findCommand(control, number), step.result().epoch()))) {
         throw new Violation(Kind.DIVERGENCE, step + " repeats a command in one epoch");

@@ -3,6 +3,8 @@ package dev.novara.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.EventLog;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.ReplicaState;
@@ -13,8 +15,10 @@ import dev.novara.replica.ReplicaNode;
 import dev.novara.replica.feed.FeedAgents;
 import dev.novara.replica.feed.FeedSettings;
 import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogReader;
+import dev.novara.replica.storage.ReplicaBackup;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
@@ -52,6 +56,8 @@ final class ReplicaService extends Service {
 
   private boolean mayBeRolledBack;
   private boolean hasFlippedBit;
+  private boolean hasOldDisk;
+  private boolean isRefused;
   private boolean isFlushFailurePending;
 
   ReplicaService(
@@ -103,6 +109,7 @@ final class ReplicaService extends Service {
     Counters counters = Counters.createInMemory();
     Principal principal = Principal.ofReplica(index);
     long bootId = environment.random().nextLong();
+    EventLog eventLog = createEventLog();
     var node =
         new ReplicaNode(
             settings,
@@ -112,7 +119,10 @@ final class ReplicaService extends Service {
             createNetwork(process, principal),
             directory,
             counters,
-            createEventLog());
+            (format, arguments) -> {
+              observeEvent(format);
+              eventLog.log(format, arguments);
+            });
     Network feedNetwork = createNetwork(process, principal);
     feedNetwork.listen(feedAddress);
     var feed =
@@ -124,6 +134,7 @@ final class ReplicaService extends Service {
             directory,
             node.getVoterView(),
             new VoteSigner(CLUSTER_ID, index, new byte[32]),
+            _ -> 0,
             feedNetwork,
             process,
             counters);
@@ -160,7 +171,7 @@ final class ReplicaService extends Service {
 
   /** Passes the newest final blocks to the final log. The hash chain covers the earlier ones. */
   void recordFinalBlocks() {
-    if (instance == null) {
+    if (instance == null || hasOldDisk) {
       return;
     }
     if (bootCount >= firstRepairingBoot && hasState(ReplicaState.SYNCED)) {
@@ -189,7 +200,7 @@ final class ReplicaService extends Service {
   }
 
   void recordFlush() {
-    if (instance != null) {
+    if (instance != null && !hasOldDisk) {
       quorumCheck.recordFlush(host.getIndex(), getLog().getFlushedPosition());
     }
   }
@@ -222,7 +233,59 @@ final class ReplicaService extends Service {
   void wipeDisk() {
     kill();
     disk.wipe();
+    hasOldDisk = false;
     recordDataLoss("is wiped", false);
+  }
+
+  void formatDisk(boolean isHidden) {
+    kill();
+    disk.wipe();
+    ReplicaDirectory.format(disk, identity);
+    recordDataLoss("is formatted", isHidden);
+  }
+
+  ReplicaBackup.Contents restoreBackup(Disk backup) {
+    kill();
+    disk.wipe();
+    return ReplicaBackup.restoreBackup(backup, disk, identity, StorageSettings.SMALL, () -> 0);
+  }
+
+  /** Replaces the disk with one of an earlier incarnation. */
+  void returnOldDisk(SimulatedDisk.Image image, boolean isHidden) {
+    kill();
+    disk.restoreImage(image);
+    recordDataLoss("is replaced by an old one", isHidden);
+    hasOldDisk = true;
+  }
+
+  /** Returns whether the disk is of an earlier incarnation, and the replica has not joined. */
+  boolean hasOldDisk() {
+    return hasOldDisk;
+  }
+
+  /** Returns whether the running process has refused a sequencer of another incarnation. */
+  boolean isRefused() {
+    return isRefused && instance != null;
+  }
+
+  /** Returns whether the directory is as a format or a restore left it. */
+  boolean isUnused() {
+    return hasState(ReplicaState.RESTARTED) && Incarnations.isInitialPromise(getPromisedEpoch());
+  }
+
+  boolean hasStartedIncarnation() {
+    return instance != null
+        && getLog().getEpochHistory().findFirstEntry(Incarnations.getGeneration(getPromisedEpoch()))
+            != null;
+  }
+
+  private void observeEvent(String format) {
+    if (format.startsWith(REFUSAL_PREFIX)) {
+      isRefused = hasOldDisk;
+    } else if (format.startsWith("joined")) {
+      isRefused = false;
+      hasOldDisk = false;
+    }
   }
 
   void restoreImage(SimulatedDisk.Image image) {
@@ -279,6 +342,7 @@ final class ReplicaService extends Service {
     environment.trace("the disk of " + getName() + " " + description);
     firstRepairingBoot = bootCount + 1;
     mayBeRolledBack = isHidden;
+    isRefused = false;
   }
 
   private void injectFlushFailure() {

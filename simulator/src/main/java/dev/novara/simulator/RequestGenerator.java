@@ -29,6 +29,11 @@ final class RequestGenerator {
     this.clientHistory = clientHistory;
   }
 
+  /** Makes all later ids exceed {@code orderId}. */
+  void skipOrderId(long orderId) {
+    lastOrderId = Math.max(lastOrderId, orderId);
+  }
+
   Input drawRequest() {
     int firm = lane + venue.laneCount() * random.nextInt(venue.firmCount() / venue.laneCount());
     if (lane == 0 && random.nextInt(30) == 0) {

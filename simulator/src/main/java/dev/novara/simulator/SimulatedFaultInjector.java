@@ -56,9 +56,12 @@ final class SimulatedFaultInjector {
   private final SplittableRandom random;
   private final List<Fault> faults = new ArrayList<>();
   private final DiskFaultInjector diskFaults;
+  private final @Nullable BackupStore backups;
   private int openFaultCount;
 
-  SimulatedFaultInjector(Cluster cluster) {
+  /** {@code backups} is null in a seed without a restore. */
+  SimulatedFaultInjector(Cluster cluster, @Nullable BackupStore backups) {
+    this.backups = backups;
     this.cluster = cluster;
     environment = cluster.environment;
     random = environment.random();
@@ -74,6 +77,9 @@ final class SimulatedFaultInjector {
     while (faults.isEmpty()) {
       double share = choose(List.of(0.2, 0.4, 0.7, 1.0));
       candidates.stream().filter(_ -> environment.drawChance(share)).forEach(faults::add);
+    }
+    if (backups != null && backups.getRestoredGeneration() > 0) {
+      faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.RETURN_OLD_DISK));
     }
     environment.trace("faults: " + faults);
     diskFaults = new DiskFaultInjector(cluster, faults.contains(Fault.PRUNE_LOG));
@@ -91,6 +97,9 @@ final class SimulatedFaultInjector {
         cluster.runFor(environment.drawSkewedNanos(maxGapNanos));
       }
       diskFaults.saveRandomImage();
+      if (backups != null) {
+        backups.sampleReplica(cluster);
+      }
       Fault fault = choose(faults);
       environment.trace("fault: " + fault);
       if (inject(fault)) {
@@ -133,7 +142,15 @@ final class SimulatedFaultInjector {
         cutPower(replica.getHost());
       }
       case TOTAL_POWER_LOSS -> cluster.hosts.forEach(this::cutPower);
-      case WIPE_DISK, ROLL_BACK_DISK, FLIP_BIT -> {
+      case RETURN_OLD_DISK -> {
+        if (backups == null || !diskFaults.tryReturnOldDisk(replica, backups)) {
+          return false;
+        }
+        if (random.nextBoolean()) {
+          cluster.sequencers.forEach(Service::kill);
+        }
+      }
+      case WIPE_DISK, ROLL_BACK_DISK, FORMAT_DISK, FLIP_BIT -> {
         return diskFaults.tryLoseData(fault, replica);
       }
       case FILL_DISK -> {
@@ -240,7 +257,8 @@ final class SimulatedFaultInjector {
     }
     partition(side);
     if (environment.drawChance(0.8)) {
-      diskFaults.tryLoseData(choose(List.of(Fault.WIPE_DISK, Fault.ROLL_BACK_DISK)), order.get(2));
+      diskFaults.tryLoseData(
+          choose(List.of(Fault.WIPE_DISK, Fault.ROLL_BACK_DISK, Fault.FORMAT_DISK)), order.get(2));
     }
     cluster.runFor(environment.drawSkewedNanos(20 * MILLISECOND));
   }

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long FAULT_PHASE_NANOS = 120 * Profile.MILLISECOND;
 
+  /** One seed in this many then loses its cluster, and restores one backup twice. */
+  private static final int SEEDS_PER_RESTORE = 8;
+
+  private static final int RESTORE_COUNT = 2;
+
   /**
    * The result of a range of seeds.
    *
@@ -31,20 +36,36 @@ public final class Simulation {
    */
   public static Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
     var random = new SplittableRandom(seed);
-    var environment =
-        new Environment(new Scheduler(), random, Profile.draw(random), new Coverage(), traceSink);
+    Profile profile = Profile.draw(random);
+    var coverage = new Coverage();
+    BackupStore backups = seed % SEEDS_PER_RESTORE == 0 ? new BackupStore() : null;
+    runCluster(new Environment(new Scheduler(), random, profile, coverage, traceSink), backups);
+    for (int count = 0; count < RESTORE_COUNT && backups != null && backups.hasBackup(); count++) {
+      runCluster(new Environment(new Scheduler(), random, profile, coverage, traceSink), backups);
+    }
+    return coverage;
+  }
+
+  /** Runs a new cluster, or one that is restored if {@code backups} has a backup. */
+  private static void runCluster(Environment environment, @Nullable BackupStore backups) {
     environment.trace(environment.profile().toString());
     try (var cluster = new Cluster(environment)) {
+      if (backups != null && backups.hasBackup()) {
+        backups.restoreCluster(cluster);
+      }
       if (environment.drawChance(0.8)) {
         cluster.waitUntil("a sequencer is active", () -> cluster.findActiveSequencer().isPresent());
       }
       if (environment.drawChance(0.5)) {
         cluster.startOperator().setDrawing(true);
       }
-      new SimulatedFaultInjector(cluster).run(FAULT_PHASE_NANOS);
+      new SimulatedFaultInjector(cluster, backups).run(FAULT_PHASE_NANOS);
       cluster.operator.setDrawing(false);
       environment.trace("all faults have ended");
       new FinalCheck(cluster).run();
+      if (backups != null) {
+        backups.retireCluster(cluster);
+      }
     } catch (RuntimeException exception) {
       throw new Violation(Violation.Kind.EXCEPTION, exception.toString(), exception);
     }
@@ -53,7 +74,6 @@ public final class Simulation {
         .add(
             Coverage.Event.SIMULATED_MILLISECONDS,
             environment.scheduler().getNowNanos() / Profile.MILLISECOND);
-    return environment.coverage();
   }
 
   /**

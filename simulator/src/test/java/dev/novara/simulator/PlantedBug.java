@@ -40,6 +40,11 @@ enum PlantedBug {
       "isSafe",
       replaceField("emptyCount", code -> code.pop().iconst_0())),
   REJOIN_WITHOUT_BARRIER("consensus.Voter", "hasCaughtUp", replaceResult(1)),
+  ADMIT_OTHER_INCARNATION("consensus.IncarnationSelector", "isMember", replaceResult(1)),
+  RESTORE_UNFINALIZED_STEPS(
+      "replica.storage.StoredLog",
+      "findFinalBlockIndex",
+      replaceCall("getFinalBlockIndex", code -> code.pop().loadConstant(Long.MAX_VALUE))),
   KEEP_REVOKED_STEPS(
       "consensus.LogFollower", "discardAfter", replaceCall("restartAfter", CodeBuilder::pop2)),
   SKIP_BOOK_ROLLBACK(

@@ -26,7 +26,7 @@ class PlantedBugTest {
   @ParameterizedTest
   @CsvSource({
     "VOTE_BEFORE_FLUSH, FINAL_WITHOUT_QUORUM",
-    "COUNT_OLD_EPOCH_VOTES, FINAL_WITHOUT_QUORUM|FINAL_CHANGED",
+    "COUNT_OLD_EPOCH_VOTES, FINAL_WITHOUT_QUORUM",
     "KEEP_REVOKED_STEPS, FINAL_CHANGED|NO_PROGRESS|EXCEPTION",
     "IGNORE_PROMISE, FINAL_CHANGED|NO_PROGRESS|EXCEPTION",
     "SKIP_BOOK_ROLLBACK, DIVERGENCE|EXCEPTION|NO_PROGRESS",
@@ -50,8 +50,10 @@ class PlantedBugTest {
     "ELECT_BY_LOG_LENGTH, Failover, longTailOfAnOldEpochLosesToAShortLogOfANewOne",
     "REJOIN_WITHOUT_BARRIER, Failover, wipedReplicaGivesASupersededSequencerNoQuorum",
     "GRANT_BEFORE_PROMISE_FLUSH, Failover, powerLossRightAfterAnElectionReusesNoEpoch",
-    "WIPED_REPLICA_VOTES, Replica, wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot",
-    "COUNT_EMPTY_GRANTS, Replica, wipedReplicaFormsNoQuorumAndIsRebuiltFromASnapshot",
+    "ADMIT_OTHER_INCARNATION, Restore, diskOfAnEarlierRestoreOfTheSameBackupIsRefused",
+    "RESTORE_UNFINALIZED_STEPS, Restore, restoreOmitsATailThatWasRevoked",
+    "WIPED_REPLICA_VOTES, Replica, wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum",
+    "COUNT_EMPTY_GRANTS, Replica, wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum",
     "RESTARTED_REPLICA_VOTES, Replica, rolledBackReplicaFormsNoQuorumWithTwoLaggingOnes"
   })
   void scenarioFindsTheBug(PlantedBug bug, String group, String methodName) throws Exception {

@@ -108,6 +108,34 @@ class ReplicaScenarioTest {
     }
   }
 
+  /** The standby has selected the incarnation, and the replica has a promise, as a voter would. */
+  @Test
+  void wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum() {
+    try (var scenario = new Scenario(1, Scenario.TWO_HOSTS)) {
+      Cluster cluster = scenario.cluster;
+      SequencerService active = scenario.getActive();
+      ReplicaService wiped = scenario.getReplica(2);
+      cluster.setPartitioned(List.of(scenario.getStandby().getHost()), true);
+      finalizeOnFirstThreeReplicas(scenario);
+      cluster.setPartitioned(List.of(active.getHost(), wiped.getHost()), true);
+      wiped.wipeDisk();
+      scenario.runMillis(15);
+      assertThat(wiped.getPromisedEpoch()).isEqualTo(active.getEpoch());
+
+      active.disable();
+      wiped.kill();
+      cluster.hosts.forEach(cluster.network::resetConnections);
+      cluster.network.healLinks();
+      cluster.setPartitioned(scenario.getReplicaHosts(0, 1), true);
+      scenario.runMillis(80);
+
+      assertThat(cluster.sequencers).noneMatch(SequencerService::holdsEpoch);
+      active.enable();
+      scenario.reconnect(scenario.getReplicaHosts(0, 1));
+      scenario.checkPromises();
+    }
+  }
+
   @Test
   void laggingReplicaKeepsItsHistoryWhileAnyPeerHasItsNextBlocks() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {

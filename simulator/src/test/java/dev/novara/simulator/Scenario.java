@@ -32,6 +32,10 @@ final class Scenario implements AutoCloseable {
   }
 
   Scenario(long seed, Profile profile) {
+    this(seed, profile, _ -> {});
+  }
+
+  private Scenario(long seed, Profile profile, Consumer<Cluster> diskInitializer) {
     Consumer<String> traceSink = Boolean.getBoolean("novara.trace") ? System.out::println : null;
     cluster =
         new Cluster(
@@ -41,8 +45,15 @@ final class Scenario implements AutoCloseable {
                 profile,
                 new Coverage(),
                 traceSink));
+    diskInitializer.accept(cluster);
     waitForFinalResults();
     waitUntilAllSynced();
+  }
+
+  /** Returns a cluster on one host that starts from the backup in {@code backups}. */
+  static Scenario restoreBackup(long seed, BackupStore backups) {
+    return new Scenario(
+        seed, Profile.createSteady(ONE_HOST, NO_SNAPSHOTS, false), backups::restoreCluster);
   }
 
   ReplicaService getReplica(int index) {

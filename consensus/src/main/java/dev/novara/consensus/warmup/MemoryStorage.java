@@ -119,8 +119,8 @@ class MemoryStorage implements VoterStorage, FetchHandler {
   }
 
   @Override
-  public void beginClearEmptyMark() {
-    task = () -> isMarkedEmpty = false;
+  public void beginEmptyMark(boolean isEmpty) {
+    task = () -> isMarkedEmpty = isEmpty;
   }
 
   /** Answers at once, even if no requested block is final yet. */

@@ -284,7 +284,8 @@ class ElectionTest {
     cluster.runTimeouts(30);
 
     assertThat(cluster.getFlushedPosition(0).lastStep()).isEqualTo(5);
-    assertThat(cluster.messages).anyMatch(message -> message.startsWith("not voting in epoch 2"));
+    assertThat(cluster.messages)
+        .anyMatch(message -> message.startsWith("not voting in epoch 10000002"));
     assertThat(forced.isServing()).isTrue();
   }
 

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +30,8 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 public final class KeyDirectory {
   public static final String PUBLIC_FILE_NAME = "public.keys";
 
+  private static final String PUBLIC_PERMISSIONS = "rw-r--r--";
+  private static final String LOCK_FILE_NAME = ".lock";
   private static final int KEY_BYTES = 32;
   private static final int CLUSTER_ID_BYTES = 16;
   private static final String CLUSTER_ID = "cluster_id";
@@ -65,7 +68,7 @@ public final class KeyDirectory {
       for (Principal principal : listPrincipals(sequencerCount, laneCount)) {
         createKeys(directory, principal, publicFile, random);
       }
-      publicFile.write("rw-r--r--");
+      publicFile.write(PUBLIC_PERMISSIONS);
       for (Path path : List.of(directory, parent)) {
         try (FileChannel channel = FileChannel.open(path)) {
           channel.force(true);
@@ -140,8 +143,7 @@ public final class KeyDirectory {
       }
       var file = new KeyFile(getKeyPath(holder), KeyFile.ISSUED_VERSION);
       file.putValue(CLUSTER_ID, clusterId);
-      file.putValue(
-          holder.getName() + KEY_STEP, ByteBuffer.allocate(Long.BYTES).putLong(keyStep).array());
+      putKeyStep(file, holder, keyStep);
       for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
         Principal replica = Principal.ofReplica(index);
         file.putValue(
@@ -154,6 +156,49 @@ public final class KeyDirectory {
         throw IoErrors.createException("cannot write " + getKeyPath(holder), exception);
       }
     }
+  }
+
+  /** Returns the key step of the last revocation of {@code holder} in the public file, or 0. */
+  public long getRevokedKeyStep(Principal holder) {
+    return readKeyStep(publicFile, holder);
+  }
+
+  /** Returns the highest key step of {@code holder} in the public file and in its key file. */
+  public long findLastKeyStep(Principal holder) {
+    Path path = getKeyPath(holder);
+    return Math.max(
+        getRevokedKeyStep(holder),
+        Files.exists(path) ? readKeyStep(KeyFile.read(path), holder) : 0);
+  }
+
+  /**
+   * Records in the public file that the keys of {@code holder} below {@code keyStep} are revoked. A
+   * restore can lose the step of a revocation, but not this record.
+   */
+  public void recordRevocation(Principal holder, long keyStep) {
+    Path path = directory.resolve(PUBLIC_FILE_NAME);
+    try (FileChannel lockChannel =
+            FileChannel.open(
+                directory.resolve(LOCK_FILE_NAME),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        var _ = lockChannel.lock()) {
+      KeyFile file = KeyFile.read(path);
+      putKeyStep(file, holder, Math.max(keyStep, readKeyStep(file, holder)));
+      file.replaceDurably(PUBLIC_PERMISSIONS);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot record the revocation in " + path, exception);
+    }
+  }
+
+  private static long readKeyStep(KeyFile file, Principal holder) {
+    String name = holder.getName() + KEY_STEP;
+    return file.hasValue(name) ? ByteBuffer.wrap(file.getValue(name, Long.BYTES)).getLong() : 0;
+  }
+
+  private static void putKeyStep(KeyFile file, Principal holder, long keyStep) {
+    file.putValue(
+        holder.getName() + KEY_STEP, ByteBuffer.allocate(Long.BYTES).putLong(keyStep).array());
   }
 
   public Path getKeyPath(Principal principal) {

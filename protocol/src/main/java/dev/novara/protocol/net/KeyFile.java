@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -81,6 +82,20 @@ final class KeyFile {
       properties.store(output, null);
     }
     Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Replaces the file atomically and durably, with {@code permissions}. */
+  void replaceDurably(String permissions) throws IOException {
+    Path directory = path.toAbsolutePath().resolveSibling("");
+    Path temporary = Files.createTempFile(directory, ".", ".tmp");
+    Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(permissions));
+    try (OutputStream output = Files.newOutputStream(temporary, WRITE, SYNC)) {
+      properties.store(output, null);
+    }
+    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
   }
 
   /** Creates the file durably with {@code permissions}, such as {@code rw-------}. */

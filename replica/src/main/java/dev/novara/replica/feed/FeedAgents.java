@@ -6,6 +6,7 @@ import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.AgentThreads;
@@ -14,6 +15,7 @@ import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -42,12 +44,13 @@ public final class FeedAgents implements AutoCloseable {
       ReplicaDirectory directory,
       VoterView voter,
       VoteSigner signer,
+      ToLongFunction<Principal> recordedKeySteps,
       Network network,
       NanoClock clock,
       Counters counters) {
     this.network = network;
     applier = new Applier(settings, venue, replicaIndex, directory, clock, counters);
-    queries = new QueryService(directory, voter, applier, signer, clock);
+    queries = new QueryService(directory, voter, applier, signer, recordedKeySteps, clock);
     for (int index = 0; index < settings.replaySlotCount(); index++) {
       replayers.add(new Replayer(settings.replayRingCapacity(), venue, directory, clock));
     }
@@ -75,7 +78,8 @@ public final class FeedAgents implements AutoCloseable {
       Counters counters,
       UnaryOperator<Network> networkDecorator) {
     int replicaIndex = credentials.getSelf().index();
-    VoteSigner signer = VoteSigner.load(KeyDirectory.open(config.keyDirectory()), replicaIndex);
+    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    VoteSigner signer = VoteSigner.load(keys, replicaIndex);
     Network network = networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.FEED_SERVER));
     try {
       network.listen(config.replicas().get(replicaIndex).getFeedAddress());
@@ -86,6 +90,7 @@ public final class FeedAgents implements AutoCloseable {
           directory,
           voter,
           signer,
+          keys::getRevokedKeyStep,
           network,
           SystemNanoClock.INSTANCE,
           counters);

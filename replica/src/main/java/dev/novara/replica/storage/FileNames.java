@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 /** The names of the files in a replica directory. */
 final class FileNames {
   static final String METADATA = "metadata";
+  static final String MANIFEST = "manifest";
   static final String SEGMENT_SUFFIX = ".segment";
   static final String SNAPSHOT_SUFFIX = ".snapshot";
   static final String TEMPORARY_SUFFIX = ".partial";

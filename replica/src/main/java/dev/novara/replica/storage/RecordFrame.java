@@ -28,7 +28,8 @@ final class RecordFrame {
   enum Type {
     METADATA('M', "replica metadata"),
     GROUP('G', "log segment"),
-    SNAPSHOT('S', "snapshot");
+    SNAPSHOT('S', "snapshot"),
+    MANIFEST('B', "backup manifest");
 
     private final byte code;
     private final String description;

@@ -81,7 +81,10 @@ public final class StoredLog {
 
   /** Returns the last step that the replica had stored as final. */
   public long findFinalStep() {
-    long blockIndex = findFinalBlockIndex();
+    return findLastStepOfBlock(findFinalBlockIndex());
+  }
+
+  long findLastStepOfBlock(long blockIndex) {
     if (blockIndex <= getBase().blockIndex()) {
       return getBase().lastStep();
     }
@@ -129,7 +132,7 @@ public final class StoredLog {
   }
 
   // A segment's record counts only up to its successor's base: later blocks were truncated.
-  private long findFinalBlockIndex() {
+  long findFinalBlockIndex() {
     long blockIndex = 0;
     long limit = Long.MAX_VALUE;
     try (var reader = new SegmentReader(disk, null)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.feed.FeedException;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,22 @@ class KeyRevocationTest extends FeedFixture {
 
     applyLog();
     runUntilComplete(subscriber);
+  }
+
+  @Test
+  void keyFromALostHistoryWorksAfterARestoreAndRevokesItsPredecessor() throws IOException {
+    replicas.forEach(replica -> replica.promisedEpoch = Incarnations.getInitialPromise(1) + 1);
+    log.addRestingOrders(1, 3);
+    applyLog();
+    RecordingSubscriber revoked = subscribe(FIRM, 1, ALL);
+    runUntilComplete(revoked);
+
+    useReplacementKey(FIRM, 1000);
+    RecordingSubscriber replacement = subscribe(FIRM, 1, ALL);
+
+    assertThatThrownBy(() -> runCycles(1000)).hasMessageContaining("revoked");
+    assertThat(revoked.client.isSubscribed()).isFalse();
+    runUntilComplete(replacement);
   }
 
   private void assertKeyIsRefused(Principal holder) {

@@ -23,6 +23,7 @@ final class ScriptedReplica implements VoterView {
   ReplicaState state = ReplicaState.SYNCED;
   boolean hasSequencer = true;
   long finalStep;
+  int promisedEpoch = 9;
   boolean isLagging;
   boolean isPaused;
   boolean isReplayBlocked;
@@ -64,6 +65,7 @@ final class ScriptedReplica implements VoterView {
             directory,
             this,
             signer,
+            _ -> 0,
             networkFactory.apply(identity.replicaIndex()),
             clock,
             counters);
@@ -136,7 +138,7 @@ final class ScriptedReplica implements VoterView {
 
   @Override
   public int getPromisedEpoch() {
-    return 9;
+    return promisedEpoch;
   }
 
   @Override

@@ -40,6 +40,18 @@ final class StoredBytes {
     return files;
   }
 
+  static SortedMap<String, byte[]> readFiles(Disk disk) {
+    var files = new TreeMap<String, byte[]>();
+    for (String name : disk.listFiles()) {
+      try (Disk.File file = disk.open(name, Disk.Mode.READ)) {
+        var buffer = ByteBuffer.allocate((int) file.getSize());
+        file.read(buffer, 0);
+        files.put(name, buffer.array());
+      }
+    }
+    return files;
+  }
+
   static SimulatedDisk createDisk(Map<String, byte[]> files) {
     var disk = new SimulatedDisk(1);
     files.forEach(

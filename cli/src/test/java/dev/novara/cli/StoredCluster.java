@@ -13,19 +13,25 @@ import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
-/**
- * The cluster file, keys, replica directories and a certificate that release 0.1.0 wrote for 20
- * steps in three epochs, and what its commands printed for them. These files never change.
- */
-final class Version1Cluster {
-  private static final Path FIXTURE =
-      Path.of(System.getProperty("novara.home"), "cli/src/test/resources/fixtures/cluster-v1");
+/** The files that a release wrote, and what its commands printed for them. They never change. */
+enum StoredCluster {
+  /** Release 0.1.0: the cluster file, keys, replicas and a certificate for 20 steps in 3 epochs. */
+  VERSION_1("cluster-v1"),
+  /**
+   * Release 0.2.0: the cluster file, keys, replicas and a backup for 14 steps in 2 epochs. The
+   * state file of lane 0 has the open result of step 13, whose order step 14 fills.
+   */
+  VERSION_2("cluster-v2");
 
-  private Version1Cluster() {}
+  private final String directoryName;
+
+  StoredCluster(String directoryName) {
+    this.directoryName = directoryName;
+  }
 
   /** Returns the cluster file, in which only the ports and the shared memory are replaced. */
-  static Path unpackFiles(Path directory) throws IOException {
-    try (var archive = new ZipFile(FIXTURE.resolve("files.zip").toFile())) {
+  Path unpackFiles(Path directory) throws IOException {
+    try (var archive = new ZipFile(getPath("files.zip").toFile())) {
       for (ZipEntry entry : Collections.list(archive.entries())) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(
@@ -45,7 +51,12 @@ final class Version1Cluster {
     return Files.writeString(configFile, text);
   }
 
-  static String readOutput(String name) throws IOException {
-    return Files.readString(FIXTURE.resolve(name));
+  String readOutput(String name) throws IOException {
+    return Files.readString(getPath(name));
+  }
+
+  private Path getPath(String name) {
+    return Path.of(
+        System.getProperty("novara.home"), "cli/src/test/resources/fixtures", directoryName, name);
   }
 }

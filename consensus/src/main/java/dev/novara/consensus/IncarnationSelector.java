@@ -1,0 +1,245 @@
+package dev.novara.consensus;
+
+import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the {@link Incarnations incarnation} that three replicas share, and marks its members.
+ * Epoch numbers and logs compare only within one incarnation, so a sequencer takes no grant, block
+ * or final position from any other replica. It only asks that replica to join.
+ */
+final class IncarnationSelector {
+  /** {@code firstEntry} is null while no first epoch of {@code generation} is established. */
+  private record Incarnation(int generation, EpochHistory.@Nullable Entry firstEntry) {}
+
+  /**
+   * What a replica's last status says about its incarnation.
+   *
+   * @param hasSteps whether the log has a step of that incarnation, whose first epoch is then final
+   */
+  private record Disk(ReplicaSession session, Incarnation incarnation, boolean hasSteps) {
+    static Disk of(ReplicaSession session) {
+      int generation = Incarnations.getGeneration(session.getPromisedEpoch());
+      EpochHistory.Entry first = session.getHistory().findFirstEntry(generation);
+      return new Disk(
+          session,
+          new Incarnation(generation, first),
+          first != null && session.getLastStep() >= first.firstStep());
+    }
+
+    boolean isUnused() {
+      return Incarnations.isInitialPromise(session.getPromisedEpoch());
+    }
+
+    boolean isMarkedEmpty() {
+      return session.getReportedState() == ReplicaState.EMPTY;
+    }
+  }
+
+  private static final int MINORITY_SIZE = Limits.REPLICA_COUNT - Limits.QUORUM_SIZE;
+
+  private final ReplicaSession[] sessions;
+  private final SequencerLog log;
+  private List<Disk> disks = List.of();
+  private @Nullable Incarnation selected;
+  private boolean acceptsDataLoss;
+
+  IncarnationSelector(ReplicaSession[] sessions, SequencerLog log) {
+    this.sessions = sessions;
+    this.log = log;
+  }
+
+  /**
+   * Classifies the connected replicas. The selection stays while no other has enough members.
+   *
+   * @throws NovaraException if the selected incarnation lacks what the sequencer knows as final
+   */
+  void update(boolean isDataLossAccepted) {
+    acceptsDataLoss = isDataLossAccepted;
+    disks =
+        Arrays.stream(sessions)
+            .filter(session -> session.getConnection() != null)
+            .map(Disk::of)
+            .toList();
+    Incarnation candidate = findCandidate();
+    if (candidate != null && !candidate.equals(selected)) {
+      checkFinalHistory(candidate);
+      selected = candidate;
+    }
+    Incarnation current = selected;
+    for (Disk disk : disks) {
+      disk.session.setMembership(
+          current != null && isMember(disk, current),
+          current != null && !hasTrustedVotes(disk, current));
+    }
+  }
+
+  /** Selects the incarnation that the won {@code epoch} begins, if it is of a later generation. */
+  void onElectionWon(int epoch) {
+    if (Incarnations.getGeneration(epoch) > getGeneration()) {
+      selected = new Incarnation(Incarnations.getGeneration(epoch), null);
+    }
+    update(false);
+  }
+
+  /** Returns the promise above which a forced election must take its epoch. */
+  int getForcedPromise() {
+    // An earlier attempt may have left the granters in a generation that has no block yet.
+    return Incarnations.getInitialPromise(
+        getGeneration() > 0 && isFirstElection() ? getGeneration() : getGeneration() + 1);
+  }
+
+  /** Returns whether no replica shows that an election of this incarnation has been won. */
+  boolean isFirstElection() {
+    return selected != null && isFirstElection(selected);
+  }
+
+  /** Returns whether the replica can join, so that the next epoch must exceed its promise. */
+  boolean isPromiseRelevant(ReplicaSession session) {
+    Disk disk = Disk.of(session);
+    return session.isMember()
+        || (selected != null && disk.incarnation.generation == getGeneration() && !disk.hasSteps);
+  }
+
+  private int getGeneration() {
+    return selected == null ? 0 : selected.generation;
+  }
+
+  private @Nullable Incarnation findCandidate() {
+    Incarnation current = selected;
+    if (current != null
+        && current.firstEntry != null
+        && hasQuorum(current)
+        && isEstablished(current)) {
+      return current;
+    }
+    List<Incarnation> established =
+        disks.stream()
+            .map(Disk::incarnation)
+            .filter(this::isEstablished)
+            .sorted(
+                Comparator.comparingInt(Incarnation::generation)
+                    .thenComparingLong(this::countHolders)
+                    .reversed())
+            .toList();
+    for (Incarnation incarnation : established) {
+      boolean isAmbiguous =
+          !acceptsDataLoss
+              && countHolders(incarnation) < Limits.QUORUM_SIZE
+              && established.stream()
+                  .anyMatch(
+                      other ->
+                          other.generation == incarnation.generation && !other.equals(incarnation));
+      if (isAmbiguous) {
+        return null;
+      }
+      if (hasQuorum(incarnation) || new Incarnation(incarnation.generation, null).equals(current)) {
+        return incarnation;
+      }
+    }
+    return disks.stream()
+        .map(disk -> new Incarnation(disk.incarnation.generation, null))
+        .filter(
+            pending ->
+                established.stream().noneMatch(other -> other.generation == pending.generation))
+        .filter(this::hasQuorum)
+        .max(Comparator.comparingInt(Incarnation::generation))
+        .orElse(null);
+  }
+
+  /**
+   * A first epoch with steps was final on three replicas. If only one has it, and three others of
+   * its generation have no first epoch, then it is from an earlier restore of their backup.
+   */
+  private boolean isEstablished(Incarnation incarnation) {
+    if (incarnation.firstEntry == null) {
+      return false;
+    }
+    long holderCount = countHolders(incarnation);
+    long pendingCount =
+        countDisks(
+            disk ->
+                disk.incarnation.generation == incarnation.generation
+                    && !disk.incarnation.equals(incarnation)
+                    && !disk.hasSteps
+                    && !disk.isMarkedEmpty()
+                    // A replica that was formatted by mistake is no evidence of a new cluster.
+                    && disk.session.getPromisedEpoch() > 0);
+    boolean hasSteps =
+        countDisks(disk -> disk.hasSteps && disk.incarnation.equals(incarnation)) > 0;
+    return holderCount >= Limits.QUORUM_SIZE
+        || (hasSteps && (holderCount > 1 || pendingCount <= MINORITY_SIZE));
+  }
+
+  private boolean hasQuorum(Incarnation incarnation) {
+    return countDisks(
+            disk ->
+                acceptsDataLoss ? isMember(disk, incarnation) : hasTrustedVotes(disk, incarnation))
+        >= Limits.QUORUM_SIZE;
+  }
+
+  private boolean isMember(Disk disk, Incarnation incarnation) {
+    int generationDifference = disk.incarnation.generation - incarnation.generation;
+    EpochHistory history = disk.session.getHistory();
+    if (generationDifference < 0) {
+      return history.entries().isEmpty() && (disk.isMarkedEmpty() || disk.isUnused());
+    }
+    if (generationDifference > 0) {
+      EpochHistory.Entry ownFirst = history.findFirstEntry(incarnation.generation);
+      // It granted a forced election that was then lost. Three such logs may be restored ones.
+      return acceptsDataLoss
+          && generationDifference == 1
+          && disk.incarnation.firstEntry == null
+          && !disk.isUnused()
+          && (ownFirst == null || ownFirst.equals(incarnation.firstEntry))
+          && countDisks(
+                  other -> other.incarnation.equals(disk.incarnation) && !other.isMarkedEmpty())
+              < Limits.QUORUM_SIZE;
+    }
+    EpochHistory.Entry first = incarnation.firstEntry;
+    return disk.incarnation.equals(incarnation)
+        || (!disk.hasSteps && (first == null || history.getLastEpoch() < first.epoch()));
+  }
+
+  /** After the first election, an unused directory may have replaced one that voted. */
+  private boolean hasTrustedVotes(Disk disk, Incarnation incarnation) {
+    return isMember(disk, incarnation)
+        && !disk.isMarkedEmpty()
+        && (!disk.isUnused()
+            || (disk.incarnation.generation == incarnation.generation
+                && isFirstElection(incarnation)));
+  }
+
+  private boolean isFirstElection(Incarnation incarnation) {
+    return incarnation.firstEntry == null
+        && countDisks(disk -> disk.incarnation.firstEntry != null && isMember(disk, incarnation))
+            == 0;
+  }
+
+  private long countHolders(Incarnation incarnation) {
+    return countDisks(disk -> disk.incarnation.equals(incarnation));
+  }
+
+  private long countDisks(Predicate<Disk> condition) {
+    return disks.stream().filter(condition).count();
+  }
+
+  private void checkFinalHistory(Incarnation incarnation) {
+    EpochHistory finalHistory = log.getFinalHistory();
+    EpochHistory.Entry finalFirst = finalHistory.findFirstEntry(incarnation.generation);
+    if (Incarnations.getGeneration(finalHistory.getLastEpoch()) > incarnation.generation
+        || (finalFirst != null
+            && incarnation.firstEntry != null
+            && !finalFirst.equals(incarnation.firstEntry))) {
+      throw log.createLostHistoryException();
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.novara.consensus.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.consensus.Proposer;
+import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.Limits;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores, forced elections and formatted replicas. The backup holds two steps. */
+class IncarnationTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createServing();
+  private MemoryStorage backup;
+
+  @BeforeEach
+  void createBackup() {
+    addFinalSteps(2);
+    backup = copyDisk(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskWithHigherEpochsErasesNoFinalStep(boolean isOfEarlierRestore) {
+    MemoryStorage oldDisk = createOldDisk(isOfEarlierRestore);
+    restoreBackup();
+    startServing();
+    addFinalSteps(1);
+    cluster.killSequencer(0);
+    List.of(1, 2, 3, 4).forEach(cluster::restartReplica);
+    replaceDisk(0, oldDisk);
+
+    assertOldDiskIsRefused(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskTakesNoPartInTheFirstElectionAfterARestore(boolean isOfEarlierRestore) {
+    MemoryStorage oldDisk = createOldDisk(isOfEarlierRestore);
+    restoreBackup();
+    replaceDisk(0, oldDisk);
+
+    assertOldDiskIsRefused(2);
+  }
+
+  @Test
+  void oldDiskWithoutLostStepsIsRebuilt() {
+    restoreBackup();
+    startServing();
+    addFinalSteps(1);
+    replaceDisk(0, backup);
+
+    cluster.runUntil(() -> cluster.isSynced(0));
+    assertThat(cluster.getFlushedPosition(0).lastStep()).isEqualTo(3);
+  }
+
+  @Test
+  void eachRestoreAndForcedElectionHasItsOwnIncarnation() {
+    long original = getIncarnation();
+    restoreBackup();
+    startServing();
+    long firstRestore = getIncarnation();
+    restoreBackup();
+    startServing();
+    long secondRestore = getIncarnation();
+    cluster.killSequencer(0);
+    List.of(0, 1, 2).forEach(cluster::wipeReplica);
+    Proposer forced = cluster.startSequencer(0);
+    forced.acceptDataLoss();
+    cluster.runUntil(forced::isServing);
+
+    assertThat(List.of(original, firstRestore, secondRestore, getIncarnation()))
+        .doesNotHaveDuplicates()
+        .startsWith(0L);
+    assertThat(cluster.getFinalStep(0)).isEqualTo(2);
+  }
+
+  @Test
+  void sequencerThatOutlivesARestoreChangesNothingAndExits() {
+    createOldDisk(true);
+    cluster.partition(0, 0, 1, 2, 3, 4);
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      replaceDisk(index, createRestoredDisk());
+    }
+    Proposer restored = cluster.startSequencer(1);
+    cluster.runUntil(restored::isServing);
+    cluster.addSteps(1, 1);
+    cluster.runTimeouts(1);
+    cluster.killSequencer(1);
+    cluster.healLinks();
+
+    assertThatThrownBy(() -> cluster.runTimeouts(30)).hasMessageContaining("another incarnation");
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      assertThat(cluster.getFlushedPosition(index).lastStep()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void formattedReplicasOfAStoppedClusterFormNoQuorum() {
+    cluster.stalledDisks.addAll(List.of(3, 4));
+    addFinalSteps(3);
+    cluster.killSequencer(0);
+    List.of(3, 4).forEach(cluster::restartReplica);
+    cluster.stalledDisks.clear();
+    MemoryStorage lastCopy = cluster.killReplica(2);
+    replaceDisk(0, new MemoryStorage(MemoryCluster.TAIL_BYTES, false));
+    replaceDisk(1, new MemoryStorage(MemoryCluster.TAIL_BYTES, false));
+
+    Proposer proposer = cluster.startSequencer(0);
+    cluster.runTimeouts(30);
+    assertThat(proposer.getElectionCount()).isZero();
+
+    cluster.startReplica(2, lastCopy);
+    proposer.acceptDataLoss();
+    cluster.runUntil(proposer::isServing);
+    assertThat(cluster.getFinalStep(0)).isEqualTo(5);
+  }
+
+  @Test
+  void formattedReplicaIsMarkedEmptyBeforeItsFirstPromise() {
+    cluster.killSequencer(0);
+    var formatted = new MemoryStorage(MemoryCluster.TAIL_BYTES, false);
+    replaceDisk(0, formatted);
+    cluster.startSequencer(0);
+
+    cluster.runUntil(() -> formatted.getStoredPromise() > 0);
+    assertThat(formatted.isMarkedEmpty()).isTrue();
+    cluster.runUntil(() -> cluster.isSynced(0));
+  }
+
+  private void assertOldDiskIsRefused(long finalStep) {
+    startServing();
+    cluster.runTimeouts(30);
+    assertThat(cluster.getFinalStep(0)).isEqualTo(finalStep);
+    assertThat(cluster.getFlushedPosition(1).lastStep()).isEqualTo(finalStep);
+    assertThat(cluster.getFlushedPosition(0).lastStep()).isEqualTo(7);
+    assertThat(cluster.isSynced(0)).isFalse();
+    assertThat(cluster.messages).anyMatch(message -> message.contains("only the steps up to 2"));
+  }
+
+  /** Returns a disk with seven steps, and with more epochs than a restored cluster gets. */
+  private MemoryStorage createOldDisk(boolean isOfEarlierRestore) {
+    if (isOfEarlierRestore) {
+      restoreBackup();
+      startServing();
+    }
+    for (int count = 0; count < 3; count++) {
+      cluster.killSequencer(0);
+      startServing();
+    }
+    addFinalSteps(5);
+    return copyDisk(0);
+  }
+
+  private void restoreBackup() {
+    cluster.killSequencer(0);
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      replaceDisk(index, createRestoredDisk());
+    }
+  }
+
+  private MemoryStorage createRestoredDisk() {
+    MemoryStorage storage = backup.copyDurableState(MemoryCluster.TAIL_BYTES);
+    storage.beginPromise(Incarnations.getInitialPromise(1));
+    storage.flush();
+    return storage;
+  }
+
+  private MemoryStorage copyDisk(int index) {
+    return cluster.replicas.get(index).storage().copyDurableState(MemoryCluster.TAIL_BYTES);
+  }
+
+  private void replaceDisk(int index, MemoryStorage storage) {
+    cluster.killReplica(index);
+    cluster.startReplica(index, storage);
+  }
+
+  private void startServing() {
+    cluster.runUntil(cluster.startSequencer(0)::isServing);
+    cluster.runTimeouts(1);
+  }
+
+  private void addFinalSteps(int stepCount) {
+    cluster.addSteps(0, stepCount);
+    cluster.runTimeouts(1);
+  }
+
+  private long getIncarnation() {
+    Proposer proposer = cluster.getProposer(0);
+    return proposer.getLog().getFinalHistory().getIncarnation(proposer.getEpoch());
+  }
+}

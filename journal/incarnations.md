@@ -1,0 +1,48 @@
+# Incarnations, and what a restore keeps
+
+## Problem
+
+A restored cluster used epoch numbers again. With one old directory back in place, its higher epoch won, the other four truncated a final
+trade, and `status` said HEALTHY. It was reproduced on real processes, with a directory from an earlier restore of the same backup. A restore also
+made a revoked tail final, took a backup without its last segment, and undid key revocations.
+
+## Options
+
+These were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| `restore` draws a random id | Five hosts restore separately, so the operator must carry the id from the first to the others. |
+| An id from the backup's content | Two restores of one backup get the same. |
+| Epochs from the wall clock | Orders two restores, but safety then depends on clocks, and quick elections outrun them. |
+| A new field in blocks, histories, feeds, finality records and state files | Six format changes for a value that the history can imply. |
+| The next generation of epoch numbers, with the id of its first epoch | Chosen. No stored format changes, and clients compare epoch ids already. The price is a limit of 213 restores in one lineage. |
+
+Incarnations have no order, so a sequencer follows the one that three replicas share. A replica with steps of another one refuses to join
+instead of truncating, because its disk may be the only copy of lost trades. A formatted directory is the same case as a restored one: it
+has never promised, which is credible only before the first election is won.
+
+The client's undetected case needed no marker. A sequencer publishes an epoch before it admits a request, so the client reads the finality
+records before it stores a result of an unknown epoch.
+
+## Mistakes
+
+The simulator found both, once it restored backups and returned old disks.
+
+- The granters of a lost forced election must count for the previous generation, or the retry ignores their logs. Three restored
+  replicas look the same, and a forced election adopted two old disks. The rule now holds for fewer than three logs.
+- Such granters also counted for a disk of another restore of that generation. They must have its first epoch, or none.
+
+A wiped replica has never promised either, so two planted bugs about empty replicas were now stopped by this second rule, and their
+scenario proved nothing. They have a new one, in which the replica restarts after it has joined.
+
+## Keys
+
+A revocation after the backup exists only where the operator ran the command. A separate file would be missing on a replacement host,
+so the record is in `public.keys`, which every host needs anyway. Step numbers go back in a restore, so the revocation's value carries
+the least key step that is still unused. In a restored venue a replica also accepts a newer key than it knows, which revokes the older.
+
+## Not done
+
+A replica records finality one flush late, so a restore from a crashed replica can omit its last final block. It names those steps.
+`backup` waits up to 3 s for that record.
