@@ -27,11 +27,12 @@ records before it stores a result of an unknown epoch.
 
 ## Mistakes
 
-The simulator found both, once it restored backups and returned old disks.
+The simulator found these, once it restored backups and returned old disks.
 
 - The granters of a lost forced election must count for the previous generation, or the retry ignores their logs. Three restored
   replicas look the same, and a forced election adopted two old disks. The rule now holds for fewer than three logs.
 - Such granters also counted for a disk of another restore of that generation. They must have its first epoch, or none.
+- One old disk and two replicas without a first epoch were selected, although they can never elect, and a standby exited. That case now needs four.
 
 A wiped replica has never promised either, so two planted bugs about empty replicas were now stopped by this second rule, and their
 scenario proved nothing. They have a new one, in which the replica restarts after it has joined.

@@ -60,7 +60,7 @@ final class IncarnationSelector {
   /**
    * Classifies the connected replicas. The selection stays while no other has enough members.
    *
-   * @throws NovaraException if the selected incarnation lacks what the sequencer knows as final
+   * @throws NovaraException if the incarnation of three replicas lacks what the sequencer knows as final
    */
   void update(boolean isDataLossAccepted) {
     acceptsDataLoss = isDataLossAccepted;
@@ -71,8 +71,11 @@ final class IncarnationSelector {
             .toList();
     Incarnation candidate = findCandidate();
     if (candidate != null && !candidate.equals(selected)) {
-      checkFinalHistory(candidate);
-      selected = candidate;
+      if (!contradictsFinalHistory(candidate)) {
+        selected = candidate;
+      } else if (countHolders(candidate) >= Limits.QUORUM_SIZE) {
+        throw log.createLostHistoryException();
+      }
     }
     Incarnation current = selected;
     for (Disk disk : disks) {
@@ -131,17 +134,15 @@ final class IncarnationSelector {
                     .reversed())
             .toList();
     for (Incarnation incarnation : established) {
-      boolean isAmbiguous =
-          !acceptsDataLoss
-              && countHolders(incarnation) < Limits.QUORUM_SIZE
-              && established.stream()
-                  .anyMatch(
-                      other ->
-                          other.generation == incarnation.generation && !other.equals(incarnation));
-      if (isAmbiguous) {
+      if (isAmbiguous(incarnation, established)) {
         return null;
       }
-      if (hasQuorum(incarnation) || new Incarnation(incarnation.generation, null).equals(current)) {
+      // Its steps prevent the first election that the selected replicas could otherwise hold.
+      boolean isPreventing =
+          current != null
+              && current.equals(new Incarnation(incarnation.generation, null))
+              && hasQuorum(current);
+      if (isPreventing || hasQuorum(incarnation)) {
         return incarnation;
       }
     }
@@ -179,11 +180,24 @@ final class IncarnationSelector {
         || (hasSteps && (holderCount > 1 || pendingCount <= MINORITY_SIZE));
   }
 
+  /** Replicas without a first epoch could belong to either of two restores of one backup. */
+  private boolean isAmbiguous(Incarnation incarnation, List<Incarnation> established) {
+    return !acceptsDataLoss
+        && countHolders(incarnation) < Limits.QUORUM_SIZE
+        && established.stream()
+            .anyMatch(
+                other -> other.generation == incarnation.generation && !other.equals(incarnation));
+  }
+
   private boolean hasQuorum(Incarnation incarnation) {
-    return countDisks(
-            disk ->
-                acceptsDataLoss ? isMember(disk, incarnation) : hasTrustedVotes(disk, incarnation))
-        >= Limits.QUORUM_SIZE;
+    if (acceptsDataLoss) {
+      return countDisks(disk -> isMember(disk, incarnation)) >= Limits.QUORUM_SIZE;
+    }
+    // A replica without the first epoch is not synced, so an election with it needs four.
+    boolean needsFour =
+        incarnation.firstEntry != null && countHolders(incarnation) < Limits.QUORUM_SIZE;
+    return countDisks(disk -> hasTrustedVotes(disk, incarnation))
+        >= Limits.QUORUM_SIZE + (needsFour ? 1 : 0);
   }
 
   private boolean isMember(Disk disk, Incarnation incarnation) {
@@ -193,20 +207,26 @@ final class IncarnationSelector {
       return history.entries().isEmpty() && (disk.isMarkedEmpty() || disk.isUnused());
     }
     if (generationDifference > 0) {
-      EpochHistory.Entry ownFirst = history.findFirstEntry(incarnation.generation);
-      // It granted a forced election that was then lost. Three such logs may be restored ones.
-      return acceptsDataLoss
-          && generationDifference == 1
-          && disk.incarnation.firstEntry == null
-          && !disk.isUnused()
-          && (ownFirst == null || ownFirst.equals(incarnation.firstEntry))
-          && countDisks(
-                  other -> other.incarnation.equals(disk.incarnation) && !other.isMarkedEmpty())
-              < Limits.QUORUM_SIZE;
+      return acceptsDataLoss && generationDifference == 1 && hasGrantedLostElection(disk, incarnation);
     }
     EpochHistory.Entry first = incarnation.firstEntry;
     return disk.incarnation.equals(incarnation)
         || (!disk.hasSteps && (first == null || history.getLastEpoch() < first.epoch()));
+  }
+
+  /**
+   * Returns whether {@code disk} left {@code incarnation} only by granting a forced election that
+   * was lost. Restored disks look the same, but they are three, or some of them are unused.
+   */
+  private boolean hasGrantedLostElection(Disk disk, Incarnation incarnation) {
+    EpochHistory.Entry ownFirst = disk.session.getHistory().findFirstEntry(incarnation.generation);
+    List<Disk> peers =
+        disks.stream()
+            .filter(other -> other.incarnation.generation == disk.incarnation.generation)
+            .toList();
+    return (ownFirst == null || ownFirst.equals(incarnation.firstEntry))
+        && peers.stream().allMatch(peer -> peer.incarnation.firstEntry == null && !peer.isUnused())
+        && peers.stream().filter(peer -> !peer.isMarkedEmpty()).count() < Limits.QUORUM_SIZE;
   }
 
   /** After the first election, an unused directory may have replaced one that voted. */
@@ -232,14 +252,12 @@ final class IncarnationSelector {
     return disks.stream().filter(condition).count();
   }
 
-  private void checkFinalHistory(Incarnation incarnation) {
+  private boolean contradictsFinalHistory(Incarnation incarnation) {
     EpochHistory finalHistory = log.getFinalHistory();
     EpochHistory.Entry finalFirst = finalHistory.findFirstEntry(incarnation.generation);
-    if (Incarnations.getGeneration(finalHistory.getLastEpoch()) > incarnation.generation
+    return Incarnations.getGeneration(finalHistory.getLastEpoch()) > incarnation.generation
         || (finalFirst != null
             && incarnation.firstEntry != null
-            && !finalFirst.equals(incarnation.firstEntry))) {
-      throw log.createLostHistoryException();
-    }
+            && !finalFirst.equals(incarnation.firstEntry));
   }
 }

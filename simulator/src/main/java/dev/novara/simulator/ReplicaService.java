@@ -280,7 +280,7 @@ final class ReplicaService extends Service {
   }
 
   private void observeEvent(String format) {
-    if (format.startsWith(REFUSAL_PREFIX)) {
+    if (format.startsWith("not voting in epoch")) {
       isRefused = hasOldDisk;
     } else if (format.startsWith("joined")) {
       isRefused = false;

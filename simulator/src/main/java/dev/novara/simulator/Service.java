@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A program and its supervisor, which restarts it soon after any exit unless it is disabled. */
 abstract class Service {
-  static final String REFUSAL_PREFIX = "not voting in epoch %d, which is of another incarnation";
-
   private static final long MAX_RESTART_DELAY_NANOS = 2_000_000;
   private static final int MAX_WEIGHT_UNTIL_FAULT = 400;
   private static final Map<String, Coverage.Event> EVENTS_BY_MESSAGE_PREFIX =
@@ -24,7 +22,7 @@ abstract class Service {
           Coverage.Event.REPLICA_SYNCS,
           "the log is damaged",
           Coverage.Event.DAMAGED_LOGS,
-          REFUSAL_PREFIX,
+          "not voting in epoch",
           Coverage.Event.REFUSED_DISKS,
           "rebuilding",
           Coverage.Event.BOOK_REBUILDS);
