@@ -60,7 +60,8 @@ final class IncarnationSelector {
   /**
    * Classifies the connected replicas. The selection stays while no other has enough members.
    *
-   * @throws NovaraException if the incarnation of three replicas lacks what the sequencer knows as final
+   * @throws NovaraException if the incarnation of three replicas lacks what the sequencer knows as
+   *     final
    */
   void update(boolean isDataLossAccepted) {
     acceptsDataLoss = isDataLossAccepted;
@@ -207,7 +208,9 @@ final class IncarnationSelector {
       return history.entries().isEmpty() && (disk.isMarkedEmpty() || disk.isUnused());
     }
     if (generationDifference > 0) {
-      return acceptsDataLoss && generationDifference == 1 && hasGrantedLostElection(disk, incarnation);
+      return acceptsDataLoss
+          && generationDifference == 1
+          && hasGrantedLostElection(disk, incarnation);
     }
     EpochHistory.Entry first = incarnation.firstEntry;
     return disk.incarnation.equals(incarnation)
