@@ -50,7 +50,7 @@ class RestoreTest {
       runCommand("book --key-of-firm 3").assertUserError("revoked");
       runCommand("order --firm 3 --side buy --price 101 --quantity 5").assertSuccess();
       String trades = runCommand("trades").assertSuccess();
-      assertThat(trades)
+      assertThat(StoredCluster.removeTradeIds(trades))
           .startsWith(StoredCluster.VERSION_2.readOutput("trades.csv"))
           .endsWith(",101,5,buy,3,3,0,50\n")
           .hasLineCount(5);

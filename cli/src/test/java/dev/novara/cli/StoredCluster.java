@@ -55,6 +55,11 @@ enum StoredCluster {
     return Files.readString(getPath(name));
   }
 
+  /** Removes the last column of {@code trades}, which these releases did not print. */
+  static String removeTradeIds(String trades) {
+    return trades.replaceAll(",[^,\n]*\n", "\n");
+  }
+
   private Path getPath(String name) {
     return Path.of(
         System.getProperty("novara.home"), "cli/src/test/resources/fixtures", directoryName, name);

@@ -83,7 +83,8 @@ class UpgradeTest {
     StoredCluster stored = StoredCluster.VERSION_2;
     Path configFile = stored.unpackFiles(directory);
     try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
-      assertThat(runNovara("trades", "-c", configFile).assertSuccess())
+      assertThat(
+              StoredCluster.removeTradeIds(runNovara("trades", "-c", configFile).assertSuccess()))
           .isEqualTo(stored.readOutput("trades.csv"));
       assertThat(runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess())
           .isEqualTo(stored.readOutput("book.txt"));
