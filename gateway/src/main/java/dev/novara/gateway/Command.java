@@ -1,6 +1,7 @@
 package dev.novara.gateway;
 
 import dev.novara.client.RequestType;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param side the FIX Side
  * @param type the order type of a new order or of a replacement
+ * @param timeInForce the FIX TimeInForce, or 0 for a replacement that names none
  * @param quantity the FIX OrderQty, which for a replacement includes the filled quantity
+ * @param isPossibleResend whether the firm says that it may have sent the command before
  * @param rejection why the command is invalid, or null
  */
 record Command(
@@ -19,16 +22,36 @@ record Command(
     String symbol,
     char side,
     RequestType type,
+    char timeInForce,
     int price,
     int quantity,
     boolean preventsSelfTrade,
     char massCancelType,
+    @Nullable String statusRequestId,
+    boolean isPossibleResend,
     @Nullable Rejection rejection) {
+
+  /** An order or a replacement that is older than this is not executed. */
+  static final Duration MAX_AGE = Duration.ofSeconds(5);
 
   /** The mass cancel that follows the end of a session with cancel on disconnect. */
   static final Command DISCONNECT_CANCEL =
       new Command(
-          Kind.DISCONNECT_CANCEL, "", "", "", "", '1', RequestType.LIMIT, 0, 0, false, '7', null);
+          Kind.DISCONNECT_CANCEL,
+          "",
+          "",
+          "",
+          "",
+          '1',
+          RequestType.LIMIT,
+          '\0',
+          0,
+          0,
+          false,
+          '7',
+          null,
+          false,
+          null);
 
   enum Kind {
     NEW,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
+import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.*;
@@ -14,7 +15,16 @@ import quickfix.field.*;
 /** Converts one application message, which has passed dictionary validation, to a command. */
 final class CommandParser {
   private static final int MAX_ID_LENGTH = 64;
-  private static final Pattern INTEGER = Pattern.compile("0*[1-9][0-9]{0,9}(\\.0*)?");
+
+  /** A longer value gets a session-level Reject, which does not repeat it. */
+  private static final int MAX_ECHOED_LENGTH = 128;
+
+  private static final List<Integer> ECHOED_TAGS =
+      List.of(ClOrdID.FIELD, OrigClOrdID.FIELD, Account.FIELD, Symbol.FIELD, OrdStatusReqID.FIELD);
+
+  private static final Pattern DECIMAL =
+      Pattern.compile("(?=.{1,64}$)([0-9]+\\.?|[0-9]*\\.[0-9]+)");
+  private static final BigDecimal MAX_UNIT_COUNT = BigDecimal.valueOf(Integer.MAX_VALUE);
 
   /** Instructions that would change an order's meaning, so that they must not be ignored. */
   private static final List<Integer> UNSUPPORTED_ORDER_TAGS =
@@ -30,18 +40,34 @@ final class CommandParser {
           OrderPercent.FIELD,
           PegOffsetValue.FIELD,
           DiscretionInst.FIELD,
-          TargetStrategy.FIELD);
+          TargetStrategy.FIELD,
+          Yield.FIELD,
+          Spread.FIELD,
+          Price2.FIELD,
+          OrderQty2.FIELD);
+
+  /** Fields that would limit a mass cancel to some orders. */
+  private static final List<Integer> UNSUPPORTED_MASS_CANCEL_TAGS =
+      List.of(
+          Side.FIELD,
+          TradingSessionID.FIELD,
+          TradingSessionSubID.FIELD,
+          UnderlyingSymbol.FIELD,
+          UnderlyingSecurityID.FIELD);
 
   private final Message message;
+  private final Instrument instrument;
   private @Nullable Rejection rejection;
 
-  private CommandParser(Message message) {
+  private CommandParser(Message message, Instrument instrument) {
     this.message = message;
+    this.instrument = instrument;
   }
 
   /** Returns the command, with the first violated rule as its rejection. */
-  static Command parse(Message message, String symbol)
-      throws FieldNotFound, UnsupportedMessageType {
+  static Command parse(
+      Message message, Instrument instrument, boolean isPossibleResend, boolean isStale)
+      throws FieldNotFound, UnsupportedMessageType, IncorrectTagValue {
     Kind kind =
         switch (message.getHeader().getString(MsgType.FIELD)) {
           case MsgType.ORDER_SINGLE -> Kind.NEW;
@@ -51,35 +77,51 @@ final class CommandParser {
           case MsgType.ORDER_STATUS_REQUEST -> Kind.STATUS;
           default -> throw new UnsupportedMessageType();
         };
-    return new CommandParser(message).parseCommand(kind, symbol);
+    for (int tag : ECHOED_TAGS) {
+      if (message.getOptionalString(tag).orElse("").length() > MAX_ECHOED_LENGTH) {
+        throw new IncorrectTagValue(tag);
+      }
+    }
+    return new CommandParser(message, instrument).parseCommand(kind, isPossibleResend, isStale);
   }
 
-  private Command parseCommand(Kind kind, String venueSymbol) throws FieldNotFound {
+  private Command parseCommand(Kind kind, boolean isPossibleResend, boolean isStale)
+      throws FieldNotFound {
+    boolean hasTerms = kind == Kind.NEW || kind == Kind.REPLACE;
+    if (hasTerms && isStale) {
+      reject(
+          "stale: it was first sent more than " + Command.MAX_AGE.toSeconds() + " s ago",
+          OrdRejReason.STALE_ORDER);
+    }
     String clOrdId = message.getString(ClOrdID.FIELD);
     String account = getText(Account.FIELD, "");
     if (clOrdId.length() > MAX_ID_LENGTH || account.length() > MAX_ID_LENGTH) {
       rejectAsUnsupported("ClOrdID(11) and Account(1) have at most 64 characters");
     }
-    String symbol = getText(Symbol.FIELD, venueSymbol);
-    if (!symbol.equals(venueSymbol)) {
-      reject("unknown_symbol: Symbol(55) must be " + venueSymbol, OrdRejReason.UNKNOWN_SYMBOL);
+    checkInstrumentName(Symbol.FIELD, "Symbol");
+    if (hasTerms || kind == Kind.MASS_CANCEL) {
+      checkInstrumentName(SecurityID.FIELD, "SecurityID");
     }
     char side = kind == Kind.MASS_CANCEL ? Side.BUY : message.getChar(Side.FIELD);
     if (side != Side.BUY && side != Side.SELL) {
       rejectAsUnsupported("Side(54) must be 1 or 2");
     }
     char massCancelType = getText(MassCancelRequestType.FIELD, "7").charAt(0);
-    if (kind == Kind.MASS_CANCEL
-        && (message.isSetField(Side.FIELD) || (massCancelType != '1' && massCancelType != '7'))) {
-      rejectAsUnsupported("MassCancelRequestType(530) must be 1 or 7, without Side(54)");
+    if (kind == Kind.MASS_CANCEL) {
+      checkMassCancel(massCancelType);
     }
-    boolean hasTerms = kind == Kind.NEW || kind == Kind.REPLACE;
     RequestType type = hasTerms ? parseType(kind) : RequestType.LIMIT;
-    boolean hasPrice = hasTerms && type != RequestType.MARKET;
-    int price = hasPrice ? parseInteger(Price.FIELD, "price: Price", OrdRejReason.OTHER) : 0;
+    int price =
+        hasTerms && type != RequestType.MARKET
+            ? parseUnitCount(Price.FIELD, "price: Price", instrument.tickSize(), OrdRejReason.OTHER)
+            : 0;
     int quantity =
         hasTerms
-            ? parseInteger(OrderQty.FIELD, "quantity: OrderQty", OrdRejReason.INCORRECT_QUANTITY)
+            ? parseUnitCount(
+                OrderQty.FIELD,
+                "quantity: OrderQty",
+                BigDecimal.ONE,
+                OrdRejReason.INCORRECT_QUANTITY)
             : 0;
     String prevention = getText(Tags.SELF_TRADE_PREVENTION, "N");
     if (!List.of("Y", "N").contains(prevention)) {
@@ -90,21 +132,44 @@ final class CommandParser {
         clOrdId,
         getText(OrigClOrdID.FIELD, ""),
         account,
-        symbol,
+        getText(Symbol.FIELD, instrument.symbol()),
         side,
         type,
+        getText(TimeInForce.FIELD, kind == Kind.NEW ? "0" : "\0").charAt(0),
         price,
         quantity,
         prevention.equals("Y"),
         massCancelType,
+        message.getOptionalString(OrdStatusReqID.FIELD).orElse(null),
+        isPossibleResend,
         rejection);
   }
 
+  private void checkInstrumentName(int tag, String name) {
+    if (!getText(tag, instrument.symbol()).equals(instrument.symbol())) {
+      reject(
+          "unknown_symbol: %s(%d) must be %s".formatted(name, tag, instrument.symbol()),
+          OrdRejReason.UNKNOWN_SYMBOL);
+    }
+  }
+
+  private void checkMassCancel(char type) {
+    if (type != '1' && type != '7') {
+      rejectAsUnsupported("MassCancelRequestType(530) must be 1 or 7");
+    }
+    if (type == '1' && !message.isSetField(Symbol.FIELD) && !message.isSetField(SecurityID.FIELD)) {
+      reject(
+          "unknown_symbol: MassCancelRequestType(530)=1 needs Symbol(55)",
+          OrdRejReason.UNKNOWN_SYMBOL);
+    }
+    rejectTags(UNSUPPORTED_MASS_CANCEL_TAGS);
+  }
+
   private RequestType parseType(Kind kind) throws FieldNotFound {
-    for (int tag : UNSUPPORTED_ORDER_TAGS) {
-      if (message.isSetField(tag)) {
-        rejectAsUnsupported("tag " + tag);
-      }
+    rejectTags(UNSUPPORTED_ORDER_TAGS);
+    if (message.isSetField(PriceType.FIELD)
+        && message.getInt(PriceType.FIELD) != PriceType.PER_UNIT) {
+      rejectAsUnsupported("PriceType(423) must be 2");
     }
     List<String> values =
         List.of(
@@ -122,27 +187,41 @@ final class CommandParser {
         };
     if (type == null) {
       rejectAsUnsupported(
-          "OrdType(40)=%s with TimeInForce(59)=%s and ExecInst(18)=%s"
+          "OrdType(40)=%s with TimeInForce(59)=%s and ExecInst(18)=%.32s"
               .formatted(values.get(0), values.get(1), values.get(2)));
       return RequestType.LIMIT;
     }
     return type;
   }
 
-  private int parseInteger(int tag, String name, int orderReason) {
+  /** Returns the value of {@code tag} divided by {@code unit}. Nothing is rounded. */
+  private int parseUnitCount(int tag, String name, BigDecimal unit, int orderReason) {
     String text = getText(tag, "");
-    long value = INTEGER.matcher(text).matches() ? new BigDecimal(text).longValue() : 0;
-    if (value < 1 || value > Integer.MAX_VALUE) {
-      reject(
-          "invalid_%s(%d) must be an integer from 1 to %d".formatted(name, tag, Integer.MAX_VALUE),
-          orderReason);
-      return 0;
+    BigDecimal value = DECIMAL.matcher(text).matches() ? new BigDecimal(text) : BigDecimal.ZERO;
+    BigDecimal count = value.divideToIntegralValue(unit);
+    if (count.signum() > 0
+        && count.compareTo(MAX_UNIT_COUNT) <= 0
+        && count.multiply(unit).compareTo(value) == 0) {
+      return count.intValueExact();
     }
-    return (int) value;
+    reject(
+        "invalid_%s(%d) must be a positive multiple of %s, up to %s"
+            .formatted(
+                name, tag, unit.toPlainString(), unit.multiply(MAX_UNIT_COUNT).toPlainString()),
+        orderReason);
+    return 0;
   }
 
   private String getText(int tag, String defaultText) {
     return message.getOptionalString(tag).orElse(defaultText);
+  }
+
+  private void rejectTags(List<Integer> tags) {
+    for (int tag : tags) {
+      if (message.isSetField(tag)) {
+        rejectAsUnsupported("tag " + tag);
+      }
+    }
   }
 
   private void rejectAsUnsupported(String details) {

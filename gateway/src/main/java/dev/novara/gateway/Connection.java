@@ -63,6 +63,10 @@ final class Connection implements Responder {
     return isDisconnected;
   }
 
+  boolean isAborted() {
+    return tcpSocket.isClosed();
+  }
+
   @Override
   public boolean send(String message) {
     if (backlogBytes.addAndGet(message.length()) > MAX_BACKLOG_BYTES) {

@@ -4,7 +4,6 @@ import dev.novara.client.EventKind;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.RejectReason;
 import dev.novara.client.RequestType;
-import dev.novara.client.Response;
 import dev.novara.client.Side;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedStep;
@@ -17,7 +16,14 @@ final class FinalStep {
   final int firm;
   final int epoch;
   final long step;
+  final long timeMicros;
   final List<Event> events = new ArrayList<>();
+
+  /** The cause of the cancel events. A close is the one step of no firm that has any. */
+  CancelCause cancelCause = CancelCause.END_OF_DAY;
+
+  /** Whether the step's own order rests at its end. */
+  boolean isOrderResting;
 
   /** The firm's request, if the step was one. */
   @Nullable Result result;
@@ -25,26 +31,16 @@ final class FinalStep {
   /** The gateway's request to which {@link #result} belongs, or null. */
   @Nullable LaneRequest request;
 
-  FinalStep(int firm, int epoch, long step) {
+  FinalStep(int firm, int epoch, long step, long timeMicros) {
     this.firm = firm;
     this.epoch = epoch;
     this.step = step;
+    this.timeMicros = timeMicros;
   }
 
   /** A request and its first response, whose {@code code} is a {@link ResultCode}. */
   record Result(
       long id, RequestType type, long targetId, int price, int quantity, int code, long detail) {
-    static Result copyOf(Response response) {
-      return new Result(
-          response.getClientOrderId(),
-          response.getType(),
-          response.getTargetOrderId(),
-          response.getPrice(),
-          response.getQuantity(),
-          response.getResultCode(),
-          response.getDetail());
-    }
-
     static Result copyOf(FeedStep step) {
       return new Result(
           step.getClientOrderId(),
@@ -65,22 +61,24 @@ final class FinalStep {
     }
   }
 
-  /** An order event. The {@code quantity} of a completion is the quantity that rests. */
-  record Event(EventKind kind, long bookOrderId, Side side, int price, int quantity) {
+  /**
+   * A fill or a cancel. {@code recordIndex} is its position in the feed's step, or 0 if unknown.
+   */
+  record Event(
+      EventKind kind, int recordIndex, long bookOrderId, Side side, int price, int quantity) {
     static Event copyOf(OrderEvent event) {
       return new Event(
           event.getKind(),
+          0,
           event.getClientOrderId(),
           event.getSide(),
           event.getPrice(),
-          event.getKind() == EventKind.COMPLETE ? event.getRestingQuantity() : event.getQuantity());
+          event.getQuantity());
     }
   }
 
-  /** Returns whether the step's own order rests at its end. */
-  boolean isOrderResting() {
-    return (result != null && result.code() == ResultCode.RESTING)
-        || events.stream()
-            .anyMatch(event -> event.kind() == EventKind.COMPLETE && event.quantity() > 0);
+  /** Returns the count of parts that are reported one at a time: the result and each event. */
+  int getPartCount() {
+    return 1 + events.size();
   }
 }

@@ -8,63 +8,95 @@ import java.util.function.Consumer;
 /** Joins one firm's session, orders and notices. The session thread alone uses it. */
 final class Firm implements FixSession.Listener {
   final FixSession session;
-  final OrderManager manager;
+  final SessionStore sessionStore;
+  final OrderTable orders;
+  final PendingRequests pendingRequests;
+  final ResultHandler results;
   final ProvisionalNotices notices;
 
-  private final OrderTable orders;
+  private final CommandHandler commands;
   private final Counter cancelOnDisconnectFlag;
-  private final Consumer<Boolean> registrationSink;
+  private final Consumer<Options> optionSink;
   private boolean hasProvisionalResults;
 
-  /**
-   * Loads the firm from {@code store}.
-   *
-   * @param registrationSink is told whether the venue must cancel the orders if the gateway stops
-   */
+  // The firm's position in the log, which can be ahead of its lane's resume point.
+  private final Counter appliedStep;
+  private final Counter appliedPartCount;
+
+  /** What the lane thread must know of the firm's latest Logon. */
+  record Options(boolean cancelsOnDisconnect, boolean hasProvisionalResults) {}
+
+  /** Loads the firm from {@code store}. */
   Firm(
       Store store,
       int firm,
-      String symbol,
+      Instrument instrument,
       Consumer<LaneRequest> requestSink,
-      Consumer<Boolean> registrationSink) {
-    this.registrationSink = registrationSink;
-    session = new FixSession(new SessionStore(store, firm), firm, symbol, this);
+      Consumer<Options> optionSink) {
+    this.optionSink = optionSink;
+    var reports = new Reports(instrument);
+    sessionStore = new SessionStore(store, firm);
+    session = new FixSession(sessionStore, firm, instrument, this);
     orders = new OrderTable(store, firm);
-    manager = new OrderManager(store, firm, symbol, orders, session::sendReport, requestSink);
-    notices = new ProvisionalNotices(store, firm, symbol, session::sendReport);
+    pendingRequests = new PendingRequests(store, firm, orders, requestSink);
+    commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
+    results = new ResultHandler(orders, pendingRequests, commands, reports, session::sendReport);
+    notices = new ProvisionalNotices(store, firm, reports, session::sendReport);
     cancelOnDisconnectFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
+    appliedStep = store.loadCounter(firm, "applied_step", 0);
+    appliedPartCount = store.loadCounter(firm, "applied_part_count", 0);
   }
 
-  /** Returns whether the firm's latest Logon asked for cancel on disconnect. */
-  boolean cancelsOnDisconnect() {
-    return cancelOnDisconnectFlag.getValue() != 0;
+  Options getOptions() {
+    return new Options(cancelOnDisconnectFlag.getValue() != 0, hasProvisionalResults);
   }
 
   void announceResponse(ResultName name, LaneRequest request, boolean isRejected) {
-    Order order = orders.findOpenOrder(request.bookOrderId());
-    if (hasProvisionalResults && order != null && (request.isLast() || isRejected)) {
+    Order order = orders.findOpenOrder(request);
+    if (hasProvisionalResults && order != null) {
       notices.announceResponse(name, order, request, isRejected);
     }
   }
 
   void announceEvent(ResultName name, Event event) {
     if (hasProvisionalResults) {
-      Order order = manager.findOrderOfRequest(event.bookOrderId());
-      notices.announceEvent(
-          name, order == null ? OrderManager.createForeignOrder(event) : order, event);
+      Order order = pendingRequests.findOrder(event.bookOrderId());
+      notices.announceEvent(name, order == null ? Order.createForeign(event) : order, event);
     }
   }
 
-  void applyStep(FinalStep step) {
-    notices.closeNotices(new ResultName(step.epoch, step.step), true);
-    manager.applyStep(step);
+  /** Reports the next notice or part of {@code step}, and returns true if none is left. */
+  boolean continueStep(FinalStep step) {
+    if (step.step < appliedStep.getValue()) {
+      return true;
+    }
+    if (notices.closeNextNotice(new ResultName(step.epoch, step.step), true)) {
+      return false;
+    }
+    if (step.step > appliedStep.getValue()) {
+      appliedStep.setValue(step.step);
+      appliedPartCount.setValue(0);
+    }
+    if (appliedPartCount.getValue() < step.getPartCount()) {
+      results.applyPart(step, (int) appliedPartCount.getAndIncrement());
+    }
+    return appliedPartCount.getValue() == step.getPartCount();
+  }
+
+  /** Revokes a notice that an earlier lane client left open, and returns true if none is left. */
+  boolean continueRecovery() {
+    if (notices.revokeNextNotice()) {
+      return false;
+    }
+    sessionStore.endPossibleResends();
+    return true;
   }
 
   @Override
   public void onLogon(Logon logon) {
     hasProvisionalResults = logon.hasProvisionalResults();
     cancelOnDisconnectFlag.setValue(logon.cancelsOnDisconnect() ? 1 : 0);
-    registrationSink.accept(logon.cancelsOnDisconnect());
+    optionSink.accept(getOptions());
   }
 
   @Override
@@ -74,14 +106,15 @@ final class Firm implements FixSession.Listener {
 
   @Override
   public void onCommand(Command command) {
-    manager.executeCommand(command);
+    commands.executeCommand(command);
   }
 
   @Override
   public void onLogout() {
     hasProvisionalResults = false;
-    if (cancelsOnDisconnect()) {
-      manager.executeCommand(Command.DISCONNECT_CANCEL);
+    optionSink.accept(getOptions());
+    if (getOptions().cancelsOnDisconnect) {
+      commands.executeCommand(Command.DISCONNECT_CANCEL);
     }
   }
 }

@@ -17,11 +17,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.agrona.CloseHelper;
-import quickfix.InvalidMessage;
 import quickfix.Message;
 
 /**
@@ -33,6 +34,8 @@ final class FixAcceptor implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(FixAcceptor.class.getName());
   private static final int MAX_UNAUTHENTICATED_COUNT = 4096;
   private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_WARNINGS_PER_SECOND = 20;
 
   private final SSLContext tlsContext;
   private final Passwords passwords;
@@ -40,6 +43,7 @@ final class FixAcceptor implements AutoCloseable {
   private final ServerSocket serverSocket;
   private final SequencedSet<Socket> unauthenticatedSockets = new LinkedHashSet<>();
   private final Map<Connection, Logon> logons = new ConcurrentHashMap<>();
+  private final AtomicInteger warningCount = new AtomicInteger();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
   FixAcceptor(
@@ -56,14 +60,20 @@ final class FixAcceptor implements AutoCloseable {
     } catch (IOException exception) {
       throw IoErrors.createException("cannot listen on " + address, exception);
     }
-    var unused = timer.scheduleWithFixedDelay(this::closeRevokedSessions, 1, 1, TimeUnit.SECONDS);
+    var unused = timer.scheduleWithFixedDelay(this::runTimer, 1, 1, TimeUnit.SECONDS);
     Thread.ofPlatform().name("fix-acceptor").start(this::acceptConnections);
   }
 
+  /** Logs every firm out, and waits briefly for their confirmations. */
   @Override
   public void close() {
     CloseHelper.quietClose(serverSocket);
     timer.shutdownNow();
+    sessions.postShutdown();
+    long deadlineNanos = System.nanoTime() + LOGOUT_TIMEOUT.toNanos();
+    while (!logons.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    }
     logons.keySet().forEach(Connection::abort);
   }
 
@@ -102,7 +112,8 @@ final class FixAcceptor implements AutoCloseable {
     }
   }
 
-  private void closeRevokedSessions() {
+  private void runTimer() {
+    warningCount.set(0);
     logons.forEach(
         (connection, logon) -> {
           if (!passwords.isValid(logon.firm(), logon.password())) {
@@ -117,7 +128,11 @@ final class FixAcceptor implements AutoCloseable {
       socket.setTcpNoDelay(true);
       var tlsSocket = (SSLSocket) tlsContext.getSocketFactory().createSocket(socket, null, true);
       var input = new BufferedInputStream(tlsSocket.getInputStream());
-      Logon logon = Logon.parse(readMessage(input));
+      Message message = MessageReader.readMessage(input);
+      if (message == null) {
+        throw new ProtocolException("the first message is garbled");
+      }
+      Logon logon = Logon.parse(message);
       if (!sessions.isServed(logon.firm()) || !passwords.isValid(logon.firm(), logon.password())) {
         throw new ProtocolException(
             "firm " + logon.firm() + " is not served here, or its Password(554) is wrong");
@@ -128,9 +143,10 @@ final class FixAcceptor implements AutoCloseable {
       removeUnauthenticatedSocket(socket);
       serveSession(new Connection(socket, tlsSocket), logon, input);
     } catch (ProtocolException exception) {
-      LOGGER.log(
-          Level.WARNING,
-          "refused " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
+      logWarning("refused " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
+    } catch (SSLException exception) {
+      logWarning(
+          "TLS failed with " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
     } catch (IOException | InterruptedException exception) {
       LOGGER.log(Level.DEBUG, "no logon from " + socket.getRemoteSocketAddress(), exception);
     } finally {
@@ -144,27 +160,30 @@ final class FixAcceptor implements AutoCloseable {
     Thread.startVirtualThread(connection::runWriter);
     try {
       sessions.postConnect(connection, logon);
-      while (true) {
-        Message message = readMessage(input);
-        connection.acquireInputPermit();
-        sessions.postMessage(logon.firm(), connection, message);
+      for (boolean hasWarned = false; ; ) {
+        Message message = MessageReader.readMessage(input);
+        if (message != null) {
+          connection.acquireInputPermit();
+          sessions.postMessage(logon.firm(), connection, message);
+        } else if (hasWarned) {
+          // No permit limits garbled input, and nothing preempts a virtual thread.
+          LockSupport.parkNanos(1);
+        } else {
+          hasWarned = true;
+          logWarning("ignoring garbled input of firm " + logon.firm());
+        }
       }
     } catch (IOException exception) {
       reason = String.valueOf(exception.getMessage());
     } finally {
       logons.remove(connection);
-      sessions.postDisconnect(logon.firm(), connection, reason);
+      sessions.postEndOfInput(logon.firm(), connection, reason);
     }
   }
 
-  /** Reads a message. Under TLS a garbled one is no transmission error, so it is fatal. */
-  static Message readMessage(InputStream input) throws IOException {
-    String frame = FrameReader.readFrame(input);
-    try {
-      return new Message(frame, FixSession.DICTIONARY, true);
-    } catch (InvalidMessage | RuntimeException _) {
-      // The exception's text would quote the message, which can hold a password.
-      throw new ProtocolException("a message has an invalid field syntax or CheckSum(10)");
+  private void logWarning(String text) {
+    if (warningCount.incrementAndGet() <= MAX_WARNINGS_PER_SECOND) {
+      LOGGER.log(Level.WARNING, text);
     }
   }
 }

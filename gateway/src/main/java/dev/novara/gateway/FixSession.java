@@ -2,20 +2,19 @@ package dev.novara.gateway;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.System.Logger.Level;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DataDictionary;
 import quickfix.DefaultMessageFactory;
 import quickfix.DefaultSessionFactory;
+import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.FixVersions;
-import quickfix.Log;
+import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.MessageFactory;
 import quickfix.Session;
@@ -23,29 +22,24 @@ import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.UnsupportedMessageType;
-import quickfix.field.BeginSeqNo;
-import quickfix.field.BeginString;
-import quickfix.field.EndSeqNo;
-import quickfix.field.MsgSeqNum;
-import quickfix.field.MsgType;
-import quickfix.field.ResetSeqNumFlag;
-import quickfix.field.SenderCompID;
-import quickfix.field.SendingTime;
-import quickfix.field.TargetCompID;
+import quickfix.field.*;
 
 /**
- * One firm's QuickFIX/J session, driven by the session thread alone. It bounds the work and the
- * memory that the firm can cause in one duty cycle.
+ * One firm's QuickFIX/J session, driven by the session thread alone. It bounds the work, the memory
+ * and the disk space that the firm can cause, so it handles gaps and resends itself.
  */
 final class FixSession {
   static final DataDictionary DICTIONARY = loadDictionary();
 
-  private static final System.Logger LOGGER = System.getLogger(FixSession.class.getName());
+  /** After this many requests whose answers wait in the store, the firm's input waits too. */
+  static final int MAX_UNREAD_REQUEST_COUNT = 50_000;
+
   private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
-  private static final int MESSAGES_PER_CYCLE = 128;
-  private static final int MAX_OUT_OF_SEQUENCE_COUNT = 4096;
+  private static final int MESSAGES_PER_CYCLE = 64;
   private static final int MAX_SEQUENCE_NUMBER = 2_000_000_000;
-  private static final int MAX_LOGGED_ERRORS = 20;
+
+  /** How long a Logout that follows a gap waits for the missing messages. */
+  private static final long LOGOUT_GAP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Receives what the firm does, after QuickFIX/J has returned. */
   interface Listener {
@@ -58,31 +52,48 @@ final class FixSession {
     void onLogout();
   }
 
-  private final String symbol;
+  private final Instrument instrument;
   private final Listener listener;
-  private final SessionID sessionId;
   private final SessionStore store;
+  private final SessionLog log;
   private final Session session;
+  private final GapBuffer gapBuffer;
+  private final Resender resender;
+  private final FirmClock clock = new FirmClock();
+  private final Queue<Message> input = new ArrayDeque<>();
   private final Queue<Runnable> callbacks = new ArrayDeque<>();
   private @Nullable Connection connection;
-  private int nextResendNumber = 1;
-  private int lastResendNumber;
-  private boolean isContinuingResend;
-  private int highestReceivedNumber;
-  private int outOfSequenceCount;
-  private int loggedErrorCount;
+  private @Nullable String endOfInputReason;
+
+  /** The firm's Logout, until the resends in both directions have ended. */
+  private @Nullable Message heldLogout;
+
+  private long logoutDeadlineNanos;
+
+  /**
+   * The NextExpectedMsgSeqNum of the next Logon reply, or 0 if the firm does not use that field.
+   */
+  private int logonExpectedNumber;
+
+  private int unreadRequestCount;
+
+  /** How many more stored messages this duty cycle may send. */
+  private int sendBudget;
 
   private interface SessionCall {
     void run() throws Exception;
   }
 
-  FixSession(SessionStore store, int firm, String symbol, Listener listener) {
+  FixSession(SessionStore store, int firm, Instrument instrument, Listener listener) {
     this.store = store;
-    this.symbol = symbol;
+    this.instrument = instrument;
     this.listener = listener;
-    sessionId =
+    var sessionId =
         new SessionID(
             FixVersions.BEGINSTRING_FIX44, Logon.VENUE_COMP_ID, Logon.FIRM_COMP_ID_PREFIX + firm);
+    log = new SessionLog(sessionId.getTargetCompID());
+    gapBuffer = new GapBuffer(store);
+    resender = new Resender(store, sessionId);
     var settings = new SessionSettings();
     settings.setString(
         SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
@@ -90,8 +101,7 @@ final class FixSession {
     settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
     try {
       session =
-          new DefaultSessionFactory(
-                  new Callbacks(), _ -> store, _ -> new ErrorLog(), MESSAGE_FACTORY)
+          new DefaultSessionFactory(new Callbacks(), _ -> store, _ -> log, MESSAGE_FACTORY)
               .create(sessionId, settings);
     } catch (ConfigError error) {
       throw new IllegalStateException(error);
@@ -99,58 +109,92 @@ final class FixSession {
   }
 
   void connect(Connection newConnection, Logon logon) {
+    if (endOfInputReason != null) {
+      // The end of the old connection is queued behind its last messages.
+      processInput();
+    }
     if (session.hasResponder()) {
-      logWarning("refused " + newConnection.getRemoteAddress() + ": the firm is logged on");
+      log.onErrorEvent("refused " + newConnection.getRemoteAddress() + ": the firm is logged on");
       newConnection.disconnect();
       return;
     }
     connection = newConnection;
-    lastResendNumber = 0;
-    highestReceivedNumber = 0;
-    loggedErrorCount = 0;
+    endOfInputReason = null;
+    input.clear();
+    clearRecoveryState();
+    log.resetErrorCount();
     session.setHeartBeatInterval(logon.heartbeatSeconds());
     session.setResponder(newConnection);
-    // The listener learns of the logon first, before any command that was queued behind it.
-    callbacks.add(
+    callSession(
         () -> {
-          if (session.isLoggedOn()) {
-            LOGGER.log(
-                Level.INFO, getName() + " logged on from " + newConnection.getRemoteAddress());
-            listener.onLogon(logon);
+          receiveLogon(logon.message());
+          if (!session.isLoggedOn()) {
+            throw new IOException("the Logon was not accepted");
           }
+          clock.synchronize(logon.message(), logon.receiveTimeMillis());
+          log.logInfo("logged on from " + newConnection.getRemoteAddress());
+          callbacks.add(() -> listener.onLogon(logon));
         });
-    receiveMessage(newConnection, logon.message());
-    if (!session.isLoggedOn()) {
-      disconnect(newConnection, "the Logon was not accepted");
+  }
+
+  void addInput(Connection source, Message message) {
+    if (isCurrent(source)) {
+      input.add(message);
     }
   }
 
-  void receiveMessage(Connection source, Message message) {
+  /** Disconnects the firm after the messages that {@code source} has delivered. */
+  void endInput(Connection source, String reason) {
     if (isCurrent(source)) {
-      callSession(
-          () -> {
-            countOutOfSequence(message.getHeader().getInt(MsgSeqNum.FIELD));
-            session.next(message);
-            if (store.getNextSenderMsgSeqNum() > MAX_SEQUENCE_NUMBER) {
-              throw new IOException("the sequence numbers are exhausted, and must be reset");
-            }
-          });
+      endOfInputReason = reason;
     }
   }
 
-  void disconnect(Connection source, String reason) {
-    if (isCurrent(source)) {
-      callSession(() -> session.disconnect(reason, true));
+  /** Processes one duty cycle's share of the received messages, and returns their count. */
+  int processInput() {
+    sendBudget = MESSAGES_PER_CYCLE;
+    Connection source = connection;
+    if (source == null) {
+      return 0;
     }
+    unreadRequestCount = store.hasUnsentReports() ? unreadRequestCount : 0;
+    int count = 0;
+    for (; count < MESSAGES_PER_CYCLE && session.hasResponder(); count++) {
+      Message message = removeNextMessage(source);
+      if (message == null) {
+        if (endOfInputReason != null || (source.isAborted() && !input.isEmpty())) {
+          String reason = endOfInputReason == null ? "the connection failed" : endOfInputReason;
+          callSession(() -> session.disconnect(reason, true));
+        }
+        break;
+      }
+      callSession(() -> receiveMessage(message));
+      continueResend();
+      releaseLogout();
+    }
+    return count;
   }
 
   /** Sends {@code report} after all earlier ones, as soon as the firm can take it. */
   void sendReport(Message report) {
-    if (canSend() && !isResending() && !store.hasUnsentReports()) {
+    if (canSend()
+        && !resender.isActive()
+        && !store.hasUnsentReports()
+        && !store.isMarkingPossibleResends()) {
       session.send(report);
     } else {
       store.addUnsentReport(report);
     }
+  }
+
+  /** Continues a resend, and then sends queued reports. Returns whether more can be sent now. */
+  boolean sendBacklog() {
+    continueResend();
+    for (; sendBudget > 0 && canSend() && store.hasUnsentReports(); sendBudget--) {
+      session.send(store.removeUnsentReport());
+    }
+    releaseLogout();
+    return sendBudget == 0;
   }
 
   /** Sends heartbeats, and disconnects a silent firm. */
@@ -158,56 +202,154 @@ final class FixSession {
     callSession(session::next);
   }
 
-  /** Continues a resend, or else sends queued reports. Returns whether it sent any message. */
-  boolean sendBacklog() {
-    if (!canSend() || !(isResending() || store.hasUnsentReports())) {
-      return false;
+  /** Sends a Logout if the firm is logged on, and refuses further logons. */
+  void logOut(String reason) {
+    session.logout(reason);
+    checkTimers();
+  }
+
+  private @Nullable Message removeNextMessage(Connection source) {
+    Message message = gapBuffer.removeNextMessage();
+    if (message != null
+        || input.isEmpty()
+        || (unreadRequestCount >= MAX_UNREAD_REQUEST_COUNT && input.element().isApp())) {
+      return message;
     }
-    if (isResending()) {
+    source.countProcessedInput();
+    return input.remove();
+  }
+
+  private void receiveMessage(Message message) throws Exception {
+    String type = message.getHeader().getString(MsgType.FIELD);
+    int number = parseNumber(message.getHeader(), MsgSeqNum.FIELD);
+    int expectedNumber = store.getNextTargetMsgSeqNum();
+    if (!message.getHeader().getString(BeginString.FIELD).equals(FixVersions.BEGINSTRING_FIX44)) {
+      session.next(message);
+    } else if (type.equals(MsgType.LOGON)) {
+      receiveLogon(message);
+    } else if (type.equals(MsgType.LOGOUT) && number >= expectedNumber && !session.sentLogout()) {
+      heldLogout = message;
+      logoutDeadlineNanos = System.nanoTime() + LOGOUT_GAP_TIMEOUT_NANOS;
+      skipMessage(number);
+    } else if (number <= expectedNumber
+        || type.equals(MsgType.LOGOUT)
+        || (type.equals(MsgType.SEQUENCE_RESET) && !isSet(message, GapFillFlag.FIELD))) {
+      session.next(message);
+    } else if (type.equals(MsgType.RESEND_REQUEST) && tryStartResend(message)) {
+      // It is served at once, or each side could wait for the other.
       continueResend();
+      skipMessage(number);
     } else {
-      for (int count = 0; count < MESSAGES_PER_CYCLE && store.hasUnsentReports(); count++) {
-        session.send(store.removeUnsentReport());
+      gapBuffer.addMessage(number, message);
+      requestResend(number);
+    }
+    if (Math.max(store.getNextSenderMsgSeqNum(), store.getNextTargetMsgSeqNum())
+        > MAX_SEQUENCE_NUMBER) {
+      refuseSession("the sequence numbers are exhausted, and must be reset");
+    }
+  }
+
+  private void receiveLogon(Message logon) throws Exception {
+    int number = parseNumber(logon.getHeader(), MsgSeqNum.FIELD);
+    boolean isReset = isSet(logon, ResetSeqNumFlag.FIELD);
+    int expectedNumber = isReset ? 1 : store.getNextTargetMsgSeqNum();
+    int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
+    int firmExpectedNumber = parseNumber(logon, NextExpectedMsgSeqNum.FIELD);
+    if (isReset && number != 1) {
+      refuseSession("a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1");
+    } else if (firmExpectedNumber > replyNumber) {
+      refuseSession("NextExpectedMsgSeqNum(789) must be at most " + replyNumber);
+    }
+    if (isReset) {
+      clearRecoveryState();
+    }
+    boolean followsGap = number > expectedNumber;
+    logonExpectedNumber = firmExpectedNumber < 0 ? 0 : expectedNumber + (followsGap ? 0 : 1);
+    if (followsGap) {
+      // QuickFIX/J must see no gap.
+      logon.getHeader().setInt(MsgSeqNum.FIELD, expectedNumber);
+    }
+    session.next(logon);
+    if (followsGap) {
+      store.setNextTargetMsgSeqNum(expectedNumber);
+      gapBuffer.addMessage(number, null);
+      if (firmExpectedNumber < 0 && session.isLoggedOn()) {
+        requestResend(number);
       }
     }
+    if (firmExpectedNumber > 0 && firmExpectedNumber < replyNumber) {
+      resender.addRange(firmExpectedNumber, replyNumber);
+    }
+  }
+
+  /** Counts the message {@code number}, which has been acted on, now or after its gap. */
+  private void skipMessage(int number) {
+    if (number == store.getNextTargetMsgSeqNum()) {
+      store.incrNextTargetMsgSeqNum();
+    } else {
+      gapBuffer.addMessage(number, null);
+      requestResend(number);
+    }
+  }
+
+  private void requestResend(int receivedNumber) {
+    if (gapBuffer.claimResendRequest(receivedNumber)) {
+      Message request =
+          MESSAGE_FACTORY.create(FixVersions.BEGINSTRING_FIX44, MsgType.RESEND_REQUEST);
+      request.setInt(BeginSeqNo.FIELD, store.getNextTargetMsgSeqNum());
+      request.setInt(EndSeqNo.FIELD, 0);
+      session.send(request);
+    }
+  }
+
+  /** Returns false if {@code request} has no valid range. */
+  private boolean tryStartResend(Message request) {
+    int beginNumber = parseNumber(request, BeginSeqNo.FIELD);
+    int endNumber = parseNumber(request, EndSeqNo.FIELD);
+    if (beginNumber < 0 || endNumber < 0) {
+      return false;
+    }
+    if (Math.max(1, beginNumber) < store.getFirstRetainedNumber()) {
+      log.onErrorEvent("messages before " + store.getFirstRetainedNumber() + " cannot be resent");
+    }
+    resender.addRange(beginNumber, endNumber);
     return true;
   }
 
-  /**
-   * QuickFIX/J serves a whole ResendRequest at once, from memory. So it gets the firm's request in
-   * parts, under a sequence number that the firm does not reach.
-   */
+  /** A resend also continues after the gateway's Logout, which the firm may confirm only then. */
   private void continueResend() {
-    int lastNumber =
-        Math.min(
-            lastResendNumber,
-            Math.max(nextResendNumber, store.getFirstRetainedNumber()) + MESSAGES_PER_CYCLE - 1);
-    var request = new Message();
-    Message.Header header = request.getHeader();
-    header.setString(BeginString.FIELD, sessionId.getBeginString());
-    header.setString(MsgType.FIELD, MsgType.RESEND_REQUEST);
-    header.setString(SenderCompID.FIELD, sessionId.getTargetCompID());
-    header.setString(TargetCompID.FIELD, sessionId.getSenderCompID());
-    header.setInt(MsgSeqNum.FIELD, Integer.MAX_VALUE);
-    header.setUtcTimeStamp(SendingTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
-    request.setInt(BeginSeqNo.FIELD, nextResendNumber);
-    request.setInt(EndSeqNo.FIELD, lastNumber);
-    nextResendNumber = lastNumber + 1;
-    isContinuingResend = true;
-    callSession(() -> session.next(SessionStore.parseStoredReport(request.toString())));
-    isContinuingResend = false;
+    if (connection != null
+        && resender.isActive()
+        && session.isLoggedOn()
+        && !connection.isCongested()) {
+      sendBudget -= resender.sendMessages(connection, sendBudget);
+    }
   }
 
-  /** QuickFIX/J queues the messages that follow a gap without a limit. */
-  private void countOutOfSequence(int sequenceNumber) throws IOException {
-    if (store.getNextTargetMsgSeqNum() > highestReceivedNumber) {
-      outOfSequenceCount = 0;
+  private void releaseLogout() {
+    Message logout = heldLogout;
+    if (logout != null
+        && session.isLoggedOn()
+        && !resender.isActive()
+        && (store.getNextTargetMsgSeqNum() > parseNumber(logout.getHeader(), MsgSeqNum.FIELD)
+            || System.nanoTime() - logoutDeadlineNanos >= 0)) {
+      heldLogout = null;
+      callSession(() -> session.next(logout));
     }
-    highestReceivedNumber = Math.max(highestReceivedNumber, sequenceNumber);
-    if (sequenceNumber > store.getNextTargetMsgSeqNum()
-        && ++outOfSequenceCount > MAX_OUT_OF_SEQUENCE_COUNT) {
-      throw new IOException("over " + MAX_OUT_OF_SEQUENCE_COUNT + " messages follow a gap");
-    }
+  }
+
+  /** Sends a Logout with {@code reason}, and ends the connection by an exception. */
+  private void refuseSession(String reason) throws IOException {
+    Message logout = MESSAGE_FACTORY.create(FixVersions.BEGINSTRING_FIX44, MsgType.LOGOUT);
+    logout.setString(Text.FIELD, reason);
+    session.send(logout);
+    throw new IOException(reason);
+  }
+
+  private void clearRecoveryState() {
+    gapBuffer.clear();
+    resender.clear();
+    heldLogout = null;
   }
 
   /** An exception of {@code call} ends only this connection. One of a callback ends the process. */
@@ -216,7 +358,7 @@ final class FixSession {
       call.run();
     } catch (Exception exception) {
       try {
-        session.disconnect(exception.toString(), true);
+        session.disconnect(String.valueOf(exception.getMessage()), true);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
@@ -237,18 +379,17 @@ final class FixSession {
         && !connection.isCongested();
   }
 
-  private boolean isResending() {
-    return nextResendNumber <= lastResendNumber;
-  }
-
-  private String getName() {
-    return sessionId.getTargetCompID();
-  }
-
-  private void logWarning(String text) {
-    if (loggedErrorCount++ < MAX_LOGGED_ERRORS) {
-      LOGGER.log(Level.WARNING, getName() + ": " + text.replaceAll("\\P{Print}", "|"));
+  /** Returns the value of {@code tag}, or a negative number if it is missing or invalid. */
+  private static int parseNumber(FieldMap fields, int tag) {
+    try {
+      return Integer.parseInt(fields.getOptionalString(tag).orElse("-1"));
+    } catch (NumberFormatException _) {
+      return -1;
     }
+  }
+
+  private static boolean isSet(Message message, int flagTag) {
+    return message.getOptionalString(flagTag).orElse("").equals("Y");
   }
 
   private static DataDictionary loadDictionary() {
@@ -262,63 +403,45 @@ final class FixSession {
   private final class Callbacks extends ApplicationAdapter {
     @Override
     public void fromApp(Message message, SessionID id)
-        throws FieldNotFound, UnsupportedMessageType {
-      Command command = CommandParser.parse(message, symbol);
+        throws FieldNotFound, UnsupportedMessageType, IncorrectTagValue {
+      Command command =
+          CommandParser.parse(
+              message, instrument, clock.isPossibleResend(message), clock.isStale(message));
+      unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
       callbacks.add(() -> listener.onCommand(command));
     }
 
     @Override
-    public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
+    public void fromAdmin(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue {
       String type = message.getHeader().getString(MsgType.FIELD);
-      if (type.equals(MsgType.RESEND_REQUEST) && !isContinuingResend) {
-        startResend(message);
-      } else if (type.equals(MsgType.LOGON)
-          && message.getOptionalString(ResetSeqNumFlag.FIELD).orElse("").equals("Y")) {
-        lastResendNumber = 0;
-        highestReceivedNumber = 0;
+      if (type.equals(MsgType.RESEND_REQUEST)) {
+        if (!tryStartResend(message)) {
+          throw new IncorrectTagValue(BeginSeqNo.FIELD);
+        }
+        // QuickFIX/J then serves an empty range.
+        message.setInt(EndSeqNo.FIELD, -1);
+      } else if (type.equals(MsgType.SEQUENCE_RESET)) {
+        // QuickFIX/J would count from 1 to the new number, to clear a queue that is empty here.
+        store.setNextTargetMsgSeqNum(
+            Math.max(store.getNextTargetMsgSeqNum(), message.getInt(NewSeqNo.FIELD)));
+      } else if (type.equals(MsgType.LOGON) && isSet(message, ResetSeqNumFlag.FIELD)) {
+        clock.recordReset(message);
         callbacks.add(listener::onSequenceReset);
       }
     }
 
     @Override
-    public void onLogout(SessionID id) {
-      LOGGER.log(Level.INFO, getName() + " is disconnected");
-      callbacks.add(listener::onLogout);
-    }
-
-    /** Cuts {@code request} down to its first message, and leaves the rest to continueResend. */
-    private void startResend(Message request) throws FieldNotFound {
-      int lastSentNumber = store.getNextSenderMsgSeqNum() - 1;
-      int firstNumber = Math.clamp(request.getInt(BeginSeqNo.FIELD), 1, lastSentNumber + 1);
-      int lastNumber = request.getInt(EndSeqNo.FIELD);
-      lastNumber = lastNumber == 0 ? lastSentNumber : Math.min(lastNumber, lastSentNumber);
-      boolean isMerged = isResending();
-      nextResendNumber = isMerged ? Math.min(nextResendNumber, firstNumber + 1) : firstNumber + 1;
-      lastResendNumber = isMerged ? Math.max(lastResendNumber, lastNumber) : lastNumber;
-      request.setInt(BeginSeqNo.FIELD, firstNumber);
-      request.setInt(EndSeqNo.FIELD, firstNumber);
-      if (firstNumber < store.getFirstRetainedNumber()) {
-        logWarning("messages before " + store.getFirstRetainedNumber() + " cannot be resent");
+    public void toAdmin(Message message, SessionID id) {
+      String type = message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
+      if (type.equals(MsgType.LOGON) && logonExpectedNumber != 0) {
+        message.setInt(NextExpectedMsgSeqNum.FIELD, logonExpectedNumber);
       }
     }
-  }
 
-  private final class ErrorLog implements Log {
     @Override
-    public void onErrorEvent(String text) {
-      logWarning(text);
+    public void onLogout(SessionID id) {
+      log.logInfo("is disconnected");
+      callbacks.add(listener::onLogout);
     }
-
-    @Override
-    public void onEvent(String text) {}
-
-    @Override
-    public void onIncoming(String message) {}
-
-    @Override
-    public void onOutgoing(String message) {}
-
-    @Override
-    public void clear() {}
   }
 }

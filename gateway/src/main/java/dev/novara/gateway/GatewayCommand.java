@@ -53,10 +53,15 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
     Path passwordDirectory = gateway.directory().resolve("passwords");
     PrivateDirectories.createDirectories(storeDirectory);
     PrivateDirectories.createDirectories(passwordDirectory);
+    String name = new Member(Role.GATEWAY, index).getName();
+    PrivateDirectories.createDirectories(config.countersDirectory());
     // The store's lock keeps a second process away from the other files too.
-    var store = new Store(storeDirectory, KeyDirectory.open(config.keyDirectory()).getClusterId());
-    var counters =
-        Counters.create(config.getCountersPath(new Member(Role.GATEWAY, index).getName()));
+    var store =
+        new Store(
+            storeDirectory,
+            KeyDirectory.open(config.keyDirectory()).getClusterId(),
+            config.countersDirectory().resolve(name + ".commit-marker"));
+    var counters = Counters.create(config.getCountersPath(name));
     var lanes = new LaneAgent();
     var sessions = new SessionAgent(config, gateway, store, lanes, counters);
     var passwords = new Passwords(passwordDirectory);

@@ -11,11 +11,18 @@ import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
 
-/** The lane thread. It polls all lanes, also while the session thread waits for the disk. */
+/**
+ * The lane thread. It polls all lanes, also while the session thread waits for the disk. If that
+ * thread hangs, it could not notice a disconnect, so the lanes' heartbeats stop too, and the venue
+ * cancels on disconnect.
+ */
 final class LaneAgent implements Agent {
+  private static final long MAX_SESSION_CYCLE_NANOS = 500_000_000;
+
   private final Map<Integer, LaneLink> linksByLane = new HashMap<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Thread thread;
+  private volatile long sessionCycleNanos = System.nanoTime();
 
   /** Adds a lane, before the thread starts. */
   void addLink(int lane, LaneLink link) {
@@ -27,6 +34,11 @@ final class LaneAgent implements Agent {
     LaneLink link = Objects.requireNonNull(linksByLane.get(lane));
     tasks.add(() -> task.accept(link));
     LockSupport.unpark(thread);
+  }
+
+  /** The session thread calls it in each duty cycle. */
+  void recordSessionCycle() {
+    sessionCycleNanos = System.nanoTime();
   }
 
   @Override
@@ -41,8 +53,10 @@ final class LaneAgent implements Agent {
       task.run();
       workCount++;
     }
-    for (LaneLink link : linksByLane.values()) {
-      workCount += link.poll();
+    if (System.nanoTime() - sessionCycleNanos < MAX_SESSION_CYCLE_NANOS) {
+      for (LaneLink link : linksByLane.values()) {
+        workCount += link.poll();
+      }
     }
     return workCount;
   }

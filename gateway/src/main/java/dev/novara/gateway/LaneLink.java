@@ -5,35 +5,40 @@ import dev.novara.client.EventKind;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
+import dev.novara.client.OfferResult;
 import dev.novara.client.OrderEvent;
+import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
 import dev.novara.client.ResponseStatus;
 import dev.novara.client.ResumePoint;
+import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.gateway.FinalStep.Event;
-import dev.novara.gateway.FinalStep.Result;
 import dev.novara.gateway.ProvisionalNotices.ResultName;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gateway's client of one lane, which the lane thread alone uses. It passes on whole final
- * steps, together with the point from which the next client must resume.
+ * The gateway's client of one lane and of its feed, which the lane thread alone uses. It passes on
+ * whole final steps, together with the point from which the next client must resume.
  */
 final class LaneLink implements LaneListener, AutoCloseable {
   /** How long the gateway may be stopped before the venue cancels on disconnect. */
@@ -46,17 +51,19 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private static final int BUSY_TIMEOUT_FINALITY_BOUNDS = 10;
 
   private final ClusterConfig config;
-  private final Path laneDirectory;
+  private final ClusterConfig.Gateway gateway;
   private final int lane;
   private final SessionAgent sessions;
   private final RequestScheduler scheduler;
-  private final Map<Integer, Boolean> registrationsByFirm = new HashMap<>();
+  private final OrderRequest orderRequest = new OrderRequest();
+  private final Map<Integer, Firm.Options> optionsByFirm = new HashMap<>();
 
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
 
-  private final TreeMap<Long, Map<Integer, FinalStep>> finalSteps = new TreeMap<>();
+  private FinalStepReader finalSteps = new FinalStepReader();
   private @Nullable LaneClient client;
+  private @Nullable FeedClient feed;
   private @Nullable ResumePoint resumePoint;
   private long nextOpenNanos = System.nanoTime();
   private long nextProgressNanos = System.nanoTime();
@@ -72,12 +79,12 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   LaneLink(
       ClusterConfig config,
-      Path laneDirectory,
+      ClusterConfig.Gateway gateway,
       int lane,
       @Nullable ResumePoint resumePoint,
       SessionAgent sessions) {
     this.config = config;
-    this.laneDirectory = laneDirectory;
+    this.gateway = gateway;
     this.lane = lane;
     this.resumePoint = resumePoint;
     this.sessions = sessions;
@@ -85,7 +92,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     scheduler =
         new RequestScheduler(
             (long) BUSY_TIMEOUT_FINALITY_BOUNDS * config.finalityBoundNanos(),
-            this::addOpenRequest,
+            this::offerRequest,
             sessions::postFailure);
   }
 
@@ -99,13 +106,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
     openRequests.put(new RequestName(request.firm(), request.id()), request);
   }
 
-  void submitRequest(LaneRequest request) {
-    scheduler.addRequest(request, System.nanoTime());
+  void submitRequest(LaneRequest request, long creationNanos) {
+    scheduler.addRequest(request, creationNanos, System.nanoTime());
   }
 
-  void setCancelOnDisconnect(int firm, boolean isEnabled) {
-    boolean isChanged = isEnabled != Boolean.TRUE.equals(registrationsByFirm.put(firm, isEnabled));
-    if (isChanged && client != null) {
+  void setOptions(int firm, Firm.Options options) {
+    Firm.Options oldOptions = optionsByFirm.put(firm, options);
+    boolean wasRegistered = oldOptions != null && oldOptions.cancelsOnDisconnect();
+    if (options.cancelsOnDisconnect() != wasRegistered && client != null) {
       client.setCancelOnDisconnect(DISCONNECT_TIMEOUT, listFirms(true));
     }
   }
@@ -113,15 +121,22 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** Does one duty cycle, and returns a work count. */
   int poll() {
     int workCount = 0;
-    if (client == null) {
-      openClient();
-    } else if (client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
-      close();
-    } else {
-      workCount = client.poll();
-      passOnFinalSteps(client);
+    try {
+      if (client == null) {
+        openClient();
+      } else if (client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
+        close();
+      } else {
+        workCount = client.poll();
+        workCount += pollFeed(client);
+      }
+    } catch (HistoryDivergedException exception) {
+      throw new NovaraException(
+          "the venue has lost the steps after %d, which %s includes: move that directory away, and start the gateway again"
+              .formatted(exception.getLastCommonStep(), gateway.directory().resolve("store")),
+          exception);
     }
-    return workCount + scheduler.offerRequests(isRecovered ? client : null);
+    return workCount + scheduler.offerRequests(System.nanoTime());
   }
 
   @Override
@@ -129,24 +144,23 @@ final class LaneLink implements LaneListener, AutoCloseable {
     var name = new RequestName(response.getFirm(), response.getClientOrderId());
     LaneRequest request = openRequests.get(name);
     if (isRecovered && request != null) {
-      scheduler.handleResponse(request, response.isBusy());
+      scheduler.handleResponse(request, response.isBusy(), System.nanoTime());
       if (response.isBusy()) {
         openRequests.remove(name);
-      } else {
+      } else if (needsNotices(request.firm())) {
         var resultName = new ResultName(response.getEpoch(), response.getStep());
         boolean isRejected = response.getStatus() == ResponseStatus.REJECTED;
-        sessions.postToFirm(
-            request.firm(), firm -> firm.announceResponse(resultName, request, isRejected));
+        postNotice(request.firm(), firm -> firm.announceResponse(resultName, request, isRejected));
       }
     }
   }
 
   @Override
   public void onEvent(OrderEvent orderEvent) {
-    if (isRecovered && orderEvent.getKind() != EventKind.COMPLETE) {
+    if (orderEvent.getKind() != EventKind.COMPLETE && needsNotices(orderEvent.getFirm())) {
       var name = new ResultName(orderEvent.getEpoch(), orderEvent.getStep());
       Event event = Event.copyOf(orderEvent);
-      sessions.postToFirm(orderEvent.getFirm(), firm -> firm.announceEvent(name, event));
+      postNotice(orderEvent.getFirm(), firm -> firm.announceEvent(name, event));
     }
   }
 
@@ -165,35 +179,29 @@ final class LaneLink implements LaneListener, AutoCloseable {
     revokeNotices(event.getFirm(), new ResultName(event.getEpoch(), event.getStep()));
   }
 
-  @Override
-  public void onFinal(Response response) {
-    getFinalStep(response.getFirm(), response.getEpoch(), response.getStep()).result =
-        Result.copyOf(response);
-  }
-
-  @Override
-  public void onReplayedStep(FeedStep step) {
-    getFinalStep(step.getFirm(), step.getEpoch(), step.getStep()).result = Result.copyOf(step);
-  }
-
-  @Override
-  public void onEventFinal(OrderEvent event) {
-    getFinalStep(event.getFirm(), event.getEpoch(), event.getStep())
-        .events
-        .add(Event.copyOf(event));
-  }
-
   /** With a feed, this happens only to a lane's first client, which reports from then on. */
   @Override
   public void onEventGap(long firstStep, long lastStep) {}
 
   @Override
   public void close() {
-    CloseHelper.close(client);
+    CloseHelper.closeAll(client, feed);
     client = null;
+    feed = null;
     isRecovered = false;
-    finalSteps.clear();
+    finalSteps = new FinalStepReader();
     scheduler.dropOfferedRequests();
+  }
+
+  private boolean offerRequest(LaneRequest request) {
+    boolean isEnqueued =
+        isRecovered
+            && client != null
+            && client.offer(request.copyTo(orderRequest)) == OfferResult.ENQUEUED;
+    if (isEnqueued) {
+      addOpenRequest(request);
+    }
+    return isEnqueued;
   }
 
   private void openClient() {
@@ -201,18 +209,25 @@ final class LaneLink implements LaneListener, AutoCloseable {
       return;
     }
     nextOpenNanos = System.nanoTime() + OPEN_INTERVAL_NANOS;
+    Path stateFile = gateway.laneDirectory().resolve("lane-" + lane + ".gateway-state");
     var options =
         new LaneClientOptions()
-            .setStateFile(laneDirectory.resolve("lane-" + lane + ".gateway-state"))
+            .setStateFile(stateFile)
             .setOpenCapacity(OPEN_CAPACITY)
             .setCancelOnDisconnect(DISCONNECT_TIMEOUT, listFirms(true))
             .disableCancelOnDisconnect(listFirms(false));
     if (resumePoint != null) {
       options.setResumePoint(resumePoint);
     }
+    try {
+      // The store alone has the gateway's position. An old state file could be of a lost history.
+      Files.deleteIfExists(stateFile);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot delete " + stateFile, exception);
+    }
     options.setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
     try {
-      client = LaneClient.open(laneDirectory, lane, this, options);
+      client = LaneClient.open(gateway.laneDirectory(), lane, this, options);
       recoveryEndStep = -1;
     } catch (HistoryDivergedException exception) {
       throw exception;
@@ -225,36 +240,49 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
-  private void passOnFinalSteps(LaneClient client) {
+  private int pollFeed(LaneClient client) {
     if (recoveryEndStep < 0 && client.getConnectionState() == ConnectionState.CONNECTED) {
       recoveryEndStep = client.getFinalStep();
+      resumePoint = resumePoint == null ? client.getResumePoint() : resumePoint;
     }
+    if (resumePoint == null) {
+      return 0;
+    }
+    if (feed == null) {
+      var credentials =
+          KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
+      feed = FeedClient.create(credentials, config.getFeedAddresses(), finalSteps);
+      feed.subscribe(resumePoint.getStep(), FeedFilter.OWN_LANE);
+    }
+    int workCount = sessions.isBacklogFull(lane) ? 0 : feed.poll(0);
+    passOnFinalSteps(client, feed);
+    return workCount;
+  }
+
+  /** A step waits for the lane client too, which checks the history and gives the notices. */
+  private void passOnFinalSteps(LaneClient client, FeedClient feed) {
     boolean isRecovering = !isRecovered && recoveryEndStep >= 0;
     boolean isProgressDue = isRecovered && System.nanoTime() - nextProgressNanos >= 0;
     if (finalSteps.isEmpty() && !isRecovering && !isProgressDue) {
       return;
     }
-    ResumePoint point = client.getResumePoint();
-    SortedMap<Long, Map<Integer, FinalStep>> wholeSteps = finalSteps.headMap(point.getStep());
-    boolean isRecoveryEnd = isRecovering && point.getStep() > recoveryEndStep;
-    if (!wholeSteps.isEmpty() || isRecoveryEnd || (isProgressDue && hasAdvanced(point))) {
-      List<FinalStep> steps = new ArrayList<>();
-      wholeSteps.values().forEach(stepsByFirm -> steps.addAll(stepsByFirm.values()));
-      wholeSteps.clear();
+    ResumePoint clientPoint = client.getResumePoint();
+    long endStep = Math.min(clientPoint.getStep(), feed.getCompleteStep() + 1);
+    List<FinalStep> steps = finalSteps.removeSteps(endStep);
+    boolean isRecoveryEnd = isRecovering && endStep > recoveryEndStep;
+    boolean hasAdvanced = endStep > Objects.requireNonNull(resumePoint).getStep();
+    if (!steps.isEmpty() || isRecoveryEnd || (isProgressDue && hasAdvanced)) {
       steps.forEach(this::attachRequest);
-      resumePoint = point;
-      sessions.postFinalSteps(lane, steps, point);
+      resumePoint = clientPoint.withStep(endStep);
+      sessions.postFinalSteps(lane, steps, resumePoint);
     }
     nextProgressNanos = System.nanoTime() + IDLE_PROGRESS_INTERVAL_NANOS;
     if (isRecoveryEnd) {
       isRecovered = true;
-      sessions.postRecovery(lane, List.copyOf(openRequests.values()));
+      openRequests.values().forEach(sessions::postFailure);
       openRequests.clear();
+      sessions.postRecovery(lane);
     }
-  }
-
-  private boolean hasAdvanced(ResumePoint point) {
-    return point.getStep() > Objects.requireNonNull(resumePoint).getStep();
   }
 
   private void attachRequest(FinalStep step) {
@@ -267,19 +295,30 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
-  private void revokeNotices(int firm, ResultName name) {
-    sessions.postToFirm(firm, state -> state.notices.closeNotices(name, false));
+  private boolean needsNotices(int firm) {
+    Firm.Options options = optionsByFirm.get(firm);
+    return isRecovered
+        && options != null
+        && options.hasProvisionalResults()
+        && !sessions.isBacklogFull(lane);
   }
 
-  private FinalStep getFinalStep(int firm, int epoch, long step) {
-    return finalSteps
-        .computeIfAbsent(step, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(firm, _ -> new FinalStep(firm, epoch, step));
+  private void postNotice(int number, Consumer<Firm> announcement) {
+    sessions.postResult(
+        number,
+        firm -> {
+          announcement.accept(firm);
+          return true;
+        });
+  }
+
+  private void revokeNotices(int number, ResultName name) {
+    sessions.postResult(number, firm -> !firm.notices.closeNextNotice(name, false));
   }
 
   private int[] listFirms(boolean isRegistered) {
-    return registrationsByFirm.entrySet().stream()
-        .filter(entry -> entry.getValue() == isRegistered)
+    return optionsByFirm.entrySet().stream()
+        .filter(entry -> entry.getValue().cancelsOnDisconnect() == isRegistered)
         .mapToInt(Map.Entry::getKey)
         .toArray();
   }

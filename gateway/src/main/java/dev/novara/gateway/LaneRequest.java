@@ -1,57 +1,82 @@
 package dev.novara.gateway;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
-import dev.novara.client.Side;
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import org.jspecify.annotations.Nullable;
+import quickfix.field.Side;
+import quickfix.field.TimeInForce;
 
 /**
  * One request to the sequencer, on behalf of {@code command}. Fields that its type does not use are
  * 0.
  *
  * @param id its client order id
- * @param bookOrderId the {@link Order#bookOrderId} of the order that it concerns
- * @param isLast whether its success completes {@code command}
+ * @param orderId the {@link Order#orderId} of the order that it concerns; 0 in store version 1
+ * @param bookOrderId the id of its new order, or of its target
+ * @param quantity for a replace, the signed change of the resting quantity
+ * @param isLast false only in store version 1, for the first of a replacement's two requests
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 record LaneRequest(
     Command command,
     int firm,
     long id,
+    long orderId,
     RequestType type,
     long bookOrderId,
     int price,
     int quantity,
-    boolean isLast) {
+    @Nullable Boolean isLast) {
 
   boolean hasTarget() {
     return type == RequestType.CANCEL || type == RequestType.REDUCE || type == RequestType.REPLACE;
   }
 
-  /** Returns whether {@code result} belongs to this request, and not to another program's. */
+  /** Returns whether it only removes quantity, so that no halt, limit or penalty stops it. */
+  boolean isCancel() {
+    return type == RequestType.CANCEL
+        || type == RequestType.REDUCE
+        || type == RequestType.MASS_CANCEL;
+  }
+
+  /** Returns whether {@code result} completes this request, and is not another program's. */
   boolean matches(FinalStep.Result result) {
-    return result.type() == type
-        && result.targetId() == (hasTarget() ? bookOrderId : 0)
-        && result.price() == price
-        && result.quantity() == quantity;
+    if (Boolean.FALSE.equals(isLast) || result.targetId() != (hasTarget() ? bookOrderId : 0)) {
+      return false;
+    }
+    if (type == RequestType.REPLACE) {
+      // The log holds the resulting quantity, or a cancel if none remains.
+      return result.type() == RequestType.CANCEL
+          || (result.type() == type && result.price() == price);
+    }
+    return result.type() == type && result.price() == price && result.quantity() == quantity;
   }
 
   /** Overwrites {@code request} with this request, and returns it. */
   OrderRequest copyTo(OrderRequest request) {
-    switch (type) {
-      case CANCEL -> request.setCancel(firm, id, bookOrderId);
-      case REDUCE -> request.setReduce(firm, id, bookOrderId, quantity);
-      case MASS_CANCEL -> request.setMassCancel(firm, id);
-      case REPLACE -> {
-        request.setReplace(firm, id, bookOrderId, price, quantity).enableKeepQuantity();
-        if (command.type() == RequestType.POST_ONLY) {
-          request.enablePostOnly();
-        }
-      }
-      default -> {
-        Side side = command.side() == quickfix.field.Side.BUY ? Side.BUY : Side.SELL;
-        request.setOrder(firm, id, type, side, price, quantity);
-      }
+    return request.setWords(
+        StepBatch.packHeader(
+            firm, type == RequestType.REPLACE ? OrderType.AMEND : type.getCode(), getFlags()),
+        id,
+        hasTarget() ? bookOrderId : 0,
+        StepBatch.packPriceQuantity(price, quantity));
+  }
+
+  private int getFlags() {
+    if (isCancel()) {
+      return 0;
     }
-    boolean canTrade = price != 0 || type == RequestType.MARKET;
-    return command.preventsSelfTrade() && canTrade ? request.enableSelfTradePrevention() : request;
+    int flags = command.preventsSelfTrade() ? OrderFlags.SELF_TRADE_PREVENTION : 0;
+    if (type == RequestType.REPLACE) {
+      return flags | (command.type() == RequestType.POST_ONLY ? OrderFlags.POST_ONLY : 0);
+    }
+    boolean isDayOrder = command.timeInForce() == TimeInForce.DAY && type != RequestType.MARKET;
+    return flags
+        | (command.side() == Side.BUY ? OrderFlags.BUY : OrderFlags.SELL)
+        | (isDayOrder ? OrderFlags.DAY : 0);
   }
 }

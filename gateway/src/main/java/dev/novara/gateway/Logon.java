@@ -1,7 +1,9 @@
 package dev.novara.gateway;
 
 import java.net.ProtocolException;
+import quickfix.FixVersions;
 import quickfix.Message;
+import quickfix.field.BeginString;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
@@ -11,6 +13,7 @@ import quickfix.field.TargetCompID;
 /** The first message of a connection. {@code message} is without the password. */
 record Logon(
     Message message,
+    long receiveTimeMillis,
     int firm,
     String password,
     int heartbeatSeconds,
@@ -24,11 +27,15 @@ record Logon(
   static Logon parse(Message message) throws ProtocolException {
     Message.Header header = message.getHeader();
     String senderId = header.getOptionalString(SenderCompID.FIELD).orElse("");
-    if (!header.getOptionalString(MsgType.FIELD).orElse("").equals(MsgType.LOGON)
+    if (!header
+            .getOptionalString(BeginString.FIELD)
+            .orElse("")
+            .equals(FixVersions.BEGINSTRING_FIX44)
+        || !header.getOptionalString(MsgType.FIELD).orElse("").equals(MsgType.LOGON)
         || !header.getOptionalString(TargetCompID.FIELD).orElse("").equals(VENUE_COMP_ID)
         || !senderId.matches(FIRM_COMP_ID_PREFIX + "(0|[1-9][0-9]{0,3})")) {
       throw new ProtocolException(
-          "the first message must be a Logon from SenderCompID(49) FIRM<n> to TargetCompID(56) "
+          "the first message must be a FIX.4.4 Logon from SenderCompID(49) FIRM<n> to TargetCompID(56) "
               + VENUE_COMP_ID);
     }
     String heartbeat = message.getOptionalString(HeartBtInt.FIELD).orElse("");
@@ -40,6 +47,7 @@ record Logon(
     message.removeField(Password.FIELD);
     return new Logon(
         message,
+        System.currentTimeMillis(),
         Integer.parseInt(senderId.substring(FIRM_COMP_ID_PREFIX.length())),
         password,
         heartbeatSeconds,

@@ -1,13 +1,17 @@
 package dev.novara.gateway;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.novara.client.RequestType;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
+import dev.novara.gateway.FinalStep.Event;
 import quickfix.field.OrdStatus;
+import quickfix.field.Side;
 
-/** The final state of a FIX order, across its replacements. All fields are stored. */
+/**
+ * The final state of a FIX order, across its replacements. It is stored but for transient fields.
+ */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+@JsonIgnoreProperties("hasPendingChange")
 final class Order {
   /** The FIX OrderID: the client order id of the order's first lane request. */
   long orderId;
@@ -19,6 +23,10 @@ final class Order {
   String account = "";
   char side;
   RequestType type = RequestType.LIMIT;
+
+  /** The FIX TimeInForce, or 0 if it is unknown. */
+  char timeInForce;
+
   int price;
 
   /** The FIX OrderQty, which includes {@link #filledQuantity}. */
@@ -29,15 +37,21 @@ final class Order {
   boolean isAccepted;
   boolean isRejected;
   boolean isCanceled;
+  boolean isExpired;
 
-  /** Whether a cancel or a replacement is pending. */
-  boolean hasPendingChange;
+  /** Whether other ClOrdIDs than {@link #clOrdId} name the order. */
+  boolean hasAliases;
 
-  /** Whether a replacement has taken the order out of the book, to enter it again. */
+  /** Set only in store version 1: the first of a replacement's two requests removed the order. */
   boolean isWithdrawn;
 
-  /** Whether a replacement has reduced the quantity, and has yet to change the price. */
+  /** Set only in store version 1: the first of a replacement's two requests reduced the order. */
   boolean isReduced;
+
+  /** The {@link #bookOrderId} that a pending replacement would leave, or 0 if none is pending. */
+  transient long replacementBookOrderId;
+
+  transient boolean hasPendingCancel;
 
   /** Returns the order that {@code command} describes, before the venue has accepted it. */
   static Order create(long orderId, Command command) {
@@ -48,8 +62,20 @@ final class Order {
     order.account = command.account();
     order.side = command.side();
     order.type = command.type();
+    order.timeInForce = command.timeInForce();
     order.price = command.price();
     order.quantity = command.quantity();
+    return order;
+  }
+
+  /** Returns a placeholder for an order that the firm did not enter through this gateway. */
+  static Order createForeign(Event event) {
+    var order = new Order();
+    order.orderId = event.bookOrderId();
+    order.bookOrderId = event.bookOrderId();
+    order.side = event.side() == dev.novara.client.Side.BUY ? Side.BUY : Side.SELL;
+    order.quantity = event.quantity();
+    order.isAccepted = true;
     return order;
   }
 
@@ -59,7 +85,7 @@ final class Order {
   }
 
   int getLeavesQuantity() {
-    return isRejected || isCanceled ? 0 : quantity - filledQuantity;
+    return isRejected || isCanceled || isExpired ? 0 : quantity - filledQuantity;
   }
 
   boolean isDone() {
@@ -70,20 +96,12 @@ final class Order {
     if (isRejected) {
       return OrdStatus.REJECTED;
     }
-    if (isCanceled) {
-      return OrdStatus.CANCELED;
+    if (isCanceled || isExpired) {
+      return isExpired ? OrdStatus.EXPIRED : OrdStatus.CANCELED;
     }
     if (filledQuantity > 0) {
       return isDone() ? OrdStatus.FILLED : OrdStatus.PARTIALLY_FILLED;
     }
     return isAccepted ? OrdStatus.NEW : OrdStatus.PENDING_NEW;
-  }
-
-  /** Returns the average fill price, rounded to five decimal digits. */
-  String formatAveragePrice() {
-    return BigDecimal.valueOf(filledNotional)
-        .divide(BigDecimal.valueOf(Math.max(1, filledQuantity)), 5, RoundingMode.HALF_EVEN)
-        .stripTrailingZeros()
-        .toPlainString();
   }
 }

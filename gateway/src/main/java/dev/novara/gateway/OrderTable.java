@@ -1,25 +1,37 @@
 package dev.novara.gateway;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.novara.gateway.Store.Counter;
 import dev.novara.gateway.Store.Table;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One firm's open orders, and its latest retired ClOrdIDs with their completed orders. */
+/** One firm's open orders, and its latest retired ClOrdIDs with the orders that they name. */
 final class OrderTable {
   /** How many retired ClOrdIDs are kept for status requests and duplicate detection. */
   static final int RETAINED_ID_COUNT = 100_000;
 
+  /** With an OrderID, it is the key of a completed order that has aliases. No ClOrdID has it. */
+  private static final String ORDER_ID_PREFIX = "\u0001";
+
   private final Store store;
   private final int firm;
+  private final Map<Long, Order> ordersById = new HashMap<>();
   private final Map<Long, Order> ordersByBookId = new HashMap<>();
   private final Map<String, Order> ordersByClOrdId = new HashMap<>();
   private final Counter retiredIdCount;
   private final Counter retiredIdCountAtReset;
 
-  /** The ClOrdID that was retired as number {@code index}. */
-  private record RetiredId(long index, @Nullable Order order) {}
+  /**
+   * The ClOrdID that was retired as number {@code index}.
+   *
+   * @param order the completed order that it names, or null
+   * @param orderId the order that it names if that was open, or 0
+   * @param isRejected whether its request was rejected, so that it can be used again
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private record RetiredId(long index, @Nullable Order order, long orderId, boolean isRejected) {}
 
   OrderTable(Store store, int firm) {
     this.store = store;
@@ -29,24 +41,44 @@ final class OrderTable {
     store.listValues(Table.OPEN_ORDER, firm, Order.class).forEach(this::indexOrder);
   }
 
+  boolean hasOpenOrders() {
+    return !ordersById.isEmpty();
+  }
+
   @Nullable Order findOpenOrder(long bookOrderId) {
     return ordersByBookId.get(bookOrderId);
   }
 
-  /** Returns the open or completed order whose latest ClOrdID is {@code clOrdId}, or null. */
-  @Nullable Order findOrder(String clOrdId) {
-    Order order = ordersByClOrdId.get(clOrdId);
-    if (order != null) {
-      return order;
-    }
-    RetiredId retiredId = findRetiredId(clOrdId);
-    return retiredId == null ? null : retiredId.order;
+  /** Returns the order that {@code request} concerns if it is open, or null. */
+  @Nullable Order findOpenOrder(LaneRequest request) {
+    return request.orderId() == 0
+        ? findOpenOrder(request.bookOrderId())
+        : ordersById.get(request.orderId());
   }
 
-  boolean isIdUsed(String clOrdId) {
+  /** Returns the open or completed order whose chain has {@code clOrdId}, or null. */
+  @Nullable Order findOrder(String clOrdId) {
+    Order order = ordersByClOrdId.get(clOrdId);
+    RetiredId retiredId = order == null ? findRetiredId(clOrdId) : null;
+    if (retiredId == null) {
+      return order;
+    }
+    if (retiredId.orderId == 0) {
+      return retiredId.order;
+    }
+    order = ordersById.get(retiredId.orderId);
+    return order == null ? findOrder(ORDER_ID_PREFIX + retiredId.orderId) : order;
+  }
+
+  /** Returns whether an order or an executed request has {@code clOrdId}. */
+  boolean isIdUsed(String clOrdId, boolean includesIdsBeforeReset) {
+    if (ordersByClOrdId.containsKey(clOrdId)) {
+      return true;
+    }
     RetiredId retiredId = findRetiredId(clOrdId);
-    return ordersByClOrdId.containsKey(clOrdId)
-        || (retiredId != null && retiredId.index >= retiredIdCountAtReset.getValue());
+    return retiredId != null
+        && !retiredId.isRejected
+        && (includesIdsBeforeReset || retiredId.index >= retiredIdCountAtReset.getValue());
   }
 
   /** Allows the ClOrdIDs that are retired by now to be used again. */
@@ -59,6 +91,9 @@ final class OrderTable {
     if (order.isDone()) {
       removeOrder(order);
       retireId(order.clOrdId, order);
+      if (order.hasAliases) {
+        retireId(ORDER_ID_PREFIX + order.orderId, order);
+      }
     } else {
       indexOrder(order);
       store.putValue(Table.OPEN_ORDER, firm, order.orderId, order);
@@ -67,13 +102,26 @@ final class OrderTable {
 
   /** Forgets an order. Its ids may then change, before it is saved again. */
   void removeOrder(Order order) {
+    ordersById.remove(order.orderId, order);
     ordersByBookId.remove(order.bookOrderId, order);
     ordersByClOrdId.remove(order.clOrdId, order);
     store.deleteValue(Table.OPEN_ORDER, firm, order.orderId);
   }
 
-  /** Marks {@code clOrdId} as used. {@code order} is the completed order that it names, or null. */
+  /** Marks {@code clOrdId} as used, by a request for {@code order} or for none. */
   void retireId(String clOrdId, @Nullable Order order) {
+    addRetiredId(clOrdId, order, false);
+  }
+
+  /** Lets the ClOrdID of a rejected request name its open order, since a firm may chain on it. */
+  void addRejectedId(String clOrdId, Order order) {
+    if (!isIdUsed(clOrdId, false)) {
+      addRetiredId(clOrdId, order, true);
+      saveOrder(order);
+    }
+  }
+
+  private void addRetiredId(String clOrdId, @Nullable Order order, boolean isRejected) {
     long index = retiredIdCount.getAndIncrement();
     long ringIndex = index % RETAINED_ID_COUNT;
     if (index >= RETAINED_ID_COUNT) {
@@ -84,7 +132,13 @@ final class OrderTable {
       }
     }
     store.putValue(Table.HISTORY_RING, firm, ringIndex, clOrdId);
-    store.putValue(Table.HISTORY, firm, clOrdId, new RetiredId(index, order));
+    if (order == null || order.isDone()) {
+      store.putValue(Table.HISTORY, firm, clOrdId, new RetiredId(index, order, 0, isRejected));
+    } else {
+      order.hasAliases = true;
+      store.putValue(
+          Table.HISTORY, firm, clOrdId, new RetiredId(index, null, order.orderId, isRejected));
+    }
   }
 
   private @Nullable RetiredId findRetiredId(String clOrdId) {
@@ -92,6 +146,7 @@ final class OrderTable {
   }
 
   private void indexOrder(Order order) {
+    ordersById.put(order.orderId, order);
     ordersByBookId.put(order.bookOrderId, order);
     ordersByClOrdId.put(order.clOrdId, order);
   }

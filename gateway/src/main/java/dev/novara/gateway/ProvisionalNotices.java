@@ -4,11 +4,12 @@ import dev.novara.client.EventKind;
 import dev.novara.gateway.FinalStep.Event;
 import dev.novara.gateway.Store.Counter;
 import dev.novara.gateway.Store.Table;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.agrona.concurrent.HighResolutionClock;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
@@ -17,22 +18,24 @@ import quickfix.field.ExecType;
 final class ProvisionalNotices {
   private final Store store;
   private final int firm;
-  private final String symbol;
+  private final Reports reports;
   private final Consumer<Message> reportSink;
   private final Counter nextIndex;
-  private final Map<ResultName, List<Notice>> openNotices = new LinkedHashMap<>();
+  private final SequencedMap<ResultName, Queue<Notice>> openNotices = new LinkedHashMap<>();
 
   /** Names a step of one epoch. */
   record ResultName(int epoch, long step) {}
 
   private record Notice(long index, ResultName name, String message) {}
 
-  ProvisionalNotices(Store store, int firm, String symbol, Consumer<Message> reportSink) {
+  ProvisionalNotices(Store store, int firm, Reports reports, Consumer<Message> reportSink) {
     this.store = store;
     this.firm = firm;
-    this.symbol = symbol;
+    this.reports = reports;
     this.reportSink = reportSink;
-    nextIndex = store.loadCounter(firm, "next_notice_index", 1);
+    nextIndex = store.loadCounter(firm, "next_notice_index", 0);
+    // Indexes that continue at the time in microseconds exceed those of a later, lost store.
+    nextIndex.setValue(Math.max(nextIndex.getValue(), HighResolutionClock.epochMicros()));
     store.listValues(Table.PROVISIONAL_NOTICE, firm, Notice.class).forEach(this::addNotice);
   }
 
@@ -50,28 +53,38 @@ final class ProvisionalNotices {
   }
 
   void announceEvent(ResultName name, Order order, Event event) {
-    char execType = event.kind() == EventKind.CANCEL ? ExecType.CANCELED : ExecType.TRADE;
-    openNotice(name, Reports.addEvent(createMessage(order, execType), event));
+    openNotice(
+        name,
+        event.kind() == EventKind.CANCEL
+            ? createMessage(order, ExecType.CANCELED)
+            : reports.addFill(createMessage(order, ExecType.TRADE), event));
   }
 
-  void closeNotices(ResultName name, boolean isFinal) {
-    for (Notice notice : openNotices.getOrDefault(name, List.of())) {
-      store.deleteValue(Table.PROVISIONAL_NOTICE, firm, notice.index);
-      Message message = SessionStore.parseStoredReport(notice.message);
-      message.setChar(Tags.FINALITY, isFinal ? 'F' : 'R');
-      reportSink.accept(message);
+  /** Repeats the first open notice of {@code name}, and returns false if there was none. */
+  boolean closeNextNotice(ResultName name, boolean isFinal) {
+    Queue<Notice> notices = openNotices.get(name);
+    if (notices == null) {
+      return false;
     }
-    openNotices.remove(name);
+    Notice notice = notices.remove();
+    if (notices.isEmpty()) {
+      openNotices.remove(name);
+    }
+    store.deleteValue(Table.PROVISIONAL_NOTICE, firm, notice.index);
+    Message message = SessionStore.parseStoredReport(notice.message);
+    message.setChar(Tags.FINALITY, isFinal ? 'F' : 'R');
+    reportSink.accept(message);
+    return true;
   }
 
-  void revokeAllNotices() {
-    List.copyOf(openNotices.keySet()).forEach(name -> closeNotices(name, false));
+  /** Revokes the oldest open notice, and returns false if there was none. */
+  boolean revokeNextNotice() {
+    return !openNotices.isEmpty() && closeNextNotice(openNotices.firstEntry().getKey(), false);
   }
 
   private Message createMessage(Order order, char resultExecType) {
-    Message message =
-        Reports.createExecutionReport(
-            order, symbol, ExecType.ORDER_STATUS, "P-" + nextIndex.getValue());
+    var stamp = Reports.Stamp.createNow("P-" + nextIndex.getValue() + "-" + firm);
+    Message message = reports.createExecutionReport(order, ExecType.ORDER_STATUS, stamp);
     message.setChar(Tags.RESULT_EXEC_TYPE, resultExecType);
     message.setChar(Tags.FINALITY, 'P');
     return message;
@@ -85,6 +98,6 @@ final class ProvisionalNotices {
   }
 
   private void addNotice(Notice notice) {
-    openNotices.computeIfAbsent(notice.name, _ -> new ArrayList<>()).add(notice);
+    openNotices.computeIfAbsent(notice.name, _ -> new ArrayDeque<>()).add(notice);
   }
 }

@@ -34,6 +34,8 @@ record Rejection(String text, int orderReason, int cancelReason) {
           CxlRejReason.ORDER_ALREADY_IN_PENDING_CANCEL_OR_PENDING_REPLACE_STATUS);
   static final Rejection WRONG_SIDE =
       create("wrong_side: Side(54) must be that of the order", OrdRejReason.OTHER);
+  static final Rejection WRONG_TIME_IN_FORCE =
+      create("unsupported: TimeInForce(59) must be that of the order", OrdRejReason.OTHER);
 
   static Rejection create(String text, int orderReason) {
     return new Rejection(text, orderReason, CxlRejReason.OTHER);

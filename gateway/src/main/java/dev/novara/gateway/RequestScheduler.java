@@ -1,14 +1,12 @@
 package dev.novara.gateway;
 
 import dev.novara.client.BackOff;
-import dev.novara.client.LaneClient;
-import dev.novara.client.OfferResult;
-import dev.novara.client.OrderRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,58 +14,69 @@ import org.jspecify.annotations.Nullable;
  * does not overload a round, and so that a request can be repeated after BUSY under the same id.
  */
 final class RequestScheduler {
+  /** After this many BUSY answers in a row, about 0.3 ms, orders give way to a waiting cancel. */
+  static final int MAX_BUSY_COUNT_BEFORE_CANCEL = 8;
 
   private final long timeoutNanos;
-  private final Consumer<LaneRequest> offerSink;
+  private final Predicate<LaneRequest> lane;
   private final Consumer<LaneRequest> failureSink;
   private final Map<Integer, FirmQueue> queuesByFirm = new HashMap<>();
-  private final OrderRequest orderRequest = new OrderRequest();
 
   private record QueuedRequest(LaneRequest request, long deadlineNanos) {}
 
   private static final class FirmQueue {
     final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
-    @Nullable QueuedRequest offeredRequest;
     final BackOff backOff = new BackOff();
+    @Nullable QueuedRequest offeredRequest;
+    int busyCount;
+
+    void resetBackOff() {
+      backOff.onSuccess();
+      busyCount = 0;
+    }
   }
 
   /**
    * Creates a scheduler with no request.
    *
-   * @param offerSink gets each request when it is enqueued on the lane
+   * @param lane offers a request, and returns whether it was enqueued
    * @param failureSink gets each request that was not applied within {@code timeoutNanos}
    */
   RequestScheduler(
-      long timeoutNanos, Consumer<LaneRequest> offerSink, Consumer<LaneRequest> failureSink) {
+      long timeoutNanos, Predicate<LaneRequest> lane, Consumer<LaneRequest> failureSink) {
     this.timeoutNanos = timeoutNanos;
-    this.offerSink = offerSink;
+    this.lane = lane;
     this.failureSink = failureSink;
   }
 
-  void addRequest(LaneRequest request, long nowNanos) {
+  /** Queues {@code request}, unless it is an order that became stale while it was being stored. */
+  void addRequest(LaneRequest request, long creationNanos, long nowNanos) {
+    if (!request.isCancel() && nowNanos - creationNanos > Command.MAX_AGE.toNanos()) {
+      failureSink.accept(request);
+      return;
+    }
+    // A cancel has a whole timeout after that of the orders before it.
+    long deadlineNanos = nowNanos + (request.isCancel() ? 2 : 1) * timeoutNanos;
     queuesByFirm
         .computeIfAbsent(request.firm(), _ -> new FirmQueue())
         .requests
-        .add(new QueuedRequest(request, nowNanos + timeoutNanos));
+        .add(new QueuedRequest(request, deadlineNanos));
   }
 
-  /** Offers what is due to {@code client}, or only expires requests if it is null. */
-  int offerRequests(@Nullable LaneClient client) {
+  /** Offers what is due, and returns the count of enqueued requests. */
+  int offerRequests(long nowNanos) {
     if (queuesByFirm.isEmpty()) {
       return 0;
     }
     int workCount = 0;
-    long nowNanos = System.nanoTime();
     for (FirmQueue queue : queuesByFirm.values()) {
       expireRequests(queue, nowNanos);
-      if (client != null
-          && queue.offeredRequest == null
-          && !queue.requests.isEmpty()
-          && queue.backOff.isDue(nowNanos)) {
-        LaneRequest request = queue.requests.getFirst().request;
-        if (client.offer(request.copyTo(orderRequest)) == OfferResult.ENQUEUED) {
+      if (queue.offeredRequest == null) {
+        failOrdersBeforeCancel(queue);
+        if (!queue.requests.isEmpty()
+            && queue.backOff.isDue(nowNanos)
+            && lane.test(queue.requests.getFirst().request)) {
           queue.offeredRequest = queue.requests.removeFirst();
-          offerSink.accept(request);
           workCount++;
         }
       }
@@ -79,13 +88,14 @@ final class RequestScheduler {
   }
 
   /** Takes the first response to the offered {@code request}. */
-  void handleResponse(LaneRequest request, boolean isBusy) {
+  void handleResponse(LaneRequest request, boolean isBusy, long nowNanos) {
     FirmQueue queue = Objects.requireNonNull(queuesByFirm.get(request.firm()));
     if (isBusy) {
       queue.requests.addFirst(Objects.requireNonNull(queue.offeredRequest));
-      queue.backOff.onFailure(System.nanoTime());
+      queue.backOff.onFailure(nowNanos);
+      queue.busyCount++;
     } else {
-      queue.backOff.onSuccess();
+      queue.resetBackOff();
     }
     queue.offeredRequest = null;
   }
@@ -93,6 +103,18 @@ final class RequestScheduler {
   /** Stops waiting for the responses of a client that is closed. */
   void dropOfferedRequests() {
     queuesByFirm.values().forEach(queue -> queue.offeredRequest = null);
+  }
+
+  /** Ids must increase, so the orders that a cancel passes cannot be applied afterwards. */
+  private void failOrdersBeforeCancel(FirmQueue queue) {
+    if (queue.busyCount >= MAX_BUSY_COUNT_BEFORE_CANCEL
+        && queue.requests.stream().anyMatch(queued -> queued.request.isCancel())
+        && !queue.requests.getFirst().request.isCancel()) {
+      while (!queue.requests.getFirst().request.isCancel()) {
+        failureSink.accept(queue.requests.removeFirst().request);
+      }
+      queue.resetBackOff();
+    }
   }
 
   private void expireRequests(FirmQueue queue, long nowNanos) {
@@ -106,6 +128,11 @@ final class RequestScheduler {
         }
         iterator.remove();
         failureSink.accept(queued.request);
+        if (queue.busyCount > 0
+            && !queue.requests.isEmpty()
+            && queue.requests.getFirst().request.isCancel()) {
+          queue.resetBackOff();
+        }
       }
     }
   }

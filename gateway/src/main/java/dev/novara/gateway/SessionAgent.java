@@ -4,38 +4,51 @@ import dev.novara.client.ResumePoint;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.status.AtomicCounter;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 
 /**
  * The session thread, which owns the store and every firm. A duty cycle is one transaction: it
- * processes the queued input, commits, and only then releases FIX messages and lane requests. So
- * whatever another process has seen of the gateway is in the store. The {@code post} methods are
- * for other threads.
+ * processes a bounded share of each firm's input and results, commits, and only then releases FIX
+ * messages and lane requests. So whatever another process has seen of the gateway is in the store.
+ * The {@code post} methods are for other threads.
  */
 final class SessionAgent implements Agent {
-  private static final int MAX_TASKS_PER_CYCLE = 1024;
+  /** A cycle reports this many results, and more for each message, so that they keep pace. */
+  private static final int MIN_RESULTS_PER_CYCLE = 128;
+
+  private static final int RESULTS_PER_MESSAGE = 3;
+
+  /** A lane with more unreported results leaves further ones on the replicas. */
+  private static final int MAX_LANE_BACKLOG = 1 << 20;
+
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ClusterConfig config;
-  private final ClusterConfig.Gateway gateway;
+  private final Instrument instrument;
   private final Store store;
   private final LaneAgent lanes;
   private final AtomicCounter connectionCount;
@@ -45,11 +58,24 @@ final class SessionAgent implements Agent {
   private final List<Runnable> cycleTasks = new ArrayList<>();
   private final List<Runnable> committedActions = new ArrayList<>();
   private final Map<Integer, Firm> firms = new HashMap<>();
-  private final Map<Integer, ResumePoint> changedResumePoints = new HashMap<>();
+  private final Map<Integer, LaneState> laneStates = new HashMap<>();
+  private final ResultBacklog backlog = new ResultBacklog();
   private final Set<Connection> connections = new HashSet<>();
-  private final Map<Integer, CountDownLatch> recoveryLatches = new ConcurrentHashMap<>();
   private long nextTimerNanos = System.nanoTime();
-  private boolean hasBacklog;
+  private boolean hasWork;
+
+  private static final class LaneState {
+    final CountDownLatch recoveryLatch = new CountDownLatch(1);
+    final AtomicLong backlogSize = new AtomicLong();
+
+    /** All steps before it are reported or in the backlog. */
+    @Nullable ResumePoint endPoint;
+
+    boolean hasAdvanced;
+
+    /** Whether a lost, later state of the store may have sent the reports that are due. */
+    boolean mayRepeatReports;
+  }
 
   /** Loads the state of {@code store}, and adds the gateway's lanes to {@code lanes}. */
   SessionAgent(
@@ -59,29 +85,28 @@ final class SessionAgent implements Agent {
       LaneAgent lanes,
       Counters counters) {
     this.config = config;
-    this.gateway = gateway;
     this.store = store;
     this.lanes = lanes;
+    instrument = new Instrument(gateway.symbol(), gateway.tickSize());
     connectionCount = counters.getCounter("fix_sessions");
     messageCount = counters.getCounter("fix_received_messages_total");
     failureCount = counters.getCounter("fix_busy_requests_total");
     for (int lane : gateway.lanes()) {
       byte[] point = store.findValue(Table.RESUME_POINT, lane, 0L, byte[].class);
-      var link =
-          new LaneLink(
-              config,
-              gateway.laneDirectory(),
-              lane,
-              point == null ? null : ResumePoint.decode(point),
-              this);
+      var state = new LaneState();
+      state.endPoint = point == null ? null : ResumePoint.decode(point);
+      state.mayRepeatReports = point != null && store.mayBeOldCopy();
+      laneStates.put(lane, state);
+      var link = new LaneLink(config, gateway, lane, state.endPoint, this);
       lanes.addLink(lane, link);
       for (int number : store.listValues(Table.FIRM, lane, Integer.class)) {
         Firm firm = getFirm(number);
-        firm.manager.getPendingRequests().forEach(link::addOpenRequest);
-        link.setCancelOnDisconnect(number, firm.cancelsOnDisconnect());
+        firm.pendingRequests.getRequests().forEach(link::addOpenRequest);
+        link.setOptions(number, firm.getOptions());
         firm.onLogout();
       }
     }
+    checkTickSize();
   }
 
   /**
@@ -90,85 +115,108 @@ final class SessionAgent implements Agent {
    */
   boolean waitForLane(int firm, Duration timeout) throws InterruptedException {
     lanes.postToLane(getLane(firm), LaneLink::claimLane);
-    return getRecoveryLatch(getLane(firm)).await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    return getLaneState(getLane(firm)).recoveryLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   boolean isServed(int firm) {
-    return firm < Limits.MAX_FIRMS && gateway.lanes().contains(getLane(firm));
+    return firm < Limits.MAX_FIRMS && laneStates.containsKey(getLane(firm));
   }
 
-  void postToFirm(int firm, Consumer<Firm> task) {
-    tasks.add(() -> task.accept(getFirm(firm)));
+  /** Returns whether {@code lane} must pass on no further results for now. */
+  boolean isBacklogFull(int lane) {
+    return getLaneState(lane).backlogSize.get() > MAX_LANE_BACKLOG;
   }
 
   void postConnect(Connection connection, Logon logon) {
-    postToFirm(
-        logon.firm(),
-        firm -> {
+    tasks.add(
+        () -> {
           connections.add(connection);
-          firm.session.connect(connection, logon);
+          getFirm(logon.firm()).session.connect(connection, logon);
         });
   }
 
-  void postMessage(int firmNumber, Connection connection, Message message) {
-    postToFirm(
-        firmNumber,
-        firm -> {
-          messageCount.incrementRelease();
-          connection.countProcessedInput();
-          firm.session.receiveMessage(connection, message);
-        });
+  void postMessage(int firm, Connection connection, Message message) {
+    tasks.add(() -> getFirm(firm).session.addInput(connection, message));
   }
 
-  void postDisconnect(int firmNumber, Connection connection, String reason) {
-    postToFirm(firmNumber, firm -> firm.session.disconnect(connection, reason));
+  void postEndOfInput(int firm, Connection connection, String reason) {
+    tasks.add(() -> getFirm(firm).session.endInput(connection, reason));
+  }
+
+  /** Sends a Logout to every firm, and refuses further logons. */
+  void postShutdown() {
+    tasks.add(() -> firms.values().forEach(firm -> firm.session.logOut("the gateway is stopping")));
+  }
+
+  /** Runs {@code action} after the firm's earlier results, and again until it returns true. */
+  void postResult(int firm, Predicate<Firm> action) {
+    getLaneState(getLane(firm)).backlogSize.incrementAndGet();
+    tasks.add(() -> addResult(firm, getEndStep(getLane(firm)), 1, action));
   }
 
   /** Reports a request that is not in the final log, and never will be. */
   void postFailure(LaneRequest request) {
-    tasks.add(() -> failRequest(request));
+    postResult(
+        request.firm(),
+        firm -> {
+          failureCount.incrementRelease();
+          firm.results.failRequest(request);
+          return true;
+        });
   }
 
   /** Reports all final steps of {@code lane} from its previous resume point to {@code point}. */
   void postFinalSteps(int lane, List<FinalStep> steps, ResumePoint point) {
+    LaneState state = getLaneState(lane);
+    steps.forEach(step -> state.backlogSize.addAndGet(step.getPartCount()));
     tasks.add(
         () -> {
-          steps.forEach(step -> getFirm(step.firm).applyStep(step));
-          changedResumePoints.put(lane, point);
+          for (FinalStep step : steps) {
+            addResult(step.firm, step.step, step.getPartCount(), firm -> firm.continueStep(step));
+          }
+          state.endPoint = point;
+          state.hasAdvanced = true;
         });
   }
 
-  /** Reports that the open notices of {@code lane}, and {@code lostRequests}, are not final. */
-  void postRecovery(int lane, List<LaneRequest> lostRequests) {
+  /** Reports that {@code lane} has passed on every result of its earlier clients. */
+  void postRecovery(int lane) {
+    LaneState state = getLaneState(lane);
     tasks.add(
         () -> {
-          firms.forEach(
-              (number, firm) -> {
-                if (getLane(number) == lane) {
-                  firm.notices.revokeAllNotices();
-                }
-              });
-          lostRequests.forEach(this::failRequest);
-          committedActions.add(getRecoveryLatch(lane)::countDown);
+          state.mayRepeatReports = false;
+          for (int number : firms.keySet()) {
+            if (getLane(number) == lane) {
+              addResult(number, getEndStep(lane), 0, Firm::continueRecovery);
+            }
+          }
+          committedActions.add(state.recoveryLatch::countDown);
         });
   }
 
   @Override
   public int doWork() throws InterruptedException, IOException {
-    Runnable firstTask = tasks.poll(hasBacklog ? 0 : WAIT_NANOS, TimeUnit.NANOSECONDS);
+    lanes.recordSessionCycle();
+    Runnable firstTask = tasks.poll(hasWork ? 0 : WAIT_NANOS, TimeUnit.NANOSECONDS);
     if (firstTask != null) {
       cycleTasks.add(firstTask);
-      tasks.drainTo(cycleTasks, MAX_TASKS_PER_CYCLE);
+      tasks.drainTo(cycleTasks);
       cycleTasks.forEach(Runnable::run);
       cycleTasks.clear();
     }
+    int inputCount = 0;
+    for (Firm firm : firms.values()) {
+      inputCount += firm.session.processInput();
+    }
+    messageCount.getAndAddRelease(inputCount);
+    backlog.runTasks(MIN_RESULTS_PER_CYCLE + RESULTS_PER_MESSAGE * inputCount);
     if (System.nanoTime() - nextTimerNanos >= 0) {
       nextTimerNanos = System.nanoTime() + TIMER_INTERVAL_NANOS;
       firms.values().forEach(firm -> firm.session.checkTimers());
     }
-    hasBacklog = false;
+    hasWork = inputCount > 0 || !backlog.isEmpty();
     for (Firm firm : firms.values()) {
-      hasBacklog |= firm.session.sendBacklog();
+      hasWork |= firm.session.sendBacklog();
     }
     commitCycle();
     return 1;
@@ -185,9 +233,14 @@ final class SessionAgent implements Agent {
   }
 
   private void commitCycle() throws IOException {
-    changedResumePoints.forEach(
-        (lane, point) -> store.putValue(Table.RESUME_POINT, lane, 0L, point.encode()));
-    changedResumePoints.clear();
+    laneStates.forEach(
+        (lane, state) -> {
+          if (state.hasAdvanced && state.endPoint != null) {
+            long step = backlog.getResumeStep(lane, state.endPoint.getStep());
+            store.putValue(Table.RESUME_POINT, lane, 0L, state.endPoint.withStep(step).encode());
+            state.hasAdvanced = false;
+          }
+        });
     store.commit();
     committedActions.forEach(Runnable::run);
     committedActions.clear();
@@ -196,13 +249,42 @@ final class SessionAgent implements Agent {
     connectionCount.setRelease(connections.size());
   }
 
-  private void failRequest(LaneRequest request) {
-    failureCount.incrementRelease();
-    getFirm(request.firm()).manager.failRequest(request);
+  /** Queues {@code action}, which counts as {@code size} in its lane's backlog until it is done. */
+  private void addResult(int number, long resumeStep, int size, Predicate<Firm> action) {
+    Firm firm = getFirm(number);
+    LaneState state = getLaneState(getLane(number));
+    BooleanSupplier countedAction =
+        () -> {
+          boolean isDone = action.test(firm);
+          if (isDone) {
+            state.backlogSize.addAndGet(-size);
+            state.hasAdvanced = true;
+          }
+          return isDone;
+        };
+    backlog.addTask(number, getLane(number), resumeStep, countedAction);
   }
 
-  private CountDownLatch getRecoveryLatch(int lane) {
-    return recoveryLatches.computeIfAbsent(lane, _ -> new CountDownLatch(1));
+  private long getEndStep(int lane) {
+    ResumePoint point = getLaneState(lane).endPoint;
+    return point == null ? Long.MAX_VALUE : point.getStep();
+  }
+
+  /** Stored prices are in ticks, so another tick size would change those of open orders. */
+  private void checkTickSize() {
+    String storedText = store.findValue(Table.TICK_SIZE, 0, 0L, String.class);
+    var storedSize = new BigDecimal(Objects.requireNonNullElse(storedText, "1"));
+    if (storedSize.compareTo(instrument.tickSize()) != 0
+        && firms.values().stream().anyMatch(firm -> firm.orders.hasOpenOrders())) {
+      throw new NovaraException(
+          "tick_size is %s, but open orders were entered with %s: cancel them before the change"
+              .formatted(instrument.tickSize().toPlainString(), storedSize.toPlainString()));
+    }
+    store.putValue(Table.TICK_SIZE, 0, 0L, instrument.tickSize().toPlainString());
+  }
+
+  private LaneState getLaneState(int lane) {
+    return Objects.requireNonNull(laneStates.get(lane));
   }
 
   private Firm getFirm(int number) {
@@ -211,13 +293,20 @@ final class SessionAgent implements Agent {
 
   private Firm loadFirm(int number) {
     store.putValue(Table.FIRM, getLane(number), (long) number, number);
-    return new Firm(
-        store,
-        number,
-        gateway.symbol(),
-        request -> postAfterCommit(number, link -> link.submitRequest(request)),
-        isEnabled ->
-            postAfterCommit(number, link -> link.setCancelOnDisconnect(number, isEnabled)));
+    var firm =
+        new Firm(
+            store,
+            number,
+            instrument,
+            request -> {
+              long creationNanos = System.nanoTime();
+              postAfterCommit(number, link -> link.submitRequest(request, creationNanos));
+            },
+            options -> postAfterCommit(number, link -> link.setOptions(number, options)));
+    if (getLaneState(getLane(number)).mayRepeatReports) {
+      firm.sessionStore.startPossibleResends();
+    }
+    return firm;
   }
 
   private void postAfterCommit(int firm, Consumer<LaneLink> task) {

@@ -6,14 +6,20 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageStore;
+import quickfix.MessageUtils;
+import quickfix.field.MsgType;
+import quickfix.field.PossResend;
 
 /** A session's sequence numbers, its latest sent messages and all its unsent reports. */
 final class SessionStore implements MessageStore {
   /** How many of the latest sent messages can be resent. */
   static final int RETAINED_MESSAGE_COUNT = 100_000;
+
+  private static final int MAX_REJECT_LENGTH = 512;
 
   private final Store store;
   private final int firm;
@@ -22,6 +28,9 @@ final class SessionStore implements MessageStore {
   private final Counter firstUnsentIndex;
   private final Counter endUnsentIndex;
 
+  /** The unsent reports before this index may have been sent from a later state of the store. */
+  private final Counter possibleResendEndIndex;
+
   SessionStore(Store store, int firm) {
     this.store = store;
     this.firm = firm;
@@ -29,6 +38,22 @@ final class SessionStore implements MessageStore {
     nextTargetNumber = store.loadCounter(firm, "next_target_number", 1);
     firstUnsentIndex = store.loadCounter(firm, "first_unsent_index", 0);
     endUnsentIndex = store.loadCounter(firm, "end_unsent_index", 0);
+    possibleResendEndIndex = store.loadCounter(firm, "possible_resend_end_index", 0);
+  }
+
+  /** Marks the unsent reports, and all until {@link #endPossibleResends}, with PossResend. */
+  void startPossibleResends() {
+    possibleResendEndIndex.setValue(Long.MAX_VALUE);
+  }
+
+  void endPossibleResends() {
+    if (isMarkingPossibleResends()) {
+      possibleResendEndIndex.setValue(endUnsentIndex.getValue());
+    }
+  }
+
+  boolean isMarkingPossibleResends() {
+    return possibleResendEndIndex.getValue() == Long.MAX_VALUE;
   }
 
   boolean hasUnsentReports() {
@@ -44,7 +69,11 @@ final class SessionStore implements MessageStore {
     long index = firstUnsentIndex.getAndIncrement();
     String text = store.findValue(Table.UNSENT_MESSAGE, firm, index, String.class);
     store.deleteValue(Table.UNSENT_MESSAGE, firm, index);
-    return parseStoredReport(Objects.requireNonNull(text));
+    Message report = parseStoredReport(Objects.requireNonNull(text));
+    if (index < possibleResendEndIndex.getValue()) {
+      report.getHeader().setBoolean(PossResend.FIELD, true);
+    }
+    return report;
   }
 
   static Message parseStoredReport(String text) {
@@ -61,20 +90,24 @@ final class SessionStore implements MessageStore {
 
   @Override
   public boolean set(int sequenceNumber, String message) {
-    store.putValue(Table.SENT_MESSAGE, firm, getRingIndex(sequenceNumber), message);
+    if (isResendable(message)) {
+      store.putValue(Table.SENT_MESSAGE, firm, getRingIndex(sequenceNumber), message);
+    } else {
+      store.deleteValue(Table.SENT_MESSAGE, firm, getRingIndex(sequenceNumber));
+    }
     return true;
   }
 
-  @Override
-  public void get(int firstNumber, int lastNumber, Collection<String> messages) {
-    for (int number = Math.max(firstNumber, getFirstRetainedNumber());
-        number <= lastNumber && number < getNextSenderMsgSeqNum();
-        number++) {
-      messages.add(
-          Objects.requireNonNull(
-              store.findValue(Table.SENT_MESSAGE, firm, getRingIndex(number), String.class)));
-    }
+  /** Returns the retained message {@code sequenceNumber}, or null if a gap fill replaces it. */
+  @Nullable Message findSentMessage(int sequenceNumber) {
+    String text =
+        store.findValue(Table.SENT_MESSAGE, firm, getRingIndex(sequenceNumber), String.class);
+    return text != null && isResendable(text) ? parseStoredReport(text) : null;
   }
+
+  /** QuickFIX/J gets no message, because {@link Resender} serves every ResendRequest. */
+  @Override
+  public void get(int firstNumber, int lastNumber, Collection<String> messages) {}
 
   @Override
   public int getNextSenderMsgSeqNum() {
@@ -120,6 +153,14 @@ final class SessionStore implements MessageStore {
 
   @Override
   public void refresh() {}
+
+  /** A reject repeats the firm's routing fields, whatever their length. */
+  private static boolean isResendable(String message) {
+    String type = MessageUtils.getStringField(message, MsgType.FIELD);
+    return (type.equals(MsgType.REJECT) || type.equals(MsgType.BUSINESS_MESSAGE_REJECT))
+        ? message.length() <= MAX_REJECT_LENGTH
+        : !MessageUtils.isAdminMessage(type);
+  }
 
   private static long getRingIndex(int sequenceNumber) {
     return sequenceNumber % RETAINED_MESSAGE_COUNT;

@@ -19,11 +19,13 @@ import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,8 @@ final class Store implements AutoCloseable {
     PENDING_REQUEST(7),
     HISTORY(8),
     HISTORY_RING(9),
-    PROVISIONAL_NOTICE(10);
+    PROVISIONAL_NOTICE(10),
+    TICK_SIZE(11);
 
     private final int code;
 
@@ -53,7 +56,9 @@ final class Store implements AutoCloseable {
     }
   }
 
-  private static final int FORMAT_VERSION = 1;
+  /** Version 3 only adds fields to version 1. There was no version 2. */
+  private static final int FORMAT_VERSION = 3;
+
   private static final long CACHE_BYTES = 128L << 20;
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
@@ -63,6 +68,9 @@ final class Store implements AutoCloseable {
 
   private final Environment environment;
   private final Database database;
+  private final CommitMarker marker;
+  private final boolean mayBeOldCopy;
+  private Identity identity;
   private final Map<Integer, FirmCounters> countersByFirm = new HashMap<>();
 
   /** The changes since the last commit. An empty value is a deletion. */
@@ -73,7 +81,8 @@ final class Store implements AutoCloseable {
 
   private record FirmCounters(Map<String, Long> values) {}
 
-  private record Identity(int version, long clusterId) {}
+  /** {@code storeId} is random, and 0 in version 1. */
+  private record Identity(int version, long clusterId, long storeId, long commitCount) {}
 
   /** A stored number. Those of one firm share a record. */
   final class Counter {
@@ -105,8 +114,12 @@ final class Store implements AutoCloseable {
     }
   }
 
-  /** Opens the store of the cluster {@code clusterId} in {@code directory}, which exists. */
-  Store(Path directory, long clusterId) {
+  /**
+   * Opens the store of the cluster {@code clusterId} in {@code directory}, which exists.
+   *
+   * @throws NovaraException if {@code markerFile} shows that the store is an old copy
+   */
+  Store(Path directory, long clusterId, Path markerFile) {
     var config = new EnvironmentConfig().setAllowCreate(true).setTransactional(true);
     config.setCacheSize(CACHE_BYTES).setCacheMode(CacheMode.EVICT_LN);
     config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
@@ -124,20 +137,33 @@ final class Store implements AutoCloseable {
     database =
         environment.openDatabase(
             null, "gateway", new DatabaseConfig().setAllowCreate(true).setTransactional(true));
-    var identity = new Identity(FORMAT_VERSION, clusterId);
-    Identity storedIdentity = findValue(Table.IDENTITY, 0, 0L, Identity.class);
-    if (storedIdentity != null && !storedIdentity.equals(identity)) {
+    marker = new CommitMarker(markerFile);
+    Identity stored =
+        Objects.requireNonNullElse(
+            findValue(Table.IDENTITY, 0, 0L, Identity.class),
+            new Identity(FORMAT_VERSION, clusterId, 0, 0));
+    long storeId = stored.storeId == 0 ? new SecureRandom().nextLong() : stored.storeId;
+    identity = new Identity(FORMAT_VERSION, clusterId, storeId, stored.commitCount);
+    if (stored.version > FORMAT_VERSION || stored.clusterId != clusterId) {
       close();
       throw new NovaraException(
-          "%s has format version %d and cluster id %016x, but expected %d and %016x"
-              .formatted(
-                  directory,
-                  storedIdentity.version,
-                  storedIdentity.clusterId,
-                  FORMAT_VERSION,
-                  clusterId));
+          "%s has format version %d and cluster id %016x, but expected up to %d and %016x"
+              .formatted(directory, stored.version, stored.clusterId, FORMAT_VERSION, clusterId));
     }
-    putValue(Table.IDENTITY, 0, 0L, identity);
+    long markedCount = marker.getCommitCount(storeId);
+    if (markedCount > stored.commitCount) {
+      close();
+      throw new NovaraException(
+          "%s is an old copy, with %d of %d commits, and would repeat reports: put the latest one back, or move it away"
+              .formatted(directory, stored.commitCount, markedCount));
+    }
+    // A crash can come between a commit and its marker.
+    mayBeOldCopy = markedCount == 0 || markedCount < stored.commitCount - 1;
+  }
+
+  /** Returns true if nothing proved at the start that no later state of this store existed. */
+  boolean mayBeOldCopy() {
+    return mayBeOldCopy;
   }
 
   Counter loadCounter(int firm, String name, long initialValue) {
@@ -187,6 +213,10 @@ final class Store implements AutoCloseable {
     if (changes.isEmpty()) {
       return;
     }
+    identity =
+        new Identity(
+            FORMAT_VERSION, identity.clusterId, identity.storeId, identity.commitCount + 1);
+    putValue(Table.IDENTITY, 0, 0L, identity);
     Transaction transaction = environment.beginTransaction(null, null);
     for (var change : changes.entrySet()) {
       DatabaseEntry key = encodeKey(change.getKey());
@@ -198,12 +228,14 @@ final class Store implements AutoCloseable {
       }
     }
     transaction.commitSync();
+    marker.setCommitCount(identity.storeId, identity.commitCount);
     changes.clear();
   }
 
   /** Discards the changes since the last commit. */
   @Override
   public void close() {
+    marker.close();
     database.close();
     environment.close();
   }

@@ -13,9 +13,12 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -62,6 +65,10 @@ final class TlsFiles {
       var keyStore = KeyStore.getInstance("PKCS12");
       keyStore.load(null, null);
       PrivateKey key = readKey(keyFile, chain[0].getPublicKey().getAlgorithm());
+      if (!isKeyPair(key, chain[0].getPublicKey())) {
+        throw new NovaraException(
+            keyFile + " is not the key of the first certificate in " + certificateFile);
+      }
       keyStore.setKeyEntry("gateway", key, new char[0], chain);
       var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keyManagers.init(keyStore, new char[0]);
@@ -73,6 +80,20 @@ final class TlsFiles {
           "cannot use %s and %s: %s".formatted(certificateFile, keyFile, exception.getMessage()),
           exception);
     }
+  }
+
+  /** Returns whether {@code publicKey} verifies a signature of {@code privateKey}. */
+  private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
+    if (publicKey instanceof RSAKey publicRsaKey && privateKey instanceof RSAKey privateRsaKey) {
+      return publicRsaKey.getModulus().equals(privateRsaKey.getModulus());
+    }
+    String algorithm = publicKey.getAlgorithm();
+    var signature = Signature.getInstance(algorithm.equals("EC") ? "SHA256withECDSA" : algorithm);
+    signature.initSign(privateKey);
+    byte[] bytes = signature.sign();
+    signature.initVerify(publicKey);
+    return signature.verify(bytes);
   }
 
   private static PrivateKey readKey(Path keyFile, String algorithm)

@@ -20,6 +20,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -98,7 +99,7 @@ final class FixClient implements AutoCloseable {
       expectedNumber = 1;
     }
     allowsUserDefinedFields |= extraFields.contains("7002=Y");
-    send("35=A 98=0 108=120 554=" + Files.readString(getPasswordFile()).strip() + extraFields);
+    send(getLogonFields() + extraFields);
     int number = storeMessage(assertFields(readMessage(), "35=A"));
     assertThat(number).as("MsgSeqNum of the Logon").isGreaterThanOrEqualTo(expectedNumber);
     if (number > expectedNumber) {
@@ -119,6 +120,19 @@ final class FixClient implements AutoCloseable {
         createMessage(fields + " 49=FIRM" + firm + " 34=" + (sentMessages.size() + 1));
     sentMessages.add(message);
     writeText(message.toString());
+  }
+
+  /** Sends a message whose {@code fields} include MsgSeqNum, and reads {@code expectedReplies}. */
+  void exchangeRaw(String fields, String... expectedReplies) throws Exception {
+    writeText(createMessage(fields + " 49=FIRM" + firm).toString());
+    for (String expectedFields : expectedReplies) {
+      assertFields(readMessage(), expectedFields);
+    }
+  }
+
+  /** Returns the fields of a Logon, without MsgSeqNum. */
+  String getLogonFields() throws IOException {
+    return "35=A 98=0 108=120 554=" + Files.readString(getPasswordFile()).strip();
   }
 
   void writeText(String text) throws IOException {
@@ -171,8 +185,9 @@ final class FixClient implements AutoCloseable {
     CloseHelper.quietClose(tcpSocket);
   }
 
-  private Message readMessage() throws Exception {
-    Message message = FixAcceptor.readMessage(input);
+  /** Returns the next message of any type, without regard to its sequence number. */
+  Message readMessage() throws Exception {
+    Message message = Objects.requireNonNull(MessageReader.readMessage(input), "garbled message");
     (allowsUserDefinedFields ? LENIENT_DICTIONARY : FixSession.DICTIONARY).validate(message);
     return message;
   }

@@ -12,6 +12,7 @@ import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,9 +21,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import quickfix.Message;
@@ -33,6 +36,7 @@ final class FixFaultTest {
   private static final int WINDOW_SIZE = 8;
 
   private final AtomicInteger fillCount = new AtomicInteger();
+  private final Set<String> execIds = ConcurrentHashMap.newKeySet();
   private volatile boolean isStopping;
 
   @Test
@@ -106,8 +110,20 @@ final class FixFaultTest {
               "--quantity=1")
           .assertSuccess();
       venue.restartGateway();
-      client.logOn("").expect("150=4 11=b");
-      maker.logOn("").expect("150=F 11=m 32=1 14=1 151=4");
+      client.logOn("").expect("150=4 11=b 58=cancel_on_disconnect 97=");
+      maker.logOn("").expect("150=F 11=m 32=1 14=1 151=4 97=");
+
+      client.close();
+      venue.cluster.getProcess(GATEWAY).getProcess().destroy();
+      maker.expect("35=5");
+      maker.send("35=5");
+      waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+      venue.runCommand("firm", "cancel-all", "--firm", maker.firm);
+      // Without the marker, nothing proves that the store is the latest one.
+      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+      venue.restartGateway();
+      maker.logOn("").expect("150=4 11=m 97=Y");
+      maker.exchange("35=H 11=m 54=2", "150=I 97=");
     }
   }
 
@@ -132,22 +148,15 @@ final class FixFaultTest {
     members.forEach(venue.cluster::restart);
   }
 
-  /** Returns the step, order id, price and quantity of each side of a trade that is the firm's. */
+  /** Returns the trade id, order id, price and quantity of each side that is the firm's. */
   private static List<String> readTrades(GatewayCluster venue, int firm) {
-    List<List<String>> rows =
-        CommandResult.runNovara("trades", "-c", venue.cluster.getConfigFile(), "--firm", firm)
-            .assertSuccess()
-            .lines()
-            .map(line -> List.of(line.split(",", -1)))
-            .toList();
-    List<String> columns = rows.getFirst();
     List<String> trades = new ArrayList<>();
-    for (List<String> row : rows.subList(1, rows.size())) {
+    for (Map<String, String> row : venue.readTrades(firm)) {
       for (String role : List.of("maker", "taker")) {
-        if (row.get(columns.indexOf(role + "_firm")).equals(Integer.toString(firm))) {
+        if (row.get(role + "_firm").equals(Integer.toString(firm))) {
           trades.add(
-              List.of("step", role + "_order_id", "price", "quantity").stream()
-                  .map(column -> row.get(columns.indexOf(column)))
+              Stream.of("trade_id", role + "_order_id", "price", "quantity")
+                  .map(row::get)
                   .toList()
                   .toString());
         }
@@ -164,7 +173,6 @@ final class FixFaultTest {
     private final String logonFields;
     private final Random random;
     private final Set<String> unansweredIds = new HashSet<>();
-    private final Set<String> execIds = new HashSet<>();
     private final Set<String> openNoticeIds = new HashSet<>();
     private final Map<String, Message> openOrders = new HashMap<>();
     private final Map<String, Integer> filledQuantities = new HashMap<>();
@@ -246,9 +254,12 @@ final class FixFaultTest {
       assertThat(execIds.add(execId)).as("%s is new", report).isTrue();
       String orderId = getValue(report, 37);
       if (execType.equals("F")) {
-        String step = execId.substring(0, execId.indexOf('-'));
         fills.add(
-            List.of(step, getValue(report, 198), getValue(report, 31), getValue(report, 32))
+            List.of(
+                    getValue(report, 527),
+                    getValue(report, 198),
+                    getValue(report, 31),
+                    getValue(report, 32))
                 .toString());
         filledQuantities.merge(orderId, report.getInt(32), Integer::sum);
         fillCount.incrementAndGet();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.client.RequestType;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 import quickfix.FieldException;
@@ -21,6 +22,8 @@ import quickfix.UnsupportedMessageType;
  * tried as a whole message, and as a body in a valid frame.
  */
 public final class FixMessageFuzzer {
+  private static final Instrument INSTRUMENT = new Instrument("NOVARA", new BigDecimal("0.25"));
+
   private FixMessageFuzzer() {}
 
   public static List<byte[]> createSeeds() {
@@ -46,17 +49,20 @@ public final class FixMessageFuzzer {
   private static void checkMessage(byte[] bytes) {
     Command command;
     try {
-      Message message = FixAcceptor.readMessage(new ByteArrayInputStream(bytes));
+      Message message = MessageReader.readMessage(new ByteArrayInputStream(bytes));
+      if (message == null) {
+        return;
+      }
       if (FixMessages.getType(message).equals("A")) {
         assertThat(Logon.parse(message).heartbeatSeconds()).isPositive();
         return;
       }
       if (!FixMessages.getValue(message, 8).equals("FIX.4.4")) {
-        // A second BeginString has replaced the first. The session logs out for it.
+        // The session logs out for it.
         return;
       }
       FixSession.DICTIONARY.validate(message);
-      command = CommandParser.parse(message, "NOVARA");
+      command = CommandParser.parse(message, INSTRUMENT, false, false);
     } catch (IOException
         | FieldException
         | FieldNotFound
@@ -69,11 +75,13 @@ public final class FixMessageFuzzer {
       assertThat(command.quantity()).isPositive();
       assertThat(command.price() > 0).isEqualTo(command.type() != RequestType.MARKET);
     }
+    var reports = new Reports(INSTRUMENT);
+    var stamp = Reports.Stamp.createNow("0");
     for (Message report :
         List.of(
-            Reports.createOrderReject(command, 0, "0", Rejection.BUSY),
-            Reports.createCancelReject(command, null, Rejection.BUSY),
-            Reports.createMassCancelReject(command, Rejection.BUSY))) {
+            reports.createOrderReject(command, null, Rejection.BUSY, stamp),
+            reports.createCancelReject(command, null, Rejection.BUSY, stamp),
+            reports.createMassCancelReject(command, Rejection.BUSY, stamp))) {
       assertThat(SessionStore.parseStoredReport(report.toString())).hasToString(report.toString());
     }
   }

@@ -6,9 +6,11 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import quickfix.FieldMap;
 import quickfix.Message;
+import quickfix.UtcTimestampPrecision;
 import quickfix.field.MsgType;
 import quickfix.field.SendingTime;
 import quickfix.field.TransactTime;
+import quickfix.field.converter.UtcTimestampConverter;
 
 /** Creates and compares messages that are written as {@code tag=value} pairs between spaces. */
 final class FixMessages {
@@ -34,6 +36,17 @@ final class FixMessages {
       selectFields(message, tag).setString(tag, parts[1]);
     }
     return message;
+  }
+
+  /** Returns a message as the gateway reads it. */
+  static Message createReceivedMessage(String fields) {
+    return MessageReader.parseMessage(createMessage(fields).toString());
+  }
+
+  /** Returns the time {@code seconds} from now as a FIX timestamp. */
+  static String formatTime(int seconds) {
+    return UtcTimestampConverter.convert(
+        LocalDateTime.now(ZoneOffset.UTC).plusSeconds(seconds), UtcTimestampPrecision.MILLIS);
   }
 
   /** Returns the value of {@code tag}, or an empty string. */

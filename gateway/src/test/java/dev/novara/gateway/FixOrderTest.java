@@ -1,36 +1,32 @@
 package dev.novara.gateway;
 
-import static dev.novara.gateway.FixMessages.createMessage;
 import static dev.novara.gateway.FixMessages.getType;
 import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.cli.CommandResult;
 import java.nio.file.Files;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import quickfix.Message;
 
 /** Orders and sessions through a real cluster in which no process fails. */
+@ExtendWith(GatewayCluster.Shared.class)
 final class FixOrderTest {
-  private static GatewayCluster venue;
+  private final GatewayCluster venue;
 
   private FixClient maker;
   private FixClient taker;
 
-  @BeforeAll
-  static void startCluster() {
-    venue = new GatewayCluster();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    venue.close();
+  FixOrderTest(GatewayCluster venue) {
+    this.venue = venue;
   }
 
   @BeforeEach
@@ -74,7 +70,8 @@ final class FixOrderTest {
       maker.expect("150=F 39=2 11=" + index);
     }
     taker.exchange("35=H 11=a 54=1", "150=I 39=1 151=5");
-    taker.exchange("35=D 11=b 54=2 44=100 38=1 7003=Y", "150=0", "11=a 150=4 14=40");
+    taker.exchange(
+        "35=D 11=b 54=2 44=100 38=1 7003=Y", "150=0", "11=a 150=4 14=40 58=self_trade_prevention");
   }
 
   @Test
@@ -92,13 +89,100 @@ final class FixOrderTest {
   }
 
   @Test
-  void aRejectedReplacementReportsWhatRemains() throws Exception {
+  void aRejectedReplacementChangesNothing() throws Exception {
     taker.exchange("35=D 11=x 54=2 44=95 38=1", "150=0");
     maker.exchange("35=D 11=a 54=1 44=90 38=10", "150=0");
-    maker.exchange("35=G 11=b 41=a 54=1 44=95 38=10 18=6", "35=9 39=0 58=would_cross");
-    maker.exchange("35=G 11=c 41=a 54=1 44=95 38=8 18=6", "35=9 39=0", "150=D 11=a 38=8 44=90");
-    maker.exchange("35=G 11=d 41=a 54=1 44=95 38=9 18=6", "35=9 39=4", "150=4 11=a 151=0");
+    for (int quantity : List.of(10, 8, 12)) {
+      maker.exchange("35=G 11=b 41=a 54=1 44=95 18=6 38=" + quantity, "35=9 39=0 58=would_cross");
+    }
+    venue.runCommand("firm", "set-limits", "--firm", maker.firm, "--max-quantity", 10);
+    maker.exchange("35=G 11=b 41=a 54=1 44=90 38=11", "35=9 39=0 58=quantity_limit");
+    venue.runCommand("halt");
+    maker.exchange("35=G 11=b 41=a 54=1 44=90 38=12", "35=9 39=0 58=halted");
+    maker.exchange("35=G 11=b 41=a 54=1 44=89 38=8", "35=9 39=0 58=halted");
+    venue.runCommand("resume");
+    taker.exchange("35=D 11=y 54=2 40=1 38=99", "150=0", "150=F 32=10 31=90", "150=4");
+    maker.expect("150=F 11=a 39=2 38=10");
+  }
+
+  /** FIX 4.4 matrices C.3.b and C.3.c. */
+  @Test
+  void aTotalAtOrBelowTheFilledQuantityEndsTheOrderAsFilled() throws Exception {
+    for (String terms : List.of("44=90 38=3", "44=91 38=2")) {
+      String id = terms.substring(3, 5);
+      maker.exchange("35=D 54=1 44=90 38=10 11=" + id, "150=0");
+      taker.exchange("35=D 54=2 44=90 38=3 11=" + id, "150=0", "150=F");
+      maker.exchange(
+          "35=G 54=1 11=r" + id + " 41=" + id + " " + terms, "150=F", "150=5 39=2 38=3 14=3 151=0");
+    }
     assertThat(venue.countRestingOrders(maker.firm)).isZero();
+  }
+
+  /** FIX 4.4 matrices F.1.a, F.1.b and G.1.c. */
+  @Test
+  void everyClOrdIdOfALiveOrderGetsItsState() throws Exception {
+    maker.exchange("35=D 11=a 54=1 44=90 38=10 1=old", "150=0");
+    taker.exchange("35=D 11=x 54=2 44=90 38=3", "150=0", "150=F");
+    maker.expect("150=F");
+    String state = " 39=1 14=3 151=7";
+    maker.exchange("35=D 11=a 54=1 44=90 38=10", "150=8 103=6 11=a" + state);
+    maker.exchange("35=D 11=a 54=1 44=0 38=10", "150=8 103=6 11=a" + state);
+    maker.exchange("35=D 11=a 54=1 44=90 38=10 97=Y", "150=I 11=a" + state);
+    maker.exchange("35=G 11=b 41=a 54=1 44=91 38=10 1=new", "150=5 1=new" + state);
+    maker.exchange("35=G 11=c 41=b 54=1 44=92 38=10", "150=5 1=new" + state);
+    maker.exchange("35=G 11=b 41=a 54=1 44=91 38=10 97=Y", "150=I 11=c 44=92" + state);
+    maker.exchange("35=D 11=a 54=1 44=90 38=10", "150=8 103=6 11=a" + state);
+    maker.exchange("35=H 11=a 54=1 790=q1", "150=I 11=c 41=a 790=q1" + state);
+    maker.exchange("35=G 11=d 41=c 54=1 44=0 38=10", "35=9 39=1 58=invalid_price");
+    maker.exchange("35=H 11=d 54=1", "150=I" + state);
+    maker.exchange("35=F 11=e 41=a 54=1", "150=4 11=e 41=c 14=3 151=0");
+    maker.exchange("35=H 11=b 54=1", "150=I 39=4 14=3");
+  }
+
+  @Test
+  void aCancelMayFollowAReplacementAtOnce() throws Exception {
+    taker.exchange("35=D 11=x 54=2 44=95 38=1", "150=0");
+    maker.send("35=D 11=a 54=1 44=90 38=10");
+    maker.send("35=G 11=b 41=a 54=1 44=91 38=12");
+    maker.exchange("35=F 11=c 41=b 54=1", "150=0", "150=5 11=b", "150=4 11=c 41=b 38=12");
+    maker.send("35=D 11=d 54=1 44=90 38=10");
+    maker.send("35=G 11=e 41=d 54=1 44=95 38=12 18=6");
+    maker.exchange("35=F 11=f 41=e 54=1", "150=0", "35=9 11=e 39=0", "150=4 11=f 41=d 38=10");
+    assertThat(venue.countRestingOrders(maker.firm)).isZero();
+  }
+
+  @Test
+  void theCloseExpiresDayOrdersOnly() throws Exception {
+    maker.exchange("35=D 11=a 54=1 44=90 38=1", "150=0");
+    maker.exchange("35=D 11=b 54=1 44=90 38=2 59=0", "150=0");
+    maker.exchange("35=G 11=c 41=b 54=1 44=91 38=3", "150=5");
+    maker.exchange("35=D 11=d 54=1 44=89 38=4 59=1", "150=0");
+    maker.exchange("35=G 11=e 41=d 54=1 44=89 38=4 59=0", "35=9 58=unsupported");
+    venue.runCommand("close");
+    maker.expect("11=a 150=C 39=C 151=0 58=end_of_day");
+    maker.expect("11=c 150=C 39=C 151=0 58=end_of_day");
+    maker.exchange("35=D 11=f 54=1 44=90 38=1", "150=8 103=2");
+    venue.runCommand("resume");
+    taker.exchange(
+        "35=D 11=x 54=2 40=1 38=9", "150=0", "150=F 31=89 32=4", "150=4 58=unfilled_remainder");
+  }
+
+  @Test
+  void bothSidesGetTheIdAndTimeOfTheTradeRecord() throws Exception {
+    maker.exchange("35=D 11=a 54=2 44=100 38=1", "150=0");
+    maker.exchange("35=D 11=b 54=2 44=100 38=1", "150=0");
+    taker.exchange("35=D 11=x 54=1 44=100 38=2", "150=0");
+    List<Message> fills =
+        List.of(maker.receive(), taker.receive(), maker.receive(), taker.receive());
+    List<Map<String, String>> trades = venue.readTrades(maker.firm);
+    for (int index = 0; index < fills.size(); index++) {
+      Map<String, String> trade = trades.get(index / 2);
+      assertThat(getValue(fills.get(index), 527)).isEqualTo(trade.get("trade_id"));
+      assertThat(fills.get(index).getUtcTimeStamp(60).toInstant(ZoneOffset.UTC))
+          .isEqualTo(Instant.parse(trade.get("time")).truncatedTo(ChronoUnit.MILLIS));
+    }
+    assertThat(fills).extracting(fill -> getValue(fill, 17)).doesNotHaveDuplicates();
+    assertThat(trades).extracting(trade -> trade.get("trade_id")).doesNotHaveDuplicates();
   }
 
   @Test
@@ -112,17 +196,24 @@ final class FixOrderTest {
     maker.exchange("35=D 11=e 54=2 44=99 38=10", "150=0");
     taker.exchange("35=F 11=f 41=d 54=1", "35=9 102=1 37=NONE");
     taker.exchange("35=H 11=d 54=1", "150=I 39=8 103=5");
-    maker.exchange("35=q 11=g 530=7 54=1", "35=r 531=0 58=unsupported");
-    maker.exchange("35=q 11=h 530=7", "35=r 531=7 533=2", "150=4 11=d", "150=4 11=e");
+    maker.exchange("35=q 11=g 530=7 54=1", "35=r 531=0 532=0 58=unsupported");
+    for (String scope :
+        List.of("530=1 48=IBM", "530=1 55=NOVARA 48=IBM", "530=7 55=IBM", "530=1")) {
+      maker.exchange("35=q 11=g " + scope, "35=r 531=0 532=1 58=unknown_symbol");
+    }
+    maker.exchange("35=q 11=g 530=7 336=EVENING", "35=r 531=0 532=0");
+    maker.exchange(
+        "35=q 11=h 530=7", "35=r 531=7 533=2", "150=4 11=d 58=mass_cancel", "150=4 11=e");
   }
 
   @Test
   void reportsTheOperatorsControls() throws Exception {
     maker.exchange("35=D 11=a 54=1 44=90 38=10", "150=0");
-    CommandResult.runNovara(
-            "firm", "suspend", "-c", venue.cluster.getConfigFile(), "--firm", maker.firm)
-        .assertSuccess();
-    maker.expect("150=4 11=a 151=0");
+    venue.runCommand("firm", "cancel-all", "--firm", maker.firm);
+    maker.expect("150=4 11=a 151=0 58=canceled_by_operator");
+    maker.exchange("35=D 11=c 54=1 44=90 38=10", "150=0");
+    venue.runCommand("firm", "suspend", "--firm", maker.firm);
+    maker.expect("150=4 11=c 151=0 58=firm_suspended");
     maker.exchange("35=D 11=b 54=1 44=90 38=10", "150=8 58=firm_suspended");
   }
 
@@ -135,6 +226,10 @@ final class FixOrderTest {
     maker.exchange("35=D 11=a 54=5 44=90 38=1", "150=8 103=11");
     maker.exchange("35=D 11=a 54=1 44=90 38=9 111=1", "150=8 103=11");
     maker.exchange("35=D 11=a 54=1 40=1 38=1 59=4", "150=8 103=11");
+    maker.exchange("35=D 11=a 54=1 44=90 38=1 423=9", "150=8 103=11");
+    maker.exchange("35=D 11=a 54=1 44=90 38=1 48=IBM", "150=8 103=1");
+    maker.exchange("35=D 54=1 44=90 38=1 11=" + "x".repeat(65), "150=8 103=11");
+    maker.exchange("35=D 54=1 44=90 38=1 11=" + "x".repeat(3900), "35=3 371=11 373=5");
     maker.exchange("35=D 11=a 44=90 38=1", "35=3 371=54");
     maker.exchange("35=AF 584=a 585=7", "35=j 380=3");
     assertThat(venue.countRestingOrders(maker.firm)).isZero();
@@ -147,7 +242,10 @@ final class FixOrderTest {
     for (int index = 0; index < 300; index++) {
       taker.send("35=D 54=1 44=100 38=1 11=" + index);
     }
-    waitUntil(() -> venue.countRestingOrders(maker.firm) == 0);
+    for (int index = 0; index < 300; index++) {
+      taker.expect("150=0");
+      taker.expect("150=F");
+    }
     maker.logOn(" 141=Y");
     for (String possibleDuplicateFlag : List.of("", "Y")) {
       for (int index = 1; index <= 300; index++) {
@@ -166,18 +264,21 @@ final class FixOrderTest {
     maker.logOn(" 7001=Y").exchange("35=H 11=a 54=2", "150=I 39=0");
     maker.close();
     waitUntil(() -> venue.countRestingOrders(maker.firm) == 0);
-    maker.logOn("").expect("150=4 11=a");
+    maker.logOn("").expect("150=4 11=a 58=cancel_on_disconnect");
   }
 
   @Test
   void repeatsEachProvisionalNoticeAsFinal() throws Exception {
     maker.logOut();
     maker.logOn(" 7002=Y");
-    maker.exchange(
-        "35=D 11=a 54=2 44=100 38=5", "150=I 7004=P 7005=0 17=P-1", "7004=F 17=P-1", "150=0 7004=");
+    maker.send("35=D 11=a 54=2 44=100 38=5");
+    String firstId = getValue(maker.expect("150=I 7004=P 7005=0"), 17);
+    maker.expect("7004=F 17=" + firstId);
+    maker.expect("150=0 7004=");
     taker.exchange("35=D 11=x 54=1 44=100 38=2", "150=0", "150=F");
-    maker.expect("150=I 7004=P 7005=F 11=a 32=2 31=100 17=P-2");
-    maker.expect("150=I 7004=F 17=P-2");
+    String secondId = getValue(maker.expect("150=I 7004=P 7005=F 11=a 32=2 31=100"), 17);
+    assertThat(secondId).isNotEqualTo(firstId);
+    maker.expect("150=I 7004=F 17=" + secondId);
     maker.expect("150=F 32=2 7004=");
   }
 
@@ -204,20 +305,12 @@ final class FixOrderTest {
   }
 
   @Test
-  void aMalformedOrUnreadSessionHarmsNoOther() throws Exception {
-    String heartbeat = createMessage("35=0 34=2").toString();
-    for (String text :
-        List.of(
-            "GET / HTTP/1.1\r\n", "8=FIX.4.4\u00019=999999999", heartbeat.replace("=2", "=3"))) {
-      try (FixClient malformed = venue.createClient().logOn("")) {
-        malformed.writeText(text);
-        malformed.assertDisconnected();
-      }
-    }
+  void aSessionThatDoesNotReadLosesNothingAndHarmsNoOther() throws Exception {
     // The reports exceed the socket buffers and the gateway's output backlog.
-    int requestCount = 4000;
+    int requestCount = 20_000;
+    String longFields = " 55=%1$s 1=%1$s 790=%1$s".formatted("x".repeat(128));
     for (int index = 0; index < requestCount; index++) {
-      maker.send("35=H 54=1 11=" + index + " 55=" + "x".repeat(3500));
+      maker.send("35=H 54=1 11=" + index + longFields);
     }
     taker.exchange("35=D 11=x 54=1 44=1 38=1", "150=0");
     for (int index = 0; index < requestCount; index++) {

@@ -1,7 +1,9 @@
 package dev.novara.gateway;
 
+import static java.util.stream.Collectors.toMap;
 import static org.awaitility.Awaitility.await;
 
+import dev.novara.cli.CommandResult;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
@@ -13,9 +15,16 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.Counters;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
 
 /** A local cluster whose gateway owns lanes 1 and 2 of 3. */
 final class GatewayCluster implements AutoCloseable {
@@ -29,6 +38,22 @@ final class GatewayCluster implements AutoCloseable {
 
   private int lastFirm;
 
+  /** Gives the tests in which no process fails one cluster, as a constructor parameter. */
+  static final class Shared implements ParameterResolver {
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+      return parameter.getParameter().getType() == GatewayCluster.class;
+    }
+
+    @Override
+    public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+      return context
+          .getRoot()
+          .getStore(ExtensionContext.Namespace.GLOBAL)
+          .getOrComputeIfAbsent(GatewayCluster.class, _ -> new GatewayCluster());
+    }
+  }
+
   static void waitUntil(Callable<Boolean> condition) {
     await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(20)).until(condition);
   }
@@ -41,6 +66,30 @@ final class GatewayCluster implements AutoCloseable {
 
   FixClient createClient(int firm) {
     return new FixClient(config.gateways().getFirst(), firm);
+  }
+
+  /** Runs a command of the operator that must succeed, and returns its output. */
+  String runCommand(Object... arguments) {
+    Object[] allArguments =
+        Stream.concat(Stream.of(arguments), Stream.of("-c", cluster.getConfigFile())).toArray();
+    return CommandResult.runNovara(allArguments).assertSuccess();
+  }
+
+  /** Returns the rows of {@code novara trades} for {@code firm}, each by column name. */
+  List<Map<String, String>> readTrades(int firm) {
+    List<String> lines = runCommand("trades", "--firm", firm).lines().toList();
+    List<String> columns = List.of(lines.getFirst().split(",", -1));
+    return lines.stream()
+        .skip(1)
+        .map(line -> line.split(",", -1))
+        .map(
+            cells ->
+                columns.stream().collect(toMap(name -> name, name -> cells[columns.indexOf(name)])))
+        .toList();
+  }
+
+  String readGatewayLog() throws IOException {
+    return Files.readString(cluster.getDirectory().resolve("gateway0.log"));
   }
 
   long readGatewayCounter(String name) {

@@ -1,0 +1,106 @@
+package dev.novara.gateway;
+
+import dev.novara.client.EventKind;
+import dev.novara.client.RequestType;
+import dev.novara.client.Side;
+import dev.novara.client.feed.FeedListener;
+import dev.novara.gateway.FinalStep.Event;
+import dev.novara.gateway.FinalStep.Result;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.feed.FeedEvent;
+import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.feed.FeedStep;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Groups the records of a lane's feed by step and firm. Unlike the lane's own events, they have the
+ * step's time, a trade's id and the cause of a cancel.
+ */
+final class FinalStepReader implements FeedListener {
+  private final Queue<FinalStep> steps = new ArrayDeque<>();
+  private final Map<Integer, FinalStep> currentStepsByFirm = new HashMap<>();
+
+  boolean isEmpty() {
+    return steps.isEmpty();
+  }
+
+  /** Removes and returns the steps before {@code endStep}, which the feed must have completed. */
+  List<FinalStep> removeSteps(long endStep) {
+    List<FinalStep> removedSteps = new ArrayList<>();
+    while (!steps.isEmpty() && steps.element().step < endStep) {
+      removedSteps.add(steps.remove());
+      currentStepsByFirm.remove(removedSteps.getLast().firm, removedSteps.getLast());
+    }
+    return removedSteps;
+  }
+
+  @Override
+  public void onStep(FeedStep feedStep) {
+    FinalStep step = getStep(feedStep, feedStep.getFirm());
+    if (RequestType.fromCode(feedStep.getType()) != RequestType.INVALID) {
+      step.result = Result.copyOf(feedStep);
+    }
+    step.isOrderResting = feedStep.getResultCode() == ResultCode.RESTING;
+    step.cancelCause =
+        switch (feedStep.getType()) {
+          case OrderType.MASS_CANCEL -> CancelCause.MASS_CANCEL;
+          case OrderType.DISCONNECT_CANCEL -> CancelCause.CANCEL_ON_DISCONNECT;
+          case OrderType.CONTROL ->
+              feedStep.getPrice() == ControlKind.SUSPEND_FIRM.getCode()
+                  ? CancelCause.FIRM_SUSPENDED
+                  : CancelCause.CANCELED_BY_OPERATOR;
+          default -> CancelCause.SELF_TRADE_PREVENTION;
+        };
+  }
+
+  @Override
+  public void onEvent(FeedEvent event) {
+    if (event.getKind() == EventBatch.COMPLETE) {
+      if (event.getQuantity() > 0) {
+        getStep(event, event.getTakerFirm()).isOrderResting = true;
+      }
+      return;
+    }
+    boolean isTrade = event.getKind() == EventBatch.TRADE;
+    boolean isMakerBuying = event.getMakerSide() == OrderFlags.BUY;
+    EventKind makerKind = isTrade ? EventKind.MAKER_FILL : EventKind.CANCEL;
+    addEvent(event, event.getMakerFirm(), makerKind, event.getMakerOrderId(), isMakerBuying);
+    if (isTrade) {
+      addEvent(
+          event,
+          event.getTakerFirm(),
+          EventKind.TAKER_FILL,
+          event.getTakerOrderId(),
+          !isMakerBuying);
+    }
+  }
+
+  private void addEvent(FeedEvent event, int firm, EventKind kind, long orderId, boolean isBuy) {
+    if (firm != FeedRecord.HIDDEN_FIRM) {
+      Side side = isBuy ? Side.BUY : Side.SELL;
+      int index = (int) event.getRecordIndex();
+      getStep(event, firm)
+          .events
+          .add(new Event(kind, index, orderId, side, event.getPrice(), event.getQuantity()));
+    }
+  }
+
+  private FinalStep getStep(FeedRecord record, int firm) {
+    FinalStep step = currentStepsByFirm.get(firm);
+    if (step == null || step.step != record.getStep()) {
+      step = new FinalStep(firm, record.getEpoch(), record.getStep(), record.getTimeMicros());
+      currentStepsByFirm.put(firm, step);
+      steps.add(step);
+    }
+    return step;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.novara.gateway;
+
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quickfix.Message;
+
+/**
+ * The received messages that follow a sequence gap. QuickFIX/J never sees one early, because its
+ * own queue has no limit, survives a reset, and is processed all at once.
+ */
+final class GapBuffer {
+  /** Further messages are dropped. The ResendRequest has no end, so the firm sends them again. */
+  private static final int MAX_MESSAGE_COUNT = 256;
+
+  /** Stands for a message that was acted on when it arrived. */
+  private static final String PROCESSED = "";
+
+  private final SessionStore store;
+  private final TreeMap<Integer, String> textsByNumber = new TreeMap<>();
+
+  /** The last missing number when the latest ResendRequest was sent. */
+  private int requestedNumber;
+
+  GapBuffer(SessionStore store) {
+    this.store = store;
+  }
+
+  /** Keeps {@code message}, or only its {@code number} if it is null, until the gap is filled. */
+  void addMessage(int number, @Nullable Message message) {
+    if (textsByNumber.size() < MAX_MESSAGE_COUNT) {
+      textsByNumber.put(number, message == null ? PROCESSED : message.toRawString());
+    }
+  }
+
+  /**
+   * Returns true if the gap before {@code number} needs a ResendRequest, which the caller sends.
+   */
+  boolean claimResendRequest(int number) {
+    if (store.getNextTargetMsgSeqNum() <= requestedNumber) {
+      return false;
+    }
+    requestedNumber = number - 1;
+    return true;
+  }
+
+  /** Removes and returns the message with the expected sequence number, or null. */
+  @Nullable Message removeNextMessage() {
+    while (!textsByNumber.isEmpty() && textsByNumber.firstKey() <= store.getNextTargetMsgSeqNum()) {
+      var entry = textsByNumber.pollFirstEntry();
+      if (entry.getKey() == store.getNextTargetMsgSeqNum()) {
+        if (!entry.getValue().equals(PROCESSED)) {
+          return Objects.requireNonNull(MessageReader.parseMessage(entry.getValue()));
+        }
+        store.incrNextTargetMsgSeqNum();
+      }
+    }
+    return null;
+  }
+
+  void clear() {
+    textsByNumber.clear();
+    requestedNumber = 0;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.novara.gateway;
+
+import dev.novara.client.RequestType;
+import dev.novara.gateway.Command.Kind;
+import dev.novara.gateway.Store.Counter;
+import dev.novara.gateway.Store.Table;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.agrona.concurrent.HighResolutionClock;
+import org.jspecify.annotations.Nullable;
+
+/** One firm's lane requests whose outcome it has not been told, and its client order ids. */
+final class PendingRequests {
+  /** A firm with this many requests that are not final gets BUSY for further orders. */
+  static final int MAX_COUNT = 4096;
+
+  private final Store store;
+  private final int firm;
+  private final OrderTable orders;
+  private final Consumer<LaneRequest> requestSink;
+  private final Counter nextId;
+  private final Map<Long, LaneRequest> requestsById = new LinkedHashMap<>();
+  private final Map<String, LaneRequest> requestsByClOrdId = new HashMap<>();
+  private int massCancelCount;
+
+  PendingRequests(Store store, int firm, OrderTable orders, Consumer<LaneRequest> requestSink) {
+    this.store = store;
+    this.firm = firm;
+    this.orders = orders;
+    this.requestSink = requestSink;
+    nextId = store.loadCounter(firm, "next_id", 0);
+    // Ids that continue at the time in microseconds exceed those of a later, lost store.
+    skipIds(HighResolutionClock.epochMicros());
+    store.listValues(Table.PENDING_REQUEST, firm, LaneRequest.class).forEach(this::indexRequest);
+  }
+
+  Collection<LaneRequest> getRequests() {
+    return requestsById.values();
+  }
+
+  @Nullable LaneRequest findRequest(String clOrdId) {
+    return requestsByClOrdId.get(clOrdId);
+  }
+
+  /** Returns the open order that the book knows, or is about to know, as {@code id}, or null. */
+  @Nullable Order findOrder(long id) {
+    LaneRequest request = requestsById.get(id);
+    return request == null ? orders.findOpenOrder(id) : orders.findOpenOrder(request);
+  }
+
+  /** Orders leave the capacity for cancels untouched. An order has at most one pending cancel. */
+  boolean hasCapacity(Kind kind) {
+    return kind == Kind.CANCEL
+        || (kind == Kind.MASS_CANCEL ? massCancelCount : requestsById.size()) < MAX_COUNT;
+  }
+
+  long getNextId() {
+    return nextId.getValue();
+  }
+
+  /** Returns an id that no request will have. */
+  long takeId() {
+    return nextId.getAndIncrement();
+  }
+
+  /** Makes all further ids greater than {@code lastId}. */
+  void skipIds(long lastId) {
+    nextId.setValue(Math.max(nextId.getValue(), lastId + 1));
+  }
+
+  /** Stores a request under {@link #getNextId}, and sends it after the next commit. */
+  void submitRequest(
+      Command command, long orderId, RequestType type, long bookOrderId, int price, int quantity) {
+    var request =
+        new LaneRequest(command, firm, takeId(), orderId, type, bookOrderId, price, quantity, null);
+    store.putValue(Table.PENDING_REQUEST, firm, request.id(), request);
+    indexRequest(request);
+    requestSink.accept(request);
+  }
+
+  void removeRequest(LaneRequest request) {
+    store.deleteValue(Table.PENDING_REQUEST, firm, request.id());
+    requestsById.remove(request.id());
+    requestsByClOrdId.remove(request.command().clOrdId());
+    markPending(request, false);
+  }
+
+  private void indexRequest(LaneRequest request) {
+    requestsById.put(request.id(), request);
+    requestsByClOrdId.put(request.command().clOrdId(), request);
+    markPending(request, true);
+  }
+
+  private void markPending(LaneRequest request, boolean isPending) {
+    Kind kind = request.command().kind();
+    Order order = orders.findOpenOrder(request);
+    if (kind == Kind.MASS_CANCEL) {
+      massCancelCount += isPending ? 1 : -1;
+    } else if (order != null && kind == Kind.CANCEL) {
+      order.hasPendingCancel = isPending;
+    } else if (order != null && kind == Kind.REPLACE) {
+      long bookOrderId = request.isCancel() ? request.bookOrderId() : request.id();
+      order.replacementBookOrderId = isPending ? bookOrderId : 0;
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.novara.gateway;
+
+import static dev.novara.gateway.FixMessages.createReceivedMessage;
+import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
+import static dev.novara.protocol.ResultCode.ACCEPTED;
+import static dev.novara.protocol.ResultCode.RESTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.client.EventKind;
+import dev.novara.client.Side;
+import dev.novara.gateway.FinalStep.Event;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cases that need a request to stay pending, or a cycle to end at a chosen point. */
+final class FirmTest {
+  @TempDir private Path directory;
+  private InProcessFirm subject;
+
+  @BeforeEach
+  void openFirm() throws Exception {
+    subject = new InProcessFirm(directory, INSTRUMENT);
+  }
+
+  @AfterEach
+  void closeFirm() throws Exception {
+    subject.close();
+  }
+
+  /** FIX 4.4 matrix D.2.d. */
+  @Test
+  void aPendingChangeNeverMakesTheOrderLookDead() throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=10");
+    subject.completeRequest(RESTING, "150=0");
+    subject.exchange("35=G 11=b 41=a 54=1 44=91 38=10");
+    subject.exchange("35=G 11=c 41=b 54=1 44=92 38=10", "35=9 39=E 41=a 102=3");
+    subject.exchange("35=H 11=b 54=1", "150=I 39=0 151=10 11=b 41=a");
+    subject.exchange("35=D 11=b 54=1 44=90 38=10", "150=8 39=0 151=10 103=6");
+    subject.exchange("35=F 11=d 41=c 54=1");
+    subject.exchange("35=F 11=e 41=a 54=1", "35=9 39=6 102=3");
+    subject.completeRequest(RESTING, "150=5 11=b");
+    subject.completeRequest(ACCEPTED, "150=4 11=d 41=b");
+  }
+
+  @Test
+  void cancelsPassTheLimitOfPendingRequests() throws Exception {
+    for (int index = 0; index < PendingRequests.MAX_COUNT; index++) {
+      subject.exchange("35=D 54=1 44=90 38=1 11=" + index);
+    }
+    subject.exchange("35=D 11=a 54=1 44=90 38=1", "150=8 58=busy");
+    subject.exchange("35=F 11=b 41=7 54=1");
+    subject.exchange("35=q 11=c 530=7");
+    assertThat(subject.requests).hasSize(PendingRequests.MAX_COUNT + 2);
+  }
+
+  @Test
+  void pricesAreExactMultiplesOfTheTickSize() throws Exception {
+    for (String price : List.of("1.07", "1.0500001", "0", "-1", "107374182.4")) {
+      subject.exchange("35=D 11=a 54=1 38=3 44=" + price, "150=8 58=invalid_price");
+    }
+    subject.exchange("35=D 11=a 54=1 38=3 44=1.150");
+    LaneRequest request = subject.requests.getFirst();
+    assertThat(request.price()).isEqualTo(23);
+    FinalStep step = subject.createStep(request, RESTING, 0);
+    step.events.add(new Event(EventKind.TAKER_FILL, 1, request.id(), Side.BUY, 21, 1));
+    step.events.add(new Event(EventKind.TAKER_FILL, 2, request.id(), Side.BUY, 22, 1));
+    subject.applyStep(step, "150=0 44=1.15", "31=1.05 6=1.05", "31=1.1 6=1.075");
+  }
+
+  @Test
+  void aLongStepContinuesAfterARestartWithoutARepeat() throws Exception {
+    List<Event> events = new ArrayList<>();
+    for (int index = 1; index <= 3; index++) {
+      subject.exchange("35=D 54=1 44=90 38=1 11=" + index);
+      events.add(
+          new Event(EventKind.CANCEL, index, subject.requests.getFirst().id(), Side.BUY, 1800, 1));
+      subject.completeRequest(RESTING, "150=0");
+    }
+    subject.firm.onCommand(Command.DISCONNECT_CANCEL);
+    FinalStep step = subject.createStep(subject.requests.getFirst(), ACCEPTED, 0);
+    step.events.addAll(events);
+    subject.firm.continueStep(step);
+    subject.firm.continueStep(step);
+    subject.expectReports("150=4 11=1");
+
+    subject.close();
+    subject = new InProcessFirm(directory, INSTRUMENT);
+    assertThat(subject.firm.pendingRequests.getRequests()).containsExactly(step.request);
+    subject.applyStep(step, "11=2 58=cancel_on_disconnect", "11=3 58=cancel_on_disconnect");
+    subject.applyStep(step);
+    assertThat(subject.firm.pendingRequests.getRequests()).isEmpty();
+  }
+
+  @Test
+  void theBacklogOfOneFirmDelaysNoOther() {
+    var backlog = new ResultBacklog();
+    List<Integer> calledFirms = new ArrayList<>();
+    backlog.addTask(1, 0, 5, () -> !calledFirms.add(1));
+    backlog.addTask(2, 0, 6, () -> calledFirms.add(2));
+    backlog.addTask(3, 1, 4, () -> !calledFirms.add(3));
+    backlog.runTasks(5);
+    assertThat(calledFirms).containsExactly(1, 2, 3, 1, 3);
+    assertThat(backlog.getResumeStep(0, 7)).isEqualTo(5);
+  }
+
+  @Test
+  void theInputOfAFirmThatDoesNotReadWaits() throws Exception {
+    FixSession session = subject.firm.session;
+    var connection = new Connection(new Socket(), null);
+    session.connect(
+        connection, Logon.parse(createReceivedMessage("35=A 34=1 49=FIRM1 98=0 108=120")));
+    int number = 2;
+    do {
+      session.addInput(connection, createReceivedMessage("35=H 11=a 54=1 49=FIRM1 34=" + number++));
+    } while (session.processInput() > 0 && number < 2 * FixSession.MAX_UNREAD_REQUEST_COUNT);
+    assertThat(number)
+        .isBetween(FixSession.MAX_UNREAD_REQUEST_COUNT, FixSession.MAX_UNREAD_REQUEST_COUNT + 5000);
+    connection.abort();
+    session.processInput();
+    assertThat(connection.isDisconnected()).isTrue();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.novara.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.client.RequestType;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RequestSchedulerTest {
+  private static final long TIMEOUT_NANOS = 100_000_000;
+  private static final long POLL_NANOS = 50_000;
+
+  private final List<LaneRequest> offeredRequests = new ArrayList<>();
+  private final List<Long> appliedIds = new ArrayList<>();
+  private final List<Long> failedIds = new ArrayList<>();
+  private final RequestScheduler scheduler =
+      new RequestScheduler(
+          TIMEOUT_NANOS, offeredRequests::add, request -> failedIds.add(request.id()));
+  private long nowNanos;
+
+  @Test
+  void aCancelPassesTheBusyOrdersOfAPenalizedFirm() throws Exception {
+    addRequest(1, RequestType.LIMIT, nowNanos);
+    addRequest(2, RequestType.REPLACE, nowNanos);
+    runPenalizedLane(TIMEOUT_NANOS / 2);
+    assertThat(failedIds).isEmpty();
+    addRequest(3, RequestType.CANCEL, nowNanos);
+    addRequest(4, RequestType.LIMIT, nowNanos);
+    runPenalizedLane(POLL_NANOS);
+    assertThat(appliedIds).containsExactly(3L);
+    assertThat(failedIds).containsExactly(1L, 2L);
+    addRequest(5, RequestType.MASS_CANCEL, nowNanos);
+    runPenalizedLane(20 * POLL_NANOS);
+    assertThat(appliedIds).containsExactly(3L, 5L);
+    assertThat(failedIds).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void aSlowDiskMakesOrdersStaleButNotCancels() throws Exception {
+    long creationNanos = nowNanos - Command.MAX_AGE.toNanos() - 1;
+    addRequest(1, RequestType.LIMIT, creationNanos);
+    addRequest(2, RequestType.CANCEL, creationNanos);
+    assertThat(failedIds).containsExactly(1L);
+    runPenalizedLane(POLL_NANOS);
+    assertThat(appliedIds).containsExactly(2L);
+  }
+
+  private void addRequest(long id, RequestType type, long creationNanos) throws Exception {
+    Command command = InProcessFirm.parseCommand("35=q 11=a 530=7");
+    scheduler.addRequest(
+        new LaneRequest(command, 1, id, 0, type, 0, 0, 0, null), creationNanos, nowNanos);
+  }
+
+  /** The lane applies cancels, and answers all other requests BUSY. */
+  private void runPenalizedLane(long durationNanos) {
+    for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += POLL_NANOS) {
+      if (scheduler.offerRequests(nowNanos) > 0) {
+        LaneRequest request = offeredRequests.removeFirst();
+        scheduler.handleResponse(request, !request.isCancel(), nowNanos);
+        if (request.isCancel()) {
+          appliedIds.add(request.id());
+        }
+      }
+    }
+  }
+}
