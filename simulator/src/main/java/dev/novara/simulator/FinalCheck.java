@@ -1,5 +1,6 @@
 package dev.novara.simulator;
 
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.ReplicaState;
@@ -107,15 +108,20 @@ final class FinalCheck {
    * Counts the empty replicas, the old disks, and the directories that missed the first election.
    */
   private long countLostReplicas() {
-    boolean hasStarted =
+    boolean hasStarted = cluster.replicas.stream().anyMatch(ReplicaService::hasStartedIncarnation);
+    boolean isRestored =
         cluster.replicas.stream()
-            .anyMatch(replica -> !replica.hasOldDisk() && replica.hasStartedIncarnation());
+            .anyMatch(
+                replica ->
+                    replica.isReady()
+                        && Incarnations.getGeneration(replica.getPromisedEpoch()) > 0);
     return cluster.replicas.stream()
         .filter(
             replica ->
                 replica.hasState(ReplicaState.EMPTY)
                     || replica.hasOldDisk()
-                    || (hasStarted && replica.isUnused()))
+                    || (replica.isUnused()
+                        && (hasStarted || (isRestored && replica.getPromisedEpoch() == 0))))
         .count();
   }
 
