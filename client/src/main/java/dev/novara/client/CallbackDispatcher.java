@@ -62,6 +62,7 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
       long entry = results.getEntryAddress(results.deliveredEnd);
       writeEntry(entry, sequence, resultCode, epoch, step, detail);
       state.storeReceivedEnd(sequence + 1);
+      state.storeResultEnd(results.deliveredEnd + 1);
       deliverResult(response.wrap(entry));
     }
   }

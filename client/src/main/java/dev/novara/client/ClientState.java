@@ -7,6 +7,7 @@ import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.runtime.MappedFile;
 import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
 import org.agrona.UnsafeApi;
 
 /**
@@ -16,7 +17,8 @@ import org.agrona.UnsafeApi;
  * <pre>
  * offset 0    magic, format version, lane, requestCapacity, openCapacity, cluster id
  * offset 64   commit count; end of the published requests; end of the received responses;
- *             ends of the reported outcomes of results and of events
+ *             ends of the reported outcomes of results and of events; end of the stored results;
+ *             for each block of cursors, the sequence number of its oldest open result plus 1
  * offset 128  two blocks of cursors; the commit count's lowest bit selects the valid one
  * offset 384  first and last step of the unreported gap before the first position, or 0
  * offset 400  boot id of the host on which the state was last opened
@@ -39,13 +41,18 @@ final class ClientState {
   private static final int RECEIVED_END_OFFSET = 80;
   private static final int RESULT_OUTCOME_END_OFFSET = 88;
   private static final int EVENT_OUTCOME_END_OFFSET = 96;
+  private static final int STORED_RESULT_END_OFFSET = 104;
+  private static final int HEAD_SEQUENCES_OFFSET = 112;
   private static final int CURSORS_OFFSET = 128;
   private static final int CURSOR_BLOCK_BYTES = 128;
   private static final int START_GAP_OFFSET = 384;
   private static final int BOOT_ID_OFFSET = 400;
   private static final int QUEUES_OFFSET = 448;
 
-  /** A saved request is its {@link StepBatch} words, then its enqueue time. */
+  /**
+   * A saved request is its {@link StepBatch} words, then its enqueue time. The high half of its
+   * header is a {@linkplain #packCheckedHeader check value}.
+   */
   static final int REQUEST_TIME_WORD = StepBatch.WORDS_PER_STEP;
 
   private static final int REQUEST_BYTES = (REQUEST_TIME_WORD + 1) * Long.BYTES;
@@ -153,6 +160,9 @@ final class ClientState {
             newFile -> {
               newFile.getSegment().copyFrom(oldFile.getSegment());
               UnsafeApi.putLong(newFile.getAddress() + VERSION_OFFSET, FORMAT_VERSION);
+              int lane = (int) UnsafeApi.getLong(newFile.getAddress() + LANE_OFFSET);
+              new ClientState(newFile.getAddress(), newFile.getSizeBytes(), lane, 0, 0)
+                  .addRequestChecks();
             });
       }
     }
@@ -167,17 +177,58 @@ final class ClientState {
           UnsafeApi.getLong(entry + OrderEvent.SEQUENCE_OFFSET) == index
               && events.getEpoch(index) > 0;
     }
-    long previousSequence = Long.MIN_VALUE;
-    for (long index = results.head; index < results.deliveredEnd && isIntact; index++) {
-      long sequence = UnsafeApi.getLong(results.getEntryAddress(index) + Response.SEQUENCE_OFFSET);
-      isIntact =
-          sequence > previousSequence && sequence < answeredEnd && results.getEpoch(index) > 0;
-      previousSequence = sequence;
-    }
-    if (!isIntact) {
+    if (!isIntact || !areResultsIntact() || !areRequestsIntact()) {
       throw new NovaraException(
           "the state file's open results are damaged, as after a crash of its host: name a resume step");
     }
+  }
+
+  /** An older entry has a lower sequence number than the oldest open result. */
+  private boolean areResultsIntact() {
+    long minSequence = getWord(getHeadSequenceOffset(commitCount)) - 1;
+    long end = Math.max(results.deliveredEnd, getWord(STORED_RESULT_END_OFFSET));
+    for (long index = results.head; index < end; index++) {
+      long sequence = getResultSequence(index);
+      if (sequence < minSequence
+          || (sequence < answeredEnd) != (index < results.deliveredEnd)
+          || results.getEpoch(index) <= 0) {
+        return false;
+      }
+      minSequence = sequence + 1;
+    }
+    return true;
+  }
+
+  private boolean areRequestsIntact() {
+    return LongStream.range(answeredEnd, publishedEnd)
+        .allMatch(sequence -> getRequestWord(sequence, 0) == computeCheckedHeader(sequence));
+  }
+
+  private void addRequestChecks() {
+    for (long sequence = Math.max(answeredEnd, publishedEnd - requestCapacity);
+        sequence < publishedEnd;
+        sequence++) {
+      UnsafeApi.putLong(getRequestAddress(sequence), computeCheckedHeader(sequence));
+    }
+  }
+
+  private long computeCheckedHeader(long sequence) {
+    return packCheckedHeader(
+        getRequestWord(sequence, 0), sequence, getRequestWord(sequence, REQUEST_TIME_WORD));
+  }
+
+  /** The check covers an entry's first and last word, which can be on different pages. */
+  private static long packCheckedHeader(long header, long sequence, long nowNanos) {
+    return (header & Response.REQUEST_HEADER_MASK) | ~(sequence + nowNanos) << Integer.SIZE;
+  }
+
+  private long getResultSequence(long index) {
+    return UnsafeApi.getLong(results.getEntryAddress(index) + Response.SEQUENCE_OFFSET);
+  }
+
+  /** Records that the results below {@code index} have complete entries. */
+  void storeResultEnd(long index) {
+    UnsafeApi.putLongRelease(null, address + STORED_RESULT_END_OFFSET, index);
   }
 
   /** Drops all that is open, and moves the event position to {@code point}. */
@@ -192,6 +243,7 @@ final class ClientState {
       history.load(point.history);
     }
     history.truncate(point.getStep() - 1);
+    storeResultEnd(results.deliveredEnd);
     results.dropEntriesBelow(results.deliveredEnd);
     events.dropEntriesBelow(receivedEventEnd);
     answeredEnd = publishedEnd;
@@ -290,7 +342,9 @@ final class ClientState {
 
   void saveRequest(
       long sequence, long nowNanos, long header, long orderId, long targetId, long priceQuantity) {
-    writeRequest(getRequestAddress(sequence), nowNanos, header, orderId, targetId, priceQuantity);
+    long checkedHeader = packCheckedHeader(header, sequence, nowNanos);
+    writeRequest(
+        getRequestAddress(sequence), nowNanos, checkedHeader, orderId, targetId, priceQuantity);
   }
 
   /** Saves the first {@code count} requests of the {@link StepBatch} {@code words}. */
@@ -302,7 +356,7 @@ final class ClientState {
       writeRequest(
           baseAddress + ((firstSequence + index) & indexMask) * REQUEST_BYTES,
           nowNanos,
-          words[offset],
+          packCheckedHeader(words[offset], firstSequence + index, nowNanos),
           words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
           words[offset + StepBatch.TARGET_ORDER_ID_WORD],
           words[offset + StepBatch.PRICE_QUANTITY_WORD]);
@@ -345,6 +399,9 @@ final class ClientState {
     UnsafeApi.putLong(block + 104, eventStep);
     UnsafeApi.putLong(block + 112, eventIndex);
     UnsafeApi.putLong(block + 120, replayStep);
+    UnsafeApi.putLong(
+        address + getHeadSequenceOffset(commitCount + 1),
+        results.head == results.deliveredEnd ? 0 : getResultSequence(results.head) + 1);
     UnsafeApi.putLongRelease(null, address + COMMIT_COUNT_OFFSET, ++commitCount);
     committedEventHead = events.head;
     // Later stores reuse what the previous commit referred to.
@@ -406,6 +463,10 @@ final class ClientState {
 
   private static int getCursorBlockOffset(long commitCount) {
     return CURSORS_OFFSET + (int) (commitCount & 1) * CURSOR_BLOCK_BYTES;
+  }
+
+  private static int getHeadSequenceOffset(long commitCount) {
+    return HEAD_SEQUENCES_OFFSET + (int) (commitCount & 1) * Long.BYTES;
   }
 
   private long getWord(int offset) {

@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.LaneLayout;
+import java.util.stream.LongStream;
 
 /** Relates the sequence numbers of a state file, new or used, to those of the lane it opens. */
 final class LaneAttachment {
@@ -23,10 +24,14 @@ final class LaneAttachment {
             && ((state.getPublishedEnd() - state.sequenceOffset - newChannel.getNextSequence())
                     & LaneLayout.TAG_MASK)
                 <= unreceivedCount;
-    channel =
-        isResuming
-            ? createChannel(memory, state.getReceivedEnd() - state.sequenceOffset)
-            : newChannel;
+    RequestChannel resumedChannel =
+        isResuming ? createChannel(memory, state.getReceivedEnd() - state.sequenceOffset) : null;
+    if (resumedChannel != null && holdsUnreceivedRequests(resumedChannel)) {
+      channel = resumedChannel;
+    } else {
+      channel = newChannel;
+      isResuming = false;
+    }
     needsRecovery = !isResuming && state.getCommitCount() > 0 && unreceivedCount != 0;
     if (isResuming) {
       completeInterruptedPublish(memory.control());
@@ -55,6 +60,14 @@ final class LaneAttachment {
     state.sequenceOffset = state.getPublishedEnd() - channel.getNextSequence();
   }
 
+  private boolean holdsUnreceivedRequests(RequestChannel lane) {
+    return LongStream.range(state.getReceivedEnd(), state.getPublishedEnd())
+        .allMatch(
+            sequence ->
+                lane.holdsRequest(
+                    sequence - state.sequenceOffset, state.getRequestWord(sequence, 1)));
+  }
+
   private static RequestChannel createChannel(LaneMemory memory, long firstUndelivered) {
     return new RequestChannel(
         memory.control(), memory.lane(), memory.laneAddress(), firstUndelivered);
@@ -67,7 +80,8 @@ final class LaneAttachment {
   private void completeInterruptedPublish(ControlBlock control) {
     long timestampNanos = new DecisionReader(control).getCutoffNanos();
     while (channel.getNextSequence() + state.sequenceOffset < state.getPublishedEnd()) {
-      if (channel.stage(timestampNanos, 0, 0, 0, 0, 0) == RequestChannel.CLOSED_INTERVAL) {
+      long orderId = state.getRequestWord(channel.getNextSequence() + state.sequenceOffset, 1);
+      if (channel.stage(timestampNanos, 0, orderId, 0, 0, 0) == RequestChannel.CLOSED_INTERVAL) {
         timestampNanos -= control.getSettings().boundNanos();
       }
     }

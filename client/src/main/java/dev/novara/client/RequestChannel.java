@@ -8,6 +8,7 @@ import static dev.novara.protocol.lane.LaneLayout.STEP_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
@@ -233,6 +234,20 @@ final class RequestChannel {
     return ringAddresses[seats[index]] + (long) index * SLOT_BYTES;
   }
 
+  /**
+   * Returns true if the lane holds what an earlier process staged as {@code sequence}: intact, and
+   * without a response unless the tail word counts it. Call it before any request is staged.
+   */
+  boolean holdsRequest(long sequence, long clientOrderId) {
+    recoverRequest(sequence, control.getSettings().seatCount());
+    long slot = getSlotAddress(sequence);
+    long response = memory.getLong(slot + RESPONSE_OFFSET);
+    boolean hasResponse = response != 0 && LaneLayout.getTag(response) == (sequence & TAG_MASK);
+    return isIntact(sequence)
+        && memory.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET) == clientOrderId
+        && (sequence < publishedEnd || !hasResponse);
+  }
+
   /** Returns how many requests can be staged at {@code nowNanos}, or a negative refusal. */
   private long countFreeSlots(long nowNanos) {
     long freeCount = deliveredEnd + indexMask + 1 - stagedEnd;
@@ -358,6 +373,12 @@ final class RequestChannel {
     long end = sequence + 1;
     long slot = getSlotAddress(sequence);
     long response = readResponse(sequence, slot);
+    long step = memory.getLongAcquire(slot + STEP_OFFSET);
+    if (response == 0 ? !isIntact(sequence) : step == 0) {
+      throw new NovaraException(
+          "the lane's request file was damaged, so the first responses are unknown: open the client"
+              + " again with a feed, which reads them from the log");
+    }
     if (response == 0) {
       end = skipBusyRequests(end, maxEnd);
       handler.onBusyResponses(sequence, end);
@@ -366,14 +387,20 @@ final class RequestChannel {
       int epoch = LaneLayout.getResponseEpoch(response);
       long detail = memory.getLong(slot + DETAIL_OFFSET);
       updateHandles(slot, epoch, ResultDetail.getHandle(code, detail));
-      handler.onResponse(
-          sequence,
-          code,
-          epoch,
-          memory.getLong(slot + STEP_OFFSET),
-          ResultDetail.removeHandle(code, detail));
+      handler.onResponse(sequence, code, epoch, step, ResultDetail.removeHandle(code, detail));
     }
     deliveredEnd = end;
+  }
+
+  /** Returns false if the slot of an undelivered request was erased or overwritten. */
+  private boolean isIntact(long sequence) {
+    return isIntact(memory, getSlotAddress(sequence), timestamps[(int) sequence & indexMask]);
+  }
+
+  /** Checks a word on each side of the response, because damage can start or end in a slot. */
+  private static boolean isIntact(SharedMemory slots, long slot, long timestamp) {
+    return slots.getLong(slot + TIMESTAMP_OFFSET) == timestamp
+        && slots.getLong(slot + STEP_OFFSET) != 0;
   }
 
   private void updateHandles(long slot, int epoch, int handle) {
@@ -394,14 +421,16 @@ final class RequestChannel {
     long[] slotTimestamps = timestamps;
     byte[] slotSeats = seats;
     byte seat = slotSeats[(int) sequence & indexMask];
-    long responsesAddress = ringAddresses[seat] + RESPONSE_OFFSET;
+    long ringAddress = ringAddresses[seat];
     long cutoffNanos = decision.getCutoffNanos();
     long knownEnd = decidedEnd;
     for (; sequence < maxEnd; sequence++) {
       int index = (int) sequence & (slotTimestamps.length - 1);
+      long slot = ringAddress + (long) index * SLOT_BYTES;
       if ((slotTimestamps[index] > cutoffNanos && sequence >= knownEnd)
           || slotSeats[index] != seat
-          || slots.getLong(responsesAddress + (long) index * SLOT_BYTES) != 0) {
+          || slots.getLongAcquire(slot + RESPONSE_OFFSET) != 0
+          || !isIntact(slots, slot, slotTimestamps[index])) {
         break;
       }
     }

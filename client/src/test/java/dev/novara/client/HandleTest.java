@@ -42,7 +42,7 @@ class HandleTest {
 
     long slot = stageRequest(0, OrderType.CANCEL, 2, 1, 0);
 
-    assertThat(SharedMemory.DIRECT.getLong(slot + LaneLayout.HANDLE_OFFSET)).isPositive();
+    assertThat((int) SharedMemory.DIRECT.getLong(slot + LaneLayout.HANDLE_OFFSET)).isPositive();
     assertThat(runRound(0).detail()).isEqualTo(7L << 32);
   }
 
@@ -64,7 +64,7 @@ class HandleTest {
         long targetId = type == OrderType.LIMIT ? 0 : Math.max(1, id - 1 - random.nextInt(6));
         int price = 100 + random.nextInt(3);
         long slot = stageRequest(firm, type, id, targetId, price);
-        long ownHandle = SharedMemory.DIRECT.getLong(slot + LaneLayout.HANDLE_OFFSET);
+        long ownHandle = (int) SharedMemory.DIRECT.getLong(slot + LaneLayout.HANDLE_OFFSET);
         long recentHandle =
             seenHandles.get(Math.max(0, seenHandles.size() - 1 - random.nextInt(8)));
         long[] handles = {

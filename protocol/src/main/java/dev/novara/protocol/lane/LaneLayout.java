@@ -13,11 +13,12 @@ import dev.novara.protocol.OrderType;
  *      24  target order id
  *      32  price and quantity
  *      40  response: bits 0-7 result code, 8-39 epoch, 40-63 tag; 0 if there is none
- *      48  request: handle of the target, or 0; response: step
+ *      48  request: bits 0-31 handle of the target or 0, bit 63 set; response: step
  *      56  response: a ResultDetail
  * </pre>
  *
- * <p>A tag is the request's sequence number modulo 2^24.
+ * <p>A tag is the request's sequence number modulo 2^24. The word at 48 is never 0, so a client can
+ * tell an erased response from none.
  */
 public final class LaneLayout {
   public static final int SLOT_BYTES = 64;
@@ -75,7 +76,7 @@ public final class LaneLayout {
     memory.putLong(slot + TARGET_ORDER_ID_OFFSET, targetOrderId);
     memory.putLong(slot + PRICE_QUANTITY_OFFSET, priceQuantity);
     memory.putLong(slot + RESPONSE_OFFSET, 0);
-    memory.putLong(slot + HANDLE_OFFSET, handle);
+    memory.putLong(slot + HANDLE_OFFSET, handle | Long.MIN_VALUE);
   }
 
   /** A {@code slackNanos} of 0, or of more than 2 ms, asks for the venue's bound. */

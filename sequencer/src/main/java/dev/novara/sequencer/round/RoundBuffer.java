@@ -193,7 +193,7 @@ final class RoundBuffer {
     long missingSigns = 0;
     for (long offset = 0, end = requestEnd; offset != end; offset += REQUEST_WORDS) {
       long slot = getLong(list, offset);
-      long handle = slots.getLong(slot + HANDLE_OFFSET);
+      long handle = (int) slots.getLong(slot + HANDLE_OFFSET);
       long targetId = slots.getLong(slot + TARGET_ORDER_ID_OFFSET);
       missingSigns |= (handle - 1) & -targetId;
       long id = targetId | (slots.getLong(slot + CLIENT_ORDER_ID_OFFSET) & ((targetId - 1) >> 63));
