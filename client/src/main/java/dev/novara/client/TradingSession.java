@@ -22,6 +22,7 @@ import org.agrona.CloseHelper;
  */
 public final class TradingSession implements AutoCloseable {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final long QUERY_RETRY_NANOS = 100_000_000;
 
   private final TradingConfig config;
   private final int[] firms;
@@ -32,6 +33,7 @@ public final class TradingSession implements AutoCloseable {
   private final CheckpointWriter checkpointWriter;
   private final LaneClient client;
   private final FeedQueries queries;
+  private long nextQueryNanos = System.nanoTime();
   private boolean isLoaded;
   private boolean isClosed;
 
@@ -77,7 +79,8 @@ public final class TradingSession implements AutoCloseable {
 
   /**
    * Calls the listener, sends what is due, and returns the count of callbacks. One of the first
-   * calls waits for the replicas' answer about the resting orders.
+   * calls waits for the replicas' answer about the resting orders. If none is available, a later
+   * call asks again.
    *
    * @throws NovaraException as {@link LaneClient#poll} does, if the checkpoint cannot be written,
    *     or if the lane directory was replaced
@@ -87,9 +90,8 @@ public final class TradingSession implements AutoCloseable {
     if (client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
       throw new NovaraException("the lane directory was replaced: open a new session");
     }
-    if (!isLoaded) {
-      tracker.loadOrdersIfDue(client, queries::getOpenOrders);
-      isLoaded = tracker.isLoaded(client);
+    if (!isLoaded && System.nanoTime() - nextQueryNanos >= 0) {
+      loadOrders();
     }
     retrier.poll(client);
     if (checkpointWriter.isDue()) {
@@ -160,6 +162,18 @@ public final class TradingSession implements AutoCloseable {
       AutoCloseable lastCheckpoint =
           () -> tracker.createCheckpoint(client).write(config.checkpointFile());
       CloseHelper.closeAll(checkpointWriter::finishWrite, lastCheckpoint, queries, client);
+    }
+  }
+
+  private void loadOrders() {
+    try {
+      tracker.loadOrdersIfDue(client, queries::getOpenOrders);
+      isLoaded = tracker.isLoaded(client);
+    } catch (FeedException exception) {
+      if (!exception.isOutage()) {
+        throw exception;
+      }
+      nextQueryNanos = System.nanoTime() + QUERY_RETRY_NANOS;
     }
   }
 

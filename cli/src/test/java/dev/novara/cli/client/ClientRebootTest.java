@@ -3,6 +3,7 @@ package dev.novara.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
@@ -12,6 +13,9 @@ import dev.novara.client.TradingListener;
 import dev.novara.client.TradingSession;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.ClusterFormatter;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
@@ -24,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -100,7 +105,7 @@ final class ClientRebootTest {
 
     IoUtil.delete(directory.resolve("data").toFile(), false);
     Files.move(directory.resolve("backup"), directory.resolve("data"));
-    try (var _ = startCluster()) {
+    try (var cluster = startCluster()) {
       assertDivergence(
           () -> new ClusterClient(config, 0, 1, directory.resolve("taker")), backupStep);
       assertDivergence(() -> openSession(checkpointFile), backupStep);
@@ -108,6 +113,25 @@ final class ClientRebootTest {
       try (var maker = new ExampleMaker(config, 0, checkpointFile)) {
         assertThat(maker.stop()).isEqualTo("position=-20");
       }
+      assertSessionOutlastsAnOutageOfItsOrderQuery(cluster, checkpointFile);
+    }
+  }
+
+  private void assertSessionOutlastsAnOutageOfItsOrderQuery(
+      LocalCluster cluster, Path checkpointFile) {
+    try (TradingSession session = createSession(checkpointFile)) {
+      while (session.getClient().getConnectionState() != ConnectionState.CONNECTED
+          || session.getClient().hasOpenResults()) {
+        session.getClient().poll();
+        LockSupport.parkNanos(100_000);
+      }
+      List<Member> replicas = Members.listByRole(config, Role.REPLICA);
+      replicas.forEach(cluster::kill);
+      session.poll();
+      assertThat(session.isReady()).isFalse();
+      replicas.forEach(cluster::restart);
+      pollUntilSettled(session);
+      assertThat(session.getTracker(0).getFinalPosition()).isEqualTo(-20);
     }
   }
 
@@ -129,16 +153,19 @@ final class ClientRebootTest {
     return new ClusterClient(config, 0, 1, directory.resolve("taker"));
   }
 
-  private TradingSession openSession(Path checkpointFile) {
+  private TradingSession createSession(Path checkpointFile) {
     var tradingConfig =
         new TradingConfig(
             getLaneDirectory(), config.keyDirectory(), config.getFeedAddresses(), checkpointFile);
-    var session =
-        TradingSession.open(
-            tradingConfig,
-            new TradingListener() {},
-            new LaneClientOptions().disableCancelOnDisconnect(0),
-            0);
+    return TradingSession.open(
+        tradingConfig,
+        new TradingListener() {},
+        new LaneClientOptions().disableCancelOnDisconnect(0),
+        0);
+  }
+
+  private TradingSession openSession(Path checkpointFile) {
+    TradingSession session = createSession(checkpointFile);
     try {
       pollUntilSettled(session);
     } catch (RuntimeException exception) {

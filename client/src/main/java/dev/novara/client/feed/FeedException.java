@@ -6,7 +6,19 @@ import dev.novara.protocol.NovaraException;
 public final class FeedException extends NovaraException {
   private static final long serialVersionUID = 1;
 
+  private final boolean isOutage;
+
   FeedException(String message) {
+    this(message, false);
+  }
+
+  FeedException(String message, boolean isOutage) {
     super(message);
+    this.isOutage = isOutage;
+  }
+
+  /** Returns true if a query failed only because the replicas were unreachable or not ready. */
+  public boolean isOutage() {
+    return isOutage;
   }
 }

@@ -249,7 +249,7 @@ public final class FeedQueries implements AutoCloseable {
       }
       if (candidates.stream().noneMatch(QueryChannel::hasTemporaryError)
           || clock.nanoTime() - deadlineNanos >= 0) {
-        throw new FeedException("the query failed: " + joinFailures(candidates));
+        throw createException("the query failed", candidates);
       }
       network.poll(handler, RETRY_NANOS);
     }
@@ -267,7 +267,7 @@ public final class FeedQueries implements AutoCloseable {
       channels.stream()
           .filter(QueryChannel::hasResult)
           .forEach(channel -> channel.rejectResult(FeedError.NOT_SYNCED.getDescription()));
-      throw new FeedException("no replica is available: " + joinFailures(channels));
+      throw createException("no replica is available", channels);
     }
     return results;
   }
@@ -315,6 +315,12 @@ public final class FeedQueries implements AutoCloseable {
     channels.stream()
         .filter(QueryChannel::isPending)
         .forEach(channel -> channel.abort("no response within the timeout"));
+  }
+
+  private static FeedException createException(String summary, List<QueryChannel> failed) {
+    return new FeedException(
+        summary + ": " + joinFailures(failed),
+        failed.stream().noneMatch(QueryChannel::hasPermanentError));
   }
 
   private static String joinFailures(List<QueryChannel> failed) {

@@ -51,6 +51,10 @@ final class QueryChannel {
     return error != null && error.isTemporary();
   }
 
+  boolean hasPermanentError() {
+    return error != null && !error.isTemporary();
+  }
+
   byte[] getResult() {
     return result.toByteArray();
   }
