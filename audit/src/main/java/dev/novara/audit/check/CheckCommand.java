@@ -3,7 +3,6 @@ package dev.novara.audit.check;
 import dev.novara.cluster.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,8 +29,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var findings = new Findings();
-    new ClusterCheck(ClusterFile.read(config), findings)
-        .check(directory, List.of(), List.of(), List.of(), ClusterCheck.NO_LANE);
+    new ClusterCheck(ClusterFile.read(config), findings).check(directory, new RunHistory());
     findings.print(System.out);
     return findings.getBrokenPromises().isEmpty() ? 0 : 1;
   }

@@ -6,7 +6,6 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.OpenOrders;
@@ -15,6 +14,7 @@ import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +31,8 @@ public final class ClusterCheck {
   public static final int REPLICA_COUNT = 5;
   public static final int NO_LANE = -1;
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+  private record Reading(long lastStep, String lastFailure) {}
 
   private final ClusterConfig cluster;
   private final Venue venue;
@@ -64,26 +66,18 @@ public final class ClusterCheck {
     return statuses;
   }
 
-  /**
-   * Adds every violation to the findings. {@code observers} are closed. The record of {@code
-   * truncatedLane} is ignored.
-   */
-  public void check(
-      Path recordDirectory,
-      List<Outage> outages,
-      List<FeedObserver> observers,
-      List<ControlStep> confirmedControls,
-      int truncatedLane)
-      throws IOException {
+  /** Adds every violation to the findings. */
+  public void check(Path recordDirectory, RunHistory history) throws IOException {
     var timings = new Timings(venue);
     List<LaneChecker> lanes = new ArrayList<>();
     for (int lane = 0; lane < venue.laneCount(); lane++) {
       Path path = RecordFile.getPath(recordDirectory, lane);
-      if (!Files.exists(path)) {
+      boolean isChecked = lane != history.uncheckedLane;
+      if (isChecked && !Files.exists(path)) {
         throw new NovaraException(path + " does not exist: every lane must be recorded");
       }
-      lanes.add(new LaneChecker(lane, new RecordFile(path), venue, outages, findings, timings));
-      if (lane != truncatedLane) {
+      lanes.add(new LaneChecker(lane, new RecordFile(path), venue, history, findings, timings));
+      if (isChecked) {
         lanes.getLast().check();
       }
     }
@@ -92,39 +86,44 @@ public final class ClusterCheck {
         FeedQueries.create(credentials, cluster.getFeedAddresses(), PROGRESS_TIMEOUT)) {
       waitUntilDisconnectedFirmsAreCancelled(queries);
       long finalStep = queries.getFinalStep();
-      var controlChecker = new ControlChecker(cluster.limits(), confirmedControls, findings);
-      var logChecker = new LogChecker(venue, lanes, controlChecker, findings);
+      var controlChecker =
+          new ControlChecker(cluster.limits(), history.confirmedControls, findings);
+      var logChecker =
+          new LogChecker(venue, lanes, controlChecker, history.lastEpochBeforeUpgrade, findings);
+      var reference = new LogDigest("the log", findings);
       List<LogDigest> digests =
           IntStream.range(0, REPLICA_COUNT)
-              .mapToObj(index -> new LogDigest("replica" + index, findings))
+              .parallel()
+              .mapToObj(index -> readReplicaLog(index, finalStep, history.isPruned))
               .toList();
-      boolean[] isComplete = new boolean[REPLICA_COUNT];
-      IntStream.range(0, REPLICA_COUNT)
-          .parallel()
-          .forEach(
-              index ->
-                  isComplete[index] =
-                      readLog(
-                          credentials,
-                          index,
-                          finalStep,
-                          index == 0 ? digests.get(0).andThen(logChecker) : digests.get(index)));
-      if (isComplete[0]) {
-        logChecker.finish();
-        digests.forEach(digest -> digest.checkIsPrefixOf(digests.getFirst(), Promise.P5));
-        observers.stream()
-            .flatMap(observer -> observer.getDigests().stream())
-            .forEach(digest -> digest.checkIsPrefixOf(digests.getFirst(), Promise.P4));
-        checkOpenOrders(queries, logChecker.getBook(), finalStep);
-        ControlState controls = queries.getControlState(finalStep);
-        if (!logChecker.getBook().getControls().isEqualTo(controls)) {
-          findings.addViolation(Promise.CONTROLS, "the log does not give " + controls);
-        }
-        checkCertificates(queries, finalStep);
-        int firm = venue.firmCount() - 1;
+      List<FixChecker> fixCheckers =
+          history.fixRecords.stream().map(record -> new FixChecker(record, findings)).toList();
+      Consumer<LogStep> checkers =
+          reference
+              .andThen(logChecker)
+              .andThen(step -> fixCheckers.forEach(checker -> checker.accept(step)));
+      if (!readLog(credentials, finalStep, checkers)) {
+        return;
+      }
+      logChecker.finish();
+      fixCheckers.forEach(
+          checker -> checker.finish(logChecker.getBook().getOpenOrders(checker.getFirm())));
+      digests.forEach(digest -> digest.checkIsPrefixOf(reference, Promise.P5));
+      history.observers.stream()
+          .flatMap(observer -> observer.getDigests().stream())
+          .forEach(digest -> digest.checkIsPrefixOf(reference, Promise.P4));
+      checkOpenOrders(queries, logChecker.getBook(), finalStep);
+      ControlState controls = queries.getControlState(finalStep);
+      if (!logChecker.getBook().getControls().isEqualTo(controls)) {
+        findings.addViolation(Promise.CONTROLS, "the log does not give " + controls);
+      }
+      checkCertificates(queries, history.isPruned ? finalStep : 1, finalStep);
+      int firm = venue.firmCount() - 1;
+      // Release 0.1.0 formatted no firm keys.
+      if (history.lastEpochBeforeUpgrade == 0
+          || Files.exists(cluster.keyDirectory().resolve("firm" + firm + ".key"))) {
         readLog(
             keys.loadCredentials(Principal.ofFirm(firm)),
-            0,
             finalStep,
             new AnonymityChecker(firm, findings));
       }
@@ -147,39 +146,78 @@ public final class ClusterCheck {
     }
   }
 
-  /** Returns whether the replica sent every step up to {@code finalStep}. */
-  private boolean readLog(
-      Credentials reader, int replicaIndex, long finalStep, Consumer<LogStep> consumer) {
-    var addresses = FeedReader.restrictTo(cluster.getFeedAddresses().get(replicaIndex));
-    String failure;
-    try (FeedClient client =
+  /** Returns whether the replicas together sent every step up to {@code finalStep}. */
+  private boolean readLog(Credentials reader, long finalStep, Consumer<LogStep> consumer) {
+    Reading reading =
+        readSteps(reader, cluster.getFeedAddresses(), 1, finalStep, Integer.MAX_VALUE, consumer);
+    return checkIsComplete("the feed", reading, finalStep);
+  }
+
+  /** After a prune, a replica that caught up by a snapshot may lack steps, but not the last one. */
+  private LogDigest readReplicaLog(int index, long finalStep, boolean isPruned) {
+    var digest = new LogDigest("replica" + index, findings);
+    var addresses = FeedReader.restrictTo(cluster.getFeedAddresses().get(index));
+    long firstStep = 1;
+    while (true) {
+      boolean maySkip = isPruned && firstStep < finalStep;
+      Reading reading =
+          readSteps(
+              credentials,
+              addresses,
+              firstStep,
+              finalStep,
+              maySkip ? 2 * REPLICA_COUNT : Integer.MAX_VALUE,
+              digest);
+      if (!maySkip || reading.lastStep() >= finalStep) {
+        checkIsComplete("replica" + index, reading, finalStep);
+        return digest;
+      }
+      firstStep = Math.min(finalStep, reading.lastStep() + 2 + finalStep / 16);
+      findings.addCount("skipped steps of pruned replicas", firstStep - 1 - reading.lastStep());
+      digest.skipTo(firstStep);
+    }
+  }
+
+  private boolean checkIsComplete(String source, Reading reading, long finalStep) {
+    if (reading.lastStep() < finalStep) {
+      findings.addViolation(
+          Promise.RECOVERY, source + " did not send steps 1 to " + finalStep + ": " + reading);
+    }
+    return reading.lastStep() >= finalStep;
+  }
+
+  private static Reading readSteps(
+      Credentials reader,
+      List<InetSocketAddress> addresses,
+      long firstStep,
+      long finalStep,
+      int maxFailureCount,
+      Consumer<LogStep> consumer) {
+    FeedClient client =
         FeedReader.subscribe(
             reader,
             addresses,
+            firstStep,
             step -> {
               if (step.step() <= finalStep) {
                 consumer.accept(step);
               }
-            })) {
+            });
+    try (client) {
       long progressNanos = System.nanoTime();
-      while (System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos()) {
+      while (client.getCompleteStep() < finalStep
+          && client.getFailureCount() < maxFailureCount
+          && System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos()) {
         long previousStep = client.getCompleteStep();
         client.poll(10_000_000);
-        if (client.getCompleteStep() >= finalStep) {
-          return true;
-        } else if (client.getCompleteStep() > previousStep) {
+        if (client.getCompleteStep() > previousStep) {
           progressNanos = System.nanoTime();
         }
       }
-      failure =
-          "it stopped after step " + client.getCompleteStep() + "; " + client.getLastFailure();
+      return new Reading(client.getCompleteStep(), client.getLastFailure());
     } catch (FeedException exception) {
-      failure = exception.toString();
+      return new Reading(client.getCompleteStep(), exception.toString());
     }
-    findings.addViolation(
-        Promise.RECOVERY,
-        "replica" + replicaIndex + " did not send steps 1 to " + finalStep + ": " + failure);
-    return false;
   }
 
   private void checkOpenOrders(FeedQueries queries, ReferenceBook book, long finalStep) {
@@ -202,8 +240,8 @@ public final class ClusterCheck {
     }
   }
 
-  private void checkCertificates(FeedQueries queries, long finalStep) {
-    for (long step : new long[] {1, (finalStep + 1) / 2, finalStep}) {
+  private void checkCertificates(FeedQueries queries, long firstStep, long finalStep) {
+    for (long step : new long[] {firstStep, (finalStep + firstStep) / 2, finalStep}) {
       try {
         var unused = queries.getCertificate(step, keys);
       } catch (NovaraException exception) {

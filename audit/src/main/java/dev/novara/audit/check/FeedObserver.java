@@ -28,6 +28,7 @@ public final class FeedObserver implements AutoCloseable {
           FeedReader.subscribe(
               credentials,
               isOneReplica ? FeedReader.restrictTo(addresses.get(index)) : addresses,
+              1,
               digest));
     }
     thread =

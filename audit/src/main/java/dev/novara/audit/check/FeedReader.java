@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Subscribes from step 1, and passes on each step once its events are complete. */
+/** Passes on each step once its events are complete. */
 final class FeedReader implements FeedListener {
   private final Consumer<LogStep> consumer;
   private @Nullable LogStep incompleteStep;
@@ -26,9 +26,12 @@ final class FeedReader implements FeedListener {
   }
 
   static FeedClient subscribe(
-      Credentials credentials, List<InetSocketAddress> addresses, Consumer<LogStep> consumer) {
+      Credentials credentials,
+      List<InetSocketAddress> addresses,
+      long firstStep,
+      Consumer<LogStep> consumer) {
     FeedClient client = FeedClient.create(credentials, addresses, new FeedReader(consumer));
-    client.subscribe(1, FeedFilter.ALL);
+    client.subscribe(firstStep, FeedFilter.ALL);
     return client;
   }
 

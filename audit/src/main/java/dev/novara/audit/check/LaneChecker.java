@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,12 @@ final class LaneChecker {
   /** A request that was answered with a step. A replayed one has the times of its replay. */
   record Result(Entry offer, Entry response, boolean isReplayed) {}
 
-  private record CallbackKey(Kind kind, long sequence) {}
+  private record CallbackKey(Kind kind, long sequence) {
+    static CallbackKey fromEntry(Entry entry) {
+      return new CallbackKey(
+          entry.kind(), entry.kind() == Kind.REPLAYED ? entry.step() : entry.sequence());
+    }
+  }
 
   private static final ResponseStatus[] STATUSES = ResponseStatus.values();
 
@@ -33,7 +39,7 @@ final class LaneChecker {
   private final int lane;
   private final List<Entry> entries;
   private final Venue venue;
-  private final List<Outage> outages;
+  private final RunHistory history;
   private final Findings findings;
   private final Timings timings;
 
@@ -60,18 +66,19 @@ final class LaneChecker {
   private long refusalCount;
   private long repeatCount;
   private int index;
+  private int resumeIndex = -1;
 
   LaneChecker(
       int lane,
       List<Entry> entries,
       Venue venue,
-      List<Outage> outages,
+      RunHistory history,
       Findings findings,
       Timings timings) {
     this.lane = lane;
     this.entries = entries;
     this.venue = venue;
-    this.outages = outages;
+    this.history = history;
     this.findings = findings;
     this.timings = timings;
   }
@@ -199,16 +206,36 @@ final class LaneChecker {
         timings.addOffers(entry.timeNanos(), entry.detail());
       }
       case DRAINED -> drainedStep = entry.step();
-      case RESUMED -> startReplay(entry.step());
+      case RESUMED -> startReplay(entry.step(), entry.timeNanos());
+      case DIVERGED -> {
+        findings.addCount("diverged histories", 1);
+        if (!history.isRestored(entry.step(), entry.timeNanos())) {
+          report(Promise.RESTORE, "no restore kept the last common step of " + entry);
+        }
+      }
       case REPLAYED -> checkReplayedStep(entry);
       case TRACKED_POSITION, TRACKED_ORDER -> trackerEntries.add(entry);
       case HANDLES -> findings.addCount("handles for forging", entry.detail());
     }
   }
 
-  /** A resume step drops the open results and events, and the sequence numbers may restart. */
-  private void startReplay(long resumeStep) {
+  /**
+   * A resume step drops the open results and events, and from that step on the final ones that a
+   * restore has removed. The sequence numbers may restart.
+   */
+  private void startReplay(long resumeStep, long nowNanos) {
+    Predicate<Entry> isDiscarded =
+        entry ->
+            entry.step() >= resumeStep && history.isLost(entry.step(), entry.timeNanos(), nowNanos);
+    if (!history.restores.isEmpty()) {
+      int resultCount = finalResults.size();
+      finalResults.removeIf(result -> isDiscarded.test(result.response()));
+      finalEvents.removeIf(isDiscarded);
+      findings.addCount("final results lost by a restore", resultCount - finalResults.size());
+    }
     hasResumed = true;
+    resumeIndex = index;
+    repeatableCallbacks.clear();
     findings.addCount("resumes", 1);
     unansweredOffers.forEach(
         offer -> highestAnsweredIdByFirm.merge(offer.firm(), offer.orderId(), Math::max));
@@ -238,7 +265,7 @@ final class LaneChecker {
     if (repeatableCallbacks.isEmpty()) {
       return false;
     }
-    Entry original = repeatableCallbacks.remove(new CallbackKey(entry.kind(), entry.sequence()));
+    Entry original = repeatableCallbacks.remove(CallbackKey.fromEntry(entry));
     if (original == null) {
       return false;
     }
@@ -254,18 +281,20 @@ final class LaneChecker {
     hasMoved |= open.step() != entries.getFirst().step();
     // An offer is recorded before it is staged, so a kill can leave offers that were never sent.
     unansweredOffers.removeIf(offer -> offer.sequence() >= open.sequence());
-    if (hasResumed) {
-      return;
-    }
-    for (Entry entry : entries.subList((int) open.detail(), index)) {
+    for (Entry entry : entries.subList(Math.max((int) open.detail(), resumeIndex + 1), index)) {
       switch (entry.kind()) {
-        case OPEN, OFFER, IDLE_POLL, REFUSALS, DRAINED, HANDLES -> {}
+        case OPEN,
+            OFFER,
+            IDLE_POLL,
+            REFUSALS,
+            DRAINED,
+            HANDLES,
+            DIVERGED,
+            TRACKED_POSITION,
+            TRACKED_ORDER -> {}
         default ->
             splitRange(entry)
-                .forEach(
-                    part ->
-                        repeatableCallbacks.put(
-                            new CallbackKey(part.kind(), part.sequence()), part));
+                .forEach(part -> repeatableCallbacks.put(CallbackKey.fromEntry(part), part));
       }
     }
   }
@@ -355,18 +384,32 @@ final class LaneChecker {
       report(Promise.P4, outcome + " differs from " + result.response());
     }
     if (outcome.kind() == Kind.REVOKED) {
-      revocations.add(outcome);
+      addRevocation(outcome, result.response());
       return;
     }
+    checkIsNotLost(outcome, result.response());
     long enqueueNanos = result.offer().timeNanos();
     timings.finality.add(outcome.timeNanos() - enqueueNanos);
-    for (Outage outage : outages) {
+    for (Outage outage : history.outages) {
       if (enqueueNanos >= outage.startNanos() && outcome.timeNanos() <= outage.endNanos()) {
         report(Promise.P3, outcome + " was sent and became final during " + outage);
       }
     }
     lastFinalStep = Math.max(lastFinalStep, outcome.step());
     addFinalResult(result);
+  }
+
+  /** Two restores of one backup use the same epochs and steps. */
+  private void addRevocation(Entry outcome, Entry original) {
+    if (!history.isLost(original.step(), original.timeNanos(), Long.MAX_VALUE)) {
+      revocations.add(outcome);
+    }
+  }
+
+  private void checkIsNotLost(Entry outcome, Entry original) {
+    if (history.isLost(original.step(), original.timeNanos(), outcome.timeNanos())) {
+      report(Promise.RESTORE, outcome + " follows the restore that removed its step");
+    }
   }
 
   private void addFinalResult(Result result) {
@@ -406,6 +449,7 @@ final class LaneChecker {
     if (event == null || !outcome.hasSameContent(event)) {
       report(Promise.P6, outcome + " does not match the open event " + event);
     } else if (outcome.kind() == Kind.EVENT_FINAL) {
+      checkIsNotLost(outcome, event);
       if (replay.checkEvent(event)) {
         finalEvents.add(event);
       }
@@ -413,7 +457,7 @@ final class LaneChecker {
         report(Promise.CALLBACKS, event + " follows the FINAL of its step or of a later one");
       }
     } else {
-      revocations.add(outcome);
+      addRevocation(outcome, event);
       if (lastEvent.epoch() > outcome.epoch()) {
         report(Promise.CALLBACKS, outcome + " follows " + lastEvent + " of a later epoch");
       }

@@ -47,6 +47,7 @@ final class LogChecker implements Consumer<LogStep> {
   private final Venue venue;
   private final List<LaneChecker> lanes;
   private final Findings findings;
+  private final int lastEpochBeforeUpgrade;
   private final ReferenceBook book;
   private final PriorityQueue<LaneChecker> lanesByNextFinalStep =
       new PriorityQueue<>(Comparator.comparingLong(LogChecker::getNextFinalStep));
@@ -65,9 +66,17 @@ final class LogChecker implements Consumer<LogStep> {
   private int lastEpoch;
   private int unclaimedStepCount;
 
+  /** What the target of the last step had before it. */
+  private int targetQuantity;
+
   /** {@code lanes} has every lane by index, already checked unless it was truncated. */
   LogChecker(
-      Venue venue, List<LaneChecker> lanes, ControlChecker controlChecker, Findings findings) {
+      Venue venue,
+      List<LaneChecker> lanes,
+      ControlChecker controlChecker,
+      int lastEpochBeforeUpgrade,
+      Findings findings) {
+    this.lastEpochBeforeUpgrade = lastEpochBeforeUpgrade;
     this.venue = venue;
     this.lanes = lanes;
     this.findings = findings;
@@ -109,6 +118,7 @@ final class LogChecker implements Consumer<LogStep> {
     lastStep = step.step();
     lastEpoch = step.epoch();
     countByResultCode[step.outcome().resultCode()]++;
+    targetQuantity = book.getRestingQuantity(step.request().firm(), step.request().targetOrderId());
     checkOutcome(step, book.apply(step.request()));
     checkClaims(step);
     step.outcome().events().forEach(event -> checkLaneEvents(step, event));
@@ -208,7 +218,7 @@ final class LogChecker implements Consumer<LogStep> {
       claimCount++;
     }
     Request request = step.request();
-    if (request.type() != OrderType.CONTROL) {
+    if (request.type() != OrderType.CONTROL && step.epoch() > lastEpochBeforeUpgrade) {
       controlChecker.checkRequest(step.step());
     }
     if (claimCount > 1) {
@@ -275,9 +285,13 @@ final class LogChecker implements Consumer<LogStep> {
 
   private Request getLoggedForm(Request request, int resultCode, int lane) {
     int code;
-    if (request.type() < OrderType.LIMIT || request.type() > OrderType.MASS_CANCEL) {
+    // Amends and day orders are malformed in the earlier releases.
+    boolean isUpgraded = lastEpoch > lastEpochBeforeUpgrade;
+    boolean isAmend = isUpgraded && request.type() == OrderType.AMEND;
+    if (!isAmend && (request.type() < OrderType.LIMIT || request.type() > OrderType.MASS_CANCEL)) {
       code = ResultCode.INVALID_TYPE;
-    } else if ((request.flags() & ~OrderFlags.getValidFlags(request.type())) != 0) {
+    } else if ((request.flags() & ~OrderFlags.getValidFlags(request.type())) != 0
+        || (!isUpgraded && OrderFlags.isDayOrder(request.type(), request.flags()))) {
       code = ResultCode.INVALID_FLAGS;
     } else if (request.orderId() < 1) {
       code = ResultCode.INVALID_ID;
@@ -287,9 +301,24 @@ final class LogChecker implements Consumer<LogStep> {
       // Whether the rate was exceeded depends on revoked requests too, which the log lacks.
       code = resultCode;
     } else {
-      return request;
+      return isAmend ? resolveAmend(request) : request;
     }
     return new Request(0, OrderType.MALFORMED, 0, 0, 0, 0, code);
+  }
+
+  private Request resolveAmend(Request amend) {
+    long quantity = targetQuantity == 0 ? 1 : (long) targetQuantity + amend.quantity();
+    return quantity > 0
+        ? new Request(
+            amend.firm(),
+            OrderType.REPLACE,
+            amend.flags(),
+            amend.orderId(),
+            amend.targetOrderId(),
+            amend.price(),
+            (int) quantity)
+        : new Request(
+            amend.firm(), OrderType.CANCEL, 0, amend.orderId(), amend.targetOrderId(), 0, 0);
   }
 
   private long getRateLimit(Request request) {

@@ -14,6 +14,8 @@ public enum Promise {
   CONTROLS("the log has exactly the confirmed controls, and rate limits hold"),
   ANONYMITY("a firm's feed identifies no other firm"),
   DISCONNECT("cancel on disconnect"),
+  RESTORE("a restore keeps the backup's final steps, and no client overlooks the lost ones"),
+  FIX("each FIX firm's orders and executions, from its reports alone, equal the log's"),
   RECOVERY("no process fails, and service resumes by itself");
 
   private final String description;

@@ -29,9 +29,11 @@ final class ReferenceBook {
     final long id;
     final int side;
     final int price;
+    final boolean isDayOrder;
     int quantity;
 
-    Order(Request request, int side, int quantity) {
+    Order(Request request, int side, int quantity, boolean isDayOrder) {
+      this.isDayOrder = isDayOrder;
       firm = request.firm();
       id = request.orderId();
       price = request.price();
@@ -44,7 +46,7 @@ final class ReferenceBook {
   private final List<NavigableMap<Integer, SequencedSet<Order>>> levelsBySide =
       List.of(new TreeMap<>(Comparator.<Integer>reverseOrder()), new TreeMap<>());
 
-  private final Map<Integer, Map<Long, Order>> ordersByFirm = new HashMap<>();
+  private final Map<Integer, Map<Long, Order>> ordersByFirm = new TreeMap<>();
   private final Map<Integer, Long> lastIdByFirm = new HashMap<>();
   private final Map<Integer, Long> positionByFirm = new HashMap<>();
   private final ReferenceControls controls;
@@ -112,7 +114,7 @@ final class ReferenceBook {
       int code = findRejection(request, side, request.quantity());
       return code != ReferenceControls.NO_REJECTION
           ? createRejection(code)
-          : match(request, side, request.quantity());
+          : match(request, side, request.quantity(), (request.flags() & OrderFlags.DAY) != 0);
     }
     Order target = getOrders(request.firm()).get(request.targetOrderId());
     if (target == null) {
@@ -133,7 +135,7 @@ final class ReferenceBook {
     reduce(target, removed);
     Outcome rest =
         type == OrderType.REPLACE
-            ? match(request, target.side, newQuantity)
+            ? match(request, target.side, newQuantity, target.isDayOrder)
             : new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
     return new Outcome(
         rest.resultCode(), rest.detail() | (long) removed << 32, target.price, rest.events());
@@ -147,6 +149,13 @@ final class ReferenceBook {
     }
     return switch (control.kind()) {
       case SUSPEND_FIRM, CANCEL_ALL, RESET_IDS -> cancelAll(request);
+      case CLOSE ->
+          removeOrders(
+              request,
+              ordersByFirm.values().stream()
+                  .flatMap(orders -> orders.values().stream())
+                  .filter(order -> order.isDayOrder)
+                  .toList());
       default -> new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
     };
   }
@@ -178,7 +187,7 @@ final class ReferenceBook {
     return levels.isEmpty() ? ReferenceControls.NO_PRICE : levels.firstKey();
   }
 
-  private Outcome match(Request request, int side, int orderQuantity) {
+  private Outcome match(Request request, int side, int orderQuantity, boolean isDayOrder) {
     int type = request.type();
     NavigableMap<Integer, SequencedSet<Order>> opposite = levelsBySide.get(1 - side);
     int limitPrice =
@@ -214,7 +223,7 @@ final class ReferenceBook {
     int resultCode =
         remaining == 0 ? ResultCode.FILLED : canRest ? ResultCode.RESTING : ResultCode.ACCEPTED;
     if (resultCode == ResultCode.RESTING) {
-      var order = new Order(request, side, remaining);
+      var order = new Order(request, side, remaining, isDayOrder);
       levelsBySide
           .get(side)
           .computeIfAbsent(order.price, price -> new LinkedHashSet<>())
@@ -245,9 +254,15 @@ final class ReferenceBook {
 
   /** Removes the firm's orders by ascending id. */
   private Outcome cancelAll(Request request) {
+    return removeOrders(request, List.copyOf(getOrders(request.firm()).values()));
+  }
+
+  private Outcome removeOrders(Request request, List<Order> orders) {
     List<Event> events = new ArrayList<>();
-    for (Order order : List.copyOf(getOrders(request.firm()).values())) {
-      events.add(consume(Event.REMOVAL, request, order, order.quantity));
+    for (Order order : orders) {
+      // In a close, each removal names the order's own firm.
+      var cause = new Request(order.firm, request.type(), 0, request.orderId(), 0, 0, 0);
+      events.add(consume(Event.REMOVAL, cause, order, order.quantity));
     }
     return new Outcome(ResultCode.ACCEPTED, 0, 0, events);
   }

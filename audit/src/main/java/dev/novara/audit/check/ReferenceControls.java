@@ -52,7 +52,7 @@ final class ReferenceControls {
 
   void applyControl(ControlStep control) {
     switch (control.kind()) {
-      case HALT -> isHalted = true;
+      case HALT, CLOSE -> isHalted = true;
       case RESUME -> isHalted = false;
       case SUSPEND_FIRM -> suspendedFirms.add(control.firm());
       case RESUME_FIRM -> suspendedFirms.remove(control.firm());

@@ -10,12 +10,16 @@ import dev.novara.cluster.launch.ProcessSupervisor;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 
 /**
  * A new cluster and its recorders, each started by its documented command with its own cluster
@@ -28,6 +32,7 @@ final class AuditCluster implements AutoCloseable {
    * @param hasSecondHost adds a sequencer and a guard on a second lane directory
    * @param isSpinning uses the pinned layout and the real bounds, and no proxies
    * @param hasTruncatedLane gives the last lane a recorder of its own, for {@link LaneTruncator}
+   * @param hasGateway gives the last lane to a FIX gateway instead
    */
   record Settings(
       int laneCount,
@@ -38,19 +43,25 @@ final class AuditCluster implements AutoCloseable {
       int recorderCount,
       boolean hasSecondHost,
       boolean isSpinning,
-      boolean hasTruncatedLane) {}
+      boolean hasTruncatedLane,
+      boolean hasGateway) {}
 
-  private static final Path INSTALLATION_DIRECTORY = Path.of(System.getProperty("novara.home"));
+  static final Path INSTALLATION_DIRECTORY = Path.of(System.getProperty("novara.home"));
 
   final List<ManagedProcess> replicas = new ArrayList<>();
   final List<ManagedProcess> sequencers = new ArrayList<>();
   final List<ManagedProcess> guards = new ArrayList<>();
+  final List<ManagedProcess> gateways = new ArrayList<>();
   final List<ManagedProcess> recorders = new ArrayList<>();
   final List<ManagedProcess> processes = new CopyOnWriteArrayList<>();
   final ProxyNetwork network = new ProxyNetwork();
   final Path recordDirectory;
 
-  private final Path directory;
+  final Path directory;
+
+  /** A link to the release whose commands are run. */
+  private final Path installationLink;
+
   private final Settings settings;
   private final Findings findings;
   private final Path configFile;
@@ -58,21 +69,32 @@ final class AuditCluster implements AutoCloseable {
   private final ClusterConfig config;
   private final ProcessSupervisor supervisor;
 
-  /** Formats the cluster in {@code directory}, and starts nothing. */
-  AuditCluster(Path directory, Path recordDirectory, Settings settings, Findings findings)
+  /** The output has both standard streams. */
+  record CommandResult(int exitCode, String output) {}
+
+  /**
+   * Formats the cluster in {@code directory} with the release in {@code installation}, and starts
+   * nothing.
+   */
+  AuditCluster(
+      Path installation, Path directory, Path recordDirectory, Settings settings, Findings findings)
       throws IOException, InterruptedException {
     this.directory = directory;
     this.recordDirectory = recordDirectory;
     this.settings = settings;
     this.findings = findings;
+    installationLink = directory.resolve("installation");
+    setInstallation(installation);
     List<String> options =
         new ArrayList<>(
             List.of(
                 "init",
-                "--gateway-lanes=0",
                 "--lanes=" + settings.laneCount(),
                 "--firms=" + settings.firmCount(),
                 "--book-capacity=" + settings.bookCapacity()));
+    if (!isFirstRelease()) {
+      options.add("--gateway-lanes=" + (settings.hasGateway() ? 1 : 0));
+    }
     if (!settings.isSpinning()) {
       options.add("--sleep");
     }
@@ -100,6 +122,30 @@ final class AuditCluster implements AutoCloseable {
     addServers("replica", replicas);
     addServers("sequencer", sequencers);
     addServers("guard", guards);
+    addServers("gateway", gateways);
+  }
+
+  /** Makes later commands and starts use the release in {@code installation}. */
+  void setInstallation(Path installation) throws IOException {
+    Files.deleteIfExists(installationLink);
+    Files.createSymbolicLink(installationLink, installation.toAbsolutePath());
+  }
+
+  /** Returns whether the installation is of release 0.1.0, which has no gateway and no controls. */
+  boolean isFirstRelease() {
+    return !Files.exists(installationLink.resolve("lib/gateway"));
+  }
+
+  /** Returns the replicas, sequencers, guards and gateways. */
+  List<ManagedProcess> getServers() {
+    return Stream.of(replicas, sequencers, guards, gateways).flatMap(List::stream).toList();
+  }
+
+  void emptyLaneDirectories() throws IOException {
+    for (Path laneDirectory : config.getLaneDirectories()) {
+      IoUtil.delete(laneDirectory.toFile(), true);
+      Files.createDirectories(laneDirectory);
+    }
   }
 
   ClusterConfig getConfig() {
@@ -121,6 +167,11 @@ final class AuditCluster implements AutoCloseable {
     return settings.hasTruncatedLane() ? settings.laneCount() - 1 : ClusterCheck.NO_LANE;
   }
 
+  /** Returns the truncated lane, the gateway's lane, or {@link ClusterCheck#NO_LANE}. */
+  int getUncheckedLane() {
+    return settings.hasGateway() ? settings.laneCount() - 1 : getTruncatedLane();
+  }
+
   /** The recorder of the truncated lane is the last one. */
   void startRecorders(long seed, String load) throws IOException {
     for (int index = 0; index < settings.recorderCount(); index++) {
@@ -130,7 +181,7 @@ final class AuditCluster implements AutoCloseable {
           seed,
           load,
           "--processes=" + settings.recorderCount(),
-          "--skip-lane=" + getTruncatedLane(),
+          "--skip-lane=" + getUncheckedLane(),
           "--spin=" + settings.isSpinning());
     }
     if (settings.hasTruncatedLane()) {
@@ -156,7 +207,7 @@ final class AuditCluster implements AutoCloseable {
     }
     command.addAll(
         List.of(
-            INSTALLATION_DIRECTORY.resolve("bin/audit").toString(),
+            installationLink.resolve("bin/audit").toString(),
             "record",
             "--config=" + writeClusterFile(name),
             "--directory=" + recordDirectory,
@@ -177,7 +228,7 @@ final class AuditCluster implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (System.nanoTime() < deadlineNanos) {
       restartExitedProcesses();
-      if (runCommand("status") == 0) {
+      if (runCommand("status").exitCode() == 0) {
         return true;
       }
       Thread.sleep(500);
@@ -191,36 +242,41 @@ final class AuditCluster implements AutoCloseable {
     }
   }
 
-  /** Runs a novara command with the direct cluster file, and returns its exit code. */
-  int runCommand(String... arguments) throws IOException, InterruptedException {
+  /** Runs a novara command with the direct cluster file. Any thread may call it. */
+  CommandResult runCommand(String... arguments) throws IOException, InterruptedException {
     var command =
         Stream.concat(
-                Stream.of(INSTALLATION_DIRECTORY.resolve("bin/novara").toString()),
-                Stream.of(arguments))
+                Stream.of(installationLink.resolve("bin/novara").toString()), Stream.of(arguments))
             .toList();
-    var builder =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(directory.resolve("commands.log").toFile()));
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().put("NOVARA_CONFIG", directory.resolve("cluster.toml").toString());
-    return builder.start().waitFor();
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    Files.writeString(
+        directory.resolve("commands.log"),
+        "$ " + String.join(" ", arguments) + "\n" + output,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+    return new CommandResult(process.waitFor(), output);
   }
 
-  private void runRequiredCommand(String... arguments) throws IOException, InterruptedException {
-    if (runCommand(arguments) != 0) {
+  /** Returns the output of a command that must succeed. */
+  String runRequiredCommand(String... arguments) throws IOException, InterruptedException {
+    CommandResult result = runCommand(arguments);
+    if (result.exitCode() != 0) {
       throw new NovaraException(
           "novara " + arguments[0] + " failed; see " + directory.resolve("commands.log"));
     }
+    return result.output();
   }
 
   private void addServers(String role, List<ManagedProcess> group) throws IOException {
-    for (int index = 0; index < root.required(role).size(); index++) {
+    for (int index = 0; index < root.path(role).size(); index++) {
       String name = role + index;
       addProcess(
           name,
           List.of(
-              INSTALLATION_DIRECTORY.resolve("bin/novara").toString(),
+              installationLink.resolve("bin/novara").toString(),
               role,
               "--index=" + index,
               "--config=" + writeClusterFile(name)),
@@ -243,7 +299,7 @@ final class AuditCluster implements AutoCloseable {
       return configFile;
     }
     ObjectNode copy = root.deepCopy();
-    String key = processName.startsWith("client") ? "feed_port" : "port";
+    String key = processName.matches("(client|gateway).*") ? "feed_port" : "port";
     int index = 0;
     for (JsonNode replica : copy.required("replica")) {
       var route = new Route(processName, "replica" + index++);

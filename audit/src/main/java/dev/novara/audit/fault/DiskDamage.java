@@ -7,31 +7,48 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /**
  * Damages the directories of stopped replicas within the fault model: until they have caught up, at
- * most one replica is empty and at most one is rolled back. A flipped bit can amount to either.
+ * most one replica is empty and at most one is rolled back. A flipped bit, or a copy from before
+ * the first election, can amount to either.
  */
 final class DiskDamage {
+  static final List<FaultKind> KINDS =
+      List.of(FaultKind.WIPE, FaultKind.ROLLBACK, FaultKind.CORRUPT);
+
   private final AuditCluster cluster;
   private final ClusterCheck check;
   private final Map<ManagedProcess, FaultKind> damageByReplica = new HashMap<>();
+  private final Set<ManagedProcess> replicasWithInitialCopy = new HashSet<>();
+  private final int firstDamagedIndex;
 
-  /** Keeps the formatted directories as the first old copies. */
-  DiskDamage(AuditCluster cluster, ClusterCheck check) throws IOException {
+  /** The replicas before {@code firstDamagedIndex} keep their files. */
+  DiskDamage(AuditCluster cluster, ClusterCheck check, int firstDamagedIndex) throws IOException {
     this.cluster = cluster;
     this.check = check;
+    this.firstDamagedIndex = firstDamagedIndex;
+    saveInitialCopies();
+  }
+
+  /** Keeps the formatted or restored directories as the first old copies. */
+  void saveInitialCopies() throws IOException {
+    damageByReplica.clear();
     for (ManagedProcess replica : cluster.replicas) {
       saveOldCopy(replica);
     }
+    replicasWithInitialCopy.addAll(cluster.replicas);
   }
 
-  boolean isPermitted(FaultKind kind) {
+  boolean isPermitted(FaultKind requestedKind, ManagedProcess replica) {
+    FaultKind kind = getEffect(requestedKind, replica);
     check
         .getStatuses()
         .forEach(
@@ -40,24 +57,40 @@ final class DiskDamage {
                 damageByReplica.remove(cluster.replicas.get(index));
               }
             });
-    return damageByReplica.values().stream()
-        .allMatch(
-            other -> other != kind && other != FaultKind.CORRUPT && kind != FaultKind.CORRUPT);
+    return !isDamaged(replica)
+        && cluster.replicas.indexOf(replica) >= firstDamagedIndex
+        && damageByReplica.values().stream()
+            .allMatch(
+                other -> other != kind && other != FaultKind.CORRUPT && kind != FaultKind.CORRUPT);
   }
 
-  boolean isDamaged(ManagedProcess replica) {
+  private FaultKind getEffect(FaultKind kind, ManagedProcess replica) {
+    return kind == FaultKind.ROLLBACK && replicasWithInitialCopy.contains(replica)
+        ? FaultKind.CORRUPT
+        : kind;
+  }
+
+  private boolean isDamaged(ManagedProcess replica) {
     return damageByReplica.containsKey(replica);
   }
 
   void saveOldCopy(ManagedProcess replica) throws IOException {
     if (!isDamaged(replica)) {
       replaceDirectory(cluster.getReplicaDirectory(replica), getOldCopy(replica));
+      replicasWithInitialCopy.remove(replica);
     }
+  }
+
+  /** Leaves an empty copy, because the saved one may be of another incarnation. */
+  void discardOldCopy(ManagedProcess replica) throws IOException {
+    IoUtil.delete(getOldCopy(replica).toFile(), false);
+    Files.createDirectory(getOldCopy(replica));
+    replicasWithInitialCopy.add(replica);
   }
 
   /** Applies WIPE, ROLLBACK or CORRUPT, and returns a description. */
   String damage(FaultKind kind, ManagedProcess replica, RandomGenerator random) throws IOException {
-    damageByReplica.put(replica, kind);
+    damageByReplica.put(replica, getEffect(kind, replica));
     Path directory = cluster.getReplicaDirectory(replica);
     switch (kind) {
       case WIPE -> {
@@ -96,7 +129,7 @@ final class DiskDamage {
     return directory.relativize(file) + " at offset " + offset + " of " + usedLength;
   }
 
-  private static void replaceDirectory(Path source, Path destination) throws IOException {
+  static void replaceDirectory(Path source, Path destination) throws IOException {
     IoUtil.delete(destination.toFile(), false);
     for (Path path : listTree(source)) {
       Files.copy(path, destination.resolve(source.relativize(path)));

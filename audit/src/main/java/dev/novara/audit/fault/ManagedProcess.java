@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Promise;
+import dev.novara.audit.record.RecordCommand;
 import dev.novara.cluster.launch.ChildProcess;
 import dev.novara.cluster.launch.ProcessSupervisor;
 import java.io.IOException;
@@ -113,6 +114,12 @@ final class ManagedProcess {
     }
   }
 
+  /** Kills {@code processes} at the same time. Each needs a {@link #restart}. */
+  static void killAll(List<ManagedProcess> processes) {
+    processes.forEach(ManagedProcess::sendKill);
+    processes.forEach(process -> process.stop(false));
+  }
+
   /** Ends the process, and keeps it stopped until the matching {@link #restart}. */
   void stop(boolean isOrderly) {
     stopCount++;
@@ -164,20 +171,29 @@ final class ManagedProcess {
   }
 
   /**
-   * Restarts a process that exited by itself. Only a start on a full disk, or on the damaged lane,
-   * may cause that.
+   * Restarts a process that exited by itself. Only a requested crash, or a start on a full disk or
+   * on the damaged lane, may cause that.
    */
   void restartIfExited() throws IOException {
     ChildProcess current = process;
     if (current == null || current.isAlive() || getControl(Control.DISK_FULL) != 0) {
       return;
     }
-    if (!wasStartedOnFullDisk && !hasRefusedTruncatedFile()) {
+    if (hasCrashedOnRequest()) {
+      findings.addCount("crashes during recovery", 1);
+    } else if (!wasStartedOnFullDisk && !hasRefusedTruncatedFile()) {
       findings.addViolation(
           Promise.RECOVERY,
           name + " exited with code " + current.getProcess().exitValue() + "; see its log");
     }
     start();
+  }
+
+  boolean hasCrashedOnRequest() {
+    ChildProcess current = process;
+    return current != null
+        && !current.isAlive()
+        && current.getProcess().exitValue() == RecordCommand.CRASH_EXIT_CODE;
   }
 
   private boolean hasRefusedTruncatedFile() throws IOException {

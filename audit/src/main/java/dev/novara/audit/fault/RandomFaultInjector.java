@@ -9,6 +9,7 @@ import dev.novara.audit.fault.ProxyNetwork.Route;
 import dev.novara.audit.record.RecordCommand;
 import dev.novara.audit.record.RecordFile;
 import dev.novara.audit.record.Venue;
+import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,21 +22,22 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.agrona.IoUtil;
 
 /** Injects a seeded schedule of overlapping faults, and undoes each after its duration. */
 final class RandomFaultInjector {
   /** Covers the delivery of a signal to every thread, and a write that had already begun. */
   private static final long OUTAGE_MARGIN_NANOS = 100_000_000;
 
-  private static final long WAVE_MILLIS = 4_000;
+  static final long WAVE_MILLIS = 4_000;
   private static final int QUORUM_SIZE = 3;
 
   private interface Action {
@@ -52,13 +54,25 @@ final class RandomFaultInjector {
   private final Findings findings;
   private final PriorityQueue<ActiveFault> activeFaults =
       new PriorityQueue<>(Comparator.comparingLong(ActiveFault::endMillis));
-  private final List<Outage> outages = new ArrayList<>();
+  private final List<Outage> outages;
   private final Map<Integer, RecordFile> recordsByLane = new HashMap<>();
+  private final SplittableRandom scheduleRandom;
+  private final long meanGapMillis;
   private long startNanos;
   private long outageStartNanos = Long.MAX_VALUE;
 
+  /** It appends each time without a quorum to {@code outages}. */
   RandomFaultInjector(
-      AuditCluster cluster, ClusterCheck check, DiskDamage diskDamage, Findings findings) {
+      AuditCluster cluster,
+      ClusterCheck check,
+      DiskDamage diskDamage,
+      long seed,
+      long meanGapMillis,
+      List<Outage> outages,
+      Findings findings) {
+    scheduleRandom = new SplittableRandom(seed);
+    this.meanGapMillis = meanGapMillis;
+    this.outages = outages;
     this.check = check;
     this.cluster = cluster;
     this.diskDamage = diskDamage;
@@ -66,22 +80,39 @@ final class RandomFaultInjector {
   }
 
   /**
-   * Injects waves of faults, and returns the outages. After each wave it undoes every fault, and
-   * begins the next as soon as new steps become final, while processes may still be catching up.
+   * Injects waves of faults. After each wave it undoes every fault, and begins the next as soon as
+   * new steps become final, while processes may still be catching up.
    */
-  List<Outage> run(long seed, List<FaultKind> kinds, long durationMillis, long meanGapMillis)
-      throws IOException, InterruptedException {
-    var random = new SplittableRandom(seed);
+  void run(List<FaultKind> kinds, long durationMillis) throws IOException, InterruptedException {
     List<FaultKind> weightedKinds =
         kinds.stream().flatMap(kind -> Collections.nCopies(kind.weight, kind).stream()).toList();
     for (long millis = 0; millis < durationMillis && waitForProgress(); millis += WAVE_MILLIS) {
-      runWave(weightedKinds, meanGapMillis, random);
+      runWave(weightedKinds, scheduleRandom);
     }
-    findings.addCount("quorum outages", outages.size());
-    return outages;
   }
 
-  private void runWave(List<FaultKind> kinds, long meanGapMillis, SplittableRandom random)
+  /**
+   * Returns at the timeout too, and leaves the verdict to {@code novara status}. Polling that
+   * command instead would start a JVM each time, which takes up to a minute on 2 saturated cores.
+   */
+  void waitUntilReplicasAreSynced() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + RunCommand.RECOVERY_TIMEOUT.toNanos();
+    Set<Integer> syncedIndexes = new HashSet<>();
+    while (syncedIndexes.size() < ClusterCheck.REPLICA_COUNT && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(300);
+      cluster.restartExitedProcesses();
+      check
+          .getStatuses()
+          .forEach(
+              (index, status) -> {
+                if (status.state() == ReplicaState.SYNCED) {
+                  syncedIndexes.add(index);
+                }
+              });
+    }
+  }
+
+  private void runWave(List<FaultKind> kinds, SplittableRandom random)
       throws IOException, InterruptedException {
     startNanos = System.nanoTime();
     for (long millis = random.nextLong(500);
@@ -105,17 +136,22 @@ final class RandomFaultInjector {
   }
 
   /**
-   * Returns whether a request that no replica had at the first query was reported final in time.
-   * The operator's steps do not count.
+   * Returns whether a request that no synced replica had at the first query was reported final in
+   * time. The operator's steps do not count.
    */
-  private boolean waitForProgress() throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + RunCommand.RECOVERY_TIMEOUT.toNanos();
+  boolean waitForProgress() throws IOException, InterruptedException {
+    long waitNanos = System.nanoTime();
+    long deadlineNanos = waitNanos + RunCommand.RECOVERY_TIMEOUT.toNanos();
     long flushedStep = Long.MAX_VALUE;
     while (System.nanoTime() < deadlineNanos) {
       cluster.restartExitedProcesses();
-      Collection<ReplicaStatus> statuses = check.getStatuses().values();
+      Collection<ReplicaStatus> statuses =
+          // The step numbers of a disk from before a restore are of another history.
+          check.getStatuses().values().stream()
+              .filter(status -> status.state() == ReplicaState.SYNCED)
+              .toList();
       if (statuses.size() >= QUORUM_SIZE) {
-        if (hasFinalResultAfter(flushedStep)) {
+        if (hasFinalResultAfter(flushedStep, waitNanos)) {
           log("steps become final");
           return true;
         }
@@ -134,14 +170,25 @@ final class RandomFaultInjector {
     return false;
   }
 
-  private boolean hasFinalResultAfter(long step) throws IOException {
+  boolean hasFinalResultAfter(long step, long timeNanos) throws IOException {
     for (int lane = 0; lane < cluster.getConfig().venue().laneCount(); lane++) {
       Path path = RecordFile.getPath(cluster.recordDirectory, lane);
       if (!recordsByLane.containsKey(lane) && Files.exists(path)) {
         recordsByLane.put(lane, new RecordFile(path));
       }
     }
-    return recordsByLane.values().stream().anyMatch(record -> record.findRecentFinalStep() > step);
+    return recordsByLane.values().stream()
+        .anyMatch(record -> record.findRecentFinalStep(timeNanos) > step);
+  }
+
+  /** A close has an event for firm 0, which a new client gets only if it was already connected. */
+  void waitUntilFirstLaneIsConnected() throws IOException, InterruptedException {
+    while (waitForProgress()
+        && recordsByLane.entrySet().stream()
+            .noneMatch(
+                entry -> entry.getKey() == 0 && entry.getValue().findRecentFinalStep(0) > 0)) {
+      Thread.sleep(100);
+    }
   }
 
   /** Returns the sequencer of the highest promised epoch three times in four, else any. */
@@ -171,6 +218,26 @@ final class RandomFaultInjector {
     return new Fault(recorder.getName(), recorder::restart);
   }
 
+  /**
+   * Kills a recorder, which then halts at its next one to three starts while its clients recover.
+   */
+  private Fault crashInRecovery(RandomGenerator random) throws IOException, InterruptedException {
+    int lane = random.nextInt(cluster.getCheckedRecorders().size() * 2);
+    Fault fault =
+        Venue.hasResumePoint(lane) && random.nextInt(4) != 0
+            ? deleteClientState(lane, random)
+            : stop(getRecorder(lane), false);
+    int index = cluster.recorders.indexOf(getRecorder(lane));
+    Files.write(
+        RecordCommand.getRecoveryCrashFile(cluster.recordDirectory, index),
+        new byte[random.nextInt(1, 4)]);
+    return fault;
+  }
+
+  private ManagedProcess getRecorder(int lane) {
+    return cluster.recorders.get(lane % cluster.getCheckedRecorders().size());
+  }
+
   private void runUntil(long endMillis) throws IOException, InterruptedException {
     while (true) {
       long nowMillis = getElapsedMillis();
@@ -182,6 +249,11 @@ final class RandomFaultInjector {
       }
       if (nowMillis >= endMillis) {
         return;
+      }
+      for (ManagedProcess recorder : cluster.recorders) {
+        if (recorder.hasCrashedOnRequest()) {
+          recorder.restartIfExited();
+        }
       }
       Thread.sleep(5);
     }
@@ -197,6 +269,7 @@ final class RandomFaultInjector {
     return switch (kind) {
       case KILL_SEQUENCER -> stop(sequencer, false);
       case KILL_GUARD -> stop(choose(cluster.guards, random), false);
+      case KILL_GATEWAY -> stop(cluster.gateways.getFirst(), random.nextInt(4) == 0);
       case KILL_CLIENT -> stop(choose(cluster.recorders, random), false);
       case CRASH_IN_CALLBACK -> crashInCallback(random);
       case KILL_REPLICA -> {
@@ -207,7 +280,16 @@ final class RandomFaultInjector {
       case KILL_ALL -> killTogether(cluster.processes);
       case REPLACE_LANE_DIRECTORY -> replaceLaneDirectories(List.of());
       case REBOOT -> replaceLaneDirectories(cluster.recorders);
-      case LOSE_STATE -> deleteSessionState(random);
+      case LOSE_STATE ->
+          deleteClientState(
+              choose(
+                  IntStream.range(0, cluster.getConfig().venue().laneCount())
+                      .filter(Venue::hasResumePoint)
+                      .boxed()
+                      .toList(),
+                  random),
+              random);
+      case CRASH_IN_RECOVERY -> crashInRecovery(random);
       case TRUNCATE_LANE, WRITE_GARBAGE -> {
         ManagedProcess recorder = cluster.recorders.getLast();
         recorder.restartIfExited();
@@ -223,7 +305,10 @@ final class RandomFaultInjector {
       case PAUSE_OTHER ->
           pause(
               choose(
-                  concatenate(cluster.replicas, concatenate(cluster.guards, cluster.recorders)),
+                  concatenate(
+                      cluster.replicas,
+                      concatenate(
+                          concatenate(cluster.guards, cluster.gateways), cluster.recorders)),
                   random));
       case PARTITION_SEQUENCER -> partition(sequencer, random);
       case PARTITION_OTHER ->
@@ -234,12 +319,13 @@ final class RandomFaultInjector {
         yield new Fault(name, () -> {});
       }
       case WIPE, ROLLBACK, CORRUPT -> {
-        boolean isPermitted = diskDamage.isPermitted(kind) && !diskDamage.isDamaged(replica);
+        boolean isPermitted = diskDamage.isPermitted(kind, replica);
         Fault fault = stop(replica, false);
         yield new Fault(
             isPermitted
                 ? diskDamage.damage(kind, replica, random)
-                : fault.description() + " (only killed: an earlier damage is not repaired)",
+                : fault.description()
+                    + " (only killed: it is spared, or an earlier damage is not repaired)",
             fault.undo());
       }
       case SLOW_DISK -> setControl(List.of(replica), Control.FLUSH_DELAY_MILLIS, 50);
@@ -260,29 +346,20 @@ final class RandomFaultInjector {
     return new Fault(process.getName(), process::restart);
   }
 
-  private static Fault killTogether(List<ManagedProcess> processes) throws InterruptedException {
-    processes.forEach(ManagedProcess::sendKill);
-    for (ManagedProcess process : processes) {
-      process.stop(false);
-    }
+  private static Fault killTogether(List<ManagedProcess> processes) {
+    ManagedProcess.killAll(processes);
     return new Fault(
-        processes.size() + " processes",
-        () -> {
-          for (ManagedProcess process : processes) {
-            process.restart();
-          }
-        });
+        processes.size() + " processes", () -> processes.forEach(ManagedProcess::restart));
   }
 
-  /** Kills a trading session, deletes its state files, and one time in three its checkpoint. */
-  private Fault deleteSessionState(RandomGenerator random)
+  /**
+   * Kills the client of {@code lane}, deletes its state files, and one time in three its
+   * checkpoint.
+   */
+  private Fault deleteClientState(int lane, RandomGenerator random)
       throws IOException, InterruptedException {
-    int laneCount = cluster.getConfig().venue().laneCount();
-    int lane =
-        choose(
-            IntStream.range(0, laneCount).filter(Venue::hasTradingSession).boxed().toList(),
-            random);
-    Fault fault = stop(cluster.recorders.get(lane % cluster.getCheckedRecorders().size()), false);
+    Fault fault = stop(getRecorder(lane), false);
+    Files.deleteIfExists(RecordCommand.getStateFile(cluster.recordDirectory, lane));
     for (Path laneDirectory : cluster.getConfig().getLaneDirectories()) {
       Files.deleteIfExists(RecordCommand.getStateFile(laneDirectory, lane));
     }
@@ -293,14 +370,10 @@ final class RandomFaultInjector {
   }
 
   /** Kills {@code clients} and every sequencer and guard, and empties the lane directories. */
-  private Fault replaceLaneDirectories(List<ManagedProcess> clients)
-      throws IOException, InterruptedException {
+  private Fault replaceLaneDirectories(List<ManagedProcess> clients) throws IOException {
     Fault fault =
         killTogether(concatenate(clients, concatenate(cluster.sequencers, cluster.guards)));
-    for (Path laneDirectory : cluster.getConfig().getLaneDirectories()) {
-      IoUtil.delete(laneDirectory.toFile(), true);
-      Files.createDirectories(laneDirectory);
-    }
+    cluster.emptyLaneDirectories();
     return fault;
   }
 
@@ -351,6 +424,7 @@ final class RandomFaultInjector {
     long nowNanos = System.nanoTime();
     if (outageStartNanos < nowNanos) {
       outages.add(new Outage(outageStartNanos, nowNanos));
+      findings.addCount("quorum outages", 1);
     }
     outageStartNanos = Long.MAX_VALUE;
   }
@@ -361,12 +435,11 @@ final class RandomFaultInjector {
     return replicas.subList(0, count);
   }
 
-  private static <T> T choose(List<T> options, RandomGenerator random) {
+  static <T> T choose(List<T> options, RandomGenerator random) {
     return options.get(random.nextInt(options.size()));
   }
 
-  private static List<ManagedProcess> concatenate(
-      List<ManagedProcess> first, List<ManagedProcess> second) {
+  static List<ManagedProcess> concatenate(List<ManagedProcess> first, List<ManagedProcess> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 

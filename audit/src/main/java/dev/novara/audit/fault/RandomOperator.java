@@ -12,9 +12,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Sets a few random controls at a time on its own thread, and then reverts them. */
 final class RandomOperator {
@@ -27,11 +27,14 @@ final class RandomOperator {
   private final Venue venue;
   private final Findings findings;
   private final SplittableRandom random;
-  private final List<ControlStep> confirmedControls = new CopyOnWriteArrayList<>();
-  private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::sendControls);
+  private final List<ControlStep> confirmedControls;
+  private @Nullable Thread thread;
   private volatile boolean isStopping;
 
-  RandomOperator(ClusterConfig config, long seed, Findings findings) {
+  /** It appends each confirmed control to {@code confirmedControls}. */
+  RandomOperator(
+      ClusterConfig config, long seed, List<ControlStep> confirmedControls, Findings findings) {
+    this.confirmedControls = confirmedControls;
     this.config = config;
     this.findings = findings;
     venue = Venue.fromConfig(config);
@@ -39,14 +42,16 @@ final class RandomOperator {
   }
 
   void start() {
-    thread.start();
+    isStopping = false;
+    thread = Thread.ofPlatform().daemon().start(this::sendControls);
   }
 
-  /** Waits until every change is reverted, and returns the confirmed controls in order. */
-  List<ControlStep> stop() throws InterruptedException {
+  /** Waits until every change is reverted. */
+  void stop() throws InterruptedException {
     isStopping = true;
-    thread.join();
-    return confirmedControls;
+    if (thread != null) {
+      thread.join();
+    }
   }
 
   private void sendControls() {
@@ -80,7 +85,9 @@ final class RandomOperator {
     // The firms with low numbers send most requests.
     int firm = random.nextInt(random.nextInt(venue.firmCount()) + 1);
     return switch (random.nextInt(16)) {
-      case 0 -> createChange(ControlKind.HALT, ControlKind.RESUME, 0);
+      case 0 ->
+          createChange(
+              random.nextBoolean() ? ControlKind.HALT : ControlKind.CLOSE, ControlKind.RESUME, 0);
       case 1, 2 -> createChange(ControlKind.SUSPEND_FIRM, ControlKind.RESUME_FIRM, firm);
       case 3 -> createChange(ControlKind.CANCEL_ALL, ControlKind.RESET_IDS, firm);
       case 4, 5 -> drawLimit(firm, VenueLimit.MAX_QUANTITY, 10, 20);

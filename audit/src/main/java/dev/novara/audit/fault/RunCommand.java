@@ -4,21 +4,18 @@ import dev.novara.audit.check.CheckCommand;
 import dev.novara.audit.check.ClusterCheck;
 import dev.novara.audit.check.FeedObserver;
 import dev.novara.audit.check.Findings;
-import dev.novara.audit.check.Outage;
 import dev.novara.audit.check.Promise;
+import dev.novara.audit.check.RunHistory;
+import dev.novara.audit.fix.FixFirm;
 import dev.novara.audit.record.RecordCommand;
-import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.feed.ReplicaState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +85,25 @@ public final class RunCommand implements Callable<Integer> {
       description = "The mean time between faults; 0 for no faults. Default: 700.")
   private long faultGapMillis = 700;
 
+  @Option(
+      names = "--fix",
+      description = "Gives the last lane to a FIX gateway, with a session for each of its firms.")
+  private boolean hasGateway;
+
+  @Option(names = "--prune", description = "Takes snapshots and prunes at random times.")
+  private boolean isPruning;
+
+  @Option(
+      names = "--restore",
+      description = "First restores two backups. Old disks and clients return after each.")
+  private boolean isRestoring;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "DIRECTORY",
+      description = "First runs the audit/target/distribution of an earlier release, and upgrades.")
+  private @Nullable Path oldInstallation;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (isSpinning && Runtime.getRuntime().availableProcessors() < 16) {
@@ -95,6 +111,12 @@ public final class RunCommand implements Callable<Integer> {
           "--spin needs 16 CPUs, but "
               + Runtime.getRuntime().availableProcessors()
               + " are allowed");
+    }
+    if (isRestoring && (isPruning || hasGateway)) {
+      throw new NovaraException("--restore excludes --prune and --fix");
+    }
+    if (isShort && hasGateway) {
+      throw new NovaraException("--short excludes --fix");
     }
     int failureCount = 0;
     for (long seed = firstSeed; seed < firstSeed + runCount; seed++) {
@@ -124,17 +146,27 @@ public final class RunCommand implements Callable<Integer> {
 
   private AuditCluster.Settings chooseSettings(long seed) {
     boolean hasTruncatedLane =
-        faultKinds != null
-            ? !Collections.disjoint(faultKinds, LANE_DAMAGE_KINDS)
-            : !isShort && seed % 5 == 0;
+        !hasGateway
+            && (faultKinds != null
+                ? !Collections.disjoint(faultKinds, LANE_DAMAGE_KINDS)
+                : !isShort && seed % 5 == 0);
     if (isSpinning) {
       int clientCpuCount = Runtime.getRuntime().availableProcessors() >= 32 ? 16 : 4;
       return new AuditCluster.Settings(
-          49, 300, 1_000_000, 0, 2_000_000, clientCpuCount, false, true, hasTruncatedLane);
+          49,
+          300,
+          1_000_000,
+          0,
+          2_000_000,
+          clientCpuCount,
+          false,
+          true,
+          hasTruncatedLane,
+          hasGateway);
     }
     if (isShort) {
       return new AuditCluster.Settings(
-          4, 20, 2_000, 500, 20_000, 2, false, false, hasTruncatedLane);
+          4, 20, 2_000, 500, 20_000, 2, false, false, hasTruncatedLane, false);
     }
     return new AuditCluster.Settings(
         6,
@@ -145,7 +177,8 @@ public final class RunCommand implements Callable<Integer> {
         3,
         seed % 3 == 0,
         false,
-        hasTruncatedLane);
+        hasTruncatedLane,
+        hasGateway);
   }
 
   private String chooseLoad() {
@@ -172,34 +205,19 @@ public final class RunCommand implements Callable<Integer> {
     if (!chooseSettings(seed).hasTruncatedLane()) {
       kinds.removeAll(LANE_DAMAGE_KINDS);
     }
+    if (!hasGateway) {
+      kinds.remove(FaultKind.KILL_GATEWAY);
+    }
     if (isShort && faultKinds == null) {
       // On 2 cores, the warm-up of that many processes takes 20 s each time.
       kinds.removeAll(
-          List.of(FaultKind.KILL_ALL, FaultKind.REPLACE_LANE_DIRECTORY, FaultKind.REBOOT));
+          List.of(
+              FaultKind.KILL_ALL,
+              FaultKind.REPLACE_LANE_DIRECTORY,
+              FaultKind.REBOOT,
+              FaultKind.CRASH_IN_RECOVERY));
     }
     return kinds;
-  }
-
-  /**
-   * Returns at the timeout too, and leaves the verdict to {@code novara status}. Polling that
-   * command instead would start a JVM each time, which takes up to a minute on 2 saturated cores.
-   */
-  private static void waitUntilReplicasAreSynced(AuditCluster cluster, ClusterCheck check)
-      throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
-    Set<Integer> syncedIndexes = new HashSet<>();
-    while (syncedIndexes.size() < ClusterCheck.REPLICA_COUNT && System.nanoTime() < deadlineNanos) {
-      Thread.sleep(300);
-      cluster.restartExitedProcesses();
-      check
-          .getStatuses()
-          .forEach(
-              (index, status) -> {
-                if (status.state() == ReplicaState.SYNCED) {
-                  syncedIndexes.add(index);
-                }
-              });
-    }
   }
 
   /** Repeated damage detaches the lane for some seconds, during which no client can open it. */
@@ -216,52 +234,103 @@ public final class RunCommand implements Callable<Integer> {
 
   private void runSeed(long seed, Path directory, Path recordDirectory, Findings findings)
       throws IOException, InterruptedException {
+    Path installation =
+        oldInstallation != null ? oldInstallation : AuditCluster.INSTALLATION_DIRECTORY;
     try (var cluster =
-        new AuditCluster(directory, recordDirectory, chooseSettings(seed), findings)) {
+        new AuditCluster(
+            installation, directory, recordDirectory, chooseSettings(seed), findings)) {
       var check = new ClusterCheck(cluster.getConfig(), findings);
-      var diskDamage = new DiskDamage(cluster, check);
-      cluster.startServers();
-      waitUntilReplicasAreSynced(cluster, check);
-      if (!cluster.waitUntilHealthy(RECOVERY_TIMEOUT)) {
-        throw new NovaraException("the new cluster did not become healthy; see " + directory);
-      }
-      cluster.startRecorders(seed, chooseLoad());
-      long durationMillis =
-          1_000L * (durationSeconds != null ? durationSeconds : isShort ? 8 : isSpinning ? 12 : 40);
-      var operator = new RandomOperator(cluster.getConfig(), seed, findings);
-      operator.start();
-      List<Outage> outages;
-      List<ControlStep> controls;
-      // With --spin, the observer's thread would displace a pinned one.
-      List<FeedObserver> observers = isSpinning ? List.of() : List.of(check.startObserver());
+      var history = new RunHistory();
+      history.uncheckedLane = cluster.getUncheckedLane();
+      history.isPruned = isPruning;
+      var fixFirms = new FixFirms(cluster.getConfig(), seed, findings);
       try {
-        outages =
-            new RandomFaultInjector(cluster, check, diskDamage, findings)
-                .run(seed, chooseFaultKinds(seed), durationMillis, faultGapMillis);
-        controls = operator.stop();
-        waitUntilReplicasAreSynced(cluster, check);
+        injectFaults(seed, cluster, check, fixFirms, history, findings);
+        fixFirms.waitForReports(FixFirm.Stage.IDLE);
+        drainClients(cluster, findings);
+        fixFirms.waitForReports(FixFirm.Stage.DRAINING);
       } finally {
-        observers.forEach(FeedObserver::close);
-      }
-      if (cluster.getTruncatedLane() != ClusterCheck.NO_LANE) {
-        restartDamagedLaneClient(cluster, findings);
-      }
-      RandomFaultInjector.log("draining");
-      Files.createFile(recordDirectory.resolve(RecordCommand.STOP_FILE_NAME));
-      for (ManagedProcess recorder : cluster.recorders) {
-        if (!recorder.waitForSuccess(Duration.ofSeconds(30))) {
-          findings.addViolation(
-              Promise.RECOVERY, recorder.getName() + " failed, or did not drain within 30 s");
-        }
-        recorder.stop(false);
-      }
-      if (!cluster.waitUntilHealthy(RECOVERY_TIMEOUT)) {
-        findings.addViolation(
-            Promise.RECOVERY,
-            "novara status is not healthy " + RECOVERY_TIMEOUT.toSeconds() + " s after the drain");
+        history.observers.forEach(FeedObserver::close);
+        history.fixRecords.addAll(fixFirms.stop());
       }
       RandomFaultInjector.log("checking");
-      check.check(recordDirectory, outages, observers, controls, cluster.getTruncatedLane());
+      check.check(recordDirectory, history);
+    }
+  }
+
+  private void injectFaults(
+      long seed,
+      AuditCluster cluster,
+      ClusterCheck check,
+      FixFirms fixFirms,
+      RunHistory history,
+      Findings findings)
+      throws IOException, InterruptedException {
+    // Each pruned step was flushed by three replicas, so one of the first three keeps it.
+    var diskDamage = new DiskDamage(cluster, check, isPruning ? 3 : 0);
+    var injector =
+        new RandomFaultInjector(
+            cluster, check, diskDamage, seed, faultGapMillis, history.outages, findings);
+    cluster.startServers();
+    if (oldInstallation == null) {
+      injector.waitUntilReplicasAreSynced();
+    }
+    if (!cluster.waitUntilHealthy(RECOVERY_TIMEOUT)) {
+      throw new NovaraException("the new cluster did not become healthy; see " + cluster.directory);
+    }
+    cluster.startRecorders(seed, chooseLoad());
+    fixFirms.start();
+    if (oldInstallation != null) {
+      new UpgradeScenario(cluster, check, injector, history).run(seed % 2 == 0);
+    }
+    injector.waitUntilFirstLaneIsConnected();
+    fixFirms.setStage(FixFirm.Stage.RANDOM);
+    var operator =
+        new RandomOperator(cluster.getConfig(), seed, history.confirmedControls, findings);
+    operator.start();
+    // With --spin, the observer's thread would displace a pinned one.
+    if (!isSpinning) {
+      history.observers.add(check.startObserver());
+    }
+    var pruner = new RandomPruner(cluster, seed, findings);
+    if (isPruning) {
+      pruner.start();
+    }
+    List<FaultKind> kinds = chooseFaultKinds(seed);
+    if (isRestoring) {
+      new RestoreScenario(cluster, check, injector, diskDamage, operator, history, seed, findings)
+          .run(kinds);
+    }
+    injector.run(
+        kinds,
+        1_000L * (durationSeconds != null ? durationSeconds : isShort ? 8 : isSpinning ? 12 : 40));
+    pruner.stop();
+    operator.stop();
+    injector.waitUntilReplicasAreSynced();
+  }
+
+  private static void drainClients(AuditCluster cluster, Findings findings)
+      throws IOException, InterruptedException {
+    if (cluster.getTruncatedLane() != ClusterCheck.NO_LANE) {
+      restartDamagedLaneClient(cluster, findings);
+    }
+    RandomFaultInjector.log("draining");
+    Files.createFile(cluster.recordDirectory.resolve(RecordCommand.STOP_FILE_NAME));
+    for (ManagedProcess recorder : cluster.recorders) {
+      while (!recorder.waitForSuccess(Duration.ofSeconds(30))) {
+        if (!recorder.hasCrashedOnRequest()) {
+          findings.addViolation(
+              Promise.RECOVERY, recorder.getName() + " failed, or did not drain within 30 s");
+          break;
+        }
+        recorder.restartIfExited();
+      }
+      recorder.stop(false);
+    }
+    if (!cluster.waitUntilHealthy(RECOVERY_TIMEOUT)) {
+      findings.addViolation(
+          Promise.RECOVERY,
+          "novara status is not healthy " + RECOVERY_TIMEOUT.toSeconds() + " s after the drain");
     }
   }
 }

@@ -61,7 +61,9 @@ public record Entry(
     /** A tracker's resting order after the drain. The flags are its side. */
     TRACKED_ORDER,
     /** The detail is the count of handles that the forger read since the previous such entry. */
-    HANDLES
+    HANDLES,
+    /** The client threw HistoryDivergedException. The step is the last common one. */
+    DIVERGED
   }
 
   /** Creates an entry that describes no request or event. */

@@ -7,7 +7,9 @@ import dev.novara.client.LaneClientOptions;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.ReplicaFeed;
+import dev.novara.client.ResumePoint;
 import dev.novara.client.TradingConfig;
+import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
@@ -17,18 +19,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Offers one lane's share of the load on schedule, and records it. One thread uses it. Bit 0 of the
  * lane selects {@code stageBatch}, and bit 1 an override of {@code onBusyResponses}. One lane
- * forges its handles, and two are trading sessions with their state file in the lane directory.
+ * forges its handles, two are trading sessions with their state file in the lane directory, and one
+ * resumes from a stored point if its state file is lost.
  */
 final class LaneRecorder {
   private static final int BATCH_SIZE = 16;
   private static final int FORGING_LANE = 1;
   private static final int MAX_BACKLOG = 4_096;
   private static final long MARKER_PERIOD_NANOS = 10_000_000;
+  private static final long RESUME_POINT_PERIOD_NANOS = 500_000_000;
   private static final long MOVE_TIMEOUT_NANOS = 1_500_000_000;
 
   /** Deleting a lane directory takes milliseconds. */
@@ -54,6 +59,7 @@ final class LaneRecorder {
   private long openNanos;
   private long scheduleNanos;
   private long markerNanos;
+  private long resumePointNanos;
   private double backlog;
   private long refusalCount;
   private long drainSequence = Long.MAX_VALUE;
@@ -105,6 +111,15 @@ final class LaneRecorder {
     return workCount + count;
   }
 
+  /** Polls without an offer, and returns the count of callbacks. */
+  int poll() {
+    return pollClient(System.nanoTime());
+  }
+
+  boolean isRecovering() {
+    return !isReady() || client.getConnectionState() != ConnectionState.CONNECTED;
+  }
+
   void requestCrash() {
     listener.requestCrash();
   }
@@ -134,7 +149,7 @@ final class LaneRecorder {
     return session == null || session.isReady();
   }
 
-  private void closeClient() {
+  void closeClient() {
     if (session != null) {
       session.close();
     } else {
@@ -143,8 +158,16 @@ final class LaneRecorder {
   }
 
   private int pollClient(long nowNanos) {
-    int callbackCount =
-        session != null ? session.poll() : client.poll(nowNanos, LaneClient.DEFAULT_POLL_LIMIT);
+    int callbackCount;
+    try {
+      callbackCount =
+          session != null ? session.poll() : client.poll(nowNanos, LaneClient.DEFAULT_POLL_LIMIT);
+    } catch (HistoryDivergedException exception) {
+      closeClient();
+      prepareResume(exception.getLastCommonStep());
+      client = openClient();
+      return 1;
+    }
     record.markPollComplete();
     if (forger != null) {
       forger.collectHandles(client.getUnansweredCount());
@@ -162,6 +185,12 @@ final class LaneRecorder {
     }
     if (forger != null) {
       record.add(Entry.createMarker(Kind.HANDLES, nowNanos, forger.takeCollectedCount(), 0));
+    }
+    if (session == null
+        && Venue.hasResumePoint(lane)
+        && nowNanos - resumePointNanos > RESUME_POINT_PERIOD_NANOS) {
+      resumePointNanos = nowNanos;
+      ResumePointFile.writePoint(checkpointFile, client.getResumePoint());
     }
     boolean isMoveDue =
         laneDirectories.size() > 1
@@ -238,8 +267,7 @@ final class LaneRecorder {
               laneDirectory, cluster.keyDirectory(), cluster.getFeedAddresses(), checkpointFile);
       int[] firms = Venue.fromConfig(cluster).getFirms(lane);
       session = new RecordedSession(config, listener, createOptions(), firms);
-      record.add(Entry.createMarker(Kind.RESUMED, 0, 0, session.getResumeStep()));
-      listener.resetLastFinalSequence();
+      recordResume(session.getResumeStep());
       return session.getClient();
     }
     if (lane == FORGING_LANE) {
@@ -249,13 +277,53 @@ final class LaneRecorder {
         createOptions()
             .setStateFile(stateFile)
             .setFeed(ReplicaFeed.open(cluster.keyDirectory(), lane, cluster.getFeedAddresses()));
+    if (isResumeDue()) {
+      ResumePoint point = ResumePointFile.readPoint(checkpointFile);
+      recordResume(point.getStep());
+      options.setResumePoint(point);
+    }
     return LaneClient.open(laneDirectory, lane, listener, options);
+  }
+
+  /** Only one client gets the resume point. The next ones must continue its replay. */
+  private boolean isResumeDue() {
+    return record.reversed().stream()
+        .map(Entry::kind)
+        .filter(kind -> kind == Kind.OPEN || kind == Kind.RESUMED)
+        .findFirst()
+        .map(
+            kind ->
+                kind == Kind.RESUMED || (Venue.hasResumePoint(lane) && !Files.exists(stateFile)))
+        .orElse(false);
+  }
+
+  private void recordResume(long step) {
+    record.add(Entry.createMarker(Kind.RESUMED, System.nanoTime(), 0, step));
+    listener.resetLastFinalSequence();
+    drainSequence = Long.MAX_VALUE;
+  }
+
+  /** Follows the documented steps after a restore from backup. */
+  private void prepareResume(long lastCommonStep) {
+    record.add(Entry.createMarker(Kind.DIVERGED, System.nanoTime(), 0, lastCommonStep));
+    if (Venue.hasTradingSession(lane)) {
+      IoUtil.deleteIfExists(checkpointFile.toFile());
+    } else {
+      ResumePointFile.writePoint(checkpointFile, ResumePoint.ofStep(lastCommonStep + 1));
+      recordResume(lastCommonStep + 1);
+    }
   }
 
   private LaneClient openClient() {
     Path laneDirectory = laneDirectories.get(hostIndex);
-    LaneOpener.Opened<LaneClient> opened =
-        LaneOpener.openLane(laneDirectory, DELETION_TIMEOUT, () -> createClient(laneDirectory));
+    LaneOpener.Opened<LaneClient> opened;
+    try {
+      opened =
+          LaneOpener.openLane(laneDirectory, DELETION_TIMEOUT, () -> createClient(laneDirectory));
+    } catch (HistoryDivergedException exception) {
+      prepareResume(exception.getLastCommonStep());
+      return openClient();
+    }
     openNanos = System.nanoTime();
     scheduleNanos = openNanos;
     record.add(

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -27,6 +28,9 @@ import picocli.CommandLine.Option;
 public final class RecordCommand implements Callable<Integer> {
   public static final String STOP_FILE_NAME = "stop";
   public static final String DEFAULT_LOAD = "100:900,10000:1500,500000:100";
+
+  /** The exit code of a recorder that halted on request. */
+  public static final int CRASH_EXIT_CODE = 75;
 
   /** Over all lanes: about 15M requests. */
   private static final long SPINNING_PREALLOCATED_BYTES = 3L << 30;
@@ -82,6 +86,14 @@ public final class RecordCommand implements Callable<Integer> {
     return directory.resolve("crash-" + processIndex);
   }
 
+  /**
+   * Returns the file whose length is the count of starts at which recorder {@code processIndex}
+   * halts while its clients recover.
+   */
+  public static Path getRecoveryCrashFile(Path directory, int processIndex) {
+    return directory.resolve("recovery-crash-" + processIndex);
+  }
+
   public static Path getStateFile(Path directory, int lane) {
     return directory.resolve("lane-" + lane + ".state");
   }
@@ -110,6 +122,12 @@ public final class RecordCommand implements Callable<Integer> {
               loadCycle,
               isSpinning ? SPINNING_PREALLOCATED_BYTES : 0));
     }
+    Path recoveryCrashFile = getRecoveryCrashFile(directory, processIndex);
+    int crashCount = (int) recoveryCrashFile.toFile().length();
+    if (crashCount > 0) {
+      Files.write(recoveryCrashFile, new byte[crashCount - 1]);
+      crashDuringRecovery(recorders);
+    }
     LaneRecorder[] lanes = recorders.toArray(LaneRecorder[]::new);
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(durationSeconds);
     Path stopFile = directory.resolve(STOP_FILE_NAME);
@@ -124,6 +142,27 @@ public final class RecordCommand implements Callable<Integer> {
       LockSupport.parkNanos(200_000);
     }
     return 0;
+  }
+
+  /** Halts after up to 4,096 callbacks: between polls, after a close, or in a later callback. */
+  private static void crashDuringRecovery(List<LaneRecorder> recorders) {
+    var random = new SplittableRandom();
+    long callbackCount = random.nextInt(4) == 0 ? 0 : 1 << random.nextInt(13);
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+    while (callbackCount > 0
+        && System.nanoTime() < deadlineNanos
+        && recorders.stream().anyMatch(LaneRecorder::isRecovering)) {
+      callbackCount -= recorders.stream().mapToInt(LaneRecorder::poll).sum();
+      LockSupport.parkNanos(100_000);
+    }
+    if (random.nextInt(3) == 0) {
+      recorders.forEach(LaneRecorder::requestCrash);
+      return;
+    }
+    if (random.nextBoolean()) {
+      recorders.forEach(LaneRecorder::closeClient);
+    }
+    Runtime.getRuntime().halt(CRASH_EXIT_CODE);
   }
 
   private void offerLoad(LaneRecorder[] lanes, long endNanos) {

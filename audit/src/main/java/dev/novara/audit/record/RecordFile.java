@@ -101,12 +101,15 @@ public final class RecordFile extends AbstractList<Entry> {
         memory.get(JAVA_LONG, offset + 32));
   }
 
-  /** Returns the step of the last FINAL among the newest entries, or 0. A writer may be running. */
-  public long findRecentFinalStep() {
+  /**
+   * Returns the step of the last FINAL among the newest entries, or 0 if none is later than {@code
+   * minTimeNanos}. A writer may be running.
+   */
+  public long findRecentFinalStep(long minTimeNanos) {
     for (int end = size(), index = end - 1; index >= Math.max(0, end - RECENT_COUNT); index--) {
       Entry entry = get(index);
       if (entry.kind() == Entry.Kind.FINAL) {
-        return entry.step();
+        return entry.timeNanos() > minTimeNanos ? entry.step() : 0;
       }
     }
     return 0;

@@ -115,7 +115,7 @@ final class RecordingListener implements TradingListener {
   private void appendEntry(Entry entry) {
     record.add(entry);
     if (isCrashRequested && record.size() % 16 == 0) {
-      Runtime.getRuntime().halt(1);
+      Runtime.getRuntime().halt(RecordCommand.CRASH_EXIT_CODE);
     }
   }
 

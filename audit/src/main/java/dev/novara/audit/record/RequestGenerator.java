@@ -12,11 +12,13 @@ import java.util.stream.IntStream;
 final class RequestGenerator {
   private static final int MID_PRICE = 10_000;
   private static final int TARGET_COUNT = 64;
+  private static final int[] INVALID_TYPES = {10, 11, 13, 14, 15};
   private static final int[] EXTREME_VALUES = {0, -1, 1, Integer.MAX_VALUE, Integer.MIN_VALUE};
 
   private final SplittableRandom random;
   private final Venue venue;
   private final int[] firms;
+  private final boolean sendsAmends;
   private final double[] cumulativeWeights;
   private final long[][] targetsByFirm;
   private long nextOrderId;
@@ -27,6 +29,8 @@ final class RequestGenerator {
     random = new SplittableRandom(seed);
     nextOrderId = firstOrderId;
     firms = venue.getFirms(lane);
+    // A replay shows an amend as the replace or cancel that was logged, which no offer equals.
+    sendsAmends = !Venue.hasResumePoint(lane);
     targetsByFirm = new long[venue.firmCount()][TARGET_COUNT];
     cumulativeWeights = new double[firms.length];
     double total = 0;
@@ -76,12 +80,13 @@ final class RequestGenerator {
     int targetFirm = random.nextInt(50) == 0 ? drawFirm() : firm;
     long target = targetsByFirm[targetFirm][random.nextInt(TARGET_COUNT)];
     int draw = random.nextInt(10_000);
+    int day = random.nextInt(4) == 0 ? OrderFlags.DAY : 0;
     if (draw < 4_500) {
-      return new Request(firm, OrderType.LIMIT, flags, id, 0, passivePrice, quantity);
+      return new Request(firm, OrderType.LIMIT, flags | day, id, 0, passivePrice, quantity);
     } else if (draw < 4_700) {
-      return new Request(firm, OrderType.LIMIT, flags, id, 0, aggressivePrice, takerQuantity);
+      return new Request(firm, OrderType.LIMIT, flags | day, id, 0, aggressivePrice, takerQuantity);
     } else if (draw < 5_500) {
-      return new Request(firm, OrderType.POST_ONLY, side, id, 0, passivePrice, quantity);
+      return new Request(firm, OrderType.POST_ONLY, side | day, id, 0, passivePrice, quantity);
     } else if (draw < 6_100) {
       return new Request(firm, OrderType.IOC, flags, id, 0, aggressivePrice, takerQuantity);
     } else if (draw < 6_500) {
@@ -95,6 +100,10 @@ final class RequestGenerator {
     } else if (draw < 9_995) {
       int options = random.nextInt(16) & OrderFlags.REPLACE_OPTIONS;
       int price = random.nextInt(8) == 0 ? aggressivePrice : passivePrice;
+      if (sendsAmends && draw < 9_200) {
+        int amendFlags = prevention | (options & OrderFlags.POST_ONLY);
+        return new Request(firm, OrderType.AMEND, amendFlags, id, target, price, quantity - 10);
+      }
       return new Request(
           firm, OrderType.REPLACE, prevention | options, id, target, price, quantity);
     }
@@ -107,8 +116,8 @@ final class RequestGenerator {
     return switch (random.nextInt(4)) {
       case 0 ->
           new Request(
-              firm, random.nextInt(OrderType.DISCONNECT_CANCEL, 16), 0, id, 0, MID_PRICE, 1);
-      case 1 -> new Request(firm, OrderType.LIMIT, 4 << random.nextInt(2), id, 0, MID_PRICE, 1);
+              firm, INVALID_TYPES[random.nextInt(INVALID_TYPES.length)], 0, id, 0, MID_PRICE, 1);
+      case 1 -> new Request(firm, OrderType.IOC, 4 << random.nextInt(2), id, 0, MID_PRICE, 1);
       case 2 -> new Request(firm, OrderType.LIMIT, 0, -random.nextInt(2), 0, MID_PRICE, 1);
       default ->
           new Request(

@@ -27,6 +27,11 @@ public record Venue(
     return lane == 2 || lane == 4;
   }
 
+  /** Returns whether the client of {@code lane} stores a resume point, and may lose its state. */
+  public static boolean hasResumePoint(int lane) {
+    return hasTradingSession(lane) || lane == 3;
+  }
+
   public int[] getFirms(int lane) {
     return IntStream.iterate(lane, firm -> firm < firmCount, firm -> firm + laneCount).toArray();
   }

@@ -73,17 +73,20 @@ abstract class CorrectHistory {
   final List<LogStep> log =
       new ArrayList<>(
           List.of(new LogStep(1, 1, SELL, RESTS), new LogStep(2, 2, BUY, createFill(BUY, 100))));
-  final List<Outage> outages = new ArrayList<>();
+  final RunHistory history = new RunHistory();
+  final List<Outage> outages = history.outages;
   final Map<VenueLimit, Long> initialLimits = new EnumMap<>(VenueLimit.class);
   final List<ControlStep> confirmedControls = new ArrayList<>();
   final Findings findings = new Findings();
 
   Set<Promise> checkHistory() {
     var timings = new Timings(VENUE);
-    var lane = new LaneChecker(0, entries, VENUE, outages, findings, timings);
+    var lane = new LaneChecker(0, entries, VENUE, history, findings, timings);
     lane.check();
     timings.report(findings);
-    var logChecker = new LogChecker(VENUE, List.of(lane), createControlChecker(), findings);
+    var logChecker =
+        new LogChecker(
+            VENUE, List.of(lane), createControlChecker(), history.lastEpochBeforeUpgrade, findings);
     log.forEach(logChecker);
     logChecker.finish();
     return findings.getBrokenPromises();

@@ -102,11 +102,12 @@ class DoctoredRecordTest extends CorrectHistory {
     var venue = new Venue(2, 2, 10, 5_000, 10_000_000);
     var intactLane =
         new LaneChecker(
-            0, List.of(entries.getLast()), venue, outages, findings, new Timings(venue));
-    var truncatedLane = new LaneChecker(1, entries, venue, outages, findings, new Timings(venue));
+            0, List.of(entries.getLast()), venue, history, findings, new Timings(venue));
+    var truncatedLane = new LaneChecker(1, entries, venue, history, findings, new Timings(venue));
     intactLane.check();
     var logChecker =
-        new LogChecker(venue, List.of(intactLane, truncatedLane), createControlChecker(), findings);
+        new LogChecker(
+            venue, List.of(intactLane, truncatedLane), createControlChecker(), 0, findings);
     logChecker.accept(new LogStep(1, 1, BUSY_BUY, RESTS));
     assertThat(findings.getBrokenPromises()).isEmpty();
     logChecker.accept(new LogStep(2, 1, SELL, RESTS));

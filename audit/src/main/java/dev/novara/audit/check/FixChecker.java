@@ -1,0 +1,212 @@
+package dev.novara.audit.check;
+
+import dev.novara.audit.check.LogStep.Event;
+import dev.novara.audit.fix.FixMessage;
+import dev.novara.audit.fix.FixRecord;
+import dev.novara.audit.fix.Tag;
+import dev.novara.protocol.feed.OpenOrders;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives one firm's orders and executions from its FIX reports, and compares them with the log.
+ */
+final class FixChecker implements Consumer<LogStep> {
+  /** Pending New, New, Partially Filled, Pending Cancel and Pending Replace. */
+  private static final Set<String> LIVE_STATUSES = Set.of("A", "0", "1", "6", "E");
+
+  private record Execution(long bookOrderId, int side, int price, int quantity, boolean isMaker) {}
+
+  private static final class Order {
+    long bookOrderId;
+    int side;
+    int price;
+    int totalQuantity;
+    int filledQuantity;
+    boolean isRemoved;
+
+    int getLeavesQuantity() {
+      return isRemoved ? 0 : Math.max(0, totalQuantity - filledQuantity);
+    }
+  }
+
+  private final FixRecord record;
+  private final Findings findings;
+  private final Map<String, FixMessage> requestsById = new HashMap<>();
+  private final Map<String, Order> ordersByOrderId = new HashMap<>();
+  private final Map<String, Order> ordersByAcceptedId = new HashMap<>();
+  private final Set<String> execIds = new HashSet<>();
+
+  /** The count in the log, less the count in the reports. */
+  private final Map<Execution, Integer> executionBalances = new HashMap<>();
+
+  FixChecker(FixRecord record, Findings findings) {
+    this.record = record;
+    this.findings = findings;
+  }
+
+  int getFirm() {
+    return record.firm();
+  }
+
+  @Override
+  public void accept(LogStep step) {
+    for (Event event : step.outcome().events()) {
+      if (event.kind() == Event.TRADE && event.makerFirm() == record.firm()) {
+        addExecution(
+            new Execution(
+                event.makerOrderId(), event.makerSide(), event.price(), event.quantity(), true),
+            1);
+      }
+      if (event.kind() == Event.TRADE && event.takerFirm() == record.firm()) {
+        addExecution(
+            new Execution(
+                event.takerOrderId(),
+                1 - event.makerSide(),
+                event.price(),
+                event.quantity(),
+                false),
+            1);
+      }
+    }
+  }
+
+  /** Call it after the last step, with the firm's resting orders by ascending id. */
+  void finish(List<OpenOrders.Order> restingOrders) {
+    record.sessionViolations().forEach(this::report);
+    record
+        .requests()
+        .forEach(request -> requestsById.putIfAbsent(request.get(Tag.CL_ORD_ID), request));
+    Set<String> unansweredIds = new HashSet<>(requestsById.keySet());
+    for (FixMessage message : record.reports()) {
+      unansweredIds.remove(message.get(Tag.CL_ORD_ID));
+      if (message.getType().equals("8") || message.getType().equals("9")) {
+        checkReport(message);
+      }
+    }
+    unansweredIds.forEach(id -> report("no answer to " + requestsById.get(id)));
+    executionBalances.forEach(
+        (execution, balance) ->
+            report((balance > 0 ? "no report has " : "the log lacks ") + execution));
+    List<OpenOrders.Order> liveOrders =
+        ordersByOrderId.values().stream()
+            .filter(order -> order.getLeavesQuantity() > 0)
+            .sorted(Comparator.comparingLong(order -> order.bookOrderId))
+            .map(
+                order ->
+                    new OpenOrders.Order(
+                        order.bookOrderId, order.side, order.price, order.getLeavesQuantity()))
+            .toList();
+    if (!liveOrders.equals(restingOrders)) {
+      report(
+          "only the reports have %.500s, and only the book has %.500s"
+              .formatted(subtract(liveOrders, restingOrders), subtract(restingOrders, liveOrders)));
+    }
+    findings.addCount("FIX requests", record.requests().size());
+    findings.addCount("FIX reports", record.reports().size());
+    findings.addCount("FIX resting orders", restingOrders.size());
+  }
+
+  private void checkReport(FixMessage message) {
+    String execType = message.get(Tag.EXEC_TYPE);
+    if (message.getType().equals("8")
+        && !execType.equals("I")
+        && !execIds.add(message.get(Tag.EXEC_ID))) {
+      report("the ExecID is repeated: " + message);
+    }
+    if (execType.equals("0")
+        && ordersByOrderId.put(message.get(Tag.ORDER_ID), new Order()) != null) {
+      report("the OrderID is repeated: " + message);
+    }
+    Order order = findOrder(message);
+    if (order == null) {
+      if (!Set.of("", "8", "I").contains(execType)) {
+        report("no order was accepted for " + message);
+      }
+      return;
+    }
+    switch (execType) {
+      case "0", "5" -> applyAcceptance(order, message);
+      case "F" -> applyFill(order, message);
+      case "4", "C" -> order.isRemoved = true;
+      case "D" -> order.totalQuantity = message.getInt(Tag.ORDER_QTY);
+      default -> {}
+    }
+    boolean isLive = order.getLeavesQuantity() > 0;
+    boolean hasQuantities =
+        message.getType().equals("8")
+            && (isLive || ordersByOrderId.containsKey(message.get(Tag.ORDER_ID)));
+    if (LIVE_STATUSES.contains(message.get(Tag.ORD_STATUS)) != isLive
+        || (hasQuantities
+            && (message.getInt(Tag.LEAVES_QTY) != order.getLeavesQuantity()
+                || message.getInt(Tag.CUM_QTY) != order.filledQuantity))) {
+      report(
+          "%s contradicts the earlier reports, with %d filled and %d left"
+              .formatted(message, order.filledQuantity, order.getLeavesQuantity()));
+    }
+  }
+
+  /** A firm also attributes a report without an OrderID to the order that has its ClOrdID. */
+  private @Nullable Order findOrder(FixMessage message) {
+    Order order = ordersByOrderId.get(message.get(Tag.ORDER_ID));
+    return order != null
+        ? order
+        : ordersByAcceptedId.get(
+            message.get(message.getType().equals("9") ? Tag.ORIG_CL_ORD_ID : Tag.CL_ORD_ID));
+  }
+
+  private void applyAcceptance(Order order, FixMessage message) {
+    String id = message.get(Tag.CL_ORD_ID);
+    FixMessage request = requestsById.get(id);
+    if (request == null || ordersByAcceptedId.put(id, order) != null) {
+      report("the request was not sent, or was already accepted: " + message);
+      return;
+    }
+    if (order.totalQuantity > 0) {
+      findings.addCount("FIX replacements", 1);
+      if (order.getLeavesQuantity() == 0) {
+        report("a completed order is replaced: " + message);
+      }
+    }
+    order.bookOrderId = message.getLong(Tag.SECONDARY_ORDER_ID);
+    order.side = request.getInt(Tag.SIDE) - 1;
+    order.price = request.getInt(Tag.PRICE);
+    order.totalQuantity = request.getInt(Tag.ORDER_QTY);
+  }
+
+  private void applyFill(Order order, FixMessage message) {
+    findings.addCount("FIX executions", 1);
+    int quantity = message.getInt(Tag.LAST_QTY);
+    if (quantity > order.getLeavesQuantity()) {
+      report(message + " fills more than the " + order.getLeavesQuantity() + " left");
+    }
+    order.filledQuantity += quantity;
+    addExecution(
+        new Execution(
+            order.bookOrderId,
+            order.side,
+            message.getInt(Tag.LAST_PX),
+            quantity,
+            message.getInt(Tag.LAST_LIQUIDITY_IND) == 1),
+        -1);
+  }
+
+  private void addExecution(Execution execution, int count) {
+    executionBalances.merge(
+        execution, count, (first, second) -> first + second == 0 ? null : first + second);
+  }
+
+  private static <T> List<T> subtract(List<T> first, List<T> second) {
+    return first.stream().filter(element -> !second.contains(element)).toList();
+  }
+
+  private void report(String message) {
+    findings.addViolation(Promise.FIX, "firm " + record.firm() + ": " + message);
+  }
+}

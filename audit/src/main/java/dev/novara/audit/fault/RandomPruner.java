@@ -1,0 +1,52 @@
+package dev.novara.audit.fault;
+
+import dev.novara.audit.check.Findings;
+import dev.novara.audit.check.Promise;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+
+/**
+ * Runs {@code snapshot} and {@code prune} at random times on its own thread. Faults may fail both.
+ */
+final class RandomPruner {
+  private static final Pattern SEGMENT_COUNT = Pattern.compile("archived segments: (\\d+)");
+
+  private final AuditCluster cluster;
+  private final Findings findings;
+  private final SplittableRandom random;
+  private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::runPrunes);
+  private volatile boolean isStopping;
+
+  RandomPruner(AuditCluster cluster, long seed, Findings findings) {
+    this.cluster = cluster;
+    this.findings = findings;
+    random = new SplittableRandom(seed);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void stop() throws InterruptedException {
+    isStopping = true;
+    thread.join();
+  }
+
+  private void runPrunes() {
+    try {
+      while (!isStopping) {
+        Thread.sleep(random.nextInt(3_000));
+        if (random.nextInt(4) != 0) {
+          cluster.runCommand("snapshot", "--timeout-ms=3000");
+        }
+        SEGMENT_COUNT
+            .matcher(cluster.runCommand("prune").output())
+            .results()
+            .forEach(match -> findings.addCount("pruned segments", Long.parseLong(match.group(1))));
+      }
+    } catch (IOException | InterruptedException exception) {
+      findings.addViolation(Promise.RECOVERY, "the pruner failed: " + exception);
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.novara.audit.fault;
+
+import static dev.novara.audit.fault.RandomFaultInjector.choose;
+import static dev.novara.audit.fault.RandomFaultInjector.concatenate;
+import static dev.novara.audit.fault.RandomFaultInjector.log;
+
+import dev.novara.audit.check.ClusterCheck;
+import dev.novara.audit.check.FeedObserver;
+import dev.novara.audit.check.Findings;
+import dev.novara.audit.check.Promise;
+import dev.novara.audit.check.RunHistory;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.ReplicaStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.agrona.IoUtil;
+
+/** Backs a replica up under load, and restores the cluster twice. Old disks and clients return. */
+final class RestoreScenario {
+  private static final Pattern RESTORED_STEP = Pattern.compile("Restored .* up to step (\\d+)");
+  private static final int RESTORE_COUNT = 2;
+  private static final long WAVE_MILLIS = RandomFaultInjector.WAVE_MILLIS;
+
+  /** The copy must hold {@code minStep}, and {@code controlCount} of the operator's controls. */
+  private record Backup(Path directory, long minStep, int controlCount) {}
+
+  private final AuditCluster cluster;
+  private final ClusterCheck check;
+  private final RandomFaultInjector injector;
+  private final DiskDamage diskDamage;
+  private final RandomOperator operator;
+  private final RunHistory history;
+  private final Findings findings;
+  private final SplittableRandom random;
+  private int restoreCount;
+
+  RestoreScenario(
+      AuditCluster cluster,
+      ClusterCheck check,
+      RandomFaultInjector injector,
+      DiskDamage diskDamage,
+      RandomOperator operator,
+      RunHistory history,
+      long seed,
+      Findings findings) {
+    this.cluster = cluster;
+    this.check = check;
+    this.injector = injector;
+    this.diskDamage = diskDamage;
+    this.operator = operator;
+    this.history = history;
+    this.findings = findings;
+    random = new SplittableRandom(seed).split();
+  }
+
+  /** The operator runs before and after the call. */
+  void run(List<FaultKind> kinds) throws IOException, InterruptedException {
+    injector.run(kinds, WAVE_MILLIS);
+    Backup backup = createBackup();
+    while (true) {
+      injector.run(kinds, WAVE_MILLIS);
+      ManagedProcess lateRecorder = choose(cluster.recorders, random);
+      restoreBackup(backup, lateRecorder);
+      returnOldDisk(kinds);
+      lateRecorder.restart();
+      if (restoreCount == RESTORE_COUNT) {
+        return;
+      } else if (random.nextBoolean()) {
+        backup = createBackup();
+      }
+    }
+  }
+
+  private Backup createBackup() throws IOException, InterruptedException {
+    operator.stop();
+    injector.waitUntilReplicasAreSynced();
+    long minStep =
+        check.getStatuses().values().stream().mapToLong(ReplicaStatus::flushedStep).max().orElse(0);
+    // A replica stores its final position with the next flush.
+    injector.waitForProgress();
+    injector.waitForProgress();
+    Thread.sleep(1_000);
+    List<ManagedProcess> replicas = new ArrayList<>(cluster.replicas);
+    Collections.shuffle(replicas, random);
+    boolean hasRevokedTail = random.nextBoolean();
+    if (hasRevokedTail) {
+      stopWithRevokedTail(replicas.getFirst(), replicas.subList(1, replicas.size()));
+    }
+    Path directory = cluster.directory.resolve("backup" + restoreCount);
+    // A replica in which a flipped bit is still undetected is refused.
+    for (ManagedProcess replica : replicas) {
+      IoUtil.delete(directory.toFile(), false);
+      AuditCluster.CommandResult result =
+          cluster.runCommand(
+              "backup", cluster.getReplicaDirectory(replica).toString(), "--output=" + directory);
+      log("backup of " + replica.getName() + ": " + result.output().strip());
+      if (result.exitCode() == 0) {
+        if (hasRevokedTail) {
+          replicas.getFirst().restart();
+        }
+        var backup = new Backup(directory, minStep, history.confirmedControls.size());
+        operator.start();
+        return backup;
+      }
+    }
+    throw new NovaraException("no replica could be backed up; see " + cluster.directory);
+  }
+
+  /** Lets only {@code replica} flush the last steps, and the {@code others} finalize new ones. */
+  private void stopWithRevokedTail(ManagedProcess replica, List<ManagedProcess> others)
+      throws IOException, InterruptedException {
+    findings.addCount("backups with a revoked tail", 1);
+    ManagedProcess.killAll(others);
+    Thread.sleep(300);
+    ManagedProcess.killAll(concatenate(cluster.sequencers, List.of(replica)));
+    concatenate(others, cluster.sequencers).forEach(ManagedProcess::restart);
+    injector.waitForProgress();
+  }
+
+  /** Crashes the servers and most clients, and starts all but {@code lateRecorder} again. */
+  private void restoreBackup(Backup backup, ManagedProcess lateRecorder)
+      throws IOException, InterruptedException {
+    operator.stop();
+    injector.waitForProgress();
+    List<ManagedProcess> processes =
+        concatenate(
+            cluster.getServers(),
+            cluster.recorders.stream().filter(_ -> random.nextInt(3) != 0).toList());
+    ManagedProcess.killAll(concatenate(processes, List.of(lateRecorder)));
+    history.observers.forEach(FeedObserver::close);
+    cluster.emptyLaneDirectories();
+    for (ManagedProcess replica : cluster.replicas) {
+      Files.move(cluster.getReplicaDirectory(replica), getOldDisk(replica, restoreCount));
+    }
+    String output = cluster.runRequiredCommand("restore", backup.directory().toString());
+    Matcher matcher = RESTORED_STEP.matcher(output);
+    long lastStep = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
+    log("restored " + backup + " up to step " + lastStep);
+    if (lastStep < backup.minStep()) {
+      findings.addViolation(Promise.RESTORE, backup + " was restored only up to step " + lastStep);
+    }
+    restoreCount++;
+    findings.addCount("restores", 1);
+    history.addRestore(System.nanoTime(), lastStep);
+    history
+        .confirmedControls
+        .subList(backup.controlCount(), history.confirmedControls.size())
+        .clear();
+    diskDamage.saveInitialCopies();
+    if (!history.observers.isEmpty()) {
+      history.observers.add(check.startObserver());
+    }
+    processes.forEach(ManagedProcess::restart);
+    operator.start();
+  }
+
+  /**
+   * Starts one replica on a directory from before a restore, once the new cluster has final steps.
+   */
+  private void returnOldDisk(List<FaultKind> kinds) throws IOException, InterruptedException {
+    injector.waitUntilReplicasAreSynced();
+    injector.waitForProgress();
+    ManagedProcess replica = choose(cluster.replicas, random);
+    Path oldDisk = getOldDisk(replica, random.nextInt(restoreCount));
+    List<ManagedProcess> processes =
+        random.nextInt(4) == 0 ? List.of(replica) : cluster.getServers();
+    log(processes.size() + " processes restart, one of them on " + oldDisk);
+    findings.addCount("returned old disks", 1);
+    ManagedProcess.killAll(processes);
+    DiskDamage.replaceDirectory(oldDisk, cluster.getReplicaDirectory(replica));
+    processes.forEach(ManagedProcess::restart);
+    // That replica counts as empty, so the fault model permits no other loss.
+    injector.run(
+        kinds.stream().filter(kind -> !DiskDamage.KINDS.contains(kind)).toList(), WAVE_MILLIS);
+    replica.stop(false);
+    IoUtil.delete(cluster.getReplicaDirectory(replica).toFile(), false);
+    Files.createDirectory(cluster.getReplicaDirectory(replica));
+    replica.restart();
+    injector.waitUntilReplicasAreSynced();
+    diskDamage.discardOldCopy(replica);
+  }
+
+  private Path getOldDisk(ManagedProcess replica, int restoreIndex) {
+    return cluster.directory.resolve(replica.getName() + "-before-restore" + restoreIndex);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.novara.audit.fix;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/** One firm's thread. It trades, and breaks, ends, resets and rewinds its session at random. */
+public final class FixFirm {
+  private static final long REQUEST_PERIOD_NANOS = 20_000_000;
+
+  /** The numbers after an unconfirmed reset must be lower than those before it. */
+  private static final int MIN_COUNT_BEFORE_RESET = 100;
+
+  /** The stages of a run, in order. */
+  public enum Stage {
+    /** Only new orders, for an earlier release. */
+    PLAIN,
+    RANDOM,
+    /** No more requests. */
+    IDLE,
+    /** A Logout, so that a cancel on disconnect is reported, and then a probe. */
+    DRAINING
+  }
+
+  private final FixRecord record;
+  private final FixSession session;
+  private final FixRequestGenerator generator;
+  private final SplittableRandom random;
+  private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::runSession);
+  private volatile Stage stage = Stage.PLAIN;
+  private volatile boolean isStopping;
+  private volatile long probeCount;
+  private boolean hasLoggedOut;
+  private String probeId = "";
+  private long requestNanos;
+
+  public FixFirm(int firm, InetSocketAddress address, Path gatewayDirectory, long seed) {
+    record = new FixRecord(firm, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    session =
+        new FixSession(
+            firm, address, gatewayDirectory, this::addReport, record.sessionViolations()::add);
+    random = new SplittableRandom(seed << 12 ^ firm);
+    generator = new FixRequestGenerator(random);
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  public void setStage(Stage newStage) {
+    stage = newStage;
+  }
+
+  /** Returns whether a probe of the stage {@code IDLE} or {@code DRAINING} was final in time. */
+  public boolean waitForProbe(Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    // The first may be of the previous stage.
+    long expectedCount = probeCount + 2;
+    while (probeCount < expectedCount && System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(REQUEST_PERIOD_NANOS);
+    }
+    return probeCount >= expectedCount;
+  }
+
+  public FixRecord stop() throws InterruptedException {
+    isStopping = true;
+    thread.join();
+    return record;
+  }
+
+  private void runSession() {
+    // The last probe must have its answer.
+    for (int remainingCount = 1_000;
+        !isStopping || (!probeId.isEmpty() && remainingCount-- > 0); ) {
+      try {
+        if (!session.isConnected()) {
+          LockSupport.parkNanos(random.nextLong(20_000_000, 200_000_000));
+          session.logOn(stage != Stage.PLAIN && random.nextInt(3) == 0);
+        }
+        session.receiveMessages(random.nextInt(1, 200));
+        if (session.isReady()
+            && !isStopping
+            && System.nanoTime() - requestNanos > REQUEST_PERIOD_NANOS) {
+          requestNanos = System.nanoTime();
+          sendNext();
+        }
+      } catch (IOException _) {
+        session.disconnect();
+      } catch (RuntimeException exception) {
+        record.sessionViolations().add("the session failed: " + exception);
+        break;
+      }
+    }
+    session.disconnect();
+  }
+
+  private void sendNext() throws IOException {
+    if (stage == Stage.PLAIN) {
+      sendRequest(generator.drawPlainOrder(), false);
+    } else if (stage == Stage.RANDOM) {
+      sendRandomMessages();
+    } else if (probeId.isEmpty() && stage == Stage.DRAINING && !hasLoggedOut) {
+      hasLoggedOut = true;
+      session.logOut(false);
+    } else if (probeId.isEmpty()) {
+      FixMessage probe = generator.createProbe();
+      probeId = probe.get(Tag.CL_ORD_ID);
+      sendRequest(probe, false);
+    }
+  }
+
+  private void sendRandomMessages() throws IOException {
+    for (int count = random.nextInt(1, 6); count > 0; count--) {
+      sendRequest(generator.drawRequest(), random.nextInt(200) == 0);
+    }
+    switch (random.nextInt(200)) {
+      case 0, 1 -> session.disconnect();
+      case 2, 3 -> {
+        generator.clearTargets();
+        session.logOut(session.getSentCount() > MIN_COUNT_BEFORE_RESET && random.nextBoolean());
+      }
+      case 4, 5 -> session.requestRepeats(random.nextInt(1, 300));
+      default -> {}
+    }
+  }
+
+  private void sendRequest(FixMessage request, boolean isWithheld) throws IOException {
+    record.requests().add(request);
+    session.sendRequest(request, isWithheld);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes probeCount.
+  private void addReport(FixMessage report) {
+    record.reports().add(report);
+    if (!probeId.isEmpty() && report.get(Tag.CL_ORD_ID).equals(probeId)) {
+      probeId = "";
+      if (report.get(Tag.EXEC_TYPE).equals("0")) {
+        probeCount++;
+      }
+    }
+  }
+}

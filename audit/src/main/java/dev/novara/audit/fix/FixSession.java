@@ -1,0 +1,273 @@
+package dev.novara.audit.fix;
+
+import dev.novara.audit.record.Venue;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/** The initiator's side of the FIX session protocol: sequence numbers, resends and resets. */
+final class FixSession {
+  private static final long REPLY_TIMEOUT_NANOS = 10_000_000_000L;
+
+  private enum State {
+    DISCONNECTED,
+    LOGON_SENT,
+    LOGGED_ON,
+    LOGOUT_SENT
+  }
+
+  /** A reset whose Logon got no reply may have been stored or not. */
+  private enum Reset {
+    NONE,
+    DUE,
+    UNCONFIRMED
+  }
+
+  private final int firm;
+  private final InetSocketAddress address;
+  private final Path gatewayDirectory;
+  private final Consumer<FixMessage> reportConsumer;
+  private final Consumer<String> violationConsumer;
+  private final NavigableMap<Long, FixMessage> sentRequests = new TreeMap<>();
+  private final Map<Long, FixMessage> receivedReports = new HashMap<>();
+  private @Nullable FixConnection connection;
+  private State state = State.DISCONNECTED;
+  private Reset reset = Reset.NONE;
+  private boolean isResetRequested;
+  private long nextSentNumber = 1;
+  private long nextExpectedNumber = 1;
+  private long highestReceivedNumber;
+  private long gapEndNumber;
+  private long receiveNanos;
+
+  /** {@code reportConsumer} gets each application message once, in order. */
+  FixSession(
+      int firm,
+      InetSocketAddress address,
+      Path gatewayDirectory,
+      Consumer<FixMessage> reportConsumer,
+      Consumer<String> violationConsumer) {
+    this.firm = firm;
+    this.address = address;
+    this.gatewayDirectory = gatewayDirectory;
+    this.reportConsumer = reportConsumer;
+    this.violationConsumer = violationConsumer;
+  }
+
+  boolean isConnected() {
+    return state != State.DISCONNECTED;
+  }
+
+  /** Returns whether the session is logged on, and misses no message. */
+  boolean isReady() {
+    return state == State.LOGGED_ON && nextExpectedNumber > highestReceivedNumber;
+  }
+
+  long getSentCount() {
+    return nextSentNumber - 1;
+  }
+
+  void logOn(boolean sendsNextExpectedNumber) throws IOException {
+    String password =
+        Files.readString(gatewayDirectory.resolve("passwords/firm" + firm + ".password")).strip();
+    connection = new FixConnection(address, gatewayDirectory.resolve("tls.crt"));
+    state = State.LOGON_SENT;
+    receiveNanos = System.nanoTime();
+    gapEndNumber = 0;
+    isResetRequested = false;
+    FixMessage logon =
+        FixMessage.create("A")
+            .set(Tag.ENCRYPT_METHOD, 0)
+            .set(Tag.HEART_BT_INT, 30)
+            .set(Tag.PASSWORD, password)
+            .set(Tag.CANCEL_ON_DISCONNECT, Venue.hasCancelOnDisconnect(firm) ? "Y" : "N");
+    if (reset == Reset.DUE) {
+      reset = Reset.UNCONFIRMED;
+      nextSentNumber = 1;
+      nextExpectedNumber = 1;
+      highestReceivedNumber = 0;
+      sentRequests.clear();
+      receivedReports.clear();
+      logon.set(Tag.RESET_SEQ_NUM_FLAG, "Y");
+    } else if (sendsNextExpectedNumber && reset == Reset.NONE) {
+      logon.set(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, nextExpectedNumber);
+      // The gateway must then resend without a request.
+      gapEndNumber = Long.MAX_VALUE;
+    }
+    sendMessage(logon);
+  }
+
+  /** The next Logon resets the sequence numbers if {@code shouldReset} and no message is lost. */
+  void logOut(boolean shouldReset) throws IOException {
+    state = State.LOGOUT_SENT;
+    isResetRequested = shouldReset;
+    receiveNanos = System.nanoTime();
+    sendMessage(FixMessage.create("5"));
+  }
+
+  /** Drops the unread input. */
+  void disconnect() {
+    CloseHelper.quietClose(connection);
+    connection = null;
+    state = State.DISCONNECTED;
+  }
+
+  /** A request that {@code isWithheld} leaves a gap, and is sent only when the gateway asks. */
+  void sendRequest(FixMessage request, boolean isWithheld) throws IOException {
+    sentRequests.put(nextSentNumber, request);
+    addHeader(request, nextSentNumber++);
+    if (isWithheld) {
+      sendMessage(FixMessage.create("0"));
+    } else {
+      writeMessage(request);
+    }
+  }
+
+  /** Asks again for the last {@code count} messages, which must come back unchanged. */
+  void requestRepeats(int count) throws IOException {
+    sendResendRequest(Math.max(1, nextExpectedNumber - count), nextExpectedNumber - 1);
+  }
+
+  /** Handles the input until it pauses, or for {@code maxCount} messages. */
+  void receiveMessages(int maxCount) throws IOException {
+    for (int count = 0; count < maxCount && connection != null; count++) {
+      FixMessage message = connection.readMessage();
+      if (message == null) {
+        break;
+      }
+      receiveNanos = System.nanoTime();
+      handleMessage(message);
+    }
+    if (!isReady() && System.nanoTime() - receiveNanos > REPLY_TIMEOUT_NANOS) {
+      disconnect();
+    }
+  }
+
+  private void handleMessage(FixMessage message) throws IOException {
+    long number = message.getLong(Tag.MSG_SEQ_NUM);
+    String type = message.getType();
+    if (reset == Reset.UNCONFIRMED && !type.equals("A")) {
+      // Only a gateway that has the old numbers finds those of this Logon too low.
+      reset = message.get(Tag.TEXT).contains("too low") ? Reset.DUE : reset;
+      disconnect();
+      return;
+    }
+    if (number < nextExpectedNumber) {
+      checkRepeat(message, number);
+      return;
+    }
+    highestReceivedNumber = Math.max(highestReceivedNumber, number);
+    if (number == nextExpectedNumber) {
+      nextExpectedNumber = type.equals("4") ? message.getLong(Tag.NEW_SEQ_NO) : number + 1;
+      acceptMessage(message, number);
+    }
+    switch (type) {
+      case "A" -> {
+        state = State.LOGGED_ON;
+        reset = Reset.NONE;
+        gapEndNumber = Math.min(gapEndNumber, number);
+      }
+      case "1" ->
+          sendMessage(FixMessage.create("0").set(Tag.TEST_REQ_ID, message.get(Tag.TEST_REQ_ID)));
+      case "2" -> {
+        // The gateway would drop the requests that it asks for after its Logout.
+        isResetRequested = false;
+        resendRequests(message.getLong(Tag.BEGIN_SEQ_NO), message.getLong(Tag.END_SEQ_NO));
+      }
+      case "5" -> {
+        if (isResetRequested
+            && message.get(Tag.TEXT).isEmpty()
+            && nextExpectedNumber == number + 1) {
+          reset = Reset.DUE;
+        }
+        disconnect();
+        return;
+      }
+      default -> {}
+    }
+    if (nextExpectedNumber <= highestReceivedNumber && nextExpectedNumber > gapEndNumber) {
+      gapEndNumber = highestReceivedNumber;
+      sendResendRequest(nextExpectedNumber, 0);
+    }
+  }
+
+  private void acceptMessage(FixMessage message, long number) {
+    switch (message.getType()) {
+      case "0", "1", "2", "4", "5", "A" -> {}
+      case "3" -> {
+        FixMessage request = sentRequests.get(message.getLong(Tag.REF_SEQ_NUM));
+        if (request != null) {
+          reportConsumer.accept(message.set(Tag.CL_ORD_ID, request.get(Tag.CL_ORD_ID)));
+        }
+      }
+      default -> {
+        receivedReports.put(number, message);
+        reportConsumer.accept(message);
+      }
+    }
+  }
+
+  private void checkRepeat(FixMessage message, long number) {
+    FixMessage original = receivedReports.get(number);
+    if (!message.isSet(Tag.POSS_DUP_FLAG)) {
+      violationConsumer.accept(message + " reuses a sequence number below " + nextExpectedNumber);
+    } else if (original != null && !original.getBody().equals(message.getBody())) {
+      violationConsumer.accept(message + " is resent instead of " + original);
+    } else if (message.getType().equals("4")) {
+      nextExpectedNumber = Math.max(nextExpectedNumber, message.getLong(Tag.NEW_SEQ_NO));
+    }
+  }
+
+  private void resendRequests(long firstNumber, long lastNumber) throws IOException {
+    long endNumber = lastNumber == 0 ? nextSentNumber : Math.min(nextSentNumber, lastNumber + 1);
+    for (long number = firstNumber; number < endNumber; ) {
+      FixMessage request = sentRequests.get(number);
+      long nextNumber = number + 1;
+      FixMessage repeat;
+      if (request == null) {
+        Long requestNumber = sentRequests.higherKey(number);
+        nextNumber = requestNumber == null ? endNumber : Math.min(endNumber, requestNumber);
+        repeat =
+            FixMessage.create("4")
+                .set(Tag.GAP_FILL_FLAG, "Y")
+                .set(Tag.NEW_SEQ_NO, nextNumber)
+                .set(Tag.ORIG_SENDING_TIME, FixMessage.formatNow());
+      } else {
+        repeat = request.copy().set(Tag.ORIG_SENDING_TIME, request.get(Tag.SENDING_TIME));
+      }
+      writeMessage(addHeader(repeat.set(Tag.POSS_DUP_FLAG, "Y"), number));
+      number = nextNumber;
+    }
+  }
+
+  private void sendResendRequest(long firstNumber, long lastNumber) throws IOException {
+    sendMessage(
+        FixMessage.create("2").set(Tag.BEGIN_SEQ_NO, firstNumber).set(Tag.END_SEQ_NO, lastNumber));
+  }
+
+  private void sendMessage(FixMessage message) throws IOException {
+    writeMessage(addHeader(message, nextSentNumber++));
+  }
+
+  private FixMessage addHeader(FixMessage message, long number) {
+    return message
+        .set(Tag.SENDER_COMP_ID, "FIRM" + firm)
+        .set(Tag.TARGET_COMP_ID, "NOVARA")
+        .set(Tag.MSG_SEQ_NUM, number)
+        .set(Tag.SENDING_TIME, FixMessage.formatNow());
+  }
+
+  private void writeMessage(FixMessage message) throws IOException {
+    if (connection != null) {
+      connection.writeMessage(message);
+    }
+  }
+}
