@@ -51,10 +51,16 @@ final class IncarnationSelector {
   private List<Disk> disks = List.of();
   private @Nullable Incarnation selected;
   private boolean acceptsDataLoss;
+  private final StatusChangeDetector[] changeDetectors;
+
+  /** The final history of the last update, or null if that update changed the selection. */
+  private @Nullable EpochHistory settledFinalHistory;
 
   IncarnationSelector(ReplicaSession[] sessions, SequencerLog log) {
     this.sessions = sessions;
     this.log = log;
+    changeDetectors =
+        Arrays.stream(sessions).map(StatusChangeDetector::new).toArray(StatusChangeDetector[]::new);
   }
 
   /**
@@ -64,6 +70,10 @@ final class IncarnationSelector {
    *     final
    */
   void update(boolean isDataLossAccepted) {
+    if (!pollChange() && acceptsDataLoss == isDataLossAccepted) {
+      return;
+    }
+    settledFinalHistory = log.getFinalHistory();
     acceptsDataLoss = isDataLossAccepted;
     disks =
         Arrays.stream(sessions)
@@ -74,6 +84,7 @@ final class IncarnationSelector {
     if (candidate != null && !candidate.equals(selected)) {
       if (!contradictsFinalHistory(candidate)) {
         selected = candidate;
+        settledFinalHistory = null;
       } else if (countHolders(candidate) >= Limits.QUORUM_SIZE) {
         throw log.createLostHistoryException();
       }
@@ -91,7 +102,17 @@ final class IncarnationSelector {
     if (Incarnations.getGeneration(epoch) > getGeneration()) {
       selected = new Incarnation(Incarnations.getGeneration(epoch), null);
     }
+    settledFinalHistory = null;
     update(false);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The history is immutable, and equals is linear.
+  private boolean pollChange() {
+    boolean hasChanged = settledFinalHistory != log.getFinalHistory();
+    for (StatusChangeDetector detector : changeDetectors) {
+      hasChanged |= detector.pollChange();
+    }
+    return hasChanged;
   }
 
   /** Returns the promise above which a forced election must take its epoch. */
@@ -108,9 +129,11 @@ final class IncarnationSelector {
 
   /** Returns whether the replica can join, so that the next epoch must exceed its promise. */
   boolean isPromiseRelevant(ReplicaSession session) {
+    if (session.isMember()) {
+      return true;
+    }
     Disk disk = Disk.of(session);
-    return session.isMember()
-        || (selected != null && disk.incarnation.generation == getGeneration() && !disk.hasSteps);
+    return selected != null && disk.incarnation.generation == getGeneration() && !disk.hasSteps;
   }
 
   private int getGeneration() {
