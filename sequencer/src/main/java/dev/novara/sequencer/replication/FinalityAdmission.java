@@ -7,14 +7,16 @@ import java.util.Arrays;
  *
  * <p>A window limits the unfinalized steps. Each block is a sample: the steps in flight at its
  * seal, divided by the time to finalize them, are a lower bound of the quorum's delivery rate. The
- * window grows at once to that rate times a target latency. It shrinks only after a period in which
- * most steps were slow, and only to the highest rate of that period. So a stall, which shedding
- * cannot prevent, leaves it unchanged. A token bucket spreads the window over the round trip. The
- * age of the oldest unfinalized block closes admission during a stall that does not fill it.
+ * window grows at once to that rate times a target latency. While the requests leave credit unused,
+ * no queue needs a limit, and it grows to that rate times the greatest tail age. A token bucket
+ * spreads the window over the round trip. The age of the oldest unfinalized block closes admission
+ * during a stall that does not fill the window.
  *
- * <p>The target includes a base latency, which the load does not cause. It is measured after each
- * decrease and at intervals, by one block with at most half of the window in flight. See
- * journal/finality-admission.md.
+ * <p>The window shrinks only after a period in which most steps were slow, and only to the highest
+ * rate of that period. A probe follows: one block with at most half of the window in flight. It
+ * measures the base latency, which the load does not cause and the target includes. If the period
+ * after the probe is not clearly faster, shedding does not help: the decrease is undone, and the
+ * next one waits with exponential back-off. See journal/finality-admission.md.
  */
 final class FinalityAdmission {
   private static final int MIN_WINDOW_STEPS = 16;
@@ -29,8 +31,15 @@ final class FinalityAdmission {
   /** A step is slow if its latency exceeds the target by this factor. */
   private static final double SLOW_LATENCY_FACTOR = 1.2;
 
+  private static final double MAX_SLOW_LATENCY_SHARE = 0.8;
+
   /** The share of the bound that the oldest unfinalized block may have waited. */
-  private static final double MAX_TAIL_AGE_SHARE = 0.8;
+  private static final double MAX_TAIL_AGE_SHARE = 0.9;
+
+  /** A decrease stays if it lowers the mean latency to this share. */
+  private static final double MAX_KEPT_LATENCY_SHARE = 0.8;
+
+  private static final int MAX_BACK_OFF_PERIODS = 32;
 
   /** The length of a period. An interval without progress counts as at most one bound. */
   private static final int PERIOD_BOUNDS = 3;
@@ -57,6 +66,9 @@ final class FinalityAdmission {
     long startNanos;
 
     boolean isBaseProbe;
+
+    /** Whether the requests had used the credit when it was sealed. */
+    boolean isLimited;
   }
 
   private final double boundNanos;
@@ -81,6 +93,21 @@ final class FinalityAdmission {
   private double periodPeakStepsPerNano;
   private long periodSteps;
   private long periodSlowSteps;
+  private long periodLimitedSteps;
+  private boolean hasPeriodOnTimeStep;
+
+  /** Whether the requests used the credit in most of the last period. */
+  private boolean isSaturated;
+
+  /** The sum over the period's steps. Each counts as at most one bound. */
+  private double periodLatencyNanos;
+
+  /** The window before a decrease whose effect is not known yet, or 0. */
+  private double undoWindowSteps;
+
+  private double undoLatencyNanos;
+  private int backOffPeriods;
+  private long nextDecreasePeriod;
 
   /** When half of the window was last in flight. */
   private long windowUseNanos;
@@ -111,6 +138,10 @@ final class FinalityAdmission {
     lastProbeLatencyNanos = 0;
     meanLatencyNanos = boundNanos / 4;
     isDraining = false;
+    undoWindowSteps = 0;
+    isSaturated = false;
+    backOffPeriods = 0;
+    nextDecreasePeriod = periodCount;
     sampleCount = 0;
     sealedStep = lastStep;
     finalStep = lastStep;
@@ -140,6 +171,7 @@ final class FinalityAdmission {
       sample.sealNanos = nowNanos;
       sample.startNanos = nowNanos - Math.max(0, nowNanos - progressNanos - sealIntervalNanos / 2);
       sample.isBaseProbe = isDraining && inFlightSteps <= windowSteps / 2;
+      sample.isLimited = pacedStep - (double) lastStep < sample.stepCount / 2.0;
       isDraining &= !sample.isBaseProbe;
     }
     sealedStep = lastStep;
@@ -157,11 +189,7 @@ final class FinalityAdmission {
       firstSampleIndex = (firstSampleIndex + 1) % MAX_SAMPLES;
     }
     if (periodNanos >= PERIOD_BOUNDS * boundNanos) {
-      if (2 * periodSlowSteps > periodSteps) {
-        setWindow(periodPeakStepsPerNano * getTargetNanos());
-        isDraining = true;
-      }
-      isDraining |= ++periodCount % PERIODS_PER_BASE_PROBE == 0;
+      endPeriod();
       startPeriod();
     }
   }
@@ -186,25 +214,76 @@ final class FinalityAdmission {
     return (long) windowSteps;
   }
 
+  private void endPeriod() {
+    periodCount++;
+    double latencyNanos = periodLatencyNanos / Math.max(1, periodSteps);
+    boolean isSlow = 2 * periodSlowSteps > periodSteps;
+    isSaturated = 2 * periodLimitedSteps > periodSteps;
+    if (undoWindowSteps > 0) {
+      evaluateDecrease(latencyNanos);
+    } else if (isSlow && periodCount >= nextDecreasePeriod) {
+      undoWindowSteps = windowSteps;
+      undoLatencyNanos = MAX_KEPT_LATENCY_SHARE * latencyNanos;
+      decreaseWindow();
+    } else if (!isSlow && isSaturated) {
+      isDraining |= periodCount % PERIODS_PER_BASE_PROBE == 0;
+    }
+  }
+
+  private void decreaseWindow() {
+    setWindow(periodPeakStepsPerNano * getTargetNanos());
+    isDraining = true;
+  }
+
+  private void evaluateDecrease(double latencyNanos) {
+    if (!hasPeriodOnTimeStep || periodPeakStepsPerNano * getTargetNanos() < windowSteps / 3) {
+      // Either no goodput is left to lose, or the capacity fell in the period before the decrease.
+      decreaseWindow();
+      return;
+    }
+    if (latencyNanos < undoLatencyNanos) {
+      backOffPeriods = 0;
+    } else {
+      setWindow(Math.max(windowSteps, undoWindowSteps));
+      backOffPeriods = Math.clamp(2L * backOffPeriods, 1, MAX_BACK_OFF_PERIODS);
+      nextDecreasePeriod = periodCount + backOffPeriods;
+    }
+    undoWindowSteps = 0;
+  }
+
+  private void completeProbe(double latencyNanos) {
+    // One probe that met a stall must not raise the target.
+    baseLatencyNanos = Math.min(Math.min(latencyNanos, lastProbeLatencyNanos), boundNanos);
+    lastProbeLatencyNanos = latencyNanos;
+    if (undoWindowSteps > 0) {
+      // The earlier samples were admitted before the decrease.
+      startPeriod();
+    }
+  }
+
   private void completeSample(Sample sample, long nowNanos) {
     double latencyNanos = (double) Math.max(1, nowNanos - sample.sealNanos);
     if (sample.isBaseProbe) {
-      // One probe that met a stall must not raise the target.
-      baseLatencyNanos = Math.min(Math.min(latencyNanos, lastProbeLatencyNanos), boundNanos);
-      lastProbeLatencyNanos = latencyNanos;
+      completeProbe(latencyNanos);
     }
     double targetNanos = getTargetNanos();
     // A stall must not slow the pacing after it.
     meanLatencyNanos +=
         LATENCY_SMOOTHING * (Math.min(latencyNanos, targetNanos) - meanLatencyNanos);
     periodSteps += sample.stepCount;
+    periodLatencyNanos += Math.min(latencyNanos, boundNanos) * (double) sample.stepCount;
+    hasPeriodOnTimeStep |= latencyNanos <= boundNanos;
+    periodLimitedSteps += sample.isLimited ? sample.stepCount : 0;
     if (latencyNanos
-        > Math.min(SLOW_LATENCY_FACTOR * targetNanos, MAX_TAIL_AGE_SHARE * boundNanos)) {
+        > Math.min(SLOW_LATENCY_FACTOR * targetNanos, MAX_SLOW_LATENCY_SHARE * boundNanos)) {
       periodSlowSteps += sample.stepCount;
     }
     double stepsPerNano = sample.inFlightSteps / (double) Math.max(1, nowNanos - sample.startNanos);
     periodPeakStepsPerNano = Math.max(periodPeakStepsPerNano, stepsPerNano);
-    setWindow(Math.max(windowSteps, stepsPerNano * targetNanos));
+    boolean hasSpareCapacity =
+        !sample.isLimited && !isSaturated && undoWindowSteps == 0 && latencyNanos <= targetNanos;
+    double spanNanos = hasSpareCapacity ? MAX_TAIL_AGE_SHARE * boundNanos : targetNanos;
+    setWindow(Math.max(windowSteps, stepsPerNano * spanNanos));
   }
 
   private double getTargetNanos() {
@@ -223,6 +302,9 @@ final class FinalityAdmission {
     periodPeakStepsPerNano = 0;
     periodSteps = 0;
     periodSlowSteps = 0;
+    periodLimitedSteps = 0;
+    hasPeriodOnTimeStep = false;
+    periodLatencyNanos = 0;
   }
 
   private void decayWindow(double elapsedNanos, long nowNanos) {

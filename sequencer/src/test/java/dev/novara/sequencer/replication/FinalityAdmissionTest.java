@@ -63,6 +63,29 @@ class FinalityAdmissionTest {
   }
 
   @Test
+  void shedsNothingForADelayThatMeetsTheBound() {
+    model.offeredPerSecond = 100e3;
+    model.delayNanos = 8_200_000;
+    model.run(2 * SECOND);
+
+    Outcome outcome = model.run(5 * SECOND);
+
+    assertThat(outcome.onTimePerSecond()).isGreaterThan(0.98 * model.offeredPerSecond);
+    assertThat(outcome.lateShare()).isZero();
+  }
+
+  @Test
+  void undoesADecreaseThatDoesNotLowerTheLatency() {
+    model.offeredPerSecond = 5e6;
+    model.capacityPerSecond = 100e6;
+    model.delayNanos = 7 * MILLISECOND;
+    model.meanJitterNanos = 2 * MILLISECOND;
+    model.run(2 * SECOND);
+
+    assertThat(model.run(5 * SECOND).onTimePerSecond()).isGreaterThan(1.5e6);
+  }
+
+  @Test
   void keepsItsWindowThroughFrequentStalls() {
     model.offeredPerSecond = 8e6;
     model.capacityPerSecond = 40e6;
