@@ -7,6 +7,7 @@ import dev.novara.protocol.net.Network.Connection;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers fetch requests on the network thread: from memory, or through the read thread. */
@@ -22,6 +23,10 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   private static final class Client {
     final Connection connection;
     final DiskTransfer transfer;
+
+    /** Linking it when the connection closes would delay the pre-vote of the first failover. */
+    final BooleanSupplier closeTask;
+
     @Nullable Request waitingRequest;
     boolean isSnapshotChecked;
     boolean isReadQueued;
@@ -30,6 +35,11 @@ final class FetchServer implements FetchHandler, AutoCloseable {
     Client(Connection connection, DiskTransfer transfer) {
       this.connection = connection;
       this.transfer = transfer;
+      closeTask =
+          () -> {
+            transfer.close();
+            return true;
+          };
     }
   }
 
@@ -83,11 +93,7 @@ final class FetchServer implements FetchHandler, AutoCloseable {
     Client client = findClient(connection);
     if (client != null) {
       clients.remove(client);
-      readAgent.submitRead(
-          () -> {
-            client.transfer.close();
-            return true;
-          });
+      readAgent.submitRead(client.closeTask);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.novara.replica;
 
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.warmup.ElectionWarmUp;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
@@ -11,7 +12,9 @@ import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
+import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ResourceStack;
+import dev.novara.replica.feed.ApplierWarmUp;
 import dev.novara.replica.feed.FeedAgents;
 import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.FileSystemDisk;
@@ -76,7 +79,16 @@ public final class ReplicaProcess implements AutoCloseable {
     AgentThreads threads = resources.add(new AgentThreads());
     node.startThreads(threads);
     feed.startThreads(threads);
+    if (config.idleMode() == IdleMode.SPIN) {
+      // The name gives it the applier's low priority.
+      Thread.ofPlatform().name("applier-warm-up").daemon().start(ReplicaProcess::warmUp);
+    }
     counters.markReady();
+  }
+
+  private static void warmUp() {
+    ElectionWarmUp.run();
+    ApplierWarmUp.run();
   }
 
   /** Stops the threads, flushes the log and releases the directory. */

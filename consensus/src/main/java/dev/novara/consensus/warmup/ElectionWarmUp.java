@@ -33,5 +33,8 @@ public final class ElectionWarmUp {
       standby = active;
       active = next;
     }
+    // A failover starts with closed connections.
+    active.network().close();
+    cluster.runCycle();
   }
 }
