@@ -25,8 +25,12 @@ import dev.novara.sequencer.round.ResponderFiles;
 import dev.novara.sequencer.round.ScratchRound;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
@@ -35,6 +39,8 @@ import org.agrona.concurrent.SystemNanoClock;
 public final class SequencerProcess implements AutoCloseable {
   /** A handover gives up by itself after half as many election timeouts, unless it is stuck. */
   private static final int HANDOVER_TIMEOUTS = 20;
+
+  private static final long MAX_WARM_UP_DELAY_NANOS = 1_000_000_000;
 
   private final ResourceStack resources = new ResourceStack();
   private final ClusterConfig config;
@@ -64,17 +70,26 @@ public final class SequencerProcess implements AutoCloseable {
 
   private void open(UnaryOperator<Network> networkDecorator, boolean acceptsDataLoss) {
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
-    Credentials credentials = keys.loadCredentials(Principal.ofSequencer(index));
     String name = "sequencer" + index;
     LaneDirectory laneDirectory = lockSeat();
+    // Until the agents start, their CPUs are idle, and the background CPUs may be busy.
+    List<Integer> backgroundCpus = CpuAffinity.getAllowedCpus();
+    restrictProcessIfPinned(
+        Stream.concat(backgroundCpus.stream(), member.cpus().stream()).toList());
+    CompletableFuture<Network> pendingNetwork =
+        CompletableFuture.supplyAsync(
+            () -> {
+              Credentials credentials = keys.loadCredentials(Principal.ofSequencer(index));
+              return new TcpNetwork(credentials, TcpSettings.REPLICATION);
+            },
+            task -> Thread.ofPlatform().daemon().start(task));
     Counters counters = Counters.create(config.getCountersPath(name));
     LaneSeat lanes = openLanes(laneDirectory, name, counters);
     new FinalityPublisher(lanes.eventFiles(), lanes.seat()).bindCluster(keys.getClusterId());
     AsyncEventLog eventLog = resources.add(new AsyncEventLog(SequencerProcess.class));
     var settings = ConsensusSettings.from(config);
     OrderBook book = resources.add(new OrderBook(config.venue()));
-    Network network =
-        resources.add(networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.REPLICATION)));
+    Network network = resources.add(networkDecorator.apply(waitForNetwork(pendingNetwork)));
 
     var node =
         new SequencerNode(
@@ -103,6 +118,7 @@ public final class SequencerProcess implements AutoCloseable {
     node.getProposer().getOwnReport().setPriority(member.cpus().size());
     node.getReplicationAgent().setWarmingUp(config.idleMode() == IdleMode.SPIN);
     AgentThreads threads = resources.add(new AgentThreads());
+    restrictProcessIfPinned(backgroundCpus);
 
     threads.start(
         node.getRoundAgent(), config.idleMode().createIdleStrategy(), member.getRoundCpu());
@@ -110,9 +126,34 @@ public final class SequencerProcess implements AutoCloseable {
     startHelperThread(threads, node.getReplicationAgent(), member.getReplicationCpu());
     resources.add(() -> waitForHandover(node.getReplicationAgent()));
     if (config.idleMode() == IdleMode.SPIN) {
+      if (lanes.eventFiles().getFinalityRecord(lanes.seat()).getEpochCount() > 0) {
+        waitForCatchUp(node.getReplicationAgent());
+      }
       warmUp(node, eventLog);
     }
     counters.markReady();
+  }
+
+  private void restrictProcessIfPinned(List<Integer> cpus) {
+    if (!member.cpus().isEmpty()) {
+      CpuAffinity.restrictProcess(cpus);
+    }
+  }
+
+  private static Network waitForNetwork(CompletableFuture<Network> pendingNetwork) {
+    try {
+      return pendingNetwork.join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+
+  /** After a restart clients may be waiting, and the warm-up would occupy the compilers. */
+  private static void waitForCatchUp(ReplicationAgent agent) {
+    long deadlineNanos = System.nanoTime() + MAX_WARM_UP_DELAY_NANOS;
+    while (agent.isStarting() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(MAX_WARM_UP_DELAY_NANOS / 100);
+    }
   }
 
   /** The sequencer already follows the log, and can take over if no other one can. */

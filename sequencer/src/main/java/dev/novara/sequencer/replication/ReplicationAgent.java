@@ -6,6 +6,7 @@ import dev.novara.consensus.Proposer;
 import dev.novara.consensus.ProposerEndpoint;
 import dev.novara.consensus.SequencerLog;
 import dev.novara.consensus.SequencerReport;
+import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.Counters;
@@ -47,6 +48,7 @@ public final class ReplicationAgent implements Agent {
   private volatile boolean isRetirementRequested;
   private volatile boolean isRetired;
   private volatile boolean isWarmingUp;
+  private volatile boolean isStarting = true;
 
   /** The last epoch in which this sequencer admitted requests. */
   private int servedEpoch;
@@ -110,6 +112,11 @@ public final class ReplicationAgent implements Agent {
     this.isWarmingUp = isWarmingUp;
   }
 
+  /** Returns whether it warms up and cannot take over yet. Any thread may call it. */
+  public boolean isStarting() {
+    return isStarting;
+  }
+
   /** Hands over, and starts no later election. Any thread may call it. */
   public void requestRetirement() {
     isRetirementRequested = true;
@@ -129,6 +136,7 @@ public final class ReplicationAgent implements Agent {
       nextSampleNanos = nowNanos + settings.getHeartbeatIntervalNanos();
       queues.sampleCycleCounts(nowNanos);
       observeLanes(nowNanos);
+      isStarting = proposer.getOwnReport().getState() == SequencerState.STARTING;
     }
     applyRequests();
     detectFailure(nowNanos);
