@@ -135,6 +135,11 @@
   <sbe:message name="ReportsEnd" id="7"/>
   <sbe:message name="ReportsRequest" id="16"/>
 
+  <!-- Monitor to replica -->
+  <sbe:message name="ExitReport" id="17">
+    <field name="epoch" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Log transfer from a replica to a sequencer or a peer -->
   <sbe:message name="FetchRequest" id="20">
     <field name="requestId" id="1" type="int64"/>

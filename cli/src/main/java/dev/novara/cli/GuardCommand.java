@@ -3,6 +3,8 @@ package dev.novara.cli;
 import dev.novara.cluster.command.ServeCommand;
 import dev.novara.cluster.config.Role;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.runtime.ResourceStack;
+import dev.novara.sequencer.ExitMonitor;
 import dev.novara.sequencer.round.GuardProcess;
 import picocli.CommandLine.Command;
 
@@ -16,6 +18,12 @@ final class GuardCommand extends ServeCommand {
 
   @Override
   protected AutoCloseable startProcess(ClusterConfig config, int index) {
-    return GuardProcess.start(config, index);
+    var resources = new ResourceStack();
+    resources.closeOnFailure(
+        () -> {
+          ExitMonitor.start(config, index, resources);
+          resources.add(GuardProcess.start(config, index));
+        });
+    return resources;
   }
 }

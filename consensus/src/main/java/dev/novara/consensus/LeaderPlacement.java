@@ -7,10 +7,8 @@ final class LeaderPlacement {
   /** Handovers in a row wait up to this many times as long, so that a faulty host causes few. */
   private static final int MAX_DELAY_FACTOR = 64;
 
-  /** A sequencer that gets no requests interrupts nobody, so it waits this many times less. */
-  private static final int UNUSED_DELAY_DIVISOR = 10;
-
   private final long settleNanos;
+  private final long timeoutNanos;
   private final SequencerReport own;
   private final SequencerReports reports;
   private long delayNanos;
@@ -20,6 +18,7 @@ final class LeaderPlacement {
   LeaderPlacement(
       ConsensusSettings settings, SequencerReport own, SequencerReports reports, long nowNanos) {
     settleNanos = settings.getSettleNanos();
+    timeoutNanos = settings.electionTimeoutNanos();
     this.own = own;
     this.reports = reports;
     delayNanos = settleNanos;
@@ -36,15 +35,27 @@ final class LeaderPlacement {
     if (!isServing || !(isUnused || hasPreferredStandby(nowNanos))) {
       preferredNanos = nowNanos;
     }
-    long waitNanos =
-        isUnused ? Math.min(delayNanos / UNUSED_DELAY_DIVISOR, settleNanos) : delayNanos;
-    if (nowNanos - preferredNanos < waitNanos) {
+    // A sequencer that gets no requests interrupts nobody.
+    if (nowNanos - preferredNanos < (isUnused ? Math.min(timeoutNanos, delayNanos) : delayNanos)) {
       return false;
     }
     handoverNanos = nowNanos;
     preferredNanos = nowNanos;
     delayNanos = Math.min(2 * delayNanos, MAX_DELAY_FACTOR * settleNanos);
     return true;
+  }
+
+  /** Returns whether another sequencer with as much demand serves, or could at once. */
+  boolean hasAlternative(long nowNanos) {
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport other = reports.getReport(index);
+      if (other.isPresent(nowNanos)
+          && (other.canTakeOver() || other.getState() == SequencerState.ACTIVE)
+          && other.compareDemand(own) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether requests arrive only at a standby, which need not have warmed up. */

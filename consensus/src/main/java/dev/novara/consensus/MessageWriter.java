@@ -9,6 +9,7 @@ import dev.novara.consensus.codec.ControlRequestEncoder;
 import dev.novara.consensus.codec.ControlResponseEncoder;
 import dev.novara.consensus.codec.ElectionRequestEncoder;
 import dev.novara.consensus.codec.ElectionResponseEncoder;
+import dev.novara.consensus.codec.ExitReportEncoder;
 import dev.novara.consensus.codec.FetchRequestEncoder;
 import dev.novara.consensus.codec.FetchResponseEncoder;
 import dev.novara.consensus.codec.Flag;
@@ -53,6 +54,7 @@ public final class MessageWriter {
   private final AppendEncoder append = new AppendEncoder();
   private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
   private final ResignEncoder resign = new ResignEncoder();
+  private final ExitReportEncoder exitReport = new ExitReportEncoder();
   private final FetchRequestEncoder fetchRequest = new FetchRequestEncoder();
   private final FetchResponseEncoder fetchResponse = new FetchResponseEncoder();
   private final SnapshotRequestEncoder snapshotRequest = new SnapshotRequestEncoder();
@@ -141,6 +143,10 @@ public final class MessageWriter {
 
   ResignEncoder beginResign() {
     return begin(resign);
+  }
+
+  ExitReportEncoder beginExitReport() {
+    return begin(exitReport);
   }
 
   FetchRequestEncoder beginFetchRequest() {

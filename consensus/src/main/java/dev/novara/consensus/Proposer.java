@@ -60,6 +60,9 @@ public final class Proposer {
   private boolean isHandingOver;
   private boolean isRetired;
 
+  /** Whether the lanes show a higher epoch, which the replicas may not have reported. */
+  private boolean hasLostLanes;
+
   private long cycleNanos;
   private long roleNanos;
   private long heartbeatNanos;
@@ -281,6 +284,12 @@ public final class Proposer {
     incarnations.onElectionWon(epoch);
     adopted = chosen;
     follower.setTarget(chosen, cycleNanos);
+    if (chosen.lastStep() - tail.getLastStep() > settings.getSnapshotCostSteps()
+        && won.getGranters().isSafe()
+        && placement.hasAlternative(cycleNanos)) {
+      abandonEpoch("another sequencer can serve while this book is rebuilt");
+      return;
+    }
     follower.preferSource(won.findMostAdvancedIndex());
     replicator = new Replicator(settings, sessions, log, writer, won, epoch, chosen, cycleNanos);
     election = null;
@@ -342,6 +351,7 @@ public final class Proposer {
     }
     String reason = findReasonToStop(current);
     if (reason != null) {
+      hasLostLanes = !pipeline.isRunning();
       pipeline.requestStop();
       changeRole(Role.STOPPING, reason);
     } else if (current.isBlockRequired() && requestedBlockIndex != tail.getLastBlockIndex() + 1) {
@@ -374,7 +384,7 @@ public final class Proposer {
       if (current.isEpochStartFinal()) {
         // A candidate that holds some promises already gets the time to collect the others.
         candidacy.postpone(cycleNanos + (isSuperseded() ? settings.getStatusIntervalNanos() : 0));
-        candidacy.setReplaceableEpoch(epoch);
+        candidacy.setReplaceableEpoch(hasLostLanes ? 0 : epoch);
         becomeStandby("all committed steps are sealed");
       } else {
         abandonEpoch("the epoch-start block is not final");

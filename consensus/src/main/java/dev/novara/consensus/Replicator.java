@@ -39,6 +39,9 @@ final class Replicator {
     int sentCatchUpRate;
     boolean isFirstAppendSent;
 
+    /** Whether one append is to follow the join without waiting for the first vote. */
+    boolean isEarlyAppendDue;
+
     Stream(ReplicaSession session, Connection connection, long syncIndex, boolean isRejoining) {
       this.session = session;
       this.connection = connection;
@@ -112,6 +115,11 @@ final class Replicator {
       return;
     }
     checkVoteMatchesLog(vote);
+    if (!stream.hasVoted()) {
+      // The replica may have dropped an early append, so the stream starts from this vote.
+      stream.nextBlockIndex = 0;
+      stream.isFirstAppendSent = false;
+    }
     stream.state = MessageReader.toReplicaState(vote.stateRaw());
     stream.flushedBlockIndex = vote.flushedBlockIndex();
     stream.lastBlockIndex = vote.lastBlockIndex();
@@ -185,6 +193,7 @@ final class Replicator {
         selectSource(stream);
         messageCount += sendAppend(stream, nowNanos);
       }
+      messageCount += sendEarlyAppend(getCurrentStream(index), nowNanos);
     }
     return messageCount;
   }
@@ -195,13 +204,33 @@ final class Replicator {
    */
   private Stream createStream(ReplicaSession session, Connection connection) {
     if (election.isGranter(session)) {
-      return new Stream(session, connection, epochStartIndex, false);
+      var stream = new Stream(session, connection, epochStartIndex, false);
+      long lastIndex = session.getLastBlockIndex();
+      stream.flushedBlockIndex = lastIndex;
+      stream.lastBlockIndex = lastIndex;
+      stream.isEarlyAppendDue =
+          history.findLastCommonBlock(epochStartIndex - 1, session.getHistory(), lastIndex)
+              == lastIndex;
+      return stream;
     }
     long syncBlockIndex = Math.max(epochStartIndex, tail.getLastBlockIndex() + 1);
     if (session.getState() != ReplicaState.SYNCED) {
       requiredBlockIndex = syncBlockIndex;
     }
     return new Stream(session, connection, syncBlockIndex, true);
+  }
+
+  /** Saves a round trip with a granter that has nothing to truncate. */
+  private int sendEarlyAppend(@Nullable Stream stream, long nowNanos) {
+    if (stream == null
+        || !stream.isEarlyAppendDue
+        || stream.hasVoted()
+        || tail.getLastBlockIndex() < epochStartIndex) {
+      return 0;
+    }
+    stream.isEarlyAppendDue = false;
+    selectSource(stream);
+    return hasSendableBlocks(stream) ? sendAppend(stream, nowNanos) : 0;
   }
 
   private long getAnnouncedSyncIndex(Stream stream) {

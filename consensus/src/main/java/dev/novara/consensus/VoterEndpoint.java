@@ -5,6 +5,7 @@ import dev.novara.consensus.codec.ConfirmRequestDecoder;
 import dev.novara.consensus.codec.ControlRequestDecoder;
 import dev.novara.consensus.codec.ControlResponseDecoder;
 import dev.novara.consensus.codec.ElectionRequestDecoder;
+import dev.novara.consensus.codec.ExitReportDecoder;
 import dev.novara.consensus.codec.FetchMode;
 import dev.novara.consensus.codec.FetchRequestDecoder;
 import dev.novara.consensus.codec.FetchResponseDecoder;
@@ -51,6 +52,7 @@ public final class VoterEndpoint implements Network.Handler {
   private final AppendDecoder append = new AppendDecoder();
   private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
   private final ResignDecoder resign = new ResignDecoder();
+  private final ExitReportDecoder exitReport = new ExitReportDecoder();
   private final FetchRequestDecoder fetchRequest = new FetchRequestDecoder();
   private final SnapshotRequestDecoder snapshotRequest = new SnapshotRequestDecoder();
   private final HandoverRequestDecoder handoverRequest = new HandoverRequestDecoder();
@@ -138,6 +140,7 @@ public final class VoterEndpoint implements Network.Handler {
       switch (connection.getPeer().role()) {
         case SEQUENCER -> onSequencerMessage(connection, templateId);
         case REPLICA -> onPeerMessage(connection, templateId);
+        case MONITOR -> onMonitorMessage(templateId);
         default -> onOperatorMessage(connection, templateId);
       }
     } catch (MalformedDataException | UnsupportedVersionException exception) {
@@ -182,12 +185,15 @@ public final class VoterEndpoint implements Network.Handler {
           voter.onConfirmRequest(connection, reader.readFields(confirmRequest).epoch());
       case HistoryUpdateDecoder.TEMPLATE_ID ->
           getHistoryReceiver(connection).onHistoryUpdate(reader);
-      case JoinDecoder.TEMPLATE_ID ->
-          voter.onJoin(
-              connection,
-              reader.readFields(join).epoch(),
-              getHistoryReceiver(connection).getHistory(),
-              clock.nanoTime());
+      case JoinDecoder.TEMPLATE_ID -> {
+        voter.onJoin(
+            connection,
+            reader.readFields(join).epoch(),
+            getHistoryReceiver(connection).getHistory(),
+            clock.nanoTime());
+        // The first append may be the next frame, and is dropped unless the join is complete.
+        voter.doWork(clock.nanoTime());
+      }
       case ReportDecoder.TEMPLATE_ID -> relayReport(reports.onReport(reader, clock.nanoTime()));
       case ControlResponseDecoder.TEMPLATE_ID -> {
         reader.readFields(controlResponse);
@@ -209,6 +215,18 @@ public final class VoterEndpoint implements Network.Handler {
 
   private HistoryReceiver getHistoryReceiver(Connection connection) {
     return sequencerHistories.computeIfAbsent(connection, _ -> new HistoryReceiver());
+  }
+
+  /** Does now what the kernel does once it has freed the memory of the sequencer that exited. */
+  private void onMonitorMessage(int templateId) {
+    if (templateId != ExitReportDecoder.TEMPLATE_ID) {
+      throw reader.createUnexpectedMessageException();
+    }
+    Connection sequencer = voter.getSequencerConnection();
+    if (reader.readFields(exitReport).epoch() == voter.getPromisedEpoch() && sequencer != null) {
+      eventLog.log("a monitor reports the exit of the sequencer of epoch %d", exitReport.epoch());
+      closeConnection(sequencer);
+    }
   }
 
   private void onPeerMessage(Connection connection, int templateId) {

@@ -32,6 +32,11 @@ public final class Credentials {
     return self;
   }
 
+  /** Returns the credentials of the monitor that shares this sequencer's key. */
+  public Credentials toMonitor() {
+    return new Credentials(new Principal(Role.MONITOR, self.index()), clusterId, keyStep, pairKeys);
+  }
+
   byte[] getClusterId() {
     return clusterId;
   }
@@ -47,7 +52,7 @@ public final class Credentials {
    */
   byte @Nullable [] getPairKey(Principal peer, long peerKeyStep) {
     if (peerKeyStep == 0 && peer.role() != Role.FIRM) {
-      return pairKeys.get(peer);
+      return pairKeys.get(peer.role() == Role.MONITOR ? Principal.ofSequencer(peer.index()) : peer);
     }
     return self.role() == Role.REPLICA && peer.role().isParticipant()
         ? deriveIssuedKey(Principal.OPERATOR, peer, peerKeyStep)

@@ -9,14 +9,16 @@ public record Principal(Role role, int index) {
 
   /**
    * A {@code LANE} is the owner of a lane, and acts for all of its firms. The index of a {@code
-   * FIRM} is its firm number, and that of the {@code OPERATOR} is 0.
+   * FIRM} is its firm number, and that of the {@code OPERATOR} is 0. A {@code MONITOR} reports the
+   * exit of a sequencer on its host. It has the index and the key of one of those sequencers.
    */
   public enum Role {
     REPLICA,
     SEQUENCER,
     LANE,
     OPERATOR,
-    FIRM;
+    FIRM,
+    MONITOR;
 
     /** Returns whether the role's only peers are the replicas, and its key can be revoked. */
     public boolean isParticipant() {
@@ -53,7 +55,7 @@ public record Principal(Role role, int index) {
       case OPERATOR -> true;
       case LANE -> venue.getLane(firm) == index;
       case FIRM -> firm == index;
-      case REPLICA, SEQUENCER -> false;
+      case REPLICA, SEQUENCER, MONITOR -> false;
     };
   }
 }

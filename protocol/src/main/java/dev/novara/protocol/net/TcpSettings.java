@@ -1,5 +1,6 @@
 package dev.novara.protocol.net;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.net.Principal.Role;
 import java.util.Set;
 
@@ -20,11 +21,18 @@ public record TcpSettings(
   /** For sequencers and for the replication port of a replica. Participants cannot connect. */
   public static final TcpSettings REPLICATION =
       new TcpSettings(
-          Set.of(Role.REPLICA, Role.SEQUENCER, Role.OPERATOR), Network.MAX_FRAME_BYTES, 2 << 20, 8);
+          Set.of(Role.REPLICA, Role.SEQUENCER, Role.OPERATOR, Role.MONITOR),
+          Network.MAX_FRAME_BYTES,
+          2 << 20,
+          8);
 
   /** For the feed port of a replica, which receives only short requests. */
   public static final TcpSettings FEED_SERVER =
       new TcpSettings(Set.of(Role.LANE, Role.FIRM, Role.OPERATOR, Role.REPLICA), 64, 256 << 10, 0);
+
+  /** For a monitor, which receives the statuses and epoch histories of the replicas. */
+  public static final TcpSettings MONITOR =
+      new TcpSettings(Set.of(), Network.MAX_FRAME_BYTES, 4 << 10, Limits.REPLICA_COUNT);
 
   /** For feed clients. */
   public static final TcpSettings FEED_CLIENT = new TcpSettings(Set.of(), 128 << 10, 4 << 10, 1);

@@ -35,6 +35,18 @@ class HandshakeTest {
   }
 
   @Test
+  void aMonitorUsesTheKeyOfItsSequencer() throws ProtocolException {
+    Principal replica = SERVER_CREDENTIALS.getSelf();
+    Handshake receiver = Handshake.startServer(SERVER_CREDENTIALS, Set.of(Role.MONITOR));
+    Credentials monitor = createCredentials(CLIENT, replica, 1).toMonitor();
+
+    runHandshake(Handshake.startClient(monitor, replica), receiver, -1);
+
+    assertThat(receiver.isComplete()).isTrue();
+    assertThat(receiver.getPeer()).isEqualTo(new Principal(Role.MONITOR, CLIENT.index()));
+  }
+
+  @Test
   void matchesTheSpecifiedLayoutAndTags() throws ProtocolException {
     byte[] hello = takeOutput(client);
     assertThat(HexFormat.of().formatHex(hello, 0, 32))

@@ -1,0 +1,138 @@
+package dev.novara.sequencer;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.ExitReportSender;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.lane.ControlBlock;
+import dev.novara.protocol.lane.DecisionWord;
+import dev.novara.protocol.net.Credentials;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.TcpNetwork;
+import dev.novara.protocol.net.TcpSettings;
+import dev.novara.protocol.runtime.AgentThreads;
+import dev.novara.protocol.runtime.Counters;
+import dev.novara.protocol.runtime.ProcessMonitor;
+import dev.novara.protocol.runtime.ResourceStack;
+import dev.novara.sequencer.replication.ReplicationAgent;
+import dev.novara.sequencer.round.ResponderFiles;
+import java.lang.System.Logger.Level;
+import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NoOpIdleStrategy;
+import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread of a guard's process that tells the replicas when the sequencer that serves its lanes
+ * exits. A standby on another host would otherwise wait until the kernel has freed that process's
+ * memory and closed its sockets. See journal/failover.md.
+ */
+public final class ExitMonitor implements Agent {
+  private static final int POLLS_PER_ELECTION_TIMEOUT = 50;
+  private static final long MIN_POLL_NANOS = 1_000_000;
+
+  private final ClusterConfig config;
+  private final ControlBlock control;
+  private final Network network;
+  private final ExitReportSender sender;
+  private final long pollNanos;
+  private int watchedEpoch;
+  private @Nullable ProcessMonitor replicationThread;
+
+  private ExitMonitor(ClusterConfig config, ControlBlock control, Network network) {
+    this.config = config;
+    this.control = control;
+    this.network = network;
+    sender =
+        new ExitReportSender(ConsensusSettings.from(config), network, SystemNanoClock.INSTANCE);
+    pollNanos =
+        Math.max(MIN_POLL_NANOS, config.electionTimeoutNanos() / POLLS_PER_ELECTION_TIMEOUT);
+  }
+
+  /**
+   * Starts the thread if the guard is the first of its lanes, and some sequencer has other lanes.
+   * Call it before the guard serves, because it collects garbage.
+   */
+  public static void start(ClusterConfig config, int guardIndex, ResourceStack resources) {
+    ClusterConfig.Guard guard = config.guards().get(guardIndex);
+    int[] localIndexes =
+        IntStream.range(0, config.sequencers().size())
+            .filter(index -> config.sequencers().get(index).host().equals(guard.host()))
+            .filter(
+                index ->
+                    config.sequencers().get(index).laneDirectory().equals(guard.laneDirectory()))
+            .toArray();
+    if (config.getGuardSlot(guardIndex) > 0 || localIndexes.length == config.sequencers().size()) {
+      return;
+    }
+    Credentials credentials;
+    try {
+      credentials =
+          KeyDirectory.open(config.keyDirectory())
+              .loadCredentials(Principal.ofSequencer(localIndexes[0]));
+    } catch (NovaraException exception) {
+      System.getLogger(ExitMonitor.class.getName())
+          .log(Level.WARNING, "failover to another host will be slower: " + exception.getMessage());
+      return;
+    }
+    ControlBlock control =
+        resources
+            .add(ResponderFiles.openLanes(config, guard.host(), guard.laneDirectory()))
+            .getControl();
+    Network network = resources.add(new TcpNetwork(credentials.toMonitor(), TcpSettings.MONITOR));
+    resources
+        .add(new AgentThreads())
+        .startWithShortSlice(new ExitMonitor(config, control, network), NoOpIdleStrategy.INSTANCE);
+  }
+
+  @Override
+  public int doWork() {
+    network.poll(sender, pollNanos);
+    sender.doWork();
+    int seat = DecisionWord.getSeat(control.readNotification());
+    int epoch = seat == DecisionWord.NO_SEAT ? watchedEpoch : control.readSeatEpoch(seat);
+    if (epoch != watchedEpoch) {
+      watchedEpoch = epoch;
+      closeThreadMonitor();
+      replicationThread = openThreadMonitor();
+    }
+    if (replicationThread != null && replicationThread.hasExited()) {
+      sender.reportExit(watchedEpoch);
+      closeThreadMonitor();
+    }
+    return 0;
+  }
+
+  /** Returns null if the process is not visible from here. The replicas' detection then applies. */
+  private @Nullable ProcessMonitor openThreadMonitor() {
+    int index = ConsensusSettings.getEpochOwner(watchedEpoch, config.sequencers().size());
+    try {
+      Counters.Snapshot counters = Counters.read(config.getCountersPath("sequencer" + index));
+      return counters
+          .findProcess()
+          .flatMap(_ -> ProcessMonitor.openThread(counters.processId(), ReplicationAgent.ROLE_NAME))
+          .orElse(null);
+    } catch (NovaraException _) {
+      return null;
+    }
+  }
+
+  private void closeThreadMonitor() {
+    CloseHelper.close(replicationThread);
+    replicationThread = null;
+  }
+
+  @Override
+  public void onClose() {
+    closeThreadMonitor();
+  }
+
+  @Override
+  public String roleName() {
+    return "exit-monitor";
+  }
+}
