@@ -12,6 +12,8 @@ import java.util.List;
 
 /** The firms of a cluster's gateways, if it has any. */
 final class FixFirms {
+  private static final int REPORTS_BETWEEN_WAVES = 300;
+
   private final List<FixFirm> firms = new ArrayList<>();
   private final Findings findings;
 
@@ -31,6 +33,21 @@ final class FixFirms {
 
   void setStage(FixFirm.Stage stage) {
     firms.forEach(firm -> firm.setStage(stage));
+  }
+
+  /** A gateway starts more slowly than a wave lasts, so the next one waits for some trading. */
+  void waitForTraffic() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + RunCommand.RECOVERY_TIMEOUT.toNanos();
+    int[] startCounts = firms.stream().mapToInt(FixFirm::getReportCount).toArray();
+    for (int index = 0; index < startCounts.length; index++) {
+      while (firms.get(index).getReportCount() < startCounts[index] + REPORTS_BETWEEN_WAVES) {
+        if (System.nanoTime() > deadlineNanos) {
+          findings.addViolation(Promise.RECOVERY, "a FIX firm got too few reports without faults");
+          return;
+        }
+        Thread.sleep(100);
+      }
+    }
   }
 
   /** Enters {@code stage}, and waits until each firm has the reports of all earlier steps. */

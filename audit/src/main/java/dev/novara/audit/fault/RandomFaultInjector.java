@@ -80,15 +80,17 @@ final class RandomFaultInjector {
   }
 
   /**
-   * Injects waves of faults. After each wave it undoes every fault, and begins the next as soon as
-   * new steps become final, while processes may still be catching up.
+   * Injects a wave of faults as soon as new steps become final, while processes may still be
+   * catching up, and then undoes every fault. Returns false if no step became final.
    */
-  void run(List<FaultKind> kinds, long durationMillis) throws IOException, InterruptedException {
-    List<FaultKind> weightedKinds =
-        kinds.stream().flatMap(kind -> Collections.nCopies(kind.weight, kind).stream()).toList();
-    for (long millis = 0; millis < durationMillis && waitForProgress(); millis += WAVE_MILLIS) {
-      runWave(weightedKinds, scheduleRandom);
+  boolean runWave(List<FaultKind> kinds) throws IOException, InterruptedException {
+    if (!waitForProgress()) {
+      return false;
     }
+    injectFaults(
+        kinds.stream().flatMap(kind -> Collections.nCopies(kind.weight, kind).stream()).toList(),
+        scheduleRandom);
+    return true;
   }
 
   /**
@@ -112,7 +114,7 @@ final class RandomFaultInjector {
     }
   }
 
-  private void runWave(List<FaultKind> kinds, SplittableRandom random)
+  private void injectFaults(List<FaultKind> kinds, SplittableRandom random)
       throws IOException, InterruptedException {
     startNanos = System.nanoTime();
     for (long millis = random.nextLong(500);

@@ -26,7 +26,6 @@ import org.agrona.IoUtil;
 final class RestoreScenario {
   private static final Pattern RESTORED_STEP = Pattern.compile("Restored .* up to step (\\d+)");
   private static final int RESTORE_COUNT = 2;
-  private static final long WAVE_MILLIS = RandomFaultInjector.WAVE_MILLIS;
 
   /** The copy must hold {@code minStep}, and {@code controlCount} of the operator's controls. */
   private record Backup(Path directory, long minStep, int controlCount) {}
@@ -62,10 +61,10 @@ final class RestoreScenario {
 
   /** The operator runs before and after the call. */
   void run(List<FaultKind> kinds) throws IOException, InterruptedException {
-    injector.run(kinds, WAVE_MILLIS);
+    injector.runWave(kinds);
     Backup backup = createBackup();
     while (true) {
-      injector.run(kinds, WAVE_MILLIS);
+      injector.runWave(kinds);
       ManagedProcess lateRecorder = choose(cluster.recorders, random);
       restoreBackup(backup, lateRecorder);
       returnOldDisk(kinds);
@@ -177,8 +176,7 @@ final class RestoreScenario {
     DiskDamage.replaceDirectory(oldDisk, cluster.getReplicaDirectory(replica));
     processes.forEach(ManagedProcess::restart);
     // That replica counts as empty, so the fault model permits no other loss.
-    injector.run(
-        kinds.stream().filter(kind -> !DiskDamage.KINDS.contains(kind)).toList(), WAVE_MILLIS);
+    injector.runWave(kinds.stream().filter(kind -> !DiskDamage.KINDS.contains(kind)).toList());
     replica.stop(false);
     IoUtil.delete(cluster.getReplicaDirectory(replica).toFile(), false);
     Files.createDirectory(cluster.getReplicaDirectory(replica));

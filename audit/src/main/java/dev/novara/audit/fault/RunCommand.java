@@ -301,9 +301,14 @@ public final class RunCommand implements Callable<Integer> {
       new RestoreScenario(cluster, check, injector, diskDamage, operator, history, seed, findings)
           .run(kinds);
     }
-    injector.run(
-        kinds,
-        1_000L * (durationSeconds != null ? durationSeconds : isShort ? 8 : isSpinning ? 12 : 40));
+    long durationMillis =
+        1_000L * (durationSeconds != null ? durationSeconds : isShort ? 8 : isSpinning ? 12 : 40);
+    for (long millis = 0; millis < durationMillis; millis += RandomFaultInjector.WAVE_MILLIS) {
+      fixFirms.waitForTraffic();
+      if (!injector.runWave(kinds)) {
+        break;
+      }
+    }
     pruner.stop();
     operator.stop();
     injector.waitUntilReplicasAreSynced();

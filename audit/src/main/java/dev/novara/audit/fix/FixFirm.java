@@ -34,6 +34,7 @@ public final class FixFirm {
   private volatile Stage stage = Stage.PLAIN;
   private volatile boolean isStopping;
   private volatile long probeCount;
+  private volatile int reportCount;
   private boolean hasLoggedOut;
   private String probeId = "";
   private long requestNanos;
@@ -53,6 +54,10 @@ public final class FixFirm {
 
   public void setStage(Stage newStage) {
     stage = newStage;
+  }
+
+  public int getReportCount() {
+    return reportCount;
   }
 
   /** Returns whether a probe of the stage {@code IDLE} or {@code DRAINING} was final in time. */
@@ -136,6 +141,7 @@ public final class FixFirm {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes probeCount.
   private void addReport(FixMessage report) {
     record.reports().add(report);
+    reportCount = record.reports().size();
     if (!probeId.isEmpty() && report.get(Tag.CL_ORD_ID).equals(probeId)) {
       probeId = "";
       if (report.get(Tag.EXEC_TYPE).equals("0")) {

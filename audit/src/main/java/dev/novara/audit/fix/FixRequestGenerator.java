@@ -94,7 +94,7 @@ final class FixRequestGenerator {
   }
 
   private int drawPrice(String side) {
-    return MID_PRICE + (side.equals("1") ? -1 : 1) * (random.nextInt(20) - 4);
+    return MID_PRICE + (side.equals("1") ? -1 : 1) * (random.nextInt(40) - 4);
   }
 
   /** One order in 50 is long. */

@@ -62,7 +62,9 @@ final class HandleForger {
       for (int seat = 0; seat < mapping.getSeatCount(); seat++) {
         if (mapping.getWord(seat, tag, TIMESTAMP_WORD) == timestampNanos) {
           int handle = handlesByOrderId[getIndex(mapping.getWord(seat, tag, TARGET_WORD))];
-          mapping.setWord(seat, tag, HANDLE_WORD, drawHandle(handle));
+          long word = drawHandle(handle);
+          // The client takes a word of 0 for an erased slot, and marks its own with bit 63.
+          mapping.setWord(seat, tag, HANDLE_WORD, word == 0 ? Long.MIN_VALUE : word);
         }
       }
     }
