@@ -73,12 +73,17 @@ public final class DetachableMapping implements AutoCloseable {
 
   /** Discards what the range shows, and makes it private zeroed memory. */
   public void detachFile() {
+    detachPrefix(sizeBytes);
+  }
+
+  /** Detaches the pages that hold the first {@code lengthBytes} of the range. */
+  public void detachPrefix(long lengthBytes) {
     long result;
     try {
       result =
           (long)
               MMAP.invokeExact(
-                  address, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_FIXED_ANONYMOUS, -1, 0L);
+                  address, lengthBytes, PROT_READ_WRITE, MAP_PRIVATE_FIXED_ANONYMOUS, -1, 0L);
     } catch (Throwable throwable) {
       throw new IllegalStateException("the downcall of mmap failed", throwable);
     }

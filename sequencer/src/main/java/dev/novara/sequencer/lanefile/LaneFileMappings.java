@@ -80,7 +80,7 @@ public final class LaneFileMappings implements AutoCloseable {
       DetachableMapping events = mapFile(lane, "events", eventBytes);
       requestAddresses[lane] = requests.getAddress();
       eventAddresses[lane] = events.getAddress();
-      lanes[lane] = new MappedLane(lane, requests, events, ringDamage);
+      lanes[lane] = new MappedLane(lane, requests, events, ringDamage, settings.boundNanos());
       restorers[lane] = new LaneFileRestorer(lanes[lane], directory, lane, seat, counters);
     }
     var signal = new WakeUpSignal(RESTORER_INTERVAL_NANOS);

@@ -1,8 +1,10 @@
 package dev.novara.sequencer.lanefile;
 
+import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.runtime.DetachableMapping;
 import dev.novara.sequencer.publish.RingDamage;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The two files of a lane that its client can write. While the lane is detached, the sequencer sees
@@ -10,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class MappedLane {
   private final int index;
+  private final int boundNanos;
   private final RingDamage ringDamage;
   private final DetachableMapping requests;
   private final DetachableMapping events;
@@ -17,7 +20,12 @@ final class MappedLane {
   private volatile boolean isDetached = true;
 
   MappedLane(
-      int index, DetachableMapping requests, DetachableMapping events, RingDamage ringDamage) {
+      int index,
+      DetachableMapping requests,
+      DetachableMapping events,
+      RingDamage ringDamage,
+      int boundNanos) {
+    this.boundNanos = boundNanos;
     this.index = index;
     this.ringDamage = ringDamage;
     this.requests = requests;
@@ -50,12 +58,21 @@ final class MappedLane {
     return isModified.getAndSet(false);
   }
 
+  /**
+   * Detaches the tail word one bound before the slots. A round that has read a request thus writes
+   * its response to the file, or loses to a guard; otherwise an applied request would look BUSY.
+   */
   synchronized void detachFiles() {
     if (!isDetached) {
       markDamaged();
       isDetached = true;
-      requests.detachFile();
       events.detachFile();
+      requests.detachPrefix(LaneLayout.getTailOffset(index) + Long.BYTES);
+      long endNanos = System.nanoTime() + boundNanos;
+      while (endNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(endNanos - System.nanoTime());
+      }
+      requests.detachFile();
     }
   }
 
