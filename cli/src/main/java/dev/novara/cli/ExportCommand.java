@@ -23,10 +23,9 @@ final class ExportCommand implements Callable<Integer> {
   public Integer call() {
     range.checkOptions();
     StoredLog log = directory.openLogWithArchive();
-    var printer =
-        new ExportPrinter(
-            range.getFirstStoredStep(log),
-            range.getLastStep(log.findLastStep(), "last stored step"));
+    long firstStep = range.getFirstStoredStep(log);
+    long lastStep = range.getLastStep(log.findLastStep(), "last stored step");
+    var printer = new ExportPrinter(firstStep, lastStep);
     printer.printStoredRecords(
         log,
         defect -> {
@@ -34,6 +33,7 @@ final class ExportCommand implements Callable<Integer> {
           System.err.println("novara: " + defect);
         });
     printer.checkOutput();
+    range.printEndOfFiles(lastStep, "last stored step");
     return isDamaged ? ReplicaDirectoryParameter.EXIT_DAMAGED : 0;
   }
 }

@@ -103,6 +103,10 @@ final class LaneCommand {
 
   /** Refuses a firm whose lane is granted to a user that does not own it. */
   static void checkNewFirm(ClusterConfig config, int firm) {
+    if (getLocalLaneDirectories(config).isEmpty()) {
+      throw new NovaraException(
+          "run 'novara firm add' on a sequencer host, because only those know the lanes' grants");
+    }
     LaneGrant grant = LaneGrant.read(config.keyDirectory(), config.venue().getLane(firm));
     if (grant != null && !grant.firms().contains(firm)) {
       throw new NovaraException(

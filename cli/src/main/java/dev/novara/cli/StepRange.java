@@ -53,7 +53,12 @@ final class StepRange {
     return toStep != null ? toStep : newestStep;
   }
 
-  boolean hasLastStep() {
-    return toStep != null;
+  /** Without {@code --to}, only this note shows that the files of a lagging replica end early. */
+  void printEndOfFiles(long lastStep, String lastName) {
+    if (toStep == null) {
+      System.err.printf(
+          "novara: read through step %d, the %s; the venue may have later steps%n",
+          lastStep, lastName);
+    }
   }
 }

@@ -73,7 +73,9 @@ final class TradesCommand implements Callable<Integer> {
   private void printFromFiles(StoredLog log) {
     long firstStep = range.getFirstStoredStep(log);
     long finalStep = log.recordsFinality() ? log.findFinalStep() : log.findLastStep();
-    long lastStep = range.getLastStep(finalStep, "last step that the files show as final");
+    String lastName =
+        log.recordsFinality() ? "last step that the files show as final" : "last stored step";
+    long lastStep = range.getLastStep(finalStep, lastName);
     var printer = new TradePrinter(firstStep, lastStep);
     printer.printStoredRecords(
         log,
@@ -84,10 +86,8 @@ final class TradesCommand implements Callable<Integer> {
     if (!log.recordsFinality()) {
       System.err.println(
           "novara: files of version 1 do not show whether their last steps are final");
-    } else if (!range.hasLastStep() && log.findLastStep() > finalStep) {
-      System.err.println(
-          "novara: the files do not show the steps after " + finalStep + " as final");
     }
+    range.printEndOfFiles(lastStep, lastName);
   }
 
   private final class TradePrinter extends RecordPrinter {

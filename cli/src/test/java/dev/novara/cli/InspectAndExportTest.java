@@ -64,6 +64,14 @@ class InspectAndExportTest {
   }
 
   @Test
+  void namesTheLastStepUnlessTheRangeDoes() {
+    assertThat(runNovara("trades", "--directory", directory).errorOutput())
+        .contains("read through step 20");
+    assertThat(runNovara("export", directory).errorOutput()).contains("read through step 20");
+    assertThat(runNovara("export", directory, "--to", 20).errorOutput()).isEmpty();
+  }
+
+  @Test
   void rangeThatIsNotAllThereIsAnError() throws IOException {
     runNovara("export", directory, "--to", 21).assertUserError("step 21", "is 20");
     runNovara("trades", "--directory", directory, "--from", 22).assertUserError("step 22", "is 20");
@@ -100,7 +108,7 @@ class InspectAndExportTest {
     assertThat(inspection.output())
         .contains("\"metadata\":null", "block 4 in ", "\"step_count\":19");
     assertThat(export.exitCode()).isEqualTo(1);
-    assertThat(export.errorOutput()).hasLineCount(1).contains("block 4 in ");
+    assertThat(export.errorOutput()).hasLineCount(2).contains("block 4 in ", "through step 20");
     assertThat(export.output())
         .hasLineCount(20)
         .contains(

@@ -103,6 +103,17 @@ class IsolationCommandsTest {
     queryOrders(loadKey(Principal.ofLane(1)), 1);
   }
 
+  /** The check only compares the documentation address with this host's, and contacts nothing. */
+  @Test
+  void firmIsNotAddedFromAHostThatCannotKnowTheGrants() throws IOException {
+    Path file = cluster.getDirectory().resolve("other-host.toml");
+    Files.writeString(
+        file,
+        Files.readString(cluster.getConfigFile())
+            .replaceAll("(\\[\\[(sequencer|guard)]]\\s+host = )\\S+", "$1\"192.0.2.1\""));
+    runNovara("firm", "add", "--firm=8", "--config", file).assertUserError("on a sequencer host");
+  }
+
   private static void rebootSequencerHost(Path laneDirectory) {
     List<Member> members =
         Members.listAll(config).stream().filter(member -> member.role() != Role.REPLICA).toList();
