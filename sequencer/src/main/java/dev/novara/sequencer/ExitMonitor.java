@@ -5,7 +5,6 @@ import dev.novara.consensus.ExitReportSender;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
@@ -13,18 +12,13 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.AgentThreads;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.ProcessMonitor;
 import dev.novara.protocol.runtime.ResourceStack;
-import dev.novara.sequencer.replication.ReplicationAgent;
 import dev.novara.sequencer.round.ResponderFiles;
 import java.lang.System.Logger.Level;
 import java.util.stream.IntStream;
-import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A thread of a guard's process that tells the replicas when the sequencer that serves its lanes
@@ -35,20 +29,18 @@ public final class ExitMonitor implements Agent {
   private static final int POLLS_PER_ELECTION_TIMEOUT = 50;
   private static final long MIN_POLL_NANOS = 1_000_000;
 
-  private final ClusterConfig config;
-  private final ControlBlock control;
+  private final ExitDetector detector;
   private final Network network;
   private final ExitReportSender sender;
   private final long pollNanos;
-  private int watchedEpoch;
-  private @Nullable ProcessMonitor replicationThread;
 
   private ExitMonitor(ClusterConfig config, ControlBlock control, Network network) {
-    this.config = config;
-    this.control = control;
+    var settings = ConsensusSettings.from(config);
+    detector =
+        new ExitDetector(
+            control, epoch -> config.getCountersPath("sequencer" + settings.getEpochOwner(epoch)));
     this.network = network;
-    sender =
-        new ExitReportSender(ConsensusSettings.from(config), network, SystemNanoClock.INSTANCE);
+    sender = new ExitReportSender(settings, network, SystemNanoClock.INSTANCE);
     pollNanos =
         Math.max(MIN_POLL_NANOS, config.electionTimeoutNanos() / POLLS_PER_ELECTION_TIMEOUT);
   }
@@ -93,42 +85,16 @@ public final class ExitMonitor implements Agent {
   public int doWork() {
     network.poll(sender, pollNanos);
     sender.doWork();
-    int seat = DecisionWord.getSeat(control.readNotification());
-    int epoch = seat == DecisionWord.NO_SEAT ? watchedEpoch : control.readSeatEpoch(seat);
-    if (epoch != watchedEpoch) {
-      watchedEpoch = epoch;
-      closeThreadMonitor();
-      replicationThread = openThreadMonitor();
-    }
-    if (replicationThread != null && replicationThread.hasExited()) {
-      sender.reportExit(watchedEpoch);
-      closeThreadMonitor();
+    int exitedEpoch = detector.pollExitedEpoch();
+    if (exitedEpoch != 0) {
+      sender.reportExit(exitedEpoch);
     }
     return 0;
   }
 
-  /** Returns null if the process is not visible from here. The replicas' detection then applies. */
-  private @Nullable ProcessMonitor openThreadMonitor() {
-    int index = ConsensusSettings.getEpochOwner(watchedEpoch, config.sequencers().size());
-    try {
-      Counters.Snapshot counters = Counters.read(config.getCountersPath("sequencer" + index));
-      return counters
-          .findProcess()
-          .flatMap(_ -> ProcessMonitor.openThread(counters.processId(), ReplicationAgent.ROLE_NAME))
-          .orElse(null);
-    } catch (NovaraException _) {
-      return null;
-    }
-  }
-
-  private void closeThreadMonitor() {
-    CloseHelper.close(replicationThread);
-    replicationThread = null;
-  }
-
   @Override
   public void onClose() {
-    closeThreadMonitor();
+    detector.close();
   }
 
   @Override
