@@ -81,3 +81,47 @@ I meant the last two rows as a test of failover time, and chose the interval wro
 sequencer that was not active, and almost nothing was applied. They test recovery from a crash during recovery instead.
 The script now waits 10 s. In the third row the time grows through each run, probably because a restarted standby replays
 the whole log: the first snapshot comes after 200M steps.
+
+## A standby on another host
+
+It learned of a kill only when the kernel closed the sockets, 40-70 ms later.
+
+| Option | Result |
+|---|---|
+| A guard connects with the sequencer's identity after the exit, which closes the old connection | Two more round trips and a cold handshake. Not built. |
+| A datagram from the guard to the standby | One hop fewer, but a new port and a second way to authenticate. Not built. |
+| A guard keeps connections open, and reports the epoch that has exited | Chosen. The replica closes that connection, which the election rules already allow at any time, so the Spin model is unchanged. |
+
+The monitor signs in with its sequencer's key under a role of its own, so an existing cluster needs no new key. It polls `/proc` instead of the heartbeat,
+because a guard must not map files that a client can truncate.
+
+With the report alone, the first two failovers of a cluster took 25-37 ms and later ones 14-15 ms. A log of class loads and deoptimizations
+showed why: a replica linked two lambdas when the first connection closed, for 3 ms, and deoptimized at the pre-vote and at the epoch start.
+Compiling untaken branches gave 24 and 24 ms, against 26 and 37 ms in turn. Both lambdas are now linked earlier, one by the [replicas' warm-up](replica-scheduling.md#a-warm-up-for-replicas).
+
+The first append now follows the join without a vote between them. That saves one round trip of four: between hosts, the epoch start was final about 1.8 ms (0.1-4.3) after the
+joins instead of 3.0-3.9 ms. The confirmation cannot overlap the join, because a join truncates.
+
+## One host, at the peak
+
+`bench` at 40M/s offered with `kill:sequencer`, on 32 CPUs. Each kill is the first of a new cluster.
+
+| Runs | `failover_ms` |
+|---|---|
+| `60d0d57`, six in turn with the next row | 16.4, 18.0, 18.5, 19.2, 29.2, 34.1 |
+| The early append and the replicas' warm-up | 7.2, 9.3, 10.0, 12.8, 16.5, 27.3 |
+| The same, 20 runs on another host | Median 9.98; 6.7-22.9 |
+
+In a median run the grants take 1.7 ms, the confirmations 0.3 ms, the joins 1.7 ms and the epoch start 1.8 ms. The other 4 ms are the signal,
+the detection and the first response. In four of the five runs above 13 ms the virtual CPUs had waited over a second for the host.
+
+## A rebuild in the gap
+
+Failovers of 433-630 ms had been seen after a partition, in which the new leader rebuilt its book. I could not reproduce one: nine partitions of `60d0d57`
+or an early build on one host and between two took 52-75 ms. The logs of one host showed a way to it. A partitioned sequencer that lost its lanes stood again at once, with
+the higher epoch, and discarded its book as a candidate. Had it won after the partition, it would have rebuilt in the gap. Now it waits for pre-votes, and any winner
+without a book resigns if another sequencer can serve.
+
+## Allocation for each status
+
+The selection of an incarnation ran streams for each of 400 statuses a second, on the thread whose garbage stops the rounds. It now runs only after a change.

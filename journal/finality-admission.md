@@ -80,3 +80,37 @@ late count grows with the goodput.
 
 Local runs of `open.toml` during other builds gave 2.9-5.3M/s with 1.1-1.2% late notices in three runs of version 5, and
 2.7-8.3M/s with 0.9-21% in four runs of version 6 or its draft. The load differed too much between them to compare. [separate-machines.md](separate-machines.md#our-own-causes-of-late-notices) has the real comparison.
+
+## Version 7: a decrease must prove itself (kept)
+
+With 5 ms of delay on three replicas, version 6 shed 7-27% of 100,000 requests/s, and its window fell to about 800 steps. The latency
+did not come from the load, so the late share stayed the same. A queue and a stall look alike to the sender, since a disk's group commit
+also releases many blocks at once. So the decrease became an experiment, which is undone unless the latency falls.
+
+The model seals a block each millisecond, and counts a step's wait for its seal. Each cell has on-time steps in millions a second, and the late
+share, over 30 s. Stalls have exponential lengths and distances. "No window" keeps only the tail age.
+
+| Offered, capacity, delay, mean jitter, stalls | Version 6 | Version 7 | No window, 8 ms | No window, 9 ms |
+|---|---|---|---|---|
+| 0.1, 30, 7 ms, 0.7 ms, 3 ms every 100 | 0.070, 5.9% | 0.088, 6.0% | 0.078, 5.8% | 0.088, 6.2% |
+| 1, 30, 2 ms, 1.5 ms, 5 ms every 15 | 0.73, 11% | 0.77, 11% | 0.76, 11% | 0.79, 11% |
+| 1, 30, 3 ms, 2 ms, 6 ms every 8 | 0.33, 33% | 0.43, 35% | 0.40, 34% | 0.43, 36% |
+| 8, 40, 3 ms, 2 ms, 6 ms every 8 | 2.29, 35% | 3.07, 38% | 2.94, 37% | 3.22, 38% |
+| 5, 100, 4 ms, 4 ms | 0.001, 54% | 0.94, 62% | 0.89, 60% | 0.95, 62% |
+| 40, 15, 2 ms, 0.5 ms | 14.6, 0.06% | 14.7, 0.26% | 3.7, 73% | 3.3, 76% |
+| 40, 15, 2 ms, 0.7 ms, 3 ms every 100 | 13.4, 2.9% | 13.5, 4.0% | 3.4, 74% | 3.1, 77% |
+| 40, 15, 7 ms, 0.1 ms | 9.5, 0 | 11.8, 0.04% | 0.6, 94% | 0.5, 95% |
+| 1.7, 1.5, 2 ms, 0.5 ms | 1.47, 0.02% | 1.43, 1.6% | 1.43, 2.9% | 1.26, 15% |
+| 1, 30, 14 ms, 0.5 ms | 99.9% shed | 99.9% shed | 64% shed | 62% shed |
+
+The cost is in the last rows: where the quorum is really full, a stall can undo a right decrease, and more steps are late.
+
+| Tried | Result | Change |
+|---|---|---|
+| Decrease only if a quarter of the steps met the limit or were late | An overload of 13% was never treated: 13% late | Every slow period may decrease, with back-off after an undo. |
+| The one probe after a decrease decides about the undo | A lucky probe kept the decrease, and at 4 ms of jitter the window still collapsed: 0.005M/s | The mean of the period after the probe decides. |
+| Any block with unused credit widens the window to the tail age | After each drain an overload of 13% looked like spare capacity: 5.6% late | Not after a saturated period. |
+| Always undo | At 14 ms of delay, 37% of the requests were admitted, all late | No undo while no step is on time. |
+
+Of the gain at 7 ms of delay, the undo alone gives 0.070 to 0.078, and the tail age of 9 ms the rest. Closing at 8 ms shed steps that
+were as often on time as the others. [separate-machines.md](separate-machines.md#failover-and-admission-in-030) has the runs on real machines.

@@ -79,3 +79,19 @@ while its replica restarts.
 `bin/novara` names each build by a digest of the sources, and a running process holds a shared lock on its build's
 directory. Building in place would replace the jars under a running cluster, whose next restart would then mix
 two versions.
+
+## A restart on an 8-CPU host
+
+With clients only on its host, a restarted sequencer applied nothing for 12-18 s. The other host handed over only to a standby that had
+warmed up, which takes that long on one background CPU. From the kill to the first hundred steps, at 1M/s offered:
+
+| Change, each added to those above | Seconds |
+|---|---|
+| None | 11.9-18.2 |
+| A leader without senders hands over to a standby that has not warmed up | 3.4-5.2 |
+| That delay does not double, and start-up runs on the sequencer's own pinned CPUs | 3.7-3.8 |
+| The keys and the network load on a second thread, and the warm-up waits until the book has caught up | 2.8-3.4 |
+
+Class initialization times of an idle start, before the last change: 0.06 s in the script, 0.45-0.55 s in the JVM, picocli and the cluster
+file, 0.45 s for the keys, 1.0 s to map and touch memory, and 0.45-0.5 s in which the warm-up kept the first connections from the compilers.
+Loading the snapshot adds 0.2 s, the handover 0.1 s, and rounds that are too cold to meet their deadline 0.3-0.7 s.

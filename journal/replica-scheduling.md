@@ -36,3 +36,21 @@ the virtual CPUs waited for the host during that round.
 The p99 follows the host's wait, not the variant. The same disk gives a p99 of 3.4-4.0 ms at 40M steps/s when only three
 threads spin ([block-pipeline.md](block-pipeline.md)). The hints stay for the table above, whose same-session rows resemble
 a two-core replica with a busy applier. That machine was not measured.
+
+## A warm-up for replicas
+
+On two-core replicas, notices were late mostly in the first seconds of load: 1.9-2.5% at 100,000/s, and then 0.03-0.15% at 1M/s. C2 used
+4-8 s of CPU in each. A replica now applies scratch blocks and runs elections in memory at its start, at the applier's priority, and
+compiles untaken branches. The network and disk code is still compiled under load.
+
+The burst of `open.toml` on 32 CPUs, six runs each in turn. The new build also has [version 7](finality-admission.md) of the admission;
+the two were not measured apart.
+
+| | Late notices | p99, ms | Maximum, ms |
+|---|---|---|---|
+| `60d0d57` | 0.08, 0.20, 0.91, 1.30, 1.44, 16% | 8.1-41 | 11-226 |
+| With the warm-up | 0.00, 0.00, 0.04, 0.08, 0.24, 0.54% | 5.0-9.1 | 9.1-15 |
+| The third of five plain writers, 20 KiB a millisecond for 2 s, right after each run | 0 | 0.7-0.9 | 1.0-1.7 |
+
+I had expected the disk to explain the rest. The writers do not show that, although they ran after the burst and not in it. The virtual CPUs
+waited 1-13 s for the host in each run, and five replicas share eight of them.
