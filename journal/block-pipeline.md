@@ -44,3 +44,13 @@ change never streamed to replica 4, which then fetched from its peers.
 Admission filled the link in both cases, and the relay gains the expected quarter. It was not kept, and not committed.
 With it, two failures among the four stall finality until the fifth has caught up, while any two must cost nothing. And an
 uplink of 550 MB/s carries five copies of 30M steps/s, more than the rounds apply.
+
+## The path alone, on release 0.1.0
+
+Measured on commit `644154a`, whose frames were not encrypted, and not repeated since.
+
+| 8 virtual CPUs (AMD EPYC), one disk, one run each | Final steps | Bytes per step on disk | Finality p99 | Maximum | Late |
+|---|---|---|---|---|---|
+| 10M/s offered | 10.0M/s | 2.50 | 2.4 ms | 8.4 ms | 0 |
+| 20M/s | 19.9M/s | 2.50 | 2.9 ms | 14.6 ms | 0.19% |
+| 40M/s | 38.8M/s | 2.50 | 4.8 ms | 7.8 ms | 0 |

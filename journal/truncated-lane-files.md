@@ -59,10 +59,41 @@ request at a time for 20 s. For 17 s of them, a script damaged the two files of 
 | Truncation in a loop | 6,426, 22%, 1,737 ms | 31,010, 0.2%, 20 ms |
 | Holes in a loop | 29,085, 0.5%, 44 ms | 42,930, 0.1%, 9 ms |
 
+## Erased responses
+
+BUSY is the absence of a response, so an erased response was delivered as BUSY although its request was applied.
+
+| Option | Result |
+|---|---|
+| Check the header's tag | A zeroed header has the valid tag 0, and a truncation inside the slot leaves the header. |
+| A nonzero marker for "no response" | It needs no further load, but a lost round writes 0, and a changed sequencer would confuse older clients. |
+| The sequencer's damage bit | It is set after the damage and cleared after the repair, so a client can miss it. |
+| **Compare the timestamp, and require a nonzero word at offset 48** | Chosen. One word is on each side of the response, so a range that starts or ends in the slot is found. The client sets bit 63 of the handle word, which the step replaces. |
+
+`poll` throws, and the next client uses the existing recovery from the log. That client also checks the slots before it resumes: it had
+taken a zeroed tail word for an interrupted publish, and overwritten applied requests.
+
+Two more cases gave a false BUSY:
+
+- A state file whose pages have different ages. Recovery searched the log for the previous lap's request. Each saved request now has a check
+  value, and the header says which results were stored, so such a file is refused.
+- A detachment during a round sent the round's responses to private memory, and left the slots intact. The tail word is now detached one bound
+  before the slots. A round that is later than that loses to a guard. It cannot then take back responses that it has already
+  written, so a client that does not poll until a later round has reused their step would deliver them. Waiting for the round thread would close
+  that, but that thread may be the one that faults.
+
+Cost, on one thread of a busy virtual machine, old and new alternately. Each figure is the fastest slice of a run, because whole runs differed by 2x.
+
+| ns per request | Before | After |
+|---|---|---|
+| `RequestChannel.poll`, runs of 64 BUSY responses, three runs | 2.04, 2.11, 2.77 | 2.39, 2.40, 2.99 |
+| `LaneClientBenchmark` stage, six runs | 19.9-22.8 | 21.2-21.9 |
+| `LaneClientBenchmark` poll of applied requests, six runs | 37.6-39.8 | 39.1-44.2 |
+
 ## What remains
 
 - Each repair stalls the round thread until it is done. A client that stays under the limit of 16 modifications in 10 s
   can keep causing such stalls, and late responses with them. Spinning mode was not measured.
-- A first response that is erased before its client reads it looks like BUSY. Events are covered: see
-  [client-start-and-tracking.md](client-start-and-tracking.md#events-lost-with-a-lane-file).
+- A write that changes only some bytes inside one slot can still falsify that response, as a store through the mapping can.
+  For events, see [client-start-and-tracking.md](client-start-and-tracking.md#events-lost-with-a-lane-file).
 - A lane's user can still fill the tmpfs. Running lanes do not notice, but a new state file there cannot be created.
