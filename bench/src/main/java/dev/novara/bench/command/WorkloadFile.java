@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of a workload file. */
-record WorkloadFile(
+public record WorkloadFile(
     String name,
     long seed,
     int lanes,
@@ -93,7 +93,7 @@ record WorkloadFile(
     }
   }
 
-  static Workload readWorkload(Path file) {
+  public static Workload readWorkload(Path file) {
     WorkloadFile content = TomlFile.read(file, WorkloadFile.class);
     try {
       return content.toWorkload();

@@ -109,6 +109,11 @@ public final class RecordingRing implements AutoCloseable {
     UnsafeApi.putLongRelease(null, address + HEAD_OFFSET, position);
   }
 
+  /** Lets the writer reuse all words. The reader must read none afterwards. */
+  void discardWords() {
+    UnsafeApi.putLongRelease(null, address + HEAD_OFFSET, readTail());
+  }
+
   /** Returns the fraction of the ring that is unread. Any thread may call it. */
   public double getUsedFraction() {
     return (double) (readTail() - readHead()) / (double) capacity;
