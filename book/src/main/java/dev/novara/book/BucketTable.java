@@ -28,7 +28,7 @@ final class BucketTable {
   private final int region;
 
   BucketTable(BookMemory.Layout layout, int minBucketCount) {
-    bucketCount = BitUtil.findNextPositivePowerOfTwo(minBucketCount);
+    bucketCount = getBucketCount(minBucketCount);
     region = layout.reserveRegion(bucketCount, Integer.BYTES);
   }
 
@@ -41,8 +41,8 @@ final class BucketTable {
     putReference(base, BUCKETS, region);
   }
 
-  static long getBucketCount(long base) {
-    return 1L << -getInt(base + HASH_SHIFT);
+  static int getBucketCount(int minBucketCount) {
+    return BitUtil.findNextPositivePowerOfTwo(minBucketCount);
   }
 
   /** Returns the offset of the bucket. */

@@ -39,6 +39,7 @@ public final class OrderBook implements AutoCloseable {
   private final VenueControls controls;
   private final BookState state;
   private final long base;
+  private final StepRecords records;
   private final EventBatch events;
   private final Matcher matcher;
   private final StepRules rules;
@@ -50,6 +51,8 @@ public final class OrderBook implements AutoCloseable {
   // Counts of the current round's records.
   private int appliedCount;
   private int stagedCount;
+
+  private boolean areTargetsFound;
 
   /** The record whose step the result getters describe. */
   private long resultRecord;
@@ -67,12 +70,15 @@ public final class OrderBook implements AutoCloseable {
     controls = new VenueControls(settings);
     state = new BookState(settings.bookCapacity(), hashSeed);
     base = state.getBaseAddress();
+    records = new StepRecords(base);
     events = new EventBatch(getMaxEventsPerRound(settings));
     matcher = new Matcher(base, events, controls);
     passiveLimits = new PassiveLimits(base, controls);
     rules = new StepRules(base, matcher, controls, passiveLimits);
+    prefetcher =
+        new Prefetcher(
+            base, BucketTable.getBucketCount(OrderStore.getRecordCount(settings.bookCapacity())));
     reset();
-    prefetcher = new Prefetcher(base);
     resultRecord = StepRecords.getRecord(base, 0);
   }
 
@@ -100,68 +106,71 @@ public final class OrderBook implements AutoCloseable {
    * returns true.
    */
   public int apply(long header, long clientOrderId, long targetOrderId, long priceQuantity) {
-    checkRoom(1);
+    checkCapacity(1);
     long record = StepRecords.getRecord(base, appliedCount);
     StepRecords.setInput(record, header, clientOrderId, targetOrderId, priceQuantity);
-    StepRecords.setHandle(record, 0);
+    StepRecords.setTarget(record, BookMemory.NULL);
     stage(1);
     applyStaged();
     resultRecord = record;
     return StepRecords.getResultCode(record);
   }
 
-  /** Returns the first of the round's {@link #MAX_STEPS_PER_ROUND} {@link StepRecords}. */
-  public long getFirstRecord() {
-    return StepRecords.getRecord(base, 0);
+  public StepRecords getRecords() {
+    return records;
   }
 
   /**
-   * Takes the inputs and handles of the {@code count} records after the round's applied ones as its
-   * next steps, and loads the memory that they will use. A commit or a rollback discards those that
-   * are not applied, and leaves the inputs of all records as they are.
+   * Takes the inputs of the {@code count} records after the round's applied ones as its next steps,
+   * finds their targets by id, and loads the memory that their results need. A commit or a rollback
+   * discards those that are not applied, and leaves the inputs of all records as they are.
    */
   public void stage(int count) {
-    checkRoom(count);
-    stagedCount = appliedCount + count;
-    prefetcher.prepareSteps(
-        StepRecords.getRecord(base, appliedCount),
-        StepRecords.getRecord(base, stagedCount),
-        isWide());
+    stageRecords(count, true);
+  }
+
+  /** Stages the first records of a round. Their targets are looked up only if a handle is wrong. */
+  public void stageWithHandles(int count) {
+    if (appliedCount != 0) {
+      throw new IllegalStateException(appliedCount + " steps are not committed or rolled back");
+    }
+    stageRecords(count, false);
   }
 
   /** Applies the staged steps until one is PENDING, and returns the round's step count. */
   public int applyStaged() {
-    while (!isPending() && applyPassiveSteps()) {
+    while (applyPassiveSteps(stagedCount) < stagedCount) {
       applyNextStep();
     }
     return appliedCount;
   }
 
-  /** Returns whether {@link #stage} loads more than the steps' targets. */
-  public boolean isWide() {
-    return state.getPageCount() > WIDE_PAGE_COUNT;
+  /**
+   * Applies the staged steps below {@code endIndex} until one needs {@link #applyNextStep}, and
+   * returns the round's step count. All such steps take about the same time.
+   */
+  public int applyPassiveSteps(int endIndex) {
+    int count =
+        Math.min(Math.min(endIndex, stagedCount) - appliedCount, passiveLimits.getMaxStepCount());
+    if (count > 0) {
+      long first = StepRecords.getRecord(base, appliedCount);
+      long end = StepRecords.getRecord(base, appliedCount + count);
+      appliedCount = StepRecords.getIndex(base, PassiveSteps.applySteps(base, first, end));
+    }
+    return appliedCount;
   }
 
-  /** Returns the argument of the methods of {@link PassiveSteps}. */
-  public long getBaseAddress() {
-    return base;
-  }
-
-  /** Returns how many more steps {@link PassiveSteps} may apply. It can be negative. */
-  public int getMaxPassiveCount() {
-    return passiveLimits.getMaxStepCount();
-  }
-
-  /** Records that {@link PassiveSteps} has applied the records before {@code nextRecord}. */
-  public void countPassiveSteps(long nextRecord) {
-    appliedCount = StepRecords.getIndex(base, nextRecord);
-  }
-
-  /** Applies the input of the next record as {@link #apply} does, given its probable target. */
-  public int applyRecord(long target) {
-    checkRoom(1);
-    StepRecords.setTarget(StepRecords.getRecord(base, appliedCount), target);
-    return applyNextStep();
+  /** Applies the next staged step, of any type. If it is PENDING, the later ones are discarded. */
+  public void applyNextStep() {
+    Objects.checkIndex(appliedCount, stagedCount);
+    long record = StepRecords.getRecord(base, appliedCount++);
+    if (!areTargetsFound && Prefetcher.countMissingTarget(base, record) != 0) {
+      areTargetsFound = true;
+      prefetcher.findTargets(record, StepRecords.getRecord(base, stagedCount));
+    }
+    if (rules.applyStep(record, getLastStep()) == ResultCode.PENDING) {
+      stagedCount = appliedCount;
+    }
   }
 
   /** Returns the units of matching work of all steps so far, modulo 2^32. */
@@ -229,6 +238,7 @@ public final class OrderBook implements AutoCloseable {
 
   /** Makes the steps since the last commit permanent. */
   public void commit() {
+    prefetcher.prepareCommit();
     state.commit();
     controls.commit();
     passiveLimits.refresh();
@@ -266,7 +276,7 @@ public final class OrderBook implements AutoCloseable {
     for (int start = 0; start < steps.getCount(); ) {
       commit();
       int count = Math.min(BULK_ROUND_STEPS, steps.getCount() - start);
-      StepRecords.copyFromWords(steps.getWords(), start, count, getFirstRecord());
+      records.copyFromWords(steps.getWords(), start, count);
       stage(count);
       start += applyBulkRound(start, listener);
       if (isPending()) {
@@ -287,6 +297,18 @@ public final class OrderBook implements AutoCloseable {
   /** Returns the firm's last applied client order id, or 0. */
   public long getLastOrderId(int firm) {
     return controls.hasFirm(firm) ? FirmTable.getLastId(FirmTable.getRecord(base, firm)) : 0;
+  }
+
+  /** Returns the handle of the firm's newest committed order, or 0 if it has none. */
+  public int getNewestHandle(int firm) {
+    return (int) OrderIndex.getLastOfFirm(base, firm);
+  }
+
+  /**
+   * Returns the id of the order with {@code handle}. The result for another number is undefined.
+   */
+  public long getOrderId(int handle) {
+    return OrderStore.getId(base, OrderStore.resolveHandle(base, handle));
   }
 
   /** Returns the best price of {@code side}, or 0 if it has no order. */
@@ -365,11 +387,31 @@ public final class OrderBook implements AutoCloseable {
     state.close();
   }
 
+  long getBaseAddress() {
+    return base;
+  }
+
   int getPageCount() {
     return state.getPageCount();
   }
 
-  private void checkRoom(int stepCount) {
+  private void stageRecords(int count, boolean findsTargets) {
+    checkCapacity(count);
+    stagedCount = appliedCount + count;
+    long first = StepRecords.getRecord(base, appliedCount);
+    long end = StepRecords.getRecord(base, stagedCount);
+    areTargetsFound = findsTargets;
+    if (findsTargets) {
+      prefetcher.findTargets(first, end);
+    } else {
+      prefetcher.prepareTargets(first, end);
+    }
+    if (state.getPageCount() > WIDE_PAGE_COUNT) {
+      prefetcher.prepareLeaves(first, end);
+    }
+  }
+
+  private void checkCapacity(int stepCount) {
     if (isPending()) {
       throw new IllegalStateException(
           "cannot apply a step while step " + getLastStep() + " is pending");
@@ -379,31 +421,11 @@ public final class OrderBook implements AutoCloseable {
     }
   }
 
-  /** Returns true if the round still has a staged step. */
-  private boolean applyPassiveSteps() {
-    int count = Math.min(stagedCount - appliedCount, passiveLimits.getMaxStepCount());
-    if (count > 0) {
-      long first = StepRecords.getRecord(base, appliedCount);
-      long end = StepRecords.getRecord(base, appliedCount + count);
-      appliedCount = StepRecords.getIndex(base, PassiveSteps.applySteps(base, first, end));
-    }
-    return appliedCount < stagedCount;
-  }
-
-  private int applyNextStep() {
-    long record = StepRecords.getRecord(base, appliedCount++);
-    int resultCode = rules.applyStep(record, getLastStep());
-    if (resultCode == ResultCode.PENDING) {
-      stagedCount = appliedCount;
-    }
-    return resultCode;
-  }
-
   /** Applies the staged steps, whose first has {@code firstIndex} in its batch. */
   private int applyBulkRound(int firstIndex, StepListener listener) {
     while (appliedCount < stagedCount) {
       int reportedCount = appliedCount;
-      boolean hasNextStep = applyPassiveSteps();
+      boolean hasNextStep = applyPassiveSteps(stagedCount) < stagedCount;
       reportSteps(firstIndex, reportedCount, listener);
       if (hasNextStep) {
         applyNextStep();

@@ -57,6 +57,12 @@ final class OrderIndex {
     return findLiveOrder(base, FirmTable.getLinks(firm));
   }
 
+  /** Returns the firm's indexed order with the greatest id, or NULL. */
+  static long getLastOfFirm(long base, int firm) {
+    long links = getReference(base, FirmTable.getLinks(firm) + PREVIOUS);
+    return links < getReference(base, FIRST_LINK) ? NULL : getOrder(base, links);
+  }
+
   /** Returns the next live order of the same firm, or NULL. */
   static long findNextOfFirm(long base, long order) {
     return findLiveOrder(base, getLinks(base, order));
@@ -79,11 +85,6 @@ final class OrderIndex {
     unlinkFromFirm(base, order);
   }
 
-  /** Loads the order's record and links, and returns a meaningless value. It may be NULL. */
-  static long touchOrder(long base, long order) {
-    return OrderStore.getOwner(base, order) + getReference(base, getLinks(base, order));
-  }
-
   static void moveToEndOfFirm(long base, long order) {
     unlinkFromFirm(base, order);
     appendToFirm(base, order);
@@ -94,7 +95,7 @@ final class OrderIndex {
     for (long links = getReference(base, precedingLinks + NEXT);
         links >= firstLink;
         links = getReference(base, links + NEXT)) {
-      long order = getReference(base, FIRST_ORDER) + ((links - firstLink) << LINK_SHIFT);
+      long order = getOrder(base, links);
       if (OrderStore.isLive(base, order)) {
         return order;
       }
@@ -111,12 +112,17 @@ final class OrderIndex {
     OrderStore.unlinkFromList(base, getLinks(base, order));
   }
 
-  private static long getBucket(long base, long order) {
+  static long getBucket(long base, long order) {
     return BucketTable.getBucket(
         base, OrderStore.getFirm(base, order), OrderStore.getId(base, order));
   }
 
-  private static long getLinks(long base, long order) {
+  private static long getOrder(long base, long links) {
+    return getReference(base, FIRST_ORDER)
+        + ((links - getReference(base, FIRST_LINK)) << LINK_SHIFT);
+  }
+
+  static long getLinks(long base, long order) {
     return getReference(base, FIRST_LINK)
         + ((order - getReference(base, FIRST_ORDER)) >> LINK_SHIFT);
   }

@@ -14,14 +14,9 @@ import dev.novara.protocol.StepBatch;
 /**
  * Applies the steps that make up nearly all traffic: valid cancels, and orders and replaces that
  * rest without trading and that no limit rejects. {@link StepRules} gives the same results, but
- * this code makes no call, so it is compiled into its caller's loop. See journal/book-loop.md.
- *
- * <p>{@code base} is {@link OrderBook#getBaseAddress}.
+ * this loop makes no call. The sequencer and the replicas all run it. See journal/book-loop.md.
  */
-public final class PassiveSteps {
-  /** What {@link #tryApply} returns for a step that it leaves to {@link OrderBook#applyRecord}. */
-  public static final long NOT_PASSIVE = -1;
-
+final class PassiveSteps {
   /** The type, and the bits that only some types may have. */
   private static final int OPERATION_MASK =
       (int) StepBatch.packHeader(0xFFFF & -Limits.MAX_FIRMS, 0xF, OrderFlags.REPLACE_OPTIONS);
@@ -34,82 +29,48 @@ public final class PassiveSteps {
 
   private PassiveSteps() {}
 
-  /** Returns the order record that {@code handle} names, or some other if it names none. */
-  public static long resolveHandle(long base, int handle) {
-    return OrderStore.resolveHandle(base, handle);
-  }
-
-  /**
-   * Returns the argument of {@link #touchLines} for a step. {@code id} is that of its target if it
-   * has one, and otherwise its own.
-   */
-  public static long locateLines(long base, long header, long id) {
-    return BucketTable.getBucket(base, StepBatch.unpackFirm(header), id) << Integer.SIZE
-        | FirmTable.getLinks(header);
-  }
-
-  /** Loads what a step and its commit will read, and returns a meaningless value. */
-  public static long touchLines(long base, long target, long lines) {
-    return OrderIndex.touchOrder(base, target)
-        + getInt(base + (lines >>> Integer.SIZE))
-        + getInt(base + (int) lines);
-  }
-
-  /**
-   * Applies the input of {@code record}, which is the round's next, and returns its {@link
-   * ResultDetail} or {@link #NOT_PASSIVE}. The input need not be valid. The caller observes {@link
-   * OrderBook#getMaxPassiveCount}, and then calls {@link OrderBook#countPassiveSteps}.
-   *
-   * @param target an order record, which is used only if it is the step's target
-   */
-  public static long tryApply(long base, long record, int header, long target) {
-    long firm = FirmTable.getRecord(base, header);
-    long lastId = FirmTable.getLastId(firm);
-    StepRecords.setEarlierId(record, lastId);
-    if (StepRecords.getOrderId(record) <= lastId) {
-      return NOT_PASSIVE;
-    }
-    int operation = header & OPERATION_MASK;
-    if (operation == CANCEL) {
-      if (!isTarget(base, record, header, target)) {
-        return NOT_PASSIVE;
-      }
-      FirmTable.setLastId(firm, StepRecords.getOrderId(record));
-      return (long) OrderStore.removeOrder(base, target, firm) << Integer.SIZE;
-    }
-    if (operation == LIMIT || operation == POST_ONLY) {
-      return admitOrder(base, record, firm, header)
-          ? addOrder(base, record, firm, header & OrderStore.OWNER_MASK)
-          : NOT_PASSIVE;
-    }
-    if ((operation & ~POST_ONLY_FLAG) != REPLACE
-        || !isTarget(base, record, header, target)
-        || !admitOrder(base, record, firm, OrderStore.getOwner(base, target))) {
-      return NOT_PASSIVE;
-    }
-    long removed = (long) OrderStore.removeOrder(base, target, firm) << Integer.SIZE;
-    return removed | addOrder(base, record, firm, OrderStore.getOwner(base, target));
-  }
-
-  /** Returns the {@link ResultCode} that goes with a detail from {@link #tryApply}. */
-  public static int getResultCode(long detail) {
-    return ResultCode.ACCEPTED + ((int) detail >>> 31) * (ResultCode.RESTING - ResultCode.ACCEPTED);
-  }
-
   /** Applies staged records before {@code end}, and returns the first that it did not apply. */
   static long applySteps(long base, long first, long end) {
     long record = first;
     for (; record != end; record += StepRecords.RECORD_BYTES) {
-      long detail =
-          tryApply(
-              base, record, (int) StepRecords.getHeader(record), StepRecords.getTarget(record));
-      if (detail < 0) {
+      int header = (int) StepRecords.getHeader(record);
+      int operation = header & OPERATION_MASK;
+      long firm = FirmTable.getRecord(base, header);
+      long lastId = FirmTable.getLastId(firm);
+      StepRecords.setEarlierId(record, lastId);
+      if (StepRecords.getOrderId(record) <= lastId) {
         break;
       }
-      StepRecords.setDetail(record, detail);
-      StepRecords.setResultCode(record, getResultCode(detail));
+      if (operation == CANCEL) {
+        long target = StepRecords.getTarget(record);
+        if (!isTarget(base, record, header, target)) {
+          break;
+        }
+        FirmTable.setLastId(firm, StepRecords.getOrderId(record));
+        StepRecords.setResultCode(record, ResultCode.ACCEPTED);
+        StepRecords.setDetail(record, removeOrder(base, target, firm));
+      } else if (operation == LIMIT || operation == POST_ONLY) {
+        if (!admitOrder(base, record, firm, header)) {
+          break;
+        }
+        StepRecords.setDetail(record, addOrder(base, record, firm, header & OrderStore.OWNER_MASK));
+      } else {
+        long target = StepRecords.getTarget(record);
+        int owner = OrderStore.getOwner(base, target);
+        if ((operation & ~POST_ONLY_FLAG) != REPLACE
+            || !isTarget(base, record, header, target)
+            || !admitOrder(base, record, firm, owner)) {
+          break;
+        }
+        long removed = removeOrder(base, target, firm);
+        StepRecords.setDetail(record, removed | addOrder(base, record, firm, owner));
+      }
     }
     return record;
+  }
+
+  private static long removeOrder(long base, long order, long firm) {
+    return (long) OrderStore.removeOrder(base, order, firm) << Integer.SIZE;
   }
 
   private static boolean admitOrder(long base, long record, long firm, int owner) {
@@ -123,6 +84,7 @@ public final class PassiveSteps {
   private static long addOrder(long base, long record, long firm, int owner) {
     long id = StepRecords.getOrderId(record);
     FirmTable.setLastId(firm, id);
+    StepRecords.setResultCode(record, ResultCode.RESTING);
     return ResultDetail.packHandle(
         OrderStore.addOrder(base, firm, owner, id, StepRecords.getPriceQuantity(record)));
   }

@@ -1,21 +1,30 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.ADDITIONS;
+import static dev.novara.book.BookMemory.ADDITION_END;
+import static dev.novara.book.BookMemory.PREFETCH_LIST;
+import static dev.novara.book.BookMemory.REMOVALS;
+import static dev.novara.book.BookMemory.REMOVAL_END;
 import static dev.novara.book.BookMemory.getReference;
+import static dev.novara.book.BookMemory.putReference;
 import static dev.novara.book.StepRecords.RECORD_BYTES;
+import static org.agrona.UnsafeApi.putLong;
 
-import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
+import org.agrona.UnsafeApi;
 
 /**
- * Finds the probable targets of the staged steps, and loads the cache lines that the steps will
- * use. Java has no prefetch instruction, and a load that misses blocks retirement. Each pass is
- * therefore a loop of a few instructions without data-dependent branches, so that all its misses
- * fit in the reorder buffer and overlap.
+ * Finds the probable targets of the staged steps, and loads the cache lines that the steps and
+ * their commit will use. Java has no prefetch instruction, and a load that misses blocks
+ * retirement. Each pass is therefore a loop of a few instructions without data-dependent branches,
+ * so that all its misses fit in the reorder buffer and overlap. The loops end on {@code !=} with a
+ * stride above 1, which the compiler does not unroll: that would add two more mispredicted exits.
  */
 final class Prefetcher {
-  /** A set of types. Type 0 is the highest bit. */
-  private static final int TARGETING_TYPES =
-      Integer.reverse(1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.REPLACE);
+  /** An entry is two references. The list has one for each step, and then padding. */
+  private static final int ENTRY_BYTES = 2 * Integer.BYTES;
+
+  static final int LIST_BYTES = OrderBook.MAX_STEPS_PER_ROUND * ENTRY_BYTES + 512;
 
   /** Above one order for this many buckets, a target is often not the first of its chain. */
   private static final int CROWDED_BUCKETS_PER_ORDER = 4;
@@ -27,80 +36,153 @@ final class Prefetcher {
   @SuppressWarnings("UnusedVariable")
   private long checksum;
 
-  Prefetcher(long base) {
+  Prefetcher(long base, int bucketCount) {
     this.base = base;
-    crowdedOrderCount = BucketTable.getBucketCount(base) / CROWDED_BUCKETS_PER_ORDER;
+    crowdedOrderCount = bucketCount / CROWDED_BUCKETS_PER_ORDER;
   }
 
-  /** Replaces the handle of each record before {@code end} by an order, live or not, or NULL. */
-  void prepareSteps(long first, long end, boolean isWide) {
-    hashIds(base, first, end);
-    long sum = loadTargets(base, first, end);
+  /** Loads each step's probable target. */
+  void prepareTargets(long first, long end) {
+    checksum += loadTargets(base, first, end);
+  }
+
+  /** Looks up, in one batch, the targets of the steps that have no correct handle. */
+  void findTargets(long first, long end) {
+    long listEnd = listMissingTargets(base, first, end);
+    listBuckets(base, listEnd);
+    checksum += loadChainHeads(base, listEnd);
     if (OrderStore.getOrderCount(base) > crowdedOrderCount) {
-      sum += loadSuccessors(base, first, end);
+      checksum += loadSuccessors(base, listEnd);
     }
-    if (isWide) {
-      findLeaves(base, first, end);
-      sum += loadLeaves(base, first, end);
-    }
-    checksum += sum;
   }
 
-  /**
-   * A step without a target gets the bucket of its own id, which the commit will change. One whose
-   * target has no handle gets the target NULL.
-   */
-  private static void hashIds(long base, long first, long end) {
-    for (long record = first; record != end; record += RECORD_BYTES) {
-      long header = StepRecords.getHeader(record);
-      int targetMask = TARGETING_TYPES << StepBatch.unpackType(header) >> (Integer.SIZE - 1);
-      int handle = StepRecords.getHandle(record);
-      long id = StepRecords.selectId(record, targetMask);
-      StepRecords.setScratch(record, BucketTable.getBucket(base, StepBatch.unpackFirm(header), id));
-      StepRecords.setTarget(
-          record, OrderStore.resolveHandle(base, handle) & ~(targetMask & ((handle - 1) >> 31)));
-    }
+  /** Loads the steps' leaves of the {@link PriceTree}. */
+  void prepareLeaves(long first, long end) {
+    checksum += loadLeaves(base, listLeaves(base, first, end));
+  }
+
+  /** Loads the lines of the {@link OrderIndex} that the commit will change. */
+  void prepareCommit() {
+    checksum += loadLines(base, listIndexLines(base));
   }
 
   private static long loadTargets(long base, long first, long end) {
     long sum = 0;
     for (long record = first; record != end; record += RECORD_BYTES) {
-      long order = StepRecords.getTarget(record);
-      order |= getReference(base, StepRecords.getScratch(record)) & ((order - 1) >> 63);
-      StepRecords.setTarget(record, order);
-      sum += OrderIndex.touchOrder(base, order);
+      sum += OrderStore.getId(base, StepRecords.getTarget(record));
+    }
+    return sum;
+  }
+
+  /** Returns 1 if the step has a target id, and its probable target is another order or none. */
+  static long countMissingTarget(long base, long record) {
+    long order = StepRecords.getTarget(record);
+    long targetId = StepRecords.getTargetId(record);
+    long missingSign =
+        -(OrderStore.getId(base, order) ^ targetId) | (OrderStore.getQuantity(base, order) - 1L);
+    return (missingSign & -targetId) >>> 63;
+  }
+
+  private static long listMissingTargets(long base, long first, long end) {
+    long entry = base + PREFETCH_LIST;
+    for (long record = first; record != end; record += RECORD_BYTES) {
+      putReference(entry, 0, record - base);
+      entry += countMissingTarget(base, record) * ENTRY_BYTES;
+    }
+    return entry;
+  }
+
+  private static void listBuckets(long base, long listEnd) {
+    for (long entry = base + PREFETCH_LIST; entry != listEnd; entry += ENTRY_BYTES) {
+      long record = base + getReference(entry, 0);
+      int firm = StepBatch.unpackFirm(StepRecords.getHeader(record));
+      putReference(
+          entry, Integer.BYTES, BucketTable.getBucket(base, firm, StepRecords.getTargetId(record)));
+    }
+  }
+
+  private static long loadChainHeads(long base, long listEnd) {
+    long sum = 0;
+    for (long entry = base + PREFETCH_LIST; entry != listEnd; entry += ENTRY_BYTES) {
+      long order = getReference(base, getReference(entry, Integer.BYTES));
+      StepRecords.setTarget(base + getReference(entry, 0), order);
+      sum += OrderStore.getId(base, order);
     }
     return sum;
   }
 
   /** Skips the first order of each chain if it has another id. */
-  private static long loadSuccessors(long base, long first, long end) {
+  private static long loadSuccessors(long base, long listEnd) {
     long sum = 0;
-    for (long record = first; record != end; record += RECORD_BYTES) {
+    for (long entry = base + PREFETCH_LIST; entry != listEnd; entry += ENTRY_BYTES) {
+      long record = base + getReference(entry, 0);
       long order = StepRecords.getTarget(record);
       long difference = OrderStore.getId(base, order) ^ StepRecords.getTargetId(record);
       order +=
           (OrderStore.getNextInChain(base, order) - order) & ((difference | -difference) >> 63);
       StepRecords.setTarget(record, order);
-      sum += OrderIndex.touchOrder(base, order);
+      sum += OrderStore.getId(base, order);
     }
     return sum;
   }
 
+  /** Lists each changed order's bucket, and the links of the order or of its firm's newest. */
+  private static long listIndexLines(long base) {
+    long entry = base + PREFETCH_LIST;
+    int maxCount = OrderBook.MAX_STEPS_PER_ROUND / 2;
+    long end = Math.min(getReference(base, REMOVAL_END), REMOVALS + maxCount * Long.BYTES);
+    for (long item = REMOVALS; item != end; item += Long.BYTES, entry += ENTRY_BYTES) {
+      long order = getReference(base, item) & ~RoundChanges.ORDER_STAYS;
+      putReference(entry, 0, OrderIndex.getLinks(base, order));
+      putReference(entry, Integer.BYTES, OrderIndex.getBucket(base, order));
+    }
+    end = Math.min(getReference(base, ADDITION_END), ADDITIONS + maxCount * Integer.BYTES);
+    for (long item = ADDITIONS; item != end; item += Integer.BYTES, entry += ENTRY_BYTES) {
+      long order = getReference(base, item);
+      long sentinel = FirmTable.getLinks(OrderStore.getOwner(base, order));
+      putReference(entry, 0, getReference(base, sentinel + PriceTree.PREVIOUS));
+      putReference(entry, Integer.BYTES, OrderIndex.getBucket(base, order));
+    }
+    return entry;
+  }
+
+  /** It takes four entries at a time, so the list is padded first. */
+  private static int loadLines(long base, long listEnd) {
+    putLong(listEnd, BookMemory.NULL);
+    putLong(listEnd + ENTRY_BYTES, BookMemory.NULL);
+    putLong(listEnd + 2 * ENTRY_BYTES, BookMemory.NULL);
+    int sum = 0;
+    for (long entry = base + PREFETCH_LIST; entry < listEnd; entry += 4 * ENTRY_BYTES) {
+      sum +=
+          touchEntry(base, entry)
+              + touchEntry(base, entry + ENTRY_BYTES)
+              + touchEntry(base, entry + 2 * ENTRY_BYTES)
+              + touchEntry(base, entry + 3 * ENTRY_BYTES);
+    }
+    return sum;
+  }
+
+  private static int touchEntry(long base, long entry) {
+    return UnsafeApi.getInt(base + getReference(entry, 0))
+        + UnsafeApi.getInt(base + getReference(entry, Integer.BYTES));
+  }
+
   /** Finds the leaf of each step's probable target, or else that of its own price. */
-  private static void findLeaves(long base, long first, long end) {
-    for (long record = first; record != end; record += RECORD_BYTES) {
+  private static long listLeaves(long base, long first, long end) {
+    long entry = base + PREFETCH_LIST;
+    for (long record = first; record != end; record += RECORD_BYTES, entry += ENTRY_BYTES) {
       int targetPrice = OrderStore.getPrice(base, StepRecords.getTarget(record));
       int ownPrice = StepRecords.getPrice(record) & Integer.MAX_VALUE & ((targetPrice - 1) >> 31);
-      StepRecords.setScratch(record, PriceTree.findLeaf(base, targetPrice | ownPrice));
+      putReference(entry, 0, PriceTree.findLeaf(base, targetPrice | ownPrice));
     }
+    return entry;
   }
 
   /** Also loads each leaf's newest order, to which a new order is linked. */
-  private static long loadLeaves(long base, long first, long end) {
+  private static long loadLeaves(long base, long listEnd) {
     long sum = 0;
-    for (long record = first; record != end; record += RECORD_BYTES) {
-      long newest = getReference(base, StepRecords.getScratch(record) + PriceTree.PREVIOUS);
+    for (long entry = base + PREFETCH_LIST; entry != listEnd; entry += ENTRY_BYTES) {
+      long newest = getReference(base, getReference(entry, 0) + PriceTree.PREVIOUS);
       sum += PriceTree.getFirst(base, newest);
     }
     return sum;

@@ -12,15 +12,15 @@ import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * The steps of the current round. A record is named by its absolute address, which {@link
- * OrderBook#getFirstRecord} gives, so that a round fills and reads the records without a copy. It
- * has two parts at a constant distance, so that a loop over the records needs one register.
+ * The steps of the current round. The caller sets their inputs, has the {@link OrderBook} stage and
+ * apply them, and reads their results. A record is named by its address, and has two parts at a
+ * constant distance, so that a loop over the records needs one register.
  *
  * <pre>
  * input   0  the four words of a StepBatch entry
  *
- * output  0  result detail               20  handle of the target; then the target
- *         8  the firm's earlier last id  24  scratch of the Prefetcher
+ * output  0  result detail               20  probable target
+ *         8  the firm's earlier last id  24  attachment, which the book does not use
  *        16  result code
  * </pre>
  */
@@ -41,11 +41,20 @@ public final class StepRecords {
   private static final int EARLIER_ID = OUTPUT + 8;
   private static final int RESULT_CODE = OUTPUT + 16;
   private static final int TARGET = OUTPUT + 20;
-  private static final int SCRATCH = OUTPUT + 24;
+  private static final int ATTACHMENT = OUTPUT + 24;
 
   private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
-  private StepRecords() {}
+  private final long base;
+
+  StepRecords(long base) {
+    this.base = base;
+  }
+
+  /** Returns the first record. The others follow it at intervals of {@link #RECORD_BYTES}. */
+  public long getFirst() {
+    return getRecord(base, 0);
+  }
 
   public static void setInput(
       long record, long header, long orderId, long targetId, long priceQuantity) {
@@ -55,49 +64,52 @@ public final class StepRecords {
     putLong(record + PRICE, priceQuantity);
   }
 
-  /** Copies the inputs of {@code count} consecutive records to a {@link StepBatch} word array. */
-  public static void copyToWords(long firstRecord, int count, long[] words, int toStep) {
-    UnsafeApi.copyMemory(
-        null,
-        firstRecord,
-        words,
-        getArrayOffset(words, toStep, count),
-        (long) count * RECORD_BYTES);
+  /** Names the step's target. {@code handle} may be any number: only a correct one is used. */
+  public static void setHandle(long firstRecord, long record, int handle) {
+    setTarget(record, OrderStore.resolveHandle(firstRecord - STEP_RECORDS, handle));
   }
 
-  /** Copies {@code count} steps of a {@link StepBatch} word array to records without handles. */
-  public static void copyFromWords(long[] words, int fromStep, int count, long firstRecord) {
-    UnsafeApi.copyMemory(
-        words,
-        getArrayOffset(words, fromStep, count),
-        null,
-        firstRecord,
-        (long) count * RECORD_BYTES);
-    for (long record = firstRecord, end = record + (long) count * RECORD_BYTES;
-        record != end;
-        record += RECORD_BYTES) {
-      setHandle(record, 0);
+  public static long getAttachment(long record) {
+    return getLong(record + ATTACHMENT);
+  }
+
+  public static void setAttachment(long record, long attachment) {
+    putLong(record + ATTACHMENT, attachment);
+  }
+
+  /** Sets the inputs of the first {@code count} steps from {@link StepBatch} {@code words}. */
+  public void copyFromWords(long[] words, int fromStep, int count) {
+    long first = getRecordRange(0, count);
+    long sizeBytes = (long) count * RECORD_BYTES;
+    UnsafeApi.copyMemory(words, getArrayOffset(words, fromStep, count), null, first, sizeBytes);
+    for (long record = first, end = first + sizeBytes; record != end; record += RECORD_BYTES) {
+      setTarget(record, BookMemory.NULL);
     }
   }
 
-  /** Sets the handle of the step's target, which may be any number: only a correct one is used. */
-  public static void setHandle(long record, int handle) {
-    putInt(record + TARGET, handle);
+  /** Copies the inputs of {@code count} steps to {@link StepBatch} {@code words}. */
+  public void copyToWords(int firstIndex, int count, long[] words, int toStep) {
+    UnsafeApi.copyMemory(
+        null,
+        getRecordRange(firstIndex, count),
+        words,
+        getArrayOffset(words, toStep, count),
+        (long) count * RECORD_BYTES);
   }
 
   public static long getHeader(long record) {
     return getLong(record);
   }
 
-  public static long getOrderId(long record) {
+  static long getOrderId(long record) {
     return getLong(record + ORDER_ID);
   }
 
-  public static long getTargetId(long record) {
+  static long getTargetId(long record) {
     return getLong(record + TARGET_ID);
   }
 
-  public static long getPriceQuantity(long record) {
+  static long getPriceQuantity(long record) {
     return getLong(record + PRICE);
   }
 
@@ -116,15 +128,6 @@ public final class StepRecords {
 
   static int getIndex(long base, long record) {
     return (int) ((record - base - STEP_RECORDS) >>> RECORD_SHIFT);
-  }
-
-  /** Returns the target's id if {@code targetMask} is all ones, and the step's own if it is 0. */
-  static long selectId(long record, long targetMask) {
-    return getLong(record + ORDER_ID + (targetMask & (TARGET_ID - ORDER_ID)));
-  }
-
-  static int getHandle(long record) {
-    return getInt(record + TARGET);
   }
 
   static int getPrice(long record) {
@@ -152,7 +155,7 @@ public final class StepRecords {
   }
 
   /** Returns the probable target of a staged record. */
-  public static long getTarget(long record) {
+  static long getTarget(long record) {
     return getInt(record + TARGET);
   }
 
@@ -166,12 +169,9 @@ public final class StepRecords {
     setDetail(record, quantity << Integer.SIZE);
   }
 
-  static long getScratch(long record) {
-    return getInt(record + SCRATCH);
-  }
-
-  static void setScratch(long record, long reference) {
-    putInt(record + SCRATCH, (int) reference);
+  private long getRecordRange(int firstIndex, int count) {
+    return getRecord(
+        base, Objects.checkFromIndexSize(firstIndex, count, OrderBook.MAX_STEPS_PER_ROUND));
   }
 
   private static long getArrayOffset(long[] words, int stepIndex, int count) {

@@ -60,7 +60,7 @@ public final class BookBenchmark {
   static void applyRound(OrderBook book, long[] words, int startIndex, int endIndex) {
     while (startIndex < endIndex) {
       int count = endIndex - startIndex;
-      StepRecords.copyFromWords(words, startIndex, count, book.getFirstRecord());
+      book.getRecords().copyFromWords(words, startIndex, count);
       book.stage(count);
       startIndex += book.applyStaged();
 

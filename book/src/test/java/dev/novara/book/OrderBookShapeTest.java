@@ -141,7 +141,7 @@ class OrderBookShapeTest {
         cancels.add(0, OrderType.CANCEL, 0, ORDER_COUNT + targetId, 0, 0, targetId);
       }
       long hash = driver.book.computeStateHash();
-      StepRecords.copyFromWords(cancels.getWords(), 0, cancelCount, driver.book.getFirstRecord());
+      driver.book.getRecords().copyFromWords(cancels.getWords(), 0, cancelCount);
       driver.book.stage(cancelCount);
       driver.book.applyStaged();
       assertThat(driver.book.getRestingOrderCount()).isEqualTo(ORDER_COUNT - cancelCount);

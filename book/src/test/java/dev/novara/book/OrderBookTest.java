@@ -158,7 +158,7 @@ class OrderBookTest {
       long hash = wideBook.computeStateHash();
       long[] words = new SplittableRandom(1).longs(400_000).toArray();
       for (int step = 0; step < 90_000; step += 1000) {
-        StepRecords.copyFromWords(words, step, 1000, wideBook.getFirstRecord());
+        wideBook.getRecords().copyFromWords(words, step, 1000);
         wideBook.stage(1000);
       }
       assertThat(wideBook.computeStateHash()).isEqualTo(hash);

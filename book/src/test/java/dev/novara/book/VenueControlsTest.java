@@ -81,7 +81,7 @@ class VenueControlsTest {
   private Step applyAmend(long id, int price, int quantityChange, long targetId) {
     driver.applyStep(new Step(0, OrderType.AMEND, 0, id, price, quantityChange, targetId));
     var log = new StepBatch(1);
-    StepRecords.copyToWords(book.getFirstRecord(), 1, log.getWords(), 0);
+    book.getRecords().copyToWords(0, 1, log.getWords(), 0);
     return new Step(
         log.getFirm(0),
         log.getType(0),

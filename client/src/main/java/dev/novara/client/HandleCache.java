@@ -7,11 +7,12 @@ import org.agrona.BitUtil;
  * It may forget or confuse one, because the sequencer checks each handle against the target's id.
  *
  * <p>Most orders are canceled while they are in the small table, which stays in the processor's
- * cache. An order that outlives it moves to the large one. An entry is 32 bits of the order's key,
- * and then its handle.
+ * cache. An order that outlives it moves to the large one, which has four ways. An entry is 32 bits
+ * of the order's key, and then its handle.
  */
 final class HandleCache {
   private static final int RECENT_COUNT = 2048;
+  private static final int WAY_COUNT = 4;
   private static final int MAX_OLD_COUNT = 1 << 19;
 
   /** One lane can hold a large part of the book, and a fuller table forgets more. */
@@ -26,7 +27,7 @@ final class HandleCache {
   private int epoch;
 
   HandleCache(int bookCapacity) {
-    int count = Math.clamp(bookCapacity / ORDERS_PER_OLD_ENTRY, 1, MAX_OLD_COUNT);
+    int count = Math.clamp(bookCapacity / ORDERS_PER_OLD_ENTRY, WAY_COUNT, MAX_OLD_COUNT);
     oldEntries = new long[BitUtil.findNextPositivePowerOfTwo(count)];
   }
 
@@ -36,15 +37,25 @@ final class HandleCache {
     long evicted = recentEntries[key & (RECENT_COUNT - 1)];
     recentEntries[key & (RECENT_COUNT - 1)] = (long) key << Integer.SIZE | handle;
     if (evicted != 0) {
-      oldEntries[getOldIndex((int) (evicted >>> Integer.SIZE))] = evicted;
+      int index = getOldIndex((int) (evicted >>> Integer.SIZE));
+      int way = WAY_COUNT - 1;
+      while (way > 0 && oldEntries[index ^ way] != 0) {
+        way--;
+      }
+      oldEntries[index ^ way] = evicted;
     }
   }
 
-  /** Keeps a removed order from moving to the large table. */
+  /** Frees the entry of a removed order. {@code orderId} may be 0. */
   void removeHandle(int firm, long orderId) {
     int key = computeKey(firm, orderId);
     if ((int) (recentEntries[key & (RECENT_COUNT - 1)] >>> Integer.SIZE) == key) {
       recentEntries[key & (RECENT_COUNT - 1)] = 0;
+    } else if (orderId != 0) {
+      int index = findOldIndex(key);
+      if (index >= 0) {
+        oldEntries[index] = 0;
+      }
     }
   }
 
@@ -57,8 +68,19 @@ final class HandleCache {
     if ((((int) (entry >>> Integer.SIZE) ^ key) & targetMask) == 0) {
       return (int) entry & targetMask;
     }
-    entry = oldEntries[getOldIndex(key)];
-    return (int) (entry >>> Integer.SIZE) == key ? (int) entry : 0;
+    int index = findOldIndex(key);
+    return index < 0 ? 0 : (int) oldEntries[index];
+  }
+
+  /** Returns -1 if the large table lacks {@code key}. */
+  private int findOldIndex(int key) {
+    for (int way = WAY_COUNT - 1; way >= 0; way--) {
+      int index = getOldIndex(key) ^ way;
+      if ((int) (oldEntries[index] >>> Integer.SIZE) == key) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private int computeKey(int firm, long orderId) {

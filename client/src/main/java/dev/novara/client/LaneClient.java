@@ -53,7 +53,6 @@ public final class LaneClient implements AutoCloseable {
   private final @Nullable ReplicaFeed feed;
   private @Nullable RequestRecovery recovery;
   private @Nullable HistoryDivergedException divergence;
-  private long lastOfferNanos;
   private long committedCallbackCount;
 
   /** Whether only new input, or the time {@link #idleEndNanos}, can cause another callback. */
@@ -156,20 +155,8 @@ public final class LaneClient implements AutoCloseable {
 
   /** Enqueues {@code request}, and any staged requests before it. */
   public OfferResult offer(OrderRequest request) {
-    channel.loadHandle(request.header, request.targetOrderId);
-    OfferResult result;
-    boolean isWarmUp = !sender.hasStagedRequests();
-    int passCount = 0;
-    do {
-      long nowNanos = clock.nanoTime();
-      isWarmUp = passCount++ == 0 && isWarmUp && nowNanos - lastOfferNanos > COLD_NANOS;
-      lastOfferNanos = nowNanos;
-      result = stage(request, nowNanos);
-      if (isWarmUp) {
-        discardStaged();
-      }
-      publish();
-    } while (isWarmUp);
+    OfferResult result = stage(request, clock.nanoTime());
+    publishNow();
     return result;
   }
 
@@ -199,8 +186,8 @@ public final class LaneClient implements AutoCloseable {
   /**
    * Forgets the staged requests. After {@link #COLD_NANOS} without a request, stage a batch,
    * discard it, publish, and then read the clock and repeat that without the discard, in the same
-   * loop, as {@link #offer} does. The first pass takes the cache misses, which can last long enough
-   * to get the batch answered BUSY.
+   * loop, unless {@link #publishNow} enqueues it. The first pass takes the cache misses, which can
+   * last long enough to get the batch answered BUSY.
    */
   public void discardStaged() {
     sender.discardStaged();
@@ -211,6 +198,14 @@ public final class LaneClient implements AutoCloseable {
     if (!isClosed) {
       sender.publish();
     }
+  }
+
+  /**
+   * Enqueues the staged requests, and returns a reading of {@link System#nanoTime} from just before
+   * that. Their response bound runs from this time, not from the one that they were staged with.
+   */
+  public long publishNow() {
+    return isClosed ? clock.nanoTime() : sender.publishNow(clock);
   }
 
   /** Calls the listener for what has happened, and returns the count of callbacks. */

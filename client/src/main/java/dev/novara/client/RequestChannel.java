@@ -19,6 +19,8 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.TailWord;
+import java.lang.invoke.VarHandle;
+import org.agrona.concurrent.NanoClock;
 
 /** Sends one lane's requests, and delivers their first responses in sequence order. */
 final class RequestChannel {
@@ -174,11 +176,6 @@ final class RequestChannel {
     }
   }
 
-  /** Caches the entry of one request's handle. */
-  void loadHandle(long header, long targetOrderId) {
-    prefetchSink = handles.findHandle(StepBatch.unpackFirm(header), targetOrderId);
-  }
-
   /** Forgets the staged requests. The next ones get their sequence numbers. */
   void discardStaged() {
     stagedEnd = publishedEnd;
@@ -191,6 +188,27 @@ final class RequestChannel {
     publishedTailWord = tailWord;
     memory.putLongRelease(tailAddress, tailWord);
     claimNextSlots();
+  }
+
+  /**
+   * Enqueues the staged requests with a new timestamp, and returns it. The clock is read after
+   * their stores have drained, so no cache miss or page fault of the staging counts against their
+   * bound.
+   */
+  long publishNow(NanoClock clock) {
+    int count = (int) (stagedEnd - publishedEnd);
+    prefetchSink = memory.getLong(tailAddress);
+    VarHandle.fullFence();
+    long nowNanos = clock.nanoTime();
+    for (long sequence = publishedEnd; sequence != stagedEnd; sequence++) {
+      timestamps[(int) sequence & indexMask] = nowNanos;
+      memory.putLongRelease(getSlotAddress(sequence) + TIMESTAMP_OFFSET, nowNanos);
+    }
+    tailWord = TailWord.replaceStamps(tailWord, count, nowNanos, stampShift);
+    publishedEnd = stagedEnd;
+    publishedTailWord = tailWord;
+    memory.putLongRelease(tailAddress, tailWord);
+    return nowNanos;
   }
 
   /** Delivers at most {@code limit} first responses, and returns their count. */

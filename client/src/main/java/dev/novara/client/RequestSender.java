@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.protocol.StepBatch;
+import org.agrona.concurrent.NanoClock;
 
 /** Stages each request in the lane and in the state file, while both have space for its answer. */
 final class RequestSender {
@@ -71,7 +72,17 @@ final class RequestSender {
     }
   }
 
-  boolean hasStagedRequests() {
+  /** Returns the timestamp of the staged requests, or the time if there are none. */
+  long publishNow(NanoClock clock) {
+    if (!hasStagedRequests()) {
+      return clock.nanoTime();
+    }
+    isPublishDue = false;
+    state.storePublishedEnd(nextSequence);
+    return channel.publishNow(clock);
+  }
+
+  private boolean hasStagedRequests() {
     return nextSequence != state.getPublishedEnd();
   }
 

@@ -11,6 +11,7 @@ import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.List;
@@ -37,14 +38,7 @@ class FirmGateTest {
 
   @Test
   void rateLimitRejectsOnlyTheFirmsOrdersAndRefillsWithTime() {
-    sequencer.engine.activate(1);
-    sequencer.engine.requestVenueStep(
-        StepBatch.packHeader(0, OrderType.CONTROL, 0),
-        0,
-        5,
-        StepBatch.packPriceQuantity(
-            ControlKind.SET_FIRM_LIMIT.getCode(), VenueLimit.MAX_REQUEST_RATE.getCode()));
-    runCycle();
+    activateWithRate(5);
 
     assertThat(sendOrders(client, 7))
         .containsExactly(1, 1, 1, 1, 1, ResultCode.RATE_LIMIT, ResultCode.RATE_LIMIT);
@@ -56,6 +50,26 @@ class FirmGateTest {
     lanes.clock.advance(410_000_000);
     runCycle();
     assertThat(sendOrders(client, 3)).containsExactly(1, 1, ResultCode.RATE_LIMIT);
+  }
+
+  @Test
+  void neitherDryRunsNorLostRoundsChangeTheBurstOfARate() {
+    activateWithRate(5);
+    for (int cycle = 0; cycle < 10_000; cycle++) {
+      runCycle();
+    }
+    lanes.clock.advance(2_000_000_000);
+    runCycle();
+    client.sendOrders(3);
+    // A decision that the sequencer has not seen makes its round lose.
+    long word = lanes.control.readDecision();
+    lanes.control.exchangeDecision(word, DecisionWord.replaceCutoff(word, lanes.clock.nanoTime()));
+    runCycle();
+    lanes.expireBound();
+    runCycle();
+    assertThat(client.poll()).hasSize(3).allMatch(Answer::isBusy);
+
+    assertThat(sendOrders(client, 6)).containsExactly(1, 1, 1, 1, 1, ResultCode.RATE_LIMIT);
   }
 
   @Test
@@ -126,6 +140,17 @@ class FirmGateTest {
         .hasSizeGreaterThan(64);
     assertThat(otherClient.answers.stream().filter(Answer::isBusy).count()).isLessThan(5_000);
     assertThat(otherClient.answers).hasSizeGreaterThan(99_900);
+  }
+
+  private void activateWithRate(int requestsPerSecond) {
+    sequencer.engine.activate(1);
+    sequencer.engine.requestVenueStep(
+        StepBatch.packHeader(0, OrderType.CONTROL, 0),
+        0,
+        requestsPerSecond,
+        StepBatch.packPriceQuantity(
+            ControlKind.SET_FIRM_LIMIT.getCode(), VenueLimit.MAX_REQUEST_RATE.getCode()));
+    runCycle();
   }
 
   /** Returns the last id. */

@@ -44,10 +44,12 @@ final class LaneFixture {
     controlSegment = arena.allocate(ControlBlock.SIZE_BYTES, Long.BYTES);
     control =
         ControlBlock.initialize(memory, controlSegment.address(), settings, 1, 1, clock.nanoTime());
-    for (int lane = 0; lane < settings.venue().laneCount(); lane++) {
-      laneSegments.add(arena.allocate(LaneLayout.getSizeBytes(settings), Long.BYTES));
+    laneAddresses = LaneLayout.allocateLanes(arena, settings);
+    for (long address : laneAddresses) {
+      laneSegments.add(
+          MemorySegment.ofAddress(address)
+              .reinterpret(LaneLayout.getSizeBytes(settings), arena, null));
     }
-    laneAddresses = laneSegments.stream().mapToLong(MemorySegment::address).toArray();
     guard = new Guard(control, 0, clock, Counters.createInMemory(), null);
   }
 

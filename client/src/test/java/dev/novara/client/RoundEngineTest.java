@@ -96,6 +96,50 @@ class RoundEngineTest {
   }
 
   @Test
+  void heavyLaneGetsItsShareWhenTheLightOnesWouldFillTheRound() {
+    for (int round = 0; round < 800; round++) {
+      clients.forEach(each -> each.sendOrders(each == client ? 5 : 1));
+      runRoundWithAllowance(3);
+    }
+
+    assertThat(clients).allSatisfy(each -> assertThat(each.countApplied()).isBetween(250L, 380L));
+    assertThat(book.getLastStep()).isEqualTo(2400);
+  }
+
+  @Test
+  void heavyLanesLeaveNoPartOfARoundUnused() {
+    for (int round = 0; round < 50; round++) {
+      client.sendOrders(100);
+      clients.get(1).sendOrders(5);
+      runRoundWithAllowance(30);
+    }
+
+    assertThat(client.countApplied()).isEqualTo(25 * 50);
+    assertThat(clients.get(1).countApplied()).isEqualTo(5 * 50);
+  }
+
+  @Test
+  void boundOfARequestThatIsPublishedNowRunsFromItsPublication() {
+    for (int id = 1; id <= 6; id++) {
+      client.channel.stage(
+          lanes.clock.nanoTime(),
+          StepBatch.packHeader(0, OrderType.IOC, 0),
+          id,
+          0,
+          1L << 32 | 1,
+          0);
+    }
+    for (int cycle = 0; cycle < 100; cycle++) {
+      runRound();
+    }
+
+    assertThat(client.channel.publishNow(lanes.clock)).isEqualTo(lanes.clock.nanoTime());
+    assertThat(client.poll()).isEmpty();
+    runRound();
+    assertThat(client.countApplied()).isEqualTo(6);
+  }
+
+  @Test
   void favoursCancelsUnderOverload() {
     client.sendOrders(5);
     client.send(OrderType.CANCEL, 0, 0, 0, 0);

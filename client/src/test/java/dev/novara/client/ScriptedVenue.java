@@ -66,7 +66,7 @@ final class ScriptedVenue implements AutoCloseable {
 
   private final class Host {
     final ControlBlock control;
-    final long[] laneAddresses = new long[LANE_COUNT];
+    final long[] laneAddresses = LaneLayout.allocateLanes(arena, SETTINGS);
     final EventFiles files;
     final Guard guard;
     final FinalityPublisher[] publishers = new FinalityPublisher[SEAT_COUNT];
@@ -78,9 +78,6 @@ final class ScriptedVenue implements AutoCloseable {
       control =
           ControlBlock.initialize(
               SharedMemory.DIRECT, address, SETTINGS, ++directoryCount, 0, clock.nanoTime());
-      for (int lane = 0; lane < LANE_COUNT; lane++) {
-        laneAddresses[lane] = arena.allocate(LaneLayout.getSizeBytes(SETTINGS), 64).address();
-      }
       files =
           EventFiles.allocate(arena, new EventSettings(LANE_COUNT, SEAT_COUNT, eventCapacity, 256));
       guard = new Guard(control, 0, clock, counters, null);

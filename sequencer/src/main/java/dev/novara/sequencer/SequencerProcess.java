@@ -22,7 +22,6 @@ import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import dev.novara.sequencer.round.ResponderFiles;
-import dev.novara.sequencer.round.ScratchRound;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -109,9 +108,6 @@ public final class SequencerProcess implements AutoCloseable {
             resources.add(
                 new LocalFailureDetector(
                     config, settings, node.getProposer().getOwnReport(), lanes.eventFiles())));
-    if (config.idleMode() == IdleMode.SPIN) {
-      node.getEngine().setCodeWarmUp(resources.add(new ScratchRound()));
-    }
     if (acceptsDataLoss) {
       node.getProposer().acceptDataLoss();
     }

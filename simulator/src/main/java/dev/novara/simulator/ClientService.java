@@ -183,7 +183,11 @@ final class ClientService extends Service {
         stageRequest(laneClient, process, generator.drawRequest());
       }
     }
-    laneClient.publish();
+    if (lane % 2 == 0) {
+      laneClient.publish();
+    } else {
+      laneClient.publishNow();
+    }
     clientHistory.recordPublished();
     if (isPolling) {
       laneClient.poll(process.nanoTime(), environment.profile().pollLimit());

@@ -20,7 +20,7 @@ final class LaneHost {
   private final Arena arena;
   private final Host host;
   private final LaneSettings settings;
-  private final long[] laneAddresses;
+  private long[] laneAddresses;
   private long controlAddress;
   private EventFiles eventFiles;
 
@@ -74,10 +74,7 @@ final class LaneHost {
     long generation = environment.random().nextLong();
     ControlBlock.initialize(
         SharedMemory.DIRECT, controlAddress, settings, generation, generation, host.getNowNanos());
-    for (int lane = 0; lane < laneAddresses.length; lane++) {
-      laneAddresses[lane] =
-          arena.allocate(LaneLayout.getSizeBytes(settings), ALIGNMENT_BYTES).address();
-    }
+    laneAddresses = LaneLayout.allocateLanes(arena, settings);
     return EventFiles.allocate(
         arena,
         new EventSettings(

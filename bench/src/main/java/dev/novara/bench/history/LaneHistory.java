@@ -64,6 +64,7 @@ public final class LaneHistory {
         case Records.LAG -> listener.onLag(phaseIndex, value);
         case Records.SKEW -> skewNanos = value;
         case Records.BATCH -> readBatch(value, ring.takeWord());
+        case Records.TIMESTAMP -> readTimestamp(value);
         case Records.PUBLISHED -> readPublished(value);
         case Records.BUSY -> readBusyRun(value);
         case Records.EPOCH -> epoch = (int) value;
@@ -107,6 +108,7 @@ public final class LaneHistory {
       RecordedRequest request = acquireRequest(nextSequence++);
       request.phaseIndex = phaseIndex;
       request.isCancel = (cancelMask >>> index & 1) != 0;
+      request.stageNanos = sendNanos;
       request.sendNanos = sendNanos;
       request.timestampNanos = sendNanos + skewNanos;
       request.publishedNanos = RecordedRequest.NEVER;
@@ -118,6 +120,13 @@ public final class LaneHistory {
     if (refusedCount > 0) {
       listener.onRefused(
           phaseIndex, sendNanos, refusedCount, Long.bitCount(cancelMask >>> enqueuedCount));
+    }
+  }
+
+  private void readTimestamp(long timestampNanos) {
+    for (int index = 0; index < lastBatch.size(); index++) {
+      lastBatch.get(index).sendNanos = timestampNanos;
+      lastBatch.get(index).timestampNanos = timestampNanos;
     }
   }
 

@@ -9,7 +9,10 @@ public final class RecordedRequest {
   public int phaseIndex;
   public boolean isCancel;
 
-  /** A clock read before the publish. */
+  /** A clock read before the staging. */
+  public long stageNanos;
+
+  /** The last recorded clock read before the publish. */
   public long sendNanos;
 
   /** The timestamp in the request's slot. It equals {@link #sendNanos} unless the lane lies. */

@@ -30,7 +30,6 @@ public final class LaneDriver {
   private final long timedSkewNanos;
   private boolean isReading = true;
   private long skewNanos;
-  private long lastSendNanos;
   private long maxLagNanos;
   private int sweepMakerCount;
 
@@ -161,27 +160,14 @@ public final class LaneDriver {
       cancelMask |= (long) ((1 << OrderType.CANCEL) >>> batch.getType(index) & 1) << index;
     }
     skewNanos = -skewNanos;
-    client.prepareBatch(batch);
-
-    long sendNanos = System.nanoTime();
-    boolean isWarmUp = sendNanos - lastSendNanos > LaneClient.COLD_NANOS;
-    while (true) {
-      int enqueuedCount = client.stageBatch(batch, sendNanos + skewNanos);
-      // As in LaneClient.offer, the first pass after an idle spell only warms the caches.
-      if (isWarmUp) {
-        client.discardStaged();
-      } else {
-        recorder.recordBatch(sendNanos, skewNanos, offeredCount, enqueuedCount, cancelMask);
-      }
+    long stageNanos = System.nanoTime();
+    int enqueuedCount = client.stageBatch(batch, stageNanos + skewNanos);
+    recorder.recordBatch(stageNanos, skewNanos, offeredCount, enqueuedCount, cancelMask);
+    if (skewNanos == 0) {
+      recorder.recordTimestamp(client.publishNow());
+    } else {
       client.publish();
-      if (!isWarmUp) {
-        break;
-      }
-      isWarmUp = false;
-      VarHandle.fullFence();
-      sendNanos = System.nanoTime();
     }
-    lastSendNanos = sendNanos;
     // The fence empties the store buffer, so that the clock is read once the batch is visible.
     VarHandle.fullFence();
     long publishedNanos = System.nanoTime();

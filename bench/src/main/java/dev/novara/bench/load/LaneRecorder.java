@@ -2,7 +2,7 @@ package dev.novara.bench.load;
 
 /** Writes what one lane's client sends and receives, as {@link Records}. It does not allocate. */
 public final class LaneRecorder {
-  private static final int MAX_BATCH_WORDS = 5;
+  private static final int MAX_BATCH_WORDS = 6;
 
   private final RecordingRing ring;
   private int epoch;
@@ -45,6 +45,10 @@ public final class LaneRecorder {
     ring.putWord(Records.packRecord(Records.BATCH, sendNanos));
     ring.putWord(Records.packBatch(offeredCount, enqueuedCount, cancelMask));
     ring.commitWrites();
+  }
+
+  public void recordTimestamp(long timestampNanos) {
+    appendRecord(Records.TIMESTAMP, timestampNanos);
   }
 
   public void recordPublished(long nowNanos) {

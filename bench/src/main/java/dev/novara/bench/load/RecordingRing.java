@@ -20,7 +20,7 @@ import org.agrona.UnsafeApi;
  * </pre>
  */
 public final class RecordingRing implements AutoCloseable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int WAIT_OFFSET = 8;
   private static final int TAIL_OFFSET = 128;
   private static final int HEAD_OFFSET = 256;

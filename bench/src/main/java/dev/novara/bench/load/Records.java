@@ -23,7 +23,7 @@ public final class Records {
   /** The next batch's timestamp differs from the clock by this many nanoseconds. */
   public static final int SKEW = 3;
 
-  /** A batch is about to be published. The value is a clock read; {@link #packBatch} follows. */
+  /** A batch is staged. The value is a clock read from before that; {@link #packBatch} follows. */
   public static final int BATCH = 4;
 
   /** A clock read after the last batch was published. */
@@ -51,6 +51,9 @@ public final class Records {
 
   /** A clock read after the callbacks that precede this record. */
   public static final int OBSERVED = 14;
+
+  /** The last batch got this timestamp: a clock read between its staging and its publish. */
+  public static final int TIMESTAMP = 15;
 
   private static final int TAG_BITS = 4;
   private static final int VALUE_BITS = Long.SIZE - TAG_BITS;

@@ -69,7 +69,8 @@ public final class RoundComparison implements Callable<Integer> {
     Path directory = Files.createTempDirectory(Path.of("/dev/shm"), "novara-rounds");
     try {
       for (String variant : variants) {
-        rigs.add(loadRig(variant, cpus.subList(RoundRig.SERVER_THREAD_COUNT, threadCount), directory));
+        rigs.add(
+            loadRig(variant, cpus.subList(RoundRig.SERVER_THREAD_COUNT, threadCount), directory));
       }
     } finally {
       IoUtil.delete(directory.toFile(), false);
@@ -114,7 +115,8 @@ public final class RoundComparison implements Callable<Integer> {
   }
 
   /** Returns each rig's running totals after {@code count} more turns. */
-  private long[][] runTurns(List<Integer> cpus, double rate, int count) throws InterruptedException {
+  private long[][] runTurns(List<Integer> cpus, double rate, int count)
+      throws InterruptedException {
     long[][] totals = new long[rigs.size()][4];
     long firstNanos = System.nanoTime() + TURN_NANOS;
     List<Thread> threads = new ArrayList<>();

@@ -81,14 +81,12 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
     RoundWarmUp.run((_, _) -> {});
     Workload workload = WorkloadFile.readWorkload(workloadFile);
     plan = RunPlan.create(workload, IdleMode.SPIN, 0, generatorCpus, 1);
-    var settings = new LaneSettings(workload.createVenueSettings(), 1, boundNanos, FINALITY_BOUND_NANOS);
+    var settings =
+        new LaneSettings(workload.createVenueSettings(), 1, boundNanos, FINALITY_BOUND_NANOS);
     ControlBlock control =
         ControlBlock.initialize(
             SharedMemory.DIRECT, allocate(ControlBlock.SIZE_BYTES), settings, 1, 1, 0);
-    long laneBytes = LaneLayout.getSizeBytes(settings);
-    long firstLane = allocate(workload.laneCount() * laneBytes);
-    long[] lanes = new long[workload.laneCount()];
-    Arrays.setAll(lanes, lane -> firstLane + lane * laneBytes);
+    long[] lanes = LaneLayout.allocateLanes(Arena.global(), settings);
     EventFiles eventFiles = EventFiles.allocate(Arena.global(), new EventSettings(settings));
     finality = eventFiles.getFinalityRecord(0);
     finality.appendEpoch(0, 1, 1);
@@ -156,7 +154,8 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
     return totals;
   }
 
-  private LaneClient openClient(LaneMemory memory, LaneListener listener, LaneClientOptions options) {
+  private LaneClient openClient(
+      LaneMemory memory, LaneListener listener, LaneClientOptions options) {
     clients[memory.lane()] = new LaneClient(memory, CLOCK, listener, options);
     return clients[memory.lane()];
   }

@@ -141,7 +141,7 @@ public final class LatencyAnalyzer implements RequestListener {
     }
     long latencyNanos = request.responseNanos - request.sendNanos;
     phase.response.recordLatency(latencyNanos, count);
-    phase.observed.recordLatency(observedNanos - request.sendNanos, count);
+    phase.observed.recordLatency(observedNanos - request.stageNanos, count);
     interval.maxResponseNanos = Math.max(interval.maxResponseNanos, latencyNanos);
     if (latencyNanos > boundNanos) {
       interval.lateCount += count;

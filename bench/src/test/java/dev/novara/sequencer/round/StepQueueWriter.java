@@ -1,13 +1,12 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.book.OrderBook;
 import dev.novara.book.StepRecords;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import dev.novara.protocol.VenueSettings;
 
 /** Writes to a step queue in place of the round engine. */
 public final class StepQueueWriter {
-  private static final MemorySegment RECORDS =
-      Arena.global().allocate((long) StepQueue.DEFAULT_CAPACITY * StepRecords.RECORD_BYTES);
+  private static final StepRecords RECORDS = new OrderBook(new VenueSettings(1, 1, 1)).getRecords();
 
   private StepQueueWriter() {}
 
@@ -16,8 +15,11 @@ public final class StepQueueWriter {
     if (queue.getFreeStepCount(stepCount) < stepCount) {
       return false;
     }
-    StepRecords.copyFromWords(words, 0, stepCount, RECORDS.address());
-    queue.writeSteps(RECORDS.address(), stepCount);
+    for (int first = 0; first < stepCount; first += OrderBook.MAX_STEPS_PER_ROUND) {
+      int count = Math.min(stepCount - first, OrderBook.MAX_STEPS_PER_ROUND);
+      RECORDS.copyFromWords(words, first, count);
+      queue.writeSteps(RECORDS, count);
+    }
     return true;
   }
 }

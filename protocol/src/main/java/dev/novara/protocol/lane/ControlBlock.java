@@ -181,6 +181,12 @@ public final class ControlBlock {
     return ((nowNanos - (interval >>> 20)) & (-1L >>> 20)) < (interval & 0xFFFFF);
   }
 
+  /** Returns the start of the closed interval that is nearest to {@code nowNanos}, or 0 if none. */
+  public long readClosedStartNanos(long nowNanos) {
+    long interval = memory.getLong(address + CLOSED_INTERVAL_OFFSET);
+    return (interval & 0xFFFFF) == 0 ? 0 : nowNanos + (((interval >>> 20) - nowNanos) << 20 >> 20);
+  }
+
   /** Publishes the next closed interval. {@code lengthNanos} is less than 2^20. */
   public void writeClosedInterval(long startNanos, int lengthNanos) {
     memory.putLongRelease(address + CLOSED_INTERVAL_OFFSET, startNanos << 20 | lengthNanos);

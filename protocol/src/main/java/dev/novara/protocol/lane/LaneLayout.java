@@ -1,6 +1,8 @@
 package dev.novara.protocol.lane;
 
 import dev.novara.protocol.OrderType;
+import java.lang.foreign.Arena;
+import java.util.stream.LongStream;
 
 /**
  * The file of one lane: a page with the {@link TailWord}, then one ring of 64-byte slots per seat.
@@ -48,6 +50,14 @@ public final class LaneLayout {
 
   public static long getSizeBytes(LaneSettings settings) {
     return getRingOffset(settings, settings.seatCount());
+  }
+
+  /** Allocates adjacent lanes in private memory, and returns their addresses. */
+  public static long[] allocateLanes(Arena arena, LaneSettings settings) {
+    int laneCount = settings.venue().laneCount();
+    long laneBytes = getSizeBytes(settings);
+    long address = arena.allocate(laneCount * laneBytes, TAIL_PAGE_BYTES).address();
+    return LongStream.range(0, laneCount).map(lane -> address + lane * laneBytes).toArray();
   }
 
   /** Tails differ in their page offset, or a sweep would load them all into one cache set. */

@@ -18,6 +18,7 @@ import dev.novara.protocol.StepBatch;
 public final class TailWord {
   public static final int STAMP_COUNT = 4;
   public static final int CANCEL_FLAG_COUNT = 8;
+  public static final int OPEN_BIT_INDEX = 62;
 
   private static final long STAMP_MASK = 0x7F;
   private static final long STAMP_ONES = 0x01010101L << 32;
@@ -40,14 +41,24 @@ public final class TailWord {
         | ((word + 1) & LaneLayout.TAG_MASK);
   }
 
+  /** Returns {@code word} after its newest {@code count} requests, at least 1, get a timestamp. */
+  public static long replaceStamps(long word, int count, long timestamp, int stampShift) {
+    long mask = -1L << (Long.SIZE - Byte.SIZE * Math.min(count, STAMP_COUNT));
+    return (word & ~mask) | (packCutoff(timestamp, stampShift) & mask);
+  }
+
   /** Returns the form of a cutoff that the methods below compare the stamps with. */
   public static long packCutoff(long cutoffNanos, int stampShift) {
     return ((cutoffNanos >> stampShift) & STAMP_MASK) * STAMP_ONES;
   }
 
-  /** Returns a negative number if the newest request precedes the cutoff's stamp unit. */
-  public static long compareNewest(long word, long packedCutoff) {
-    return (word - (packedCutoff & (STAMP_MASK << 56))) << 1;
+  /**
+   * Returns bit {@link #OPEN_BIT_INDEX} if the count has advanced, and the newest request does not
+   * precede the cutoff's stamp unit. Otherwise it returns 0.
+   */
+  public static long getOpenBit(long word, long previousWord, long packedCutoff) {
+    long advanceBits = (previousWord - word) << (OPEN_BIT_INDEX + 1 - LaneLayout.TAG_BITS);
+    return advanceBits & ~(word - (packedCutoff & (STAMP_MASK << 56))) & (1L << OPEN_BIT_INDEX);
   }
 
   /** Returns how many of the newest 4 requests do not precede the cutoff's stamp unit. */

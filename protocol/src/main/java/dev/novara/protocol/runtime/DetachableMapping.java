@@ -24,15 +24,8 @@ import java.nio.file.Path;
  * whatever the state of the file.
  */
 public final class DetachableMapping implements AutoCloseable {
-  private static final int PROT_READ_WRITE = 3;
-  private static final int MAP_PRIVATE_FIXED_ANONYMOUS = 0x32;
   private static final int MREMAP_MAYMOVE_FIXED = 3;
   private static final int MADV_POPULATE_WRITE = 23;
-  private static final MethodHandle MMAP =
-      Libc.findFunction(
-          "mmap",
-          FunctionDescriptor.of(
-              JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
   private static final MethodHandle MREMAP =
       Libc.findFunction(
           "mremap",
@@ -49,12 +42,13 @@ public final class DetachableMapping implements AutoCloseable {
   /** A second mapping, which always shows the file. Only the kernel accesses it. */
   private final long fileAddress;
 
-  public DetachableMapping(Path path, long sizeBytes) {
+  /** {@code address} is that of a part of an {@link AddressRange}, which outlives this mapping. */
+  public DetachableMapping(Path path, long address, long sizeBytes) {
+    this.address = address;
     this.sizeBytes = sizeBytes;
     try {
       channel = resources.add(FileChannel.open(path, READ, WRITE, NOFOLLOW_LINKS));
       Arena arena = resources.add(Arena.ofShared());
-      address = channel.map(MapMode.READ_WRITE, 0, sizeBytes, arena).address();
       fileAddress = channel.map(MapMode.READ_WRITE, 0, sizeBytes, arena).address();
     } catch (IOException exception) {
       resources.close();
@@ -78,16 +72,7 @@ public final class DetachableMapping implements AutoCloseable {
 
   /** Detaches the pages that hold the first {@code lengthBytes} of the range. */
   public void detachPrefix(long lengthBytes) {
-    long result;
-    try {
-      result =
-          (long)
-              MMAP.invokeExact(
-                  address, lengthBytes, PROT_READ_WRITE, MAP_PRIVATE_FIXED_ANONYMOUS, -1, 0L);
-    } catch (Throwable throwable) {
-      throw new IllegalStateException("the downcall of mmap failed", throwable);
-    }
-    checkAddress("mmap", result);
+    AddressRange.mapZeroedMemory(address, lengthBytes);
   }
 
   /** Discards what the range shows, and makes it show the file. */
@@ -99,7 +84,9 @@ public final class DetachableMapping implements AutoCloseable {
     } catch (Throwable throwable) {
       throw new IllegalStateException("the downcall of mremap failed", throwable);
     }
-    checkAddress("mremap", result);
+    if (result != address) {
+      throw new IllegalStateException("mremap cannot replace " + sizeBytes + " bytes");
+    }
   }
 
   /** Allocates and maps every page of the range. Returns false if an access would raise SIGBUS. */
@@ -125,16 +112,9 @@ public final class DetachableMapping implements AutoCloseable {
     }
   }
 
-  /** No thread may use the address afterwards. */
   @Override
   public void close() {
     resources.close();
-  }
-
-  private void checkAddress(String functionName, long result) {
-    if (result != address) {
-      throw new IllegalStateException(functionName + " cannot replace " + sizeBytes + " bytes");
-    }
   }
 
   private static boolean populateRange(long start, long lengthBytes) {

@@ -4,6 +4,7 @@ import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.runtime.AddressRange;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.BusErrors;
 import dev.novara.protocol.runtime.Counters;
@@ -73,11 +74,15 @@ public final class LaneFileMappings implements AutoCloseable {
 
   private void openLanes(LaneSettings settings, int seat, Counters counters) {
     long eventBytes = EventFiles.readLaneFileBytes(directory);
+    long requestBytes = LaneLayout.getSizeBytes(settings);
+    AddressRange requestRange =
+        resources.add(new AddressRange(requestAddresses.length, requestBytes));
+    AddressRange eventRange = resources.add(new AddressRange(eventAddresses.length, eventBytes));
     var lanes = new MappedLane[requestAddresses.length];
     var restorers = new Agent[lanes.length];
     for (int lane = 0; lane < lanes.length; lane++) {
-      DetachableMapping requests = mapFile(lane, "requests", LaneLayout.getSizeBytes(settings));
-      DetachableMapping events = mapFile(lane, "events", eventBytes);
+      DetachableMapping requests = mapFile(lane, "requests", requestRange, requestBytes);
+      DetachableMapping events = mapFile(lane, "events", eventRange, eventBytes);
       requestAddresses[lane] = requests.getAddress();
       eventAddresses[lane] = events.getAddress();
       lanes[lane] = new MappedLane(lane, requests, events, ringDamage, settings.boundNanos());
@@ -92,9 +97,11 @@ public final class LaneFileMappings implements AutoCloseable {
     BusErrors.retryFaultingAccesses();
   }
 
-  private DetachableMapping mapFile(int lane, String extension, long sizeBytes) {
+  private DetachableMapping mapFile(
+      int lane, String extension, AddressRange range, long sizeBytes) {
     Path path = LaneDirectory.getLanePath(directory, lane, extension);
-    DetachableMapping mapping = resources.add(new DetachableMapping(path, sizeBytes));
+    DetachableMapping mapping =
+        resources.add(new DetachableMapping(path, range.getPartAddress(lane), sizeBytes));
     lanesByWatchId.put(watcher.watchFile(path), lane);
     return mapping;
   }

@@ -1,5 +1,9 @@
 package dev.novara.sequencer.round;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static org.agrona.UnsafeApi.getInt;
+import static org.agrona.UnsafeApi.putInt;
+
 import dev.novara.book.VenueControls;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
@@ -7,7 +11,8 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
-import dev.novara.protocol.runtime.UncheckedArrays;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
@@ -20,8 +25,22 @@ import java.util.Arrays;
  * starts them afresh.
  */
 final class FirmGate {
-  /** What {@link #checkRequest} returns for a request that is answered BUSY. */
+  // What checkRequest returns if it has no rejection.
+  static final int PERMITTED = 0;
   static final int SHED = -1;
+  static final int EXEMPT = -2;
+
+  /**
+   * Has a bit for each type, and the flags that are valid for all types, with which a request needs
+   * only a permit.
+   */
+  private static final long PLAIN_OPERATIONS = findPlainOperations();
+
+  private static final int OPERATION_SHIFT = 16;
+
+  /** A header with one of these bits names no firm or has a replace's options. */
+  private static final int SPECIAL_BITS =
+      (int) StepBatch.packHeader(0xFFFF & -Limits.MAX_FIRMS, 0, OrderFlags.REPLACE_OPTIONS);
 
   /** An entry has the lane in its low bits, and above them the count of permits minus 1. */
   private static final int ONE_PERMIT = 1 << 8;
@@ -36,35 +55,45 @@ final class FirmGate {
 
   private final VenueControls controls;
   private final LongOrderPenalties penalties;
-  private final int[] entries = new int[Limits.MAX_FIRMS];
+  private final MemorySegment entries = Arena.ofAuto().allocate(JAVA_INT, Limits.MAX_FIRMS);
+  private final long permitsAddress = entries.address();
 
-  /** For each firm, the time by which its rate has earned the permits that it took. */
-  private final long[] earnedNanos = new long[Limits.MAX_FIRMS];
+  /** For each firm, the time up to which it has taken the tokens of its bucket. */
+  private final long[] refillNanos = new long[Limits.MAX_FIRMS];
 
   FirmGate(VenueControls controls, int boundNanos) {
     this.controls = controls;
     penalties = new LongOrderPenalties(boundNanos);
-    Arrays.fill(earnedNanos, Long.MIN_VALUE);
+    Arrays.fill(refillNanos, Long.MIN_VALUE);
     revokePermits();
   }
 
-  /** Returns the argument of {@link #hasPermit} and {@link #usePermit}. */
-  int[] getEntries() {
-    return entries;
+  /** Returns the first argument of {@link #tryUsePermit}, which a loop keeps in a register. */
+  long getPermitsAddress() {
+    return permitsAddress;
   }
 
-  /** Returns true if a well-formed request passes. Otherwise {@link #checkRequest} decides. */
-  static boolean hasPermit(int[] entries, long header, int lane) {
-    int entry = UncheckedArrays.getInt(entries, header & (Limits.MAX_FIRMS - 1));
-    return (entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) == lane;
+  /** Returns true if a request passes. Otherwise {@link #checkRequest} decides. */
+  static boolean tryUsePermit(long permitsAddress, long header, long clientOrderId, int lane) {
+    long address = getEntryAddress(permitsAddress, header);
+    int entry = getInt(address);
+    if ((entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) != lane
+        || clientOrderId < 1
+        || ((int) header & SPECIAL_BITS) != 0
+        || (PLAIN_OPERATIONS >>> (header >>> OPERATION_SHIFT) & 1) == 0) {
+      return false;
+    }
+    putInt(address, entry - ONE_PERMIT);
+    return true;
   }
 
-  static void usePermit(int[] entries, long header) {
-    long firm = header & (Limits.MAX_FIRMS - 1);
-    UncheckedArrays.putInt(entries, firm, UncheckedArrays.getInt(entries, firm) - ONE_PERMIT);
+  /** Undoes the use of a permit by the request with {@code header}. */
+  void returnPermit(long header) {
+    long address = getEntryAddress(permitsAddress, header);
+    putInt(address, getInt(address) + ONE_PERMIT);
   }
 
-  /** Returns 0 if the request passes, {@link #SHED}, or the code of its rejection. */
+  /** Returns {@link #PERMITTED}, {@link #EXEMPT}, {@link #SHED}, or the code of a rejection. */
   int checkRequest(long header, long clientOrderId, int lane, long nowNanos) {
     int type = StepBatch.unpackType(header);
     int firm = StepBatch.unpackFirm(header);
@@ -80,41 +109,54 @@ final class FirmGate {
     if (controls.getLane(firm) != lane) {
       return ResultCode.INVALID_FIRM;
     }
-    if (type == OrderType.FOK
-        && (StepBatch.unpackFlags(header) & OrderFlags.SELF_TRADE_PREVENTION) != 0
+    if (isRepeatableLongOrder(type, StepBatch.unpackFlags(header))
         && penalties.hasUncappedPenalty(firm, nowNanos)) {
       return SHED;
     }
-    if (entries[firm] < 0) {
+    long address = getEntryAddress(permitsAddress, firm);
+    if (getInt(address) < 0) {
       boolean hasPenalty = penalties.hasPenalty(firm, nowNanos);
       int permitCount = hasPenalty ? 0 : takePermits(firm, nowNanos);
       if (permitCount == 0) {
-        return LaneLayout.isCancel(type) ? 0 : hasPenalty ? SHED : ResultCode.RATE_LIMIT;
+        return LaneLayout.isCancel(type) ? EXEMPT : hasPenalty ? SHED : ResultCode.RATE_LIMIT;
       }
-      entries[firm] = (permitCount - 1) * ONE_PERMIT + lane;
+      putInt(address, (permitCount - 1) * ONE_PERMIT + lane);
     }
-    entries[firm] -= ONE_PERMIT;
-    return 0;
+    putInt(address, getInt(address) - ONE_PERMIT);
+    return PERMITTED;
   }
 
   /** Charges {@code firm} for a long order that ended at {@code nowNanos}. */
   void chargeLongOrder(int firm, int workUnits, long nowNanos) {
     penalties.chargeFirm(firm, workUnits, nowNanos);
     if (penalties.hasPenalty(firm, nowNanos)) {
-      entries[firm] = NO_PERMITS;
+      putInt(getEntryAddress(permitsAddress, firm), NO_PERMITS);
     }
-  }
-
-  /** Gives {@code firm} one permit, and returns its entry for the caller to put back. */
-  int lendPermit(int firm, int lane) {
-    int entry = entries[firm];
-    entries[firm] = lane;
-    return entry;
   }
 
   /** Makes each firm's next request read the controls again. */
   void revokePermits() {
-    Arrays.fill(entries, NO_PERMITS);
+    entries.fill((byte) NO_PERMITS);
+  }
+
+  private static long getEntryAddress(long permitsAddress, long header) {
+    return permitsAddress + (header & (Limits.MAX_FIRMS - 1)) * Integer.BYTES;
+  }
+
+  private static boolean isRepeatableLongOrder(int type, int flags) {
+    return type == OrderType.FOK && (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0;
+  }
+
+  private static long findPlainOperations() {
+    long operations = 0;
+    for (int type = OrderType.LIMIT; type <= OrderType.MASS_CANCEL; type++) {
+      for (int flags = 0; flags <= OrderFlags.ALL; flags++) {
+        if (!isRepeatableLongOrder(type, flags)) {
+          operations |= 1L << (StepBatch.packHeader(0, type, flags) >>> OPERATION_SHIFT);
+        }
+      }
+    }
+    return operations;
   }
 
   /** The rate is a token bucket that holds the requests of one second. */
@@ -123,10 +165,10 @@ final class FirmGate {
     if (rate == Integer.MAX_VALUE) {
       return MAX_PERMITS;
     }
-    long startNanos = Math.max(earnedNanos[firm], nowNanos - NANOS_PER_SECOND);
+    long startNanos = Math.max(refillNanos[firm], nowNanos - NANOS_PER_SECOND);
     long count =
         Math.min((nowNanos - startNanos) * rate / NANOS_PER_SECOND, 1 + rate / GRANTS_PER_SECOND);
-    earnedNanos[firm] = startNanos + count * NANOS_PER_SECOND / rate;
+    refillNanos[firm] = startNanos + count * NANOS_PER_SECOND / rate;
     return (int) count;
   }
 }

@@ -5,7 +5,8 @@ import dev.novara.protocol.lane.ControlBlock;
 /**
  * Learns the periodic stalls of the thread that calls it, and closes the lanes for one bound before
  * each, so that no request is in flight when the host freezes. Timer ticks of a virtual machine and
- * its hypervisor cause such stalls on all cores at once. See {@code journal/freeze-forecast.md}.
+ * its hypervisor cause such stalls on all cores at once. Every guard learns them. One publishes the
+ * intervals, until another finds its last one outdated. See {@code journal/freeze-forecast.md}.
  */
 final class FreezeForecast {
   /** Stalls that start this close to a prediction confirm it. */
@@ -40,6 +41,7 @@ final class FreezeForecast {
   private int seriesCount;
   private long previousNanos = Long.MAX_VALUE;
   private long expiryNanos = Long.MAX_VALUE;
+  private long publishedStartNanos;
 
   FreezeForecast(ControlBlock control) {
     this.control = control;
@@ -122,8 +124,13 @@ final class FreezeForecast {
       }
     }
     expiryNanos = earliestNanos + TOLERANCE_NANOS;
-    int leadNanos = Math.min(boundNanos + MARGIN_NANOS, MAX_CLOSED_NANOS);
-    control.writeClosedInterval(
-        earliestNanos - leadNanos, seriesCount == 0 ? 0 : leadNanos + TOLERANCE_NANOS);
+    long startNanos = control.readClosedStartNanos(nowNanos);
+    boolean isOutdated = startNanos == 0 || nowNanos - startNanos > MIN_PERIOD_NANOS;
+    if (isOutdated ? seriesCount > 0 : startNanos == publishedStartNanos) {
+      int leadNanos = Math.min(boundNanos + MARGIN_NANOS, MAX_CLOSED_NANOS);
+      publishedStartNanos = earliestNanos - leadNanos;
+      control.writeClosedInterval(
+          publishedStartNanos, seriesCount == 0 ? 0 : leadNanos + TOLERANCE_NANOS);
+    }
   }
 }

@@ -37,7 +37,7 @@ public final class Guard implements Agent {
     commitCounter = counters.getCounter(COMMITS);
   }
 
-  /** Makes this guard publish closed intervals. One guard of a lane directory may do so. */
+  /** Makes this guard publish closed intervals. */
   void enableForecast(FreezeForecast newForecast) {
     forecast = newForecast;
   }

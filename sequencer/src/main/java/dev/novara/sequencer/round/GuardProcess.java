@@ -27,7 +27,7 @@ public final class GuardProcess implements AutoCloseable {
     CommitTrace trace = ResponderFiles.createTrace(config, name);
     RoundWarmUp.runGuard();
     var guard = new Guard(lanes.getControl(), slot, SystemNanoClock.INSTANCE, counters, trace);
-    if (config.isFreezeForecastEnabled() && config.idleMode() == IdleMode.SPIN && slot == 0) {
+    if (config.isFreezeForecastEnabled() && config.idleMode() == IdleMode.SPIN) {
       guard.enableForecast(new FreezeForecast(lanes.getControl()));
     }
     threads.start(guard, config.idleMode().createIdleStrategy(), settings.cpu());

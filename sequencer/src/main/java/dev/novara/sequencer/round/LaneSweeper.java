@@ -1,252 +1,174 @@
 package dev.novara.sequencer.round;
 
-import static dev.novara.protocol.lane.LaneLayout.SLOT_BYTES;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
-import static dev.novara.protocol.runtime.UncheckedArrays.putInt;
-import static dev.novara.protocol.runtime.UncheckedArrays.putIntPair;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
+import static dev.novara.sequencer.round.RequestWord.POSITION_INCREMENT;
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.book.OrderBook;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.TailWord;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * Reads the lanes' tails, and selects which of the new requests a round reads. The others are shed
- * without being read. The first turn takes up to four requests of each lane, from a rotating first
- * lane, and each further turn one more, so a round may stop anywhere and stay fair.
- *
- * <p>A request is named by a key: bits 1-6 hold the lane index and bits 8-31 the tag. The loops
- * avoid data-dependent branches, because a misprediction costs a fifth of a request. Those of
- * varying length end on {@code !=} with a stride above 1, which the compiler does not unroll: that
- * would add two more mispredicted exits.
+ * Reads the lanes' tails, and lists the {@link RequestWord}s of the new requests that a round
+ * reads. The others are shed without being read. Lanes with fewer than four open requests come
+ * first, from a rotating first lane. The others are <i>heavy</i>, and share what is left. The loops
+ * over all lanes have no data-dependent branch, because a misprediction costs a fifth of a request.
  */
 final class LaneSweeper {
-  /** A round is lengthened for this many requests of each lane, but not for more. */
-  private static final int FIRST_TURN_COUNT = TailWord.STAMP_COUNT;
+  /** The tail word has no stamp for the earlier requests of a lane with this many open ones. */
+  private static final int HEAVY_COUNT = TailWord.STAMP_COUNT;
 
-  /** A lane above its limit may start this many requests earlier, if that is at a cancel. */
+  /** A lane above its share may start this many requests earlier, if that is at a cancel. */
   private static final int CANCEL_LOOK_BACK = 2;
-
-  private static final int KEY_TAG_SHIFT = 8;
-
-  /** Turns a key into that of the lane's next request. */
-  private static final long KEY_INCREMENT = 1 << KEY_TAG_SHIFT;
-
-  /** Repeats a key in both halves of a word. A carry between them reaches only the unused bit 0. */
-  private static final long PAIR_MULTIPLIER = (1L << Integer.SIZE) + 1;
-
-  /** An entry of {@link #remainders} is a key, and then how many requests follow from it on. */
-  private static final int REMAINDER_INTS = 2;
 
   private static final int GOLDEN_RATIO_INCREMENT = 0x9E3779B9;
 
+  private static final int RECIPROCAL_BITS = 24;
+  private static final int[] RECIPROCALS =
+      IntStream.rangeClosed(0, Limits.MAX_LANES)
+          .map(divisor -> Math.ceilDiv(1 << RECIPROCAL_BITS, Math.max(divisor, 1)))
+          .toArray();
+
   private final SharedMemory memory;
-  private final int laneCount;
+  private final long lanesAddress;
   private final int ringCapacity;
+  private final long positionMask;
   private final int stampShift;
   private final long[] tailAddresses;
-  private final long[] ringAddresses;
+  private final long[] ringWords;
   private final long[] receivedCounts;
   private final long[] countedTails;
-  private final int[] keys;
 
-  /** A queue of the lanes that have requests for further turns. */
-  private final int[] remainders;
+  /** The list. Entries are written and loaded several at a time, also beyond its end. */
+  private final long[] requests = new long[OrderBook.MAX_STEPS_PER_ROUND + 2 * HEAVY_COUNT];
 
   private long[] tailWords;
   private long[] previousTailWords;
   private long packedCutoff;
   private long openLanes;
-  private long savedTailWord;
-  private long savedRingAddress;
   private int rotation;
-  private int keyCount;
-  private int remainderEnd;
-  private int pendingCount;
+  private int limitedCount;
+  private int demand;
 
-  /** The most requests of one lane, which feedback holds near the share that fills a round. */
-  private int laneLimit;
-
-  /** Whether the last sweep found a lane above the limit. */
-  private boolean isLaneLimited;
-
-  /** Keeps the load of {@link #startRehearsal} from being optimized away. */
+  /** Keeps the loads that only fetch cache lines from being optimized away. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
-  LaneSweeper(ControlBlock control, long[] laneAddresses, int seat, int maxRoundSteps) {
+  /** The lanes must lie within 2 GiB of each other. */
+  LaneSweeper(ControlBlock control, long[] laneAddresses, int seat) {
     memory = control.getMemory();
     LaneSettings settings = control.getSettings();
-    laneCount = laneAddresses.length;
+    int laneCount = laneAddresses.length;
+    lanesAddress = Arrays.stream(laneAddresses).min().orElseThrow();
     ringCapacity = settings.ringCapacity();
-    laneLimit = ringCapacity;
+    positionMask = RequestWord.getPositionMask(ringCapacity);
     stampShift = TailWord.getStampShift(settings.boundNanos());
     tailAddresses = new long[laneCount];
-    ringAddresses = new long[laneCount];
+    ringWords = new long[laneCount];
     tailWords = new long[laneCount];
     previousTailWords = new long[laneCount];
     receivedCounts = new long[laneCount];
     countedTails = new long[laneCount];
     for (int lane = 0; lane < laneCount; lane++) {
+      long distanceBytes = laneAddresses[lane] - lanesAddress;
+      if (distanceBytes + LaneLayout.getSizeBytes(settings) > Integer.MAX_VALUE) {
+        throw new IllegalArgumentException("lane " + lane + " is over 2 GiB from another lane");
+      }
       tailAddresses[lane] = laneAddresses[lane] + LaneLayout.getTailOffset(lane);
-      ringAddresses[lane] = laneAddresses[lane] + LaneLayout.getRingOffset(settings, seat);
+      ringWords[lane] =
+          RequestWord.packRing(
+              lane, (int) (distanceBytes + LaneLayout.getRingOffset(settings, seat)));
     }
-    keys = new int[Math.max(maxRoundSteps, laneCount * FIRST_TURN_COUNT) + FIRST_TURN_COUNT];
-    remainders = new int[(maxRoundSteps + laneCount + 1) * REMAINDER_INTS];
+  }
+
+  /** Returns the address from which a {@link RequestWord} measures its slot. */
+  long getLanesAddress() {
+    return lanesAddress;
+  }
+
+  /** Returns the list of {@link #selectRequests}. */
+  long[] getRequests() {
+    return requests;
   }
 
   /** Ignores every request that is enqueued now. */
   void skipToTails() {
     readTails();
-    System.arraycopy(tailWords, 0, countedTails, 0, laneCount);
+    System.arraycopy(tailWords, 0, countedTails, 0, tailWords.length);
   }
 
   /** Moves every cursor to its lane's tail. */
   void readTails() {
-    long[] words = previousTailWords;
+    SharedMemory lanes = requireNonNull(memory);
+    long[] addresses = tailAddresses;
+    long[] words = requireNonNull(previousTailWords);
     previousTailWords = tailWords;
     tailWords = words;
-    long[] addresses = tailAddresses;
     // Nothing else is done in this pass, so that all its cache misses fit in the reorder buffer.
     for (int lane = 0; lane < addresses.length; lane++) {
-      words[lane] = memory.getLong(addresses[lane]);
+      putLong(words, lane, lanes.getLong(addresses[lane]));
     }
-    memory.acquireFence();
+    lanes.acquireFence();
   }
 
   /** Returns whether any tail has advanced to a request after {@code cutoffNanos}. */
   boolean findOpenLanes(long cutoffNanos) {
-    long[] words = requireNonNull(tailWords);
+    long[] words = tailWords;
     long[] previousWords = requireNonNull(previousTailWords);
     long cutoff = TailWord.packCutoff(cutoffNanos, stampShift);
     long mask = 0;
-    for (int lane = words.length - 1; lane >= 0; lane--) {
-      long word = getLong(words, lane);
-      long hasAdvanced = (getLong(previousWords, lane) - word) << LaneLayout.TAG_SHIFT;
-      mask = 2 * mask + ((hasAdvanced & ~TailWord.compareNewest(word, cutoff)) >>> 63);
+    for (int lane = 0; lane < words.length; lane++) {
+      mask =
+          Long.rotateRight(mask, 1)
+              | TailWord.getOpenBit(words[lane], getLong(previousWords, lane), cutoff);
     }
     packedCutoff = cutoff;
-    openLanes = mask;
+    openLanes = Long.rotateLeft(mask, words.length - 1 - TailWord.OPEN_BIT_INDEX);
     return mask != 0;
   }
 
+  /** Lists at most {@code maxCount} requests, loads their slots, and returns their count. */
+  int selectRequests(int maxCount) {
+    int count = listRequests(maxCount);
+    // The entries after the list could name slots that a client is about to write.
+    listThree(requests, count, requests[0], 0, 0);
+    loadSlots(count);
+    return count;
+  }
+
   /**
-   * Lists the first turn of a round that may apply {@code allowance} requests, and has time for
-   * {@code capacity} without being lengthened. Returns its demand: the count of open requests, with
-   * at most four of each lane.
+   * Returns the count of open requests at the last selection, with at most four of each lane. A
+   * burst on a few lanes therefore sheds few requests of the others.
    */
-  int listRequests(int allowance, int capacity) {
-    // The first lane rotates, so that no lane index is favoured in the last, incomplete turn.
-    rotation += GOLDEN_RATIO_INCREMENT;
-    int firstLane = (int) ((Integer.toUnsignedLong(rotation) * laneCount) >>> 32);
-    int otherLaneCount = Long.bitCount(openLanes) - 1;
-    int maxCount =
-        Math.min(
-            Math.max(capacity - otherLaneCount, 2 * FIRST_TURN_COUNT),
-            Math.min(laneLimit, Math.max(allowance - otherLaneCount, 1)));
-    int turnCount = Math.min(maxCount, FIRST_TURN_COUNT);
-    long[] words = requireNonNull(tailWords);
-    long[] previousWords = requireNonNull(previousTailWords);
-    int[] list = requireNonNull(keys);
-    long cutoff = packedCutoff;
-    remainderEnd = 0;
-    isLaneLimited = false;
-    int demand = 0;
-    long pendingTotal = 0;
-    long end = 0;
-    for (long mask = Long.rotateRight(openLanes, firstLane); mask != 0; mask &= mask - 1) {
-      long lane = ((long) Long.numberOfTrailingZeros(mask) + firstLane) & (Long.SIZE - 1);
-      long word = getLong(words, lane);
-      int pending = (int) (word - getLong(previousWords, lane)) & TAG_MASK;
-      int count = Math.min(pending, TailWord.countOpen(word, cutoff));
-      pendingTotal += pending;
-      demand += count;
-      int distance = count;
-      if (count >= turnCount) {
-        distance = limitLane(word, lane, count < FIRST_TURN_COUNT ? count : pending, maxCount);
-        count = turnCount;
-      }
-      long pair = packKey(word - distance, lane) * PAIR_MULTIPLIER;
-      putIntPair(list, end, pair + (KEY_INCREMENT << Integer.SIZE));
-      putIntPair(list, end + 2, pair + (2 * KEY_INCREMENT + ((3 * KEY_INCREMENT) << Integer.SIZE)));
-      end += count;
-    }
-    keyCount = (int) end;
-    pendingCount = (int) pendingTotal;
+  int getDemand() {
     return demand;
   }
 
-  /** Returns the count of the new requests on the open lanes, answered or not. */
-  int getPendingCount() {
-    return pendingCount;
-  }
-
-  /** Adds further turns up to {@code limit} requests, and returns the count of the selected. */
-  int selectRequests(int limit) {
-    int[] list = requireNonNull(keys);
-    int[] queue = requireNonNull(remainders);
-    long count = keyCount;
-    long offset = 0;
-    long end = remainderEnd;
-    for (; offset != end && count < limit; offset += REMAINDER_INTS) {
-      int key = getInt(queue, offset);
-      int remainingCount = getInt(queue, offset + 1) - 1;
-      putInt(list, count++, key);
-      putInt(queue, end, key + (int) KEY_INCREMENT);
-      putInt(queue, end + 1, remainingCount);
-      end += (-remainingCount >> 31) & REMAINDER_INTS;
-    }
-    if (count > limit || offset != end) {
-      laneLimit = Math.max(1, Math.min(laneLimit - 1 - laneLimit / 8, limit));
-    } else {
-      laneLimit =
-          Math.min(isLaneLimited ? laneLimit + 1 + laneLimit / 8 : ringCapacity, ringCapacity);
-    }
-    return (int) Math.min(count, limit);
-  }
-
-  /** Stores the slot address and the key of {@code count} requests in the layout of a buffer. */
-  void locateRequests(int count, long[] requests) {
-    int[] list = requireNonNull(keys);
-    long[] rings = requireNonNull(ringAddresses);
-    requireNonNull(requests);
-    long indexMask = ringCapacity - 1L;
-    for (long offset = 0, end = (long) count * RoundBuffer.REQUEST_WORDS;
-        offset != end;
-        offset += RoundBuffer.REQUEST_WORDS) {
-      long key = getInt(list, offset >> 2);
-      long lane = (key >>> 1) & (Limits.MAX_LANES - 1);
-      long tag = key >>> KEY_TAG_SHIFT;
-      putLong(requests, offset, getLong(rings, lane) + (tag & indexMask) * SLOT_BYTES);
-      putLong(requests, offset + RoundBuffer.KEY, tag << LaneLayout.TAG_SHIFT | lane);
-    }
+  /** Returns how many requests the last list lacks. Those of heavy lanes may have been answered. */
+  int getLimitedCount() {
+    return limitedCount;
   }
 
   /**
-   * Makes the sweep find one request on {@code lane}, in {@code slot} and with the tag 0. It also
-   * keeps the address translation of the lane's own slots cached.
+   * Lists one request of {@code lane}, with the distance 0 and the tag 0, that needs no permit. It
+   * also runs the code of a selection, and keeps the address translation of the lane's slots
+   * cached. It loads the last slot, because the next one's line should stay with the client.
    */
-  void startRehearsal(int lane, long slot, long nowNanos) {
-    savedTailWord = tailWords[lane];
-    savedRingAddress = ringAddresses[lane];
-    // The next slot is not read, because its line should stay with the client.
-    prefetchSink =
-        memory.getLong(savedRingAddress + ((savedTailWord - 1) & (ringCapacity - 1)) * SLOT_BYTES);
-    ringAddresses[lane] = slot;
-    previousTailWords[lane] = 0;
-    tailWords[lane] = TailWord.advance(0, 0, nowNanos, stampShift);
+  void warmLane(int lane) {
+    long position = RequestWord.getPosition(tailWords[lane] - 1) & positionMask;
+    prefetchSink = memory.getLong(lanesAddress + (int) (ringWords[lane] + position));
     openLanes = 1L << lane;
-  }
-
-  void endRehearsal(int lane) {
-    tailWords[lane] = savedTailWord;
-    ringAddresses[lane] = savedRingAddress;
+    selectRequests(0);
+    requests[0] = RequestWord.packRing(lane, 0) | RequestWord.NO_PERMIT;
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */
@@ -256,26 +178,122 @@ final class LaneSweeper {
     return receivedCounts[laneIndex];
   }
 
-  /**
-   * Chooses at most {@code maxCount} consecutive requests of the lane's newest {@code openCount},
-   * queues those after the first turn, and returns the distance of the first from the tail.
-   */
-  private int limitLane(long word, long lane, int openCount, int maxCount) {
-    int count = Math.min(openCount, maxCount);
-    int lookBack =
-        Math.min(
-            Math.min(openCount, ringCapacity),
-            Math.min(maxCount + CANCEL_LOOK_BACK, TailWord.CANCEL_FLAG_COUNT));
-    int distance = Math.max(count, lookBack - TailWord.findFirstCancel(word, lookBack));
-    isLaneLimited |= openCount > maxCount;
-    int[] queue = remainders;
-    putInt(queue, remainderEnd, (int) packKey(word - distance + FIRST_TURN_COUNT, lane));
-    putInt(queue, remainderEnd + 1L, count - FIRST_TURN_COUNT);
-    remainderEnd += ((FIRST_TURN_COUNT - count) >> 31) & REMAINDER_INTS;
-    return distance;
+  private int listRequests(int maxCount) {
+    long[] words = requireNonNull(tailWords);
+    long[] previousWords = requireNonNull(previousTailWords);
+    long[] rings = requireNonNull(ringWords);
+    long[] list = requireNonNull(requests);
+    // The first lane rotates, so that no lane index is favoured in a round that ends early.
+    rotation += GOLDEN_RATIO_INCREMENT;
+    int firstLane = scaleFraction(rotation, words.length);
+    long cutoff = packedCutoff;
+    long mask = positionMask;
+    int capacity = ringCapacity;
+    long heavyLanes = 0;
+    long end = 0;
+    for (long lanes = Long.rotateRight(openLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
+      long lane = findLane(lanes, firstLane);
+      long word = getLong(words, lane);
+      long count =
+          Math.min(
+              countPending(word, getLong(previousWords, lane), capacity),
+              TailWord.countOpen(word, cutoff));
+      heavyLanes |= lanes & -lanes & -(count >>> 2);
+      listThree(list, end, getLong(rings, lane), RequestWord.getPosition(word - count), mask);
+      end += count & (HEAVY_COUNT - 1);
+    }
+    demand = (int) end + HEAVY_COUNT * Long.bitCount(heavyLanes);
+    int lightCount = Math.min((int) end, maxCount);
+    limitedCount = (int) end - lightCount;
+    return heavyLanes == 0
+        ? lightCount
+        : listHeavyLanes(lightCount, maxCount, heavyLanes, firstLane);
   }
 
-  private static long packKey(long tag, long lane) {
-    return (tag & TAG_MASK) << KEY_TAG_SHIFT | 2 * lane;
+  /** Each heavy lane gets an equal share of what is left, and more if the later ones leave it. */
+  private int listHeavyLanes(int lightCount, int maxCount, long heavyLanes, int firstLane) {
+    long[] words = requireNonNull(tailWords);
+    long[] previousWords = requireNonNull(previousTailWords);
+    long[] list = requireNonNull(requests);
+    long mask = positionMask;
+    int capacity = ringCapacity;
+    int heavyCount = Long.bitCount(heavyLanes);
+    // The light lanes cannot take the share that a heavy lane has among all open lanes.
+    int openCount = Long.bitCount(openLanes);
+    int equalShares =
+        divide(maxCount * heavyCount + scaleFraction(rotation << Byte.SIZE, openCount), openCount);
+    int end = Math.min(lightCount, maxCount - Math.min(equalShares, HEAVY_COUNT * heavyCount));
+    int laterCount = 0;
+    for (long lanes = heavyLanes; lanes != 0; lanes &= lanes - 1) {
+      long lane = findLane(lanes, firstLane);
+      laterCount += countPending(getLong(words, lane), getLong(previousWords, lane), capacity);
+    }
+    int listableCount = lightCount + laterCount;
+    for (long lanes = heavyLanes; lanes != 0; lanes &= lanes - 1, heavyCount--) {
+      long lane = findLane(lanes, firstLane);
+      long word = getLong(words, lane);
+      int pendingCount = countPending(word, getLong(previousWords, lane), capacity);
+      int freeCount = maxCount - end;
+      laterCount -= pendingCount;
+      int share = Math.max(divide(freeCount + heavyCount - 1, heavyCount), freeCount - laterCount);
+      int count = Math.min(pendingCount, share);
+      int lookBack =
+          Math.min(Math.min(pendingCount, count + CANCEL_LOOK_BACK), TailWord.CANCEL_FLAG_COUNT);
+      int distance = Math.max(count, lookBack - TailWord.findFirstCancel(word, lookBack));
+      long ring = getLong(ringWords, lane);
+      long position = RequestWord.getPosition(word - distance);
+      long index = end;
+      end += count;
+      do {
+        listThree(list, index, ring, position, mask);
+        listThree(list, index + 3, ring, position + 3 * POSITION_INCREMENT, mask);
+        position += 6 * POSITION_INCREMENT;
+        index += 6;
+      } while (index < end);
+    }
+    limitedCount += listableCount - end;
+    return end;
+  }
+
+  /** The loop has so few instructions that all its misses overlap. */
+  private void loadSlots(int count) {
+    SharedMemory lanes = requireNonNull(memory);
+    long[] list = requireNonNull(requests);
+    long address = lanesAddress;
+    long sum = 0;
+    for (long index = 0; index < count; index += 4) {
+      sum +=
+          lanes.getLong(address + (int) getLong(list, index))
+              + lanes.getLong(address + (int) getLong(list, index + 1))
+              + lanes.getLong(address + (int) getLong(list, index + 2))
+              + lanes.getLong(address + (int) getLong(list, index + 3));
+    }
+    prefetchSink = sum;
+  }
+
+  /** Returns a number below {@code bound}, from the high bits of {@code fraction}. */
+  private static int scaleFraction(int fraction, int bound) {
+    return (int) ((Integer.toUnsignedLong(fraction) * bound) >>> Integer.SIZE);
+  }
+
+  /** Returns the first of {@code lanes}, a set that is rotated by {@code firstLane}. */
+  private static long findLane(long lanes, int firstLane) {
+    return ((long) Long.numberOfTrailingZeros(lanes) + firstLane) & (Long.SIZE - 1);
+  }
+
+  /** No slot is listed twice, whatever a client writes. */
+  private static int countPending(long word, long previousWord, int ringCapacity) {
+    return Math.min((int) (word - previousWord) & TAG_MASK, ringCapacity);
+  }
+
+  private static void listThree(long[] list, long index, long ring, long position, long mask) {
+    putLong(list, index, ring + (position & mask));
+    putLong(list, index + 1, ring + ((position + POSITION_INCREMENT) & mask));
+    putLong(list, index + 2, ring + ((position + 2 * POSITION_INCREMENT) & mask));
+  }
+
+  /** Is exact for a dividend below 2^18. */
+  private static int divide(int dividend, int laneCount) {
+    return (int) (((long) dividend * getInt(RECIPROCALS, laneCount)) >>> RECIPROCAL_BITS);
   }
 }

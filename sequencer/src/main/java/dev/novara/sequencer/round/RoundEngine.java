@@ -28,11 +28,11 @@ public final class RoundEngine implements Agent {
     LONG_ORDER
   }
 
-  /** A round that plans to end at its deadline loses too often to one slow cache miss. */
-  private static final int RESPONSE_RESERVE_NANOS = 150;
+  /** A step that may trade takes half of this on average, and none starts with less time left. */
+  private static final int GENERAL_STEP_NANOS = 400;
 
-  /** For this many steps, another clock read costs more than it saves. */
-  private static final int UNCHECKED_STEPS = 8;
+  /** Writing a response takes this part of a step's time. */
+  private static final int RESPONSE_COST_DIVISOR = 6;
 
   private static final int COUNTER_INTERVAL_NANOS = 200_000;
 
@@ -47,7 +47,7 @@ public final class RoundEngine implements Agent {
   private final RoundBuffer buffer;
   private final RoundCounters counters;
   private final CacheWarmer warmer;
-  private final RoundPlanner planner = new RoundPlanner();
+  private final RoundPlanner planner;
   private final RoundTiming timing;
   private final int boundNanos;
   private final int maxRoundSteps;
@@ -65,7 +65,7 @@ public final class RoundEngine implements Agent {
   private int longOrderStartUnits;
 
   /** How many more steps certainly fit in the queue with their events. */
-  private int queueRoom;
+  private int queueFreeCount;
 
   /** The caller holds the lock of {@code seat}, and has mapped every lane. */
   public RoundEngine(
@@ -88,10 +88,11 @@ public final class RoundEngine implements Agent {
     maxRoundSteps = Math.min(OrderBook.MAX_STEPS_PER_ROUND, queue.getMaxRoundSteps());
     decision = new DecisionWriter(control, clock, counters, trace);
     seatWriter = new SeatWriter(control, seat, decision, clock);
-    sweeper = new LaneSweeper(control, laneAddresses, seat, maxRoundSteps);
+    sweeper = new LaneSweeper(control, laneAddresses, seat);
+    planner = new RoundPlanner(timing);
     firmGate = new FirmGate(book.getControls(), boundNanos);
-    buffer = new RoundBuffer(control.getMemory(), book, firmGate, maxRoundSteps);
-    warmer = new CacheWarmer(book, sweeper, firmGate);
+    buffer = new RoundBuffer(control.getMemory(), book.getRecords(), sweeper, firmGate);
+    warmer = new CacheWarmer(book, sweeper);
   }
 
   /**
@@ -139,11 +140,6 @@ public final class RoundEngine implements Agent {
             null, new long[] {header, clientOrderId, targetId, priceQuantity});
   }
 
-  /** Sets what the idle engine runs to keep its code cached. Call it before the thread starts. */
-  public void setCodeWarmUp(Runnable warmUp) {
-    warmer.setCodeWarmUp(warmUp);
-  }
-
   @Override
   public int doWork() {
     if (state == State.SERVING) {
@@ -159,10 +155,12 @@ public final class RoundEngine implements Agent {
 
   private int serveLanes() {
     long startNanos = clock.nanoTime();
-    long ageNanos = startNanos - decision.getCutoffNanos();
-    if (ageNanos > timing.stallAgeNanos()) {
+    if (planner.isStalled(startNanos - decision.getCutoffNanos())) {
       recoverFromStall();
-      return 1;
+      if (state != State.SERVING) {
+        return 1;
+      }
+      startNanos = clock.nanoTime();
     }
     long[] stepWords = venueStep.get();
     if (stepWords != null && getStepAllowance() > 0) {
@@ -172,13 +170,12 @@ public final class RoundEngine implements Agent {
     sweeper.readTails();
     boolean hasRequests = sweeper.findOpenLanes(decision.getCutoffNanos());
     if (hasRequests) {
-      runRound(startNanos, stepWords == null ? getStepAllowance() : 0, false);
+      runRound(startNanos, stepWords == null ? getStepAllowance() : 0);
       warmer.recordUse(startNanos);
-    } else if (ageNanos > timing.refreshAgeNanos()
+    } else if (startNanos - decision.getCutoffNanos() > timing.refreshAgeNanos()
         && commit(startNanos - timing.idleAgeNanos(), 0)
-        && warmer.warmIfDue(startNanos)) {
-      runRound(startNanos, Math.min(getStepAllowance(), 1), true);
-      warmer.endRehearsal();
+        && warmer.isDue(startNanos)) {
+      runDryRound(startNanos);
     }
 
     if (startNanos >= nextCounterNanos) {
@@ -188,84 +185,96 @@ public final class RoundEngine implements Agent {
     return hasRequests ? 1 : 0;
   }
 
-  private void runRound(long startNanos, int allowance, boolean isRehearsal) {
-    long cutoffNanos = decision.getCutoffNanos();
-    long deadlineNanos = cutoffNanos + timing.commitAgeNanos() - RESPONSE_RESERVE_NANOS;
-    int capacity =
-        planner.getRequestCapacity(Math.min(deadlineNanos - startNanos, timing.roundNanos()));
-
-    int demand = Math.min(sweeper.listRequests(allowance, capacity), allowance);
-    int pendingCount = sweeper.getPendingCount();
-    boolean isLengthened = demand > capacity;
-    if (isLengthened) {
-      capacity = planner.getRequestCapacity(deadlineNanos - startNanos);
-    }
-    boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
+  private void runRound(long startNanos, int allowance) {
+    long deadlineNanos = decision.getCutoffNanos() + timing.commitAgeNanos();
+    int capacity = planner.getRequestCapacity(deadlineNanos - startNanos);
     int selectedCount = sweeper.selectRequests(Math.min(capacity, allowance));
-    buffer.loadRequests(
-        sweeper,
-        selectedCount,
-        seatWriter.getEpoch(),
-        cutoffNanos,
-        startNanos,
-        startNanos + planner.predictRoundNanos(selectedCount));
-    long readNanos = clock.nanoTime();
-    applyUntil(readNanos, deadlineNanos);
-    int stepCount = buffer.getStepCount();
+    int stagedCount = stageRequests(sweeper.getLanesAddress(), selectedCount, startNanos);
+    long stagedNanos = clock.nanoTime();
+    int stepCount = applyRequests(stagedCount, stagedNanos, deadlineNanos);
 
-    if (isRehearsal) {
-      buffer.clearResponses();
-      book.rollback();
-      return;
-    }
-    planner.recordDemand(isLengthened ? demand : 0);
-    int shedCount = pendingCount - buffer.getDroppedCount() - stepCount;
+    int shedCount = sweeper.getLimitedCount() + stagedCount - stepCount;
+    boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
     seatWriter.setHints(
         startNanos,
         shedCount == 0
             ? SheddingCause.NONE
             : isGated ? SheddingCause.FINALITY : SheddingCause.OVERLOAD);
-    long commitNanos = Math.min(deadlineNanos, readNanos + planner.predictApplyNanos(stepCount));
-    long previousCommitNanos = decision.getCommitNanos();
-    boolean isWon =
-        commit(timing.chooseCutoff(startNanos, commitNanos, planner.getDemandNanos()), stepCount);
+    long commitNanos = Math.min(stagedNanos + planner.predictApplyNanos(stepCount), deadlineNanos);
+    boolean isWon = commit(planner.chooseCutoff(startNanos, commitNanos, stepCount), stepCount);
 
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
     }
+    buffer.endRound();
     counters.recordRound(isWon, stepCount);
     counters.addBusy(isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD, shedCount);
-    if (planner.isSample()) {
-      planner.recordRound(
-          startNanos - previousCommitNanos,
-          readNanos - startNanos,
-          decision.getCommitNanos() - readNanos,
-          stepCount,
-          buffer.hasRequests());
+    planner.recordRound(
+        stagedNanos - startNanos,
+        decision.getCommitNanos() - stagedNanos,
+        stepCount,
+        sweeper.getDemand());
+  }
+
+  private void runDryRound(long startNanos) {
+    warmer.recordUse(startNanos);
+    if (getStepAllowance() > 0) {
+      applyRequests(stageRequests(warmer.selectRequest(startNanos), 1, startNanos), 0, 0);
+      buffer.clearResponses();
+      book.rollback();
+      buffer.endRound();
     }
   }
 
-  /** Applies the loaded requests that fit, and reads the clock again if they might not all. */
-  private void applyUntil(long nowNanos, long deadlineNanos) {
-    int fittingCount = Math.max(1, planner.getStepCapacity(deadlineNanos - nowNanos));
-    while (fittingCount > 0) {
-      buffer.applyRequests(Math.min(fittingCount, UNCHECKED_STEPS + 3 * fittingCount / 4));
-      if (!buffer.hasRequests() || book.isPending()) {
-        return;
+  /** Stages the listed requests that are admitted, and returns their count. */
+  private int stageRequests(long lanesAddress, int count, long startNanos) {
+    long commitNanos = startNanos + planner.predictRoundNanos(count);
+    int admittedCount =
+        buffer.admitRequests(
+            lanesAddress, count, decision.getCutoffNanos(), startNanos, commitNanos);
+    book.stageWithHandles(admittedCount);
+    return admittedCount;
+  }
+
+  /**
+   * Applies and answers at least one staged request and as many as fit, and returns their count.
+   */
+  private int applyRequests(int stagedCount, long startNanos, long deadlineNanos) {
+    long firstStep = book.getLastStep() + 1;
+    long endNanos = deadlineNanos - planner.predictApplyNanos(stagedCount) / RESPONSE_COST_DIVISOR;
+    long nowNanos = startNanos;
+    int count = 0;
+    do {
+      int endIndex =
+          Math.min(stagedCount, count + 1 + planner.getStepCapacity(endNanos - nowNanos));
+      count = book.applyPassiveSteps(endIndex);
+      if (count == stagedCount) {
+        break;
       }
-      fittingCount = planner.getStepCapacity(deadlineNanos - clock.nanoTime());
-    }
+      nowNanos = clock.nanoTime();
+      if (count < endIndex) {
+        if (count > 0 && endNanos - nowNanos < GENERAL_STEP_NANOS) {
+          break;
+        }
+        book.applyNextStep();
+        count++;
+        nowNanos += GENERAL_STEP_NANOS / 2;
+      }
+    } while (nowNanos < endNanos && !book.isPending());
+    buffer.writeResponses(count, seatWriter.getEpoch(), firstStep);
+    return count;
   }
 
   /** Returns how many steps both replication and the queue can take now. */
   private int getStepAllowance() {
-    if (queueRoom < maxRoundSteps) {
-      queueRoom = queue.getFreeStepCount(2 * maxRoundSteps);
+    if (queueFreeCount < maxRoundSteps) {
+      queueFreeCount = queue.getFreeStepCount(2 * maxRoundSteps);
     }
     return (int)
         Math.max(
             0,
-            Math.min(gate.getStepLimit() - book.getLastStep(), Math.min(queueRoom, maxRoundSteps)));
+            Math.min(
+                gate.getStepLimit() - book.getLastStep(), Math.min(queueFreeCount, maxRoundSteps)));
   }
 
   /** Commits the last {@code stepCount} steps of the book, or rolls them back. */
@@ -287,13 +296,13 @@ public final class RoundEngine implements Agent {
   private void finishRound(int stepCount) {
     book.commit();
     queue.writeEvents(book.getEvents());
-    queueRoom -= stepCount;
+    queueFreeCount -= stepCount;
     if (book.isPending()) {
       unqueuedStepCount = stepCount;
       longOrderStartUnits = book.getWorkUnits() - OrderBook.MAX_EVENTS_PER_CALL;
       state = State.LONG_ORDER;
     } else {
-      queue.writeSteps(book.getFirstRecord(), stepCount);
+      queue.writeSteps(book.getRecords(), stepCount);
     }
   }
 
@@ -302,18 +311,18 @@ public final class RoundEngine implements Agent {
     decision.reload();
     checkOwnership();
     long nowNanos = clock.nanoTime();
-    if (seatWriter.isOwner() && nowNanos - decision.getCutoffNanos() > timing.refreshAgeNanos()) {
-      seatWriter.tryCommit(nowNanos - timing.idleAgeNanos(), book.getLastStep(), 0);
+    if (seatWriter.isOwner() && planner.isStalled(nowNanos - decision.getCutoffNanos())) {
+      seatWriter.tryCommit(nowNanos - planner.getWindowNanos(), book.getLastStep(), 0);
       checkOwnership();
     }
   }
 
   private int continueLongOrder() {
     long nowNanos = clock.nanoTime();
-    if (seatWriter.isOwner() && nowNanos - decision.getCutoffNanos() > timing.stallAgeNanos()) {
+    if (seatWriter.isOwner() && planner.isStalled(nowNanos - decision.getCutoffNanos())) {
       recoverFromStall();
     }
-    if (!queue.hasRoomForResume()) {
+    if (!queue.hasCapacityForResume()) {
       return 0;
     }
     boolean isComplete = book.resume();
@@ -321,13 +330,13 @@ public final class RoundEngine implements Agent {
     if (isComplete) {
       long header =
           StepRecords.getHeader(
-              book.getFirstRecord() + (unqueuedStepCount - 1L) * StepRecords.RECORD_BYTES);
+              book.getRecords().getFirst() + (unqueuedStepCount - 1L) * StepRecords.RECORD_BYTES);
       if (StepBatch.unpackType(header) <= OrderType.MASS_CANCEL) {
         firmGate.chargeLongOrder(
             StepBatch.unpackFirm(header), book.getWorkUnits() - longOrderStartUnits, nowNanos);
       }
-      queue.writeSteps(book.getFirstRecord(), unqueuedStepCount);
-      queueRoom = 0;
+      queue.writeSteps(book.getRecords(), unqueuedStepCount);
+      queueFreeCount = 0;
       state = State.SERVING;
       checkOwnership();
     }
@@ -335,7 +344,6 @@ public final class RoundEngine implements Agent {
   }
 
   private void runVenueRound(long[] words, long startNanos) {
-    buffer.loadRequests(sweeper, 0, seatWriter.getEpoch(), 0, startNanos, startNanos);
     book.apply(words[0] | StepBatch.packTimestamp(startNanos), words[1], words[2], words[3]);
     if (commit(Long.MIN_VALUE, 1)) {
       firmGate.revokePermits();

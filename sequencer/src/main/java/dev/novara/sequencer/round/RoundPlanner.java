@@ -3,94 +3,109 @@ package dev.novara.sequencer.round;
 import dev.novara.book.OrderBook;
 
 /**
- * Moving averages of the recent rounds: the time between two, the fixed time of one, its time for
- * each step, and its demand. A sample can at most double an average's input, and a round always
- * reads a few requests, so a stall cannot close admission. The averages are fixed-point numbers,
- * because Java's conversions and comparisons of floats are slow.
+ * The admission rule. Moving averages of a round's fixed time and of its time for each step tell
+ * how many requests fit. The <i>window</i> is how long before a sweep a request may arrive without
+ * being shed: what the bound leaves after a round for the recent demand. A sample can at most
+ * double an average's input, and a round always reads a few requests, so a stall cannot close
+ * admission.
  */
 final class RoundPlanner {
   private static final int FRACTION_BITS = 8;
-  private static final long ONE = 1 << FRACTION_BITS;
-
-  private static final int RATE_BITS = 24;
-  private static final long RATE_ONE = 1 << RATE_BITS;
-
-  /** One round of this many is a sample of the costs. */
-  private static final int ROUNDS_PER_SAMPLE = 4;
+  private static final int RATE_BITS = 16;
 
   /** A sample's weight is 2 to the negative of this power. */
-  private static final int WEIGHT_SHIFT = 3;
+  private static final int WEIGHT_SHIFT = 4;
 
   /** In smaller rounds, fixed costs and cold caches outweigh the steps. */
-  private static final int MIN_SAMPLE_STEPS = 8;
+  private static final int MIN_SAMPLE_STEPS = 6;
 
   /** Reading this many requests costs little more than reading one, and the clock then decides. */
   private static final int MIN_CAPACITY = 8;
 
-  /** Demand varies, and a round that is too short loses more than a long one. */
-  private static final long HEADROOM = ONE * 3 / 2;
+  /** The notification's cache miss, which follows every commit. */
+  private static final int NOTIFICATION_NANOS = 300;
 
-  private long fixedCost = 700 * ONE;
+  private final int visibilityNanos;
+  private final int idleAgeNanos;
+  private final int commitAgeNanos;
 
-  private long stepCost = 20 * ONE;
+  /** A round varies by about this much. */
+  private final int reserveNanos;
+
+  private long fixedNanos = 900;
+  private long stepCost = 20 << FRACTION_BITS;
 
   /** The reciprocal of the step cost, so that a round needs no division. */
-  private long stepRate = RATE_ONE * ONE / stepCost;
+  private long stepRate = (1L << (RATE_BITS + FRACTION_BITS)) / stepCost;
 
-  private long gapCost;
-  private int roundCount;
-  private long demand;
+  private long windowNanos;
 
-  /** Returns how many requests can be read and applied in {@code availableNanos}. */
+  RoundPlanner(RoundTiming timing) {
+    visibilityNanos = timing.visibilityNanos();
+    idleAgeNanos = timing.idleAgeNanos();
+    commitAgeNanos = timing.commitAgeNanos();
+    reserveNanos = commitAgeNanos / 11;
+    windowNanos = commitAgeNanos / 2;
+  }
+
+  long getWindowNanos() {
+    return windowNanos;
+  }
+
+  /** Returns whether a cutoff of {@code ageNanos} should be moved before a round starts. */
+  boolean isStalled(long ageNanos) {
+    return ageNanos > windowNanos + 2L * reserveNanos;
+  }
+
+  /**
+   * Returns how many requests to read in {@code availableNanos}. One that is left over is waste.
+   */
   int getRequestCapacity(long availableNanos) {
-    return Math.max(MIN_CAPACITY, getStepCapacity(availableNanos - (fixedCost >> FRACTION_BITS)));
+    return Math.max(MIN_CAPACITY, getStepCapacity(availableNanos - fixedNanos) * 7 / 8);
   }
 
   /** Returns how many requests that are already read can be applied in {@code availableNanos}. */
   int getStepCapacity(long availableNanos) {
     long stepCount = (Math.max(availableNanos, 0) * stepRate) >> RATE_BITS;
-    return (int) Math.min(stepCount, OrderBook.MAX_STEPS_PER_ROUND);
+    return (int) Math.min(stepCount, 2 * OrderBook.MAX_STEPS_PER_ROUND);
   }
 
   long predictRoundNanos(int stepCount) {
-    return (fixedCost + stepCount * stepCost) >> FRACTION_BITS;
+    return fixedNanos + predictApplyNanos(stepCount);
   }
 
   long predictApplyNanos(int stepCount) {
     return (stepCount * stepCost) >> FRACTION_BITS;
   }
 
-  /** Returns the duration of a round that serves the recent demand. */
-  long getDemandNanos() {
-    return (gapCost + fixedCost + ((demand * stepCost * HEADROOM) >> (2 * FRACTION_BITS)))
-        >> FRACTION_BITS;
-  }
-
-  /** Records how many requests a round should have had time for; 0 if it had time for all. */
-  void recordDemand(int requestCount) {
-    demand += (requestCount * ONE - demand) >> WEIGHT_SHIFT;
-  }
-
-  /** Returns whether to call {@link #recordRound} for the round that has just ended. */
-  boolean isSample() {
-    return roundCount++ % ROUNDS_PER_SAMPLE == 0;
+  /**
+   * Returns the cutoff of a round. It leaves open every request that the round's sweep can have
+   * missed, unless the next sweep's window starts later. A step takes about as long after its
+   * commit as before it.
+   */
+  long chooseCutoff(long sweepNanos, long commitNanos, int stepCount) {
+    long nextSweepNanos = commitNanos + NOTIFICATION_NANOS + predictApplyNanos(stepCount) * 7 / 8;
+    long losslessNanos = Math.min(sweepNanos - visibilityNanos, commitNanos - idleAgeNanos);
+    return Math.max(losslessNanos, nextSweepNanos - windowNanos);
   }
 
   /**
-   * Records the time from the previous commit to the start, to the reads' end, and to the commit.
+   * Records the time from a round's start to the end of its loads, and from there to its commit.
+   *
+   * @param demand how many requests it should have had the time for
    */
-  void recordRound(long gapNanos, long fixedNanos, long applyNanos, int stepCount, boolean wasCut) {
-    gapCost +=
-        (Math.min(gapNanos * ONE, fixedCost + stepCount * stepCost) - gapCost) >> WEIGHT_SHIFT;
-    fixedCost = smoothCost(fixedCost, fixedNanos * ONE);
-    if (stepCount >= MIN_SAMPLE_STEPS || (wasCut && stepCount > 0)) {
-      stepCost = smoothCost(stepCost, applyNanos * ONE / stepCount);
-      stepRate = RATE_ONE * ONE / stepCost;
+  void recordRound(long loadNanos, long applyNanos, int stepCount, int demand) {
+    long spareNanos = commitAgeNanos - reserveNanos - predictRoundNanos(demand);
+    windowNanos = Math.max(windowNanos + ((spareNanos - windowNanos) >> 3), commitAgeNanos / 4);
+    fixedNanos = smoothCost(fixedNanos, loadNanos);
+    if (stepCount >= MIN_SAMPLE_STEPS) {
+      stepCost = smoothCost(stepCost, (applyNanos << FRACTION_BITS) / stepCount);
+      stepRate = (1L << (RATE_BITS + FRACTION_BITS)) / stepCost;
     }
   }
 
   private static long smoothCost(long average, long sample) {
-    long limitedSample = Math.max(Math.min(sample, 2 * average), ONE);
+    long limitedSample = Math.max(Math.min(sample, 2 * average), 1 << FRACTION_BITS);
     return average + ((limitedSample - average) >> WEIGHT_SHIFT);
   }
 }

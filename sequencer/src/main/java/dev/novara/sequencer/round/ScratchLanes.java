@@ -20,11 +20,8 @@ final class ScratchLanes implements AutoCloseable {
   ScratchLanes(LaneSettings settings, long nowNanos) {
     long address = arena.allocate(ControlBlock.SIZE_BYTES, PAGE_BYTES).address();
     control = ControlBlock.initialize(SharedMemory.DIRECT, address, settings, 0, 0, nowNanos);
-    laneAddresses = new long[settings.venue().laneCount()];
+    laneAddresses = LaneLayout.allocateLanes(arena, settings);
     tailWords = new long[laneAddresses.length];
-    for (int lane = 0; lane < laneAddresses.length; lane++) {
-      laneAddresses[lane] = arena.allocate(LaneLayout.getSizeBytes(settings), PAGE_BYTES).address();
-    }
   }
 
   ControlBlock getControl() {

@@ -66,18 +66,17 @@ public final class StepQueue {
             / OrderBook.MAX_EVENTS_PER_CALL);
   }
 
-  boolean hasRoomForResume() {
+  boolean hasCapacityForResume() {
     return events.getFreeCount(OrderBook.MAX_EVENTS_PER_CALL) == OrderBook.MAX_EVENTS_PER_CALL;
   }
 
-  /** Appends the inputs of {@code count} consecutive {@link StepRecords}. */
-  void writeSteps(long firstRecord, int count) {
+  /** Appends the inputs of the first {@code count} records. */
+  void writeSteps(StepRecords records, int count) {
     int index = steps.getWriteIndex();
     int firstCount = Math.min(count, capacity - index);
-    StepRecords.copyToWords(firstRecord, firstCount, steps.getWords(), index);
+    records.copyToWords(0, firstCount, steps.getWords(), index);
     if (firstCount < count) {
-      long record = firstRecord + (long) firstCount * StepRecords.RECORD_BYTES;
-      StepRecords.copyToWords(record, count - firstCount, steps.getWords(), 0);
+      records.copyToWords(firstCount, count - firstCount, steps.getWords(), 0);
     }
     steps.publish(count);
   }

@@ -40,6 +40,28 @@ class FreezeForecastTest {
     assertThat(simulateHost(5000, 100 * MILLISECOND, 4 * MILLISECOND).closedShare()).isZero();
   }
 
+  @Test
+  void anotherGuardContinuesWhenThePublishingOneStops() {
+    long periodNanos = 4 * MILLISECOND;
+    try (var lanes =
+        new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
+      var first = new FreezeForecast(lanes.getControl());
+      var second = new FreezeForecast(lanes.getControl());
+      int predictedCount = 0;
+      for (long now = 1000; now < 100 * periodNanos; now += 1000) {
+        if (now < 50 * periodNanos) {
+          first.recordClockRead(now);
+        }
+        second.recordClockRead(now + 100);
+        if (now % periodNanos == 0) {
+          predictedCount += now >= 52 * periodNanos && lanes.getControl().isClosed(now) ? 1 : 0;
+          now += 30_000;
+        }
+      }
+      assertThat(predictedCount).isEqualTo(48);
+    }
+  }
+
   /** Runs one second, with periodic freezes until {@code endNanos}, and measures its last 70%. */
   private static Outcome simulateHost(int boundNanos, long endNanos, long... periods) {
     var random = new SplittableRandom(3);
