@@ -67,6 +67,13 @@ final class QuorumCheck {
           "%s finalized block %d in epoch %d, but %d replicas have flushed a log of that epoch that covers it"
               .formatted(name, finalIndex, epoch, copyCount));
     }
+    Winner winner = winners.get(epoch);
+    if (winner != null && winner.history.getEpochOfBlock(finalIndex) != epoch) {
+      throw new Violation(
+          Kind.FINAL_WITHOUT_QUORUM,
+          "%s finalized block %d in epoch %d by votes for a block of an earlier epoch"
+              .formatted(name, finalIndex, epoch));
+    }
     finalIndexes.put(epoch, finalIndex);
     winners
         .tailMap(epoch, false)
