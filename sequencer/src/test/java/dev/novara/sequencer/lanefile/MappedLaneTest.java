@@ -6,6 +6,7 @@ import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.runtime.AddressRange;
 import dev.novara.protocol.runtime.DetachableMapping;
 import dev.novara.sequencer.publish.RingDamage;
 import java.io.IOException;
@@ -49,6 +50,8 @@ final class MappedLaneTest {
 
   private DetachableMapping mapFile(String name) throws IOException {
     return new DetachableMapping(
-        Files.write(directory.resolve(name), new byte[FILE_BYTES]), FILE_BYTES);
+        Files.write(directory.resolve(name), new byte[FILE_BYTES]),
+        new AddressRange(1, FILE_BYTES).getPartAddress(0),
+        FILE_BYTES);
   }
 }
