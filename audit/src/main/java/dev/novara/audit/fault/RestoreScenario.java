@@ -38,6 +38,7 @@ final class RestoreScenario {
   private final RunHistory history;
   private final Findings findings;
   private final SplittableRandom random;
+  private final boolean isFirstTailRevoked;
   private int restoreCount;
 
   RestoreScenario(
@@ -57,12 +58,13 @@ final class RestoreScenario {
     this.history = history;
     this.findings = findings;
     random = new SplittableRandom(seed).split();
+    isFirstTailRevoked = seed % 2 == 0;
   }
 
   /** The operator runs before and after the call. */
   void run(List<FaultKind> kinds) throws IOException, InterruptedException {
     injector.runWave(kinds);
-    Backup backup = createBackup();
+    Backup backup = createBackup(isFirstTailRevoked);
     while (true) {
       injector.runWave(kinds);
       ManagedProcess lateRecorder = choose(cluster.recorders, random);
@@ -72,12 +74,12 @@ final class RestoreScenario {
       if (restoreCount == RESTORE_COUNT) {
         return;
       } else if (random.nextBoolean()) {
-        backup = createBackup();
+        backup = createBackup(!isFirstTailRevoked);
       }
     }
   }
 
-  private Backup createBackup() throws IOException, InterruptedException {
+  private Backup createBackup(boolean hasRevokedTail) throws IOException, InterruptedException {
     operator.stop();
     injector.waitUntilReplicasAreSynced();
     long minStep =
@@ -88,7 +90,6 @@ final class RestoreScenario {
     Thread.sleep(1_000);
     List<ManagedProcess> replicas = new ArrayList<>(cluster.replicas);
     Collections.shuffle(replicas, random);
-    boolean hasRevokedTail = random.nextBoolean();
     if (hasRevokedTail) {
       stopWithRevokedTail(replicas.getFirst(), replicas.subList(1, replicas.size()));
     }

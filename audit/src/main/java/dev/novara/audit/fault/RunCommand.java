@@ -312,6 +312,12 @@ public final class RunCommand implements Callable<Integer> {
     pruner.stop();
     operator.stop();
     injector.waitUntilReplicasAreSynced();
+    if (isPruning) {
+      // A replica that kept running serves the whole of a short log from its memory.
+      ManagedProcess.killAll(cluster.replicas);
+      cluster.replicas.forEach(ManagedProcess::restart);
+      injector.waitUntilReplicasAreSynced();
+    }
   }
 
   private static void drainClients(AuditCluster cluster, Findings findings)
