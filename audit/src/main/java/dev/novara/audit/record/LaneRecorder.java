@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Offers one lane's share of the load on schedule, and records it. One thread uses it. Bit 0 of the
- * lane selects {@code stageBatch}, and bit 1 an override of {@code onBusyResponses}. One lane
- * forges its handles, two are trading sessions with their state file in the lane directory, and one
- * resumes from a stored point if its state file is lost.
+ * lane selects {@code stageBatch}, and bit 1 an override of {@code onBusyResponses}. Every third
+ * lane uses {@code publishNow}. One lane forges its handles, two are trading sessions with their
+ * state file in the lane directory, and one resumes from a stored point if its state file is lost.
  */
 final class LaneRecorder {
   private static final int BATCH_SIZE = 16;
@@ -226,7 +226,11 @@ final class LaneRecorder {
     if (forger != null) {
       forger.forgeHandles(stagedCount, nowNanos);
     }
-    client.publish();
+    if (lane % 3 == 0) {
+      client.publishNow();
+    } else {
+      client.publish();
+    }
     record.setSize(firstIndex + stagedCount);
     refusalCount += count - stagedCount;
   }
