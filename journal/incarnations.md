@@ -33,6 +33,8 @@ The simulator found these, once it restored backups and returned old disks.
   replicas look the same, and a forced election adopted two old disks. The rule now holds for fewer than three logs.
 - Such granters also counted for a disk of another restore of that generation. They must have its first epoch, or none.
 - One old disk and two replicas without a first epoch were selected, although they can never elect, and a standby exited. That case now needs four.
+- A forced election kept the first incarnation that had three members, although another then showed three holders of its first epoch.
+- An old disk whose log damage had cut was rebuilt, and kept a snapshot of the lost history as its book. Such a snapshot now makes it refuse.
 
 A wiped replica has never promised either, so two planted bugs about empty replicas were now stopped by this second rule, and their
 scenario proved nothing. They have a new one, in which the replica restarts after it has joined.

@@ -144,8 +144,8 @@ final class IncarnationSelector {
     Incarnation current = selected;
     if (current != null
         && current.firstEntry != null
-        && hasQuorum(current)
-        && isEstablished(current)) {
+        && countHolders(current) >= Limits.QUORUM_SIZE
+        && hasQuorum(current)) {
       return current;
     }
     List<Incarnation> established =

@@ -108,7 +108,8 @@ public final class Voter {
   }
 
   void onJoin(Connection connection, int epoch, EpochHistory history, long nowNanos) {
-    if (isIncarnationConflict(epoch, history)) {
+    if (isIncarnationConflict(epoch, history)
+        || (!isFenced(epoch) && storage.hasSnapshotOutside(history))) {
       refuseIncarnation(epoch, history);
     } else if (!isFenced(epoch)) {
       if (Incarnations.isInitialPromise(promisedEpoch) || !isOfPromisedGeneration(epoch)) {

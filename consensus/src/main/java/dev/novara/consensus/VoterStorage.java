@@ -1,5 +1,6 @@
 package dev.novara.consensus;
 
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 
@@ -15,6 +16,9 @@ public interface VoterStorage {
   boolean append(BlockHeader block);
 
   LogPosition getFlushedPosition();
+
+  /** Returns whether a snapshot from before this start has a step that {@code history} lacks. */
+  boolean hasSnapshotOutside(EpochHistory history);
 
   int getStoredPromise();
 

@@ -3,6 +3,7 @@ package dev.novara.replica;
 import dev.novara.consensus.BookSnapshot;
 import dev.novara.consensus.LogTail;
 import dev.novara.consensus.VoterStorage;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
@@ -127,6 +128,12 @@ final class DiskVoterStorage implements VoterStorage {
   @Override
   public LogPosition getFlushedPosition() {
     return flushedPosition;
+  }
+
+  @Override
+  public boolean hasSnapshotOutside(EpochHistory history) {
+    LogPrefix snapshot = directory.getRecoveredSnapshot();
+    return snapshot.position().lastStep() > snapshot.history().findLastCommonStep(history);
   }
 
   @Override

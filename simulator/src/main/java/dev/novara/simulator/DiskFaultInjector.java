@@ -94,6 +94,8 @@ final class DiskFaultInjector {
   }
 
   private void saveImage(ReplicaService replica) {
-    images.add(new SavedImage(replica, replica.getDisk().copyImage()));
+    if (!replica.hasOldDisk()) {
+      images.add(new SavedImage(replica, replica.getDisk().copyImage()));
+    }
   }
 }

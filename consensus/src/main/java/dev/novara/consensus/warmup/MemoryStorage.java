@@ -68,6 +68,11 @@ class MemoryStorage implements VoterStorage, FetchHandler {
   }
 
   @Override
+  public boolean hasSnapshotOutside(EpochHistory history) {
+    return false;
+  }
+
+  @Override
   public int getStoredPromise() {
     return promise;
   }

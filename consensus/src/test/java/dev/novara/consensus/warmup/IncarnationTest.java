@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.consensus.Proposer;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import java.util.List;
@@ -56,6 +57,22 @@ class IncarnationTest {
 
     cluster.runUntil(() -> cluster.isSynced(0));
     assertThat(cluster.getFlushedPosition(0).lastStep()).isEqualTo(3);
+  }
+
+  @Test
+  void diskWithoutALogButWithASnapshotOfLostStepsIsRefused() {
+    replaceDisk(
+        0,
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+          @Override
+          public boolean hasSnapshotOutside(EpochHistory history) {
+            return true;
+          }
+        });
+
+    cluster.runTimeouts(30);
+    assertThat(cluster.isSynced(0)).isFalse();
+    assertThat(cluster.messages).anyMatch(message -> message.contains("another incarnation"));
   }
 
   @Test

@@ -13,6 +13,7 @@ public final class ReplicaDirectory implements AutoCloseable {
   private final Disk disk;
   private final Disk.Lock lock;
   private final RecoveryReport recoveryReport;
+  private final LogPrefix recoveredSnapshot;
   private final ReplicaMetadata metadata;
   private final BlockLog log;
   private final SnapshotStore snapshots;
@@ -23,12 +24,14 @@ public final class ReplicaDirectory implements AutoCloseable {
       Disk disk,
       Disk.Lock lock,
       RecoveryReport recoveryReport,
+      LogPrefix recoveredSnapshot,
       ReplicaMetadata metadata,
       BlockLog log,
       SnapshotStore snapshots) {
     this.disk = disk;
     this.lock = lock;
     this.recoveryReport = recoveryReport;
+    this.recoveredSnapshot = recoveredSnapshot;
     this.metadata = metadata;
     this.log = log;
     this.snapshots = snapshots;
@@ -100,7 +103,7 @@ public final class ReplicaDirectory implements AutoCloseable {
         metadata.storeLogFlag();
       }
       resources.clear();
-      return new ReplicaDirectory(disk, lock, report, metadata, log, snapshots);
+      return new ReplicaDirectory(disk, lock, report, snapshot, metadata, log, snapshots);
     } finally {
       CloseHelper.quietCloseAll(resources);
     }
@@ -133,6 +136,11 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   public RecoveryReport getRecoveryReport() {
     return recoveryReport;
+  }
+
+  /** Returns the newest snapshot at the start. It is ahead of a log that damage has cut. */
+  public LogPrefix getRecoveredSnapshot() {
+    return recoveredSnapshot;
   }
 
   public ReplicaMetadata getMetadata() {
