@@ -34,6 +34,7 @@ The simulator found these, once it restored backups and returned old disks.
 - Such granters also counted for a disk of another restore of that generation. They must have its first epoch, or none.
 - One old disk and two replicas without a first epoch were selected, although they can never elect, and a standby exited. That case now needs four.
 - A forced election kept the first incarnation that had three members, although another then showed three holders of its first epoch.
+- With one disk each of two restores, a forced election guessed. It now waits, and the operator empties the old disk first.
 - An old disk whose log damage had cut was rebuilt, and kept a snapshot of the lost history as its book. Such a snapshot now makes it refuse.
 
 A wiped replica has never promised either, so two planted bugs about empty replicas were now stopped by this second rule, and their

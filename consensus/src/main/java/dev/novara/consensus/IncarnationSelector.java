@@ -159,6 +159,10 @@ final class IncarnationSelector {
             .toList();
     for (Incarnation incarnation : established) {
       if (isAmbiguous(incarnation, established)) {
+        if (acceptsDataLoss) {
+          // A forced election would guess, so it waits until the operator has emptied one.
+          selected = null;
+        }
         return null;
       }
       // Its steps prevent the first election that the selected replicas could otherwise hold.
@@ -206,8 +210,7 @@ final class IncarnationSelector {
 
   /** Replicas without a first epoch could belong to either of two restores of one backup. */
   private boolean isAmbiguous(Incarnation incarnation, List<Incarnation> established) {
-    return !acceptsDataLoss
-        && countHolders(incarnation) < Limits.QUORUM_SIZE
+    return countHolders(incarnation) < Limits.QUORUM_SIZE
         && established.stream()
             .anyMatch(
                 other -> other.generation == incarnation.generation && !other.equals(incarnation));

@@ -100,12 +100,9 @@ final class FinalCheck {
     if (waitingCount == OVERRIDE_DELAY_CHECKS) {
       cluster.environment.trace("the operator accepts data loss");
       cluster.environment.coverage().increment(Coverage.Event.OPERATOR_OVERRIDES);
-      // Before an incarnation's first step, another restore's disk is as good as its own.
-      if (log.getLastStep() == log.getInheritedStep()) {
-        cluster.replicas.stream()
-            .filter(ReplicaService::hasOldDisk)
-            .forEach(ReplicaService::wipeDisk);
-      }
+      cluster.replicas.stream()
+          .filter(ReplicaService::hasOldDisk)
+          .forEach(ReplicaService::wipeDisk);
       cluster.sequencers.getFirst().restartWithOverride();
     }
   }
