@@ -50,7 +50,7 @@ final class Connection implements Responder {
     inputPermits.acquireUninterruptibly();
   }
 
-  /** Counts a message whose permit the next {@link #flush} returns. */
+  /** Counts a message whose permit the next flush returns. */
   void countProcessedInput() {
     processedInputCount++;
   }
@@ -77,7 +77,7 @@ final class Connection implements Responder {
     return true;
   }
 
-  /** Closes the connection after the next {@link #flush}. */
+  /** Closes the connection after the next flush. */
   @Override
   public void disconnect() {
     isDisconnected = true;
@@ -88,21 +88,31 @@ final class Connection implements Responder {
     return String.valueOf(tcpSocket.getRemoteSocketAddress());
   }
 
-  /** Releases the staged output. The caller has committed it. */
-  void flush() {
-    inputPermits.release(processedInputCount);
+  /**
+   * Takes the staged output, and returns what releases it. Any thread runs that after the commit.
+   */
+  Runnable prepareFlush() {
+    // No flush follows a disconnection, and the reading thread must reach the end of the input.
+    boolean isLast = isDisconnected;
+    int permitCount = isLast ? Integer.MAX_VALUE - MAX_QUEUED_INPUT_COUNT : processedInputCount;
+    byte[] bytes = stagedOutput.toString().getBytes(ISO_8859_1);
     processedInputCount = 0;
-    if (!stagedOutput.isEmpty()) {
-      outputQueue.add(stagedOutput.toString().getBytes(ISO_8859_1));
-      stagedOutput.setLength(0);
-    }
-    if (isDisconnected) {
-      // No further flush follows, and the reading thread must reach the end of the input.
-      inputPermits.release(Integer.MAX_VALUE - MAX_QUEUED_INPUT_COUNT);
-      outputQueue.add(END_OF_OUTPUT);
-      CompletableFuture.delayedExecutor(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-          .execute(this::abort);
-    }
+    stagedOutput.setLength(0);
+    return () -> {
+      inputPermits.release(permitCount);
+      if (bytes.length > 0) {
+        outputQueue.add(bytes);
+      }
+      if (isLast) {
+        outputQueue.add(END_OF_OUTPUT);
+        CompletableFuture.delayedExecutor(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .execute(this::abort);
+      }
+    };
+  }
+
+  boolean needsFlush() {
+    return isDisconnected || processedInputCount > 0 || !stagedOutput.isEmpty();
   }
 
   /** Closes the socket without blocking. Any thread may call it. */

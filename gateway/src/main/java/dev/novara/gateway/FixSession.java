@@ -11,6 +11,7 @@ import quickfix.ConfigError;
 import quickfix.DataDictionary;
 import quickfix.DefaultMessageFactory;
 import quickfix.DefaultSessionFactory;
+import quickfix.FieldException;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.FixVersions;
@@ -35,7 +36,7 @@ final class FixSession {
   static final int MAX_UNREAD_REQUEST_COUNT = 50_000;
 
   private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
-  private static final int MESSAGES_PER_CYCLE = 64;
+  private static final int MESSAGES_PER_COMMIT = 64;
   private static final int MAX_SEQUENCE_NUMBER = 2_000_000_000;
 
   /** How long a Logout that follows a gap waits for the missing messages. */
@@ -77,8 +78,9 @@ final class FixSession {
 
   private int unreadRequestCount;
 
-  /** How many more stored messages this duty cycle may send. */
-  private int sendBudget;
+  // How many more received messages, and stored ones to send, the current transaction may take.
+  private int receiveBudget = MESSAGES_PER_COMMIT;
+  private int sendBudget = MESSAGES_PER_COMMIT;
 
   private interface SessionCall {
     void run() throws Exception;
@@ -111,6 +113,7 @@ final class FixSession {
   void connect(Connection newConnection, Logon logon) {
     if (endOfInputReason != null) {
       // The end of the old connection is queued behind its last messages.
+      receiveBudget = Math.max(receiveBudget, input.size() + 1);
       processInput();
     }
     if (session.hasResponder()) {
@@ -150,16 +153,21 @@ final class FixSession {
     }
   }
 
-  /** Processes one duty cycle's share of the received messages, and returns their count. */
+  /** Gives the firm its share of a new transaction. */
+  void renewBudgets() {
+    receiveBudget = MESSAGES_PER_COMMIT;
+    sendBudget = MESSAGES_PER_COMMIT;
+  }
+
+  /** Processes received messages within the firm's share, and returns their count. */
   int processInput() {
-    sendBudget = MESSAGES_PER_CYCLE;
     Connection source = connection;
     if (source == null) {
       return 0;
     }
     unreadRequestCount = store.hasUnsentReports() ? unreadRequestCount : 0;
     int count = 0;
-    for (; count < MESSAGES_PER_CYCLE && session.hasResponder(); count++) {
+    for (; receiveBudget > 0 && session.hasResponder(); receiveBudget--, count++) {
       Message message = removeNextMessage(source);
       if (message == null) {
         if (endOfInputReason != null || (source.isAborted() && !input.isEmpty())) {
@@ -187,14 +195,14 @@ final class FixSession {
     }
   }
 
-  /** Continues a resend, and then sends queued reports. Returns whether more can be sent now. */
+  /** Continues a resend, and then sends queued reports. Returns whether a share is used up. */
   boolean sendBacklog() {
     continueResend();
     for (; sendBudget > 0 && canSend() && store.hasUnsentReports(); sendBudget--) {
       session.send(store.removeUnsentReport());
     }
     releaseLogout();
-    return sendBudget == 0;
+    return sendBudget == 0 || receiveBudget == 0;
   }
 
   /** Sends heartbeats, and disconnects a silent firm. */
@@ -388,6 +396,16 @@ final class FixSession {
     }
   }
 
+  /** An unknown tag may be an instruction, so it gets a Reject, as FIX 4.4 test case 14a says. */
+  private static void checkUserDefinedTags(Message message) {
+    for (var fields = message.iterator(); fields.hasNext(); ) {
+      int tag = fields.next().getTag();
+      if (tag >= Tags.FIRST_USER_DEFINED && tag != Tags.SELF_TRADE_PREVENTION) {
+        throw new FieldException(SessionRejectReason.INVALID_TAG_NUMBER, tag);
+      }
+    }
+  }
+
   private static boolean isSet(Message message, int flagTag) {
     return message.getOptionalString(flagTag).orElse("").equals("Y");
   }
@@ -404,6 +422,7 @@ final class FixSession {
     @Override
     public void fromApp(Message message, SessionID id)
         throws FieldNotFound, UnsupportedMessageType, IncorrectTagValue {
+      checkUserDefinedTags(message);
       Command command =
           CommandParser.parse(
               message, instrument, clock.isPossibleResend(message), clock.isStale(message));
@@ -414,6 +433,9 @@ final class FixSession {
     @Override
     public void fromAdmin(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue {
       String type = message.getHeader().getString(MsgType.FIELD);
+      if (!type.equals(MsgType.LOGON)) {
+        checkUserDefinedTags(message);
+      }
       if (type.equals(MsgType.RESEND_REQUEST)) {
         if (!tryStartResend(message)) {
           throw new IncorrectTagValue(BeginSeqNo.FIELD);

@@ -19,6 +19,7 @@ import dev.novara.gateway.ProvisionalNotices.ResultName;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
@@ -27,13 +28,16 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.HighResolutionClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +64,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
+
+  /** For each firm, the last step that only the feed can supply, or that follows such a step. */
+  private final Long2LongHashMap awaitedStepsByFirm = new Long2LongHashMap(-1);
+
+  private final List<FinalStep> earlySteps = new ArrayList<>();
 
   private FinalStepReader finalSteps = new FinalStepReader();
   private @Nullable LaneClient client;
@@ -143,11 +152,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
   public void onResponse(Response response) {
     var name = new RequestName(response.getFirm(), response.getClientOrderId());
     LaneRequest request = openRequests.get(name);
+    scheduler.handleResponse(response.getFirm(), response.isBusy(), System.nanoTime());
     if (isRecovered && request != null) {
-      scheduler.handleResponse(request, response.isBusy(), System.nanoTime());
       if (response.isBusy()) {
         openRequests.remove(name);
-      } else if (needsNotices(request.firm())) {
+      } else if (needsNotice(request.firm(), response.getStep())) {
         var resultName = new ResultName(response.getEpoch(), response.getStep());
         boolean isRejected = response.getStatus() == ResponseStatus.REJECTED;
         postNotice(request.firm(), firm -> firm.announceResponse(resultName, request, isRejected));
@@ -155,9 +164,32 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
+  /** A result without events needs nothing from the feed, whose copy the firm then skips. */
+  @Override
+  public void onFinal(Response response) {
+    int firm = response.getFirm();
+    if (!isRecovered || !isPassedOn(awaitedStepsByFirm.get(firm))) {
+      awaitFeed(firm, response.getStep());
+    } else if (!isPassedOn(response.getStep())) {
+      // The round that gave the step its time ran within the response bound of the enqueue.
+      long ageMicros = (System.nanoTime() - response.getEnqueueNanos()) / 1000;
+      var step =
+          new FinalStep(
+              firm,
+              response.getEpoch(),
+              response.getStep(),
+              HighResolutionClock.epochMicros() - ageMicros);
+      step.result = FinalStep.Result.copyOf(response);
+      step.isOrderResting = response.getResultCode() == ResultCode.RESTING;
+      earlySteps.add(step);
+    }
+  }
+
   @Override
   public void onEvent(OrderEvent orderEvent) {
-    if (orderEvent.getKind() != EventKind.COMPLETE && needsNotices(orderEvent.getFirm())) {
+    awaitFeed(orderEvent.getFirm(), orderEvent.getStep());
+    if (orderEvent.getKind() != EventKind.COMPLETE
+        && needsNotice(orderEvent.getFirm(), orderEvent.getStep())) {
       var name = new ResultName(orderEvent.getEpoch(), orderEvent.getStep());
       Event event = Event.copyOf(orderEvent);
       postNotice(orderEvent.getFirm(), firm -> firm.announceEvent(name, event));
@@ -190,6 +222,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     feed = null;
     isRecovered = false;
     finalSteps = new FinalStepReader();
+    earlySteps.clear();
     scheduler.dropOfferedRequests();
   }
 
@@ -259,19 +292,22 @@ final class LaneLink implements LaneListener, AutoCloseable {
     return workCount;
   }
 
-  /** A step waits for the lane client too, which checks the history and gives the notices. */
+  /** A step waits until the lane client, which checks the history, knows it to be final. */
   private void passOnFinalSteps(LaneClient client, FeedClient feed) {
     boolean isRecovering = !isRecovered && recoveryEndStep >= 0;
     boolean isProgressDue = isRecovered && System.nanoTime() - nextProgressNanos >= 0;
-    if (finalSteps.isEmpty() && !isRecovering && !isProgressDue) {
+    if (finalSteps.isEmpty() && earlySteps.isEmpty() && !isRecovering && !isProgressDue) {
       return;
     }
     ResumePoint clientPoint = client.getResumePoint();
-    long endStep = Math.min(clientPoint.getStep(), feed.getCompleteStep() + 1);
+    long checkedStep = isRecovered ? client.getFinalStep() : clientPoint.getStep() - 1;
+    long endStep = Math.min(checkedStep, feed.getCompleteStep()) + 1;
     List<FinalStep> steps = finalSteps.removeSteps(endStep);
+    steps.addAll(earlySteps);
+    earlySteps.clear();
+    steps.sort(Comparator.comparingLong(step -> step.step));
     boolean isRecoveryEnd = isRecovering && endStep > recoveryEndStep;
-    boolean hasAdvanced = endStep > Objects.requireNonNull(resumePoint).getStep();
-    if (!steps.isEmpty() || isRecoveryEnd || (isProgressDue && hasAdvanced)) {
+    if (!steps.isEmpty() || isRecoveryEnd || (isProgressDue && !isPassedOn(endStep - 1))) {
       steps.forEach(this::attachRequest);
       resumePoint = clientPoint.withStep(endStep);
       sessions.postFinalSteps(lane, steps, resumePoint);
@@ -295,11 +331,20 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
-  private boolean needsNotices(int firm) {
+  private void awaitFeed(int firm, long step) {
+    awaitedStepsByFirm.put(firm, Math.max(step, awaitedStepsByFirm.get(firm)));
+  }
+
+  private boolean isPassedOn(long step) {
+    return resumePoint != null && step < resumePoint.getStep();
+  }
+
+  private boolean needsNotice(int firm, long step) {
     Firm.Options options = optionsByFirm.get(firm);
     return isRecovered
         && options != null
         && options.hasProvisionalResults()
+        && !isPassedOn(step)
         && !sessions.isBacklogFull(lane);
   }
 

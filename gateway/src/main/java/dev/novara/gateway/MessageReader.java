@@ -42,7 +42,7 @@ final class MessageReader {
     if (bodyBytes > MAX_BODY_BYTES) {
       throw new ProtocolException("BodyLength(9) must be at most " + MAX_BODY_BYTES);
     }
-    return parseMessage(beginString + lengthField + readText(input, bodyBytes + TRAILER_BYTES));
+    return parseMessage(beginString + lengthField + readText(input, bodyBytes) + readField(input));
   }
 
   /** Returns null if {@code text} has an invalid syntax, field order or CheckSum(10). */

@@ -4,7 +4,6 @@ import dev.novara.client.BackOff;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +86,14 @@ final class RequestScheduler {
     return workCount;
   }
 
-  /** Takes the first response to the offered {@code request}. */
-  void handleResponse(LaneRequest request, boolean isBusy, long nowNanos) {
-    FirmQueue queue = Objects.requireNonNull(queuesByFirm.get(request.firm()));
+  /** Takes the first response to the offered request of {@code firm}, if it has one. */
+  void handleResponse(int firm, boolean isBusy, long nowNanos) {
+    FirmQueue queue = queuesByFirm.get(firm);
+    if (queue == null || queue.offeredRequest == null) {
+      return;
+    }
     if (isBusy) {
-      queue.requests.addFirst(Objects.requireNonNull(queue.offeredRequest));
+      queue.requests.addFirst(queue.offeredRequest);
       queue.backOff.onFailure(nowNanos);
       queue.busyCount++;
     } else {

@@ -30,9 +30,14 @@ final class ResultBacklog {
     return tasksByFirm.isEmpty();
   }
 
-  /** Calls at most {@code callCount} actions. */
-  void runTasks(int callCount) {
-    for (int index = 0; index < callCount && !tasksByFirm.isEmpty(); index++) {
+  int getFirmCount() {
+    return tasksByFirm.size();
+  }
+
+  /** Calls at most {@code maxCount} actions, and returns their count. */
+  int runTasks(int maxCount) {
+    int count = 0;
+    for (; count < maxCount && !tasksByFirm.isEmpty(); count++) {
       var entry = tasksByFirm.pollFirstEntry();
       Queue<Task> tasks = entry.getValue();
       if (tasks.element().action.getAsBoolean()) {
@@ -42,6 +47,7 @@ final class ResultBacklog {
         tasksByFirm.putLast(entry.getKey(), tasks);
       }
     }
+    return count;
   }
 
   /** Returns the least resume step of the lane's tasks, or {@code endStep} if that is lower. */

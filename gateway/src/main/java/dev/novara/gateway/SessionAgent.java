@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -30,14 +31,14 @@ import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 
 /**
- * The session thread, which owns the store and every firm. A duty cycle is one transaction: it
- * processes a bounded share of each firm's input and results, commits, and only then releases FIX
- * messages and lane requests. So whatever another process has seen of the gateway is in the store.
- * The {@code post} methods are for other threads.
+ * The session thread, which owns the store and every firm. A transaction has a bounded share of
+ * each firm's input and results, and is filled while the store flushes the one before. Its FIX
+ * messages and lane requests are released only after its own flush. So whatever another process has
+ * seen of the gateway is in the store. The {@code post} methods are for other threads.
  */
 final class SessionAgent implements Agent {
-  /** A cycle reports this many results, and more for each message, so that they keep pace. */
-  private static final int MIN_RESULTS_PER_CYCLE = 128;
+  /** A transaction reports this many results, and more for each message, so that they keep pace. */
+  private static final int MIN_RESULTS_PER_COMMIT = 64;
 
   private static final int RESULTS_PER_MESSAGE = 3;
 
@@ -62,6 +63,7 @@ final class SessionAgent implements Agent {
   private final ResultBacklog backlog = new ResultBacklog();
   private final Set<Connection> connections = new HashSet<>();
   private long nextTimerNanos = System.nanoTime();
+  private int resultBudget = MIN_RESULTS_PER_COMMIT;
   private boolean hasWork;
 
   private static final class LaneState {
@@ -196,7 +198,6 @@ final class SessionAgent implements Agent {
 
   @Override
   public int doWork() throws InterruptedException, IOException {
-    lanes.recordSessionCycle();
     Runnable firstTask = tasks.poll(hasWork ? 0 : WAIT_NANOS, TimeUnit.NANOSECONDS);
     if (firstTask != null) {
       cycleTasks.add(firstTask);
@@ -209,16 +210,22 @@ final class SessionAgent implements Agent {
       inputCount += firm.session.processInput();
     }
     messageCount.getAndAddRelease(inputCount);
-    backlog.runTasks(MIN_RESULTS_PER_CYCLE + RESULTS_PER_MESSAGE * inputCount);
+    resultBudget += RESULTS_PER_MESSAGE * inputCount;
+    resultBudget -= backlog.runTasks(resultBudget);
     if (System.nanoTime() - nextTimerNanos >= 0) {
       nextTimerNanos = System.nanoTime() + TIMER_INTERVAL_NANOS;
       firms.values().forEach(firm -> firm.session.checkTimers());
     }
-    hasWork = inputCount > 0 || !backlog.isEmpty();
+    boolean hasMoreOutput = false;
     for (Firm firm : firms.values()) {
-      hasWork |= firm.session.sendBacklog();
+      hasMoreOutput |= firm.session.sendBacklog();
     }
-    commitCycle();
+    hasWork = false;
+    if (!store.isCommitting()) {
+      lanes.recordSessionCycle();
+      startCommit();
+      hasWork = hasMoreOutput || inputCount > 0 || !backlog.isEmpty();
+    }
     return 1;
   }
 
@@ -232,7 +239,7 @@ final class SessionAgent implements Agent {
     return "fix-sessions";
   }
 
-  private void commitCycle() throws IOException {
+  private void startCommit() throws IOException {
     laneStates.forEach(
         (lane, state) -> {
           if (state.hasAdvanced && state.endPoint != null) {
@@ -241,10 +248,20 @@ final class SessionAgent implements Agent {
             state.hasAdvanced = false;
           }
         });
-    store.commit();
-    committedActions.forEach(Runnable::run);
+    List<Runnable> releases = new ArrayList<>(committedActions);
     committedActions.clear();
-    connections.forEach(Connection::flush);
+    for (Connection connection : connections) {
+      if (connection.needsFlush()) {
+        releases.add(connection.prepareFlush());
+      }
+    }
+    CompletableFuture<Void> commit = store.commit(() -> releases.forEach(Runnable::run));
+    // Work that had to wait for this commit needs another cycle.
+    if (!commit.isDone()) {
+      var unused = commit.whenComplete((_, _) -> tasks.add(() -> {}));
+    }
+    resultBudget = MIN_RESULTS_PER_COMMIT + backlog.getFirmCount();
+    firms.values().forEach(firm -> firm.session.renewBudgets());
     connections.removeIf(Connection::isDisconnected);
     connectionCount.setRelease(connections.size());
   }

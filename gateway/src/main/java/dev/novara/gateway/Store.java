@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sleepycat.bind.tuple.TupleOutput;
 import com.sleepycat.je.CacheMode;
 import com.sleepycat.je.Cursor;
+import com.sleepycat.je.CursorConfig;
 import com.sleepycat.je.Database;
 import com.sleepycat.je.DatabaseConfig;
 import com.sleepycat.je.DatabaseEntry;
@@ -27,6 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +63,7 @@ final class Store implements AutoCloseable {
   /** Version 3 only adds fields to version 1. There was no version 2. */
   private static final int FORMAT_VERSION = 3;
 
+  private static final byte[] DELETED = {};
   private static final long CACHE_BYTES = 128L << 20;
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
@@ -69,12 +74,19 @@ final class Store implements AutoCloseable {
   private final Environment environment;
   private final Database database;
   private final CommitMarker marker;
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fix-store").factory());
   private final boolean mayBeOldCopy;
   private Identity identity;
   private final Map<Integer, FirmCounters> countersByFirm = new HashMap<>();
 
   /** The changes since the last commit. An empty value is a deletion. */
-  private final Map<Key, Optional<Object>> changes = new HashMap<>();
+  private Map<Key, Optional<Object>> changes = new HashMap<>();
+
+  /** The changes that the writer may not have stored yet. Its locks cover exactly these keys. */
+  private Map<Key, byte[]> lastCommitChanges = Map.of();
+
+  private CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
 
   /** {@code name} is a {@code Long} or a {@code String}. */
   private record Key(Table table, int owner, Object name) {}
@@ -177,18 +189,22 @@ final class Store implements AutoCloseable {
     if (change != null) {
       return change.map(type::cast).orElse(null);
     }
+    byte[] bytes = lastCommitChanges.get(storeKey);
+    if (bytes != null) {
+      return bytes.length == 0 ? null : decodeValue(new DatabaseEntry(bytes), type);
+    }
     var value = new DatabaseEntry();
     boolean isFound = database.get(null, encodeKey(storeKey), value, Get.SEARCH, null) != null;
     return isFound ? decodeValue(value, type) : null;
   }
 
-  /** Returns the committed values of {@code owner} by ascending key. */
+  /** Returns the values of {@code owner}, which this process has not changed, by ascending key. */
   <T> List<T> listValues(Table table, int owner, Class<T> type) {
     byte[] prefix = createPrefix(table, owner).toByteArray();
     var key = new DatabaseEntry(prefix);
     var value = new DatabaseEntry();
     List<T> values = new ArrayList<>();
-    try (Cursor cursor = database.openCursor(null, null)) {
+    try (Cursor cursor = database.openCursor(null, CursorConfig.READ_UNCOMMITTED)) {
       for (Get move = Get.SEARCH_GTE;
           cursor.get(key, value, move, null) != null
               && Arrays.mismatch(key.getData(), prefix) == prefix.length;
@@ -208,36 +224,71 @@ final class Store implements AutoCloseable {
     changes.put(new Key(table, owner, key), Optional.empty());
   }
 
-  /** Returns when the changes are flushed to the disk. */
-  void commit() throws IOException {
-    if (changes.isEmpty()) {
-      return;
+  /** Returns whether the last commit is still being written. Its failure is thrown here. */
+  boolean isCommitting() {
+    if (!lastCommit.isDone()) {
+      return true;
     }
-    identity =
-        new Identity(
-            FORMAT_VERSION, identity.clusterId, identity.storeId, identity.commitCount + 1);
-    putValue(Table.IDENTITY, 0, 0L, identity);
-    Transaction transaction = environment.beginTransaction(null, null);
-    for (var change : changes.entrySet()) {
-      DatabaseEntry key = encodeKey(change.getKey());
-      if (change.getValue().isPresent()) {
-        byte[] value = MAPPER.writeValueAsBytes(change.getValue().get());
-        database.put(transaction, key, new DatabaseEntry(value));
-      } else {
-        database.delete(transaction, key);
-      }
-    }
-    transaction.commitSync();
-    marker.setCommitCount(identity.storeId, identity.commitCount);
-    changes.clear();
+    lastCommit.join();
+    return false;
   }
 
-  /** Discards the changes since the last commit. */
+  /**
+   * Ends the transaction after the previous commit, and writes it on another thread.
+   *
+   * @param release runs on that thread once the changes are flushed to the disk
+   * @return completes after {@code release}, or on a failure
+   */
+  CompletableFuture<Void> commit(Runnable release) throws IOException {
+    lastCommit.join();
+    if (changes.isEmpty()) {
+      release.run();
+      return lastCommit;
+    }
+    var newIdentity =
+        new Identity(
+            FORMAT_VERSION, identity.clusterId, identity.storeId, identity.commitCount + 1);
+    identity = newIdentity;
+    putValue(Table.IDENTITY, 0, 0L, identity);
+    Map<Key, byte[]> encodedChanges = HashMap.newHashMap(changes.size());
+    for (var change : changes.entrySet()) {
+      Optional<Object> value = change.getValue();
+      encodedChanges.put(
+          change.getKey(), value.isPresent() ? MAPPER.writeValueAsBytes(value.get()) : DELETED);
+    }
+    changes = new HashMap<>();
+    lastCommitChanges = encodedChanges;
+    lastCommit =
+        CompletableFuture.runAsync(
+            () -> {
+              writeChanges(encodedChanges);
+              marker.setCommitCount(newIdentity.storeId, newIdentity.commitCount);
+              release.run();
+            },
+            writer);
+    return lastCommit;
+  }
+
+  /** Waits for the last commit, and discards the changes since. */
   @Override
   public void close() {
+    writer.close();
     marker.close();
     database.close();
     environment.close();
+  }
+
+  private void writeChanges(Map<Key, byte[]> encodedChanges) {
+    Transaction transaction = environment.beginTransaction(null, null);
+    encodedChanges.forEach(
+        (key, value) -> {
+          if (value.length == 0) {
+            database.delete(transaction, encodeKey(key));
+          } else {
+            database.put(transaction, encodeKey(key), new DatabaseEntry(value));
+          }
+        });
+    transaction.commitSync();
   }
 
   private FirmCounters loadCounters(int firm) {

@@ -2,6 +2,8 @@ package dev.novara.gateway;
 
 /** The user-defined FIX tags. A firm that sends none of them receives none. */
 final class Tags {
+  static final int FIRST_USER_DEFINED = 5000;
+
   /** In a Logon, Y or N. */
   static final int CANCEL_ON_DISCONNECT = 7001;
 

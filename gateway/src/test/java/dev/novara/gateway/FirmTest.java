@@ -117,6 +117,7 @@ final class FirmTest {
         connection, Logon.parse(createReceivedMessage("35=A 34=1 49=FIRM1 98=0 108=120")));
     int number = 2;
     do {
+      session.renewBudgets();
       session.addInput(connection, createReceivedMessage("35=H 11=a 54=1 49=FIRM1 34=" + number++));
     } while (session.processInput() > 0 && number < 2 * FixSession.MAX_UNREAD_REQUEST_COUNT);
     assertThat(number)

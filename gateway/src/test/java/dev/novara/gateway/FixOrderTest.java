@@ -230,6 +230,7 @@ final class FixOrderTest {
     maker.exchange("35=D 11=a 54=1 44=90 38=1 48=IBM", "150=8 103=1");
     maker.exchange("35=D 54=1 44=90 38=1 11=" + "x".repeat(65), "150=8 103=11");
     maker.exchange("35=D 54=1 44=90 38=1 11=" + "x".repeat(3900), "35=3 371=11 373=5");
+    maker.exchange("35=D 11=a 54=1 44=90 38=1 9000=Y", "35=3 371=9000 373=0");
     maker.exchange("35=D 11=a 44=90 38=1", "35=3 371=54");
     maker.exchange("35=AF 584=a 585=7", "35=j 380=3");
     assertThat(venue.countRestingOrders(maker.firm)).isZero();

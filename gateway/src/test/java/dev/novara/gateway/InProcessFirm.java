@@ -81,7 +81,7 @@ final class InProcessFirm implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    store.commit();
+    store.commit(() -> {}).join();
     store.close();
   }
 }

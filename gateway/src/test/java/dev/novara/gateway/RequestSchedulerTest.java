@@ -57,7 +57,7 @@ final class RequestSchedulerTest {
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += POLL_NANOS) {
       if (scheduler.offerRequests(nowNanos) > 0) {
         LaneRequest request = offeredRequests.removeFirst();
-        scheduler.handleResponse(request, !request.isCancel(), nowNanos);
+        scheduler.handleResponse(request.firm(), !request.isCancel(), nowNanos);
         if (request.isCancel()) {
           appliedIds.add(request.id());
         }

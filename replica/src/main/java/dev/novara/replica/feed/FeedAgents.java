@@ -15,12 +15,13 @@ import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.IdleStrategy;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.NoOpIdleStrategy;
-import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** The agents of a replica that read final blocks: the applier, the feed server and its workers. */
@@ -113,7 +114,7 @@ public final class FeedAgents implements AutoCloseable {
 
   /** Starts one unpinned thread per agent. They sleep when idle, to leave the CPUs to the voter. */
   public void startThreads(AgentThreads threads) {
-    threads.start(applier, new SleepingIdleStrategy(APPLIER_SLEEP_NANOS), CpuAffinity.UNPINNED);
+    threads.start(applier, new ApplierIdleStrategy(), CpuAffinity.UNPINNED);
     threads.start(server, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
     threads.start(queries, queries.getSignal(), CpuAffinity.UNPINNED);
     for (Replayer replayer : replayers) {
@@ -128,5 +129,33 @@ public final class FeedAgents implements AutoCloseable {
     replayers.forEach(Replayer::close);
     queries.close();
     applier.close();
+  }
+
+  /** Lets the server send the applier's records as soon as that has caught up. */
+  private final class ApplierIdleStrategy implements IdleStrategy {
+    private boolean hasWorked;
+
+    @Override
+    public void idle(int workCount) {
+      if (workCount > 0) {
+        hasWorked = true;
+      } else {
+        idle();
+      }
+    }
+
+    @Override
+    public void idle() {
+      if (hasWorked) {
+        server.signalNewRecords();
+        reset();
+      }
+      LockSupport.parkNanos(APPLIER_SLEEP_NANOS);
+    }
+
+    @Override
+    public void reset() {
+      hasWorked = false;
+    }
   }
 }

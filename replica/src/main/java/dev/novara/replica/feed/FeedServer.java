@@ -45,6 +45,7 @@ final class FeedServer implements Agent, Network.Handler {
   private final Map<Connection, FeedSession> sessionsByConnection = new HashMap<>();
   private final List<FeedSession> sessions = new ArrayList<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private volatile boolean hasSubscription;
 
   FeedServer(
       FeedSettings settings,
@@ -71,6 +72,13 @@ final class FeedServer implements Agent, Network.Handler {
   }
 
   /** Waits inside the network when there is no work, so it needs no idle strategy. */
+  /** Ends the wait for input if there is a subscriber. Any thread may call it. */
+  void signalNewRecords() {
+    if (hasSubscription) {
+      network.wakeUp();
+    }
+  }
+
   @Override
   public int doWork() {
     long nowNanos = clock.nanoTime();
@@ -95,7 +103,8 @@ final class FeedServer implements Agent, Network.Handler {
       queries.getSignal().signal();
     }
     scheduler.assignRings(subscriptions, nowNanos);
-    if (!subscriptions.isEmpty()) {
+    hasSubscription = !subscriptions.isEmpty();
+    if (hasSubscription) {
       workCount += serveSubscriptions(nowNanos);
     }
     long waitNanos = hasQuery || !subscriptions.isEmpty() ? ACTIVE_WAIT_NANOS : IDLE_WAIT_NANOS;
