@@ -17,25 +17,13 @@ So QuickFIX/J supplies the session protocol, the parser and the dictionary, but 
 
 - It acts on ResetSeqNumFlag before it calls the application, so a Logon with a wrong password could erase a session.
 - Its decoder buffers a body of any length.
-- It serves a whole ResendRequest from memory, and queues the messages after a gap without a limit. The gateway passes it a resend in parts
-  of 128, and counts the queued messages.
+- It serves a whole ResendRequest from memory, and queues the messages after a gap without a limit. The gateway does both itself.
 
 The store is Berkeley DB Java Edition, because it is pure Java and appends only the changed records. Its last release is 18.3.12, which
 is a risk; `Store` is the only class that knows it. SQLite and H2's MVStore rewrite a page for each key that a commit touches, and RocksDB
 needs a native library. Those three were not measured.
 
-Final results come from the lane client and its resume point. A permanent feed subscription was the first plan, and would have needed
-one connection for each lane, a probe of its own to end lost requests, and a wait for the replicas' appliers.
-
-## The total-quantity rule
-
-The first guess was that `replace` with `keep_quantity` implements it. It does only if the total stays the same. From a total of 100 to
-80, with a fill of 30 in flight, it rests min(80, 70), and the order can trade 100. So a lower total is a `reduce` by the difference, and
-a higher one is a `cancel` and then a new order. The second step waits until the first is final: otherwise a failover could revoke the
-cancel and apply the new order, and both would rest.
-
-The price is that a rejected second step leaves the order reduced or canceled. A `replace` that takes a signed change of quantity would
-make every case one step. It needs a new order type or a fifth flag in the block format, and was left out.
+[Reports and isolation](fix-reports.md) has the later decisions on final results, replacements, the close and the session thread.
 
 ## BUSY
 
@@ -47,8 +35,8 @@ refused, and FIX sessions 1 to 13 of 20,000.
 
 With the serial collector and a 64 MB young generation, 5,000 requests/s caused six pauses a second, of 36 ms each, on a loaded host.
 Three changes followed together, and were not measured apart: ZGC, one write for each key and commit, and no values in the store's
-cache. The commit still takes over half of the session thread's samples. A request writes about ten records. The next step would be a
-flush that overlaps the next duty cycle, and one record for each commit. [The manual](../docs/fix.md#rate-and-latency) has the figures.
+cache. The commit still takes over half of the session thread's samples. A request writes about ten records. One record for each
+commit would be the next step. [The manual](../docs/fix.md#rate-and-latency) has the figures.
 
 ## Planted bugs
 

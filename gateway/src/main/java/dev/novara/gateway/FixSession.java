@@ -37,6 +37,7 @@ final class FixSession {
 
   private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
   private static final int MESSAGES_PER_COMMIT = 64;
+  private static final int MAX_HEARTBEAT_SECONDS = 120;
   private static final int MAX_SEQUENCE_NUMBER = 2_000_000_000;
 
   /** How long a Logout that follows a gap waits for the missing messages. */
@@ -126,7 +127,6 @@ final class FixSession {
     input.clear();
     clearRecoveryState();
     log.resetErrorCount();
-    session.setHeartBeatInterval(logon.heartbeatSeconds());
     session.setResponder(newConnection);
     callSession(
         () -> {
@@ -263,11 +263,15 @@ final class FixSession {
     int expectedNumber = isReset ? 1 : store.getNextTargetMsgSeqNum();
     int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
     int firmExpectedNumber = parseNumber(logon, NextExpectedMsgSeqNum.FIELD);
-    if (isReset && number != 1) {
+    int heartbeatSeconds = parseNumber(logon, HeartBtInt.FIELD);
+    if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
+      refuseSession("HeartBtInt(108) must be from 1 to " + MAX_HEARTBEAT_SECONDS);
+    } else if (isReset && number != 1) {
       refuseSession("a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1");
     } else if (firmExpectedNumber > replyNumber) {
       refuseSession("NextExpectedMsgSeqNum(789) must be at most " + replyNumber);
     }
+    session.setHeartBeatInterval(heartbeatSeconds);
     if (isReset) {
       clearRecoveryState();
     }

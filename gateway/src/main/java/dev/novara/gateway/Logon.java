@@ -4,7 +4,6 @@ import java.net.ProtocolException;
 import quickfix.FixVersions;
 import quickfix.Message;
 import quickfix.field.BeginString;
-import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
 import quickfix.field.Password;
 import quickfix.field.SenderCompID;
@@ -16,13 +15,10 @@ record Logon(
     long receiveTimeMillis,
     int firm,
     String password,
-    int heartbeatSeconds,
     boolean cancelsOnDisconnect,
     boolean hasProvisionalResults) {
   static final String VENUE_COMP_ID = "NOVARA";
   static final String FIRM_COMP_ID_PREFIX = "FIRM";
-
-  private static final int MAX_HEARTBEAT_SECONDS = 120;
 
   static Logon parse(Message message) throws ProtocolException {
     Message.Header header = message.getHeader();
@@ -38,11 +34,6 @@ record Logon(
           "the first message must be a FIX.4.4 Logon from SenderCompID(49) FIRM<n> to TargetCompID(56) "
               + VENUE_COMP_ID);
     }
-    String heartbeat = message.getOptionalString(HeartBtInt.FIELD).orElse("");
-    int heartbeatSeconds = heartbeat.matches("[0-9]{1,9}") ? Integer.parseInt(heartbeat) : 0;
-    if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
-      throw new ProtocolException("HeartBtInt(108) must be from 1 to " + MAX_HEARTBEAT_SECONDS);
-    }
     String password = message.getOptionalString(Password.FIELD).orElse("");
     message.removeField(Password.FIELD);
     return new Logon(
@@ -50,7 +41,6 @@ record Logon(
         System.currentTimeMillis(),
         Integer.parseInt(senderId.substring(FIRM_COMP_ID_PREFIX.length())),
         password,
-        heartbeatSeconds,
         parseOption(message, Tags.CANCEL_ON_DISCONNECT),
         parseOption(message, Tags.PROVISIONAL_RESULTS));
   }

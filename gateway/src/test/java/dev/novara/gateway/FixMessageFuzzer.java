@@ -54,7 +54,7 @@ public final class FixMessageFuzzer {
         return;
       }
       if (FixMessages.getType(message).equals("A")) {
-        assertThat(Logon.parse(message).heartbeatSeconds()).isPositive();
+        assertThat(Logon.parse(message).firm()).isNotNegative();
         return;
       }
       if (!FixMessages.getValue(message, 8).equals("FIX.4.4")) {

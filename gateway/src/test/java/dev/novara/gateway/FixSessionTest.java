@@ -140,11 +140,13 @@ final class FixSessionTest {
   }
 
   @Test
-  void logsOutForAWrongBeginStringOrNoSequenceNumber() throws Exception {
+  void logsOutForAWrongBeginStringOrIntervalOrNoSequenceNumber() throws Exception {
     client.exchangeRaw("35=0 34=2 8=FIX.4.2", "35=5");
     client.assertDisconnected();
     reconnect(" 34=3", "35=A");
     client.exchangeRaw("35=0", "35=5");
+    client.assertDisconnected();
+    reconnect(" 34=4 108=-1", "35=5");
     client.assertDisconnected();
   }
 

@@ -1,0 +1,73 @@
+# FIX reports and isolation
+
+## Problem
+
+Executions equalled the trade record, but 16 of 27 cases from the FIX 4.4 order state matrices and from public bug reports failed. A
+mass cancel of 100,000 orders stalled every session for 6-8 s, and so did one gap fill to a high number.
+
+## A replacement in one step
+
+FIX states a total, and the book knows only what rests. With a fill in flight, no existing request kept the total.
+
+| Option | Outcome |
+|---|---|
+| `replace` with `keep_quantity` | The first guess. From a total of 100 to 80, with 30 in flight, it rests min(80, 70), and the order can trade 100. |
+| `reduce` or `cancel`, then a second request once that is final | Built first. A rejected second request left the order reduced or canceled. |
+| A negative quantity in `replace` | Old logs hold such steps as rejections, and would replay differently. |
+| A new logged type | It touches the block codec, the feed's redaction, certificates, export and replay. |
+| A lane type that the book resolves, and logs as a plain `replace` or `cancel` | Chosen. Only the client's recovery had to learn that the step differs from the request. |
+
+A cancel that follows a replacement names the id that the replacement would leave, and is sent again if that was rejected. The same
+guess is unsafe for a second replacement, because a `reduce` keeps the id and a failed one would leave the wrong total. So that is
+rejected as pending, as in matrix D.2.d.
+
+## Day orders
+
+Cancels by the gateway need no change to the book, but a gateway that is down over the close would let day orders trade. So the flag
+is a spare bit of the order's owner word, which the passive `replace` already copies, and the close is a long order over all firms.
+
+## Where final results come from
+
+A trade id must name one fill to both sides, and a maker's lane does not see the other fills of the step. The lane's event has 19
+spare bits, too few for an index, and has neither the time nor the cause of a cancel. The feed has all three.
+
+| Source | Outcome |
+|---|---|
+| The lane client alone | No trade id, and the time of a replay instead of the trade |
+| The feed alone, after the lane client's events | New order to report at 200/s: p50 5.9-6.5 ms instead of 3.8-4.9. At 5,000/s: 15-22 ms instead of 9-16. Three alternating runs each, 300 sessions, one 32-CPU host. |
+| The feed, but a result without events goes ahead, and the applier wakes the feed server | Chosen, together with a flush on another thread. |
+
+Each lane in use now holds a feed connection, so its replica writes feed records all the time.
+
+Ids hold the step, the record's index and the step's time. The incarnation would serve as well, but the time is in each record, also
+in a replica's files, and it differs after a new `format` too.
+
+## One firm's share
+
+| Cause | Change |
+|---|---|
+| A step was reported in one transaction | Each firm has a queue and a stored position within a step, and the firms take turns in a transaction of bounded size. |
+| QuickFIX/J counts from 1 to a gap fill's number, queues without a limit, and keeps that queue over a reset | It never sees a gap. The gateway keeps 256 messages as text, and sets the new number first. |
+| Answers to a firm that does not read filled the disk | Long values are not echoed, and input waits after 50,000 such requests. A limit of 4,096 would deadlock a simple client that writes a large batch before it reads. |
+
+With 128 reports in a transaction, a serial flush and the feed behind the lane client, a bystander's p50 and maximum were 9 and 40 ms when idle,
+17 and 167 ms in a mass cancel of 100,000 orders, 17 and 90 ms in a suspension, and 11 and 174 ms in a sweep (`gateway/interop/isolation`, one run on
+the same host). The maximum belongs to the lane of the long step. Its events lap the lane's ring of 65,536, so the lane client probably read
+them a second time from a new feed connection. Results therefore no longer wait for that client's events, and a transaction has 64 reports.
+
+## An old copy of the store
+
+The log cannot tell which fills were reported, and a marker in the gateway's directory is restored with it. So the marker is beside the
+counters. A reboot loses it, and then the reports that were due carry PossResend.
+
+## Acceptance definitions
+
+The FIX 4.4 server definitions of QuickFIX and of QuickFIX/J 2.3.1 were run over TLS, with the CompIDs and the password
+substituted, an ExecutionReport in place of each echoed order, and Text not compared. They found that an unknown user-defined tag was ignored, that
+a checksum of one digit cost the next message, and that an invalid HeartBtInt got no Logout. These differences remain:
+
+| Definition | Difference |
+|---|---|
+| `19a`, `21` | They need the echo application: the order is for another symbol, and SecurityDefinition is unsupported. |
+| `2m`, `RejectResentMessage` | They end with a Logout after a gap, which gets a ResendRequest first, as the specification says. |
+| `1d_InvalidLogonBadSendingTime`, `8_OnlyAdminMessages`, `14b`, of QuickFIX only | The two engines differ, and the gateway does as QuickFIX/J's definitions say: a Logout for the first two, and another of two missing tags. |
