@@ -133,17 +133,21 @@ final class Prefetcher {
     long end = Math.min(getReference(base, REMOVAL_END), REMOVALS + maxCount * Long.BYTES);
     for (long item = REMOVALS; item != end; item += Long.BYTES, entry += ENTRY_BYTES) {
       long order = getReference(base, item) & ~RoundChanges.ORDER_STAYS;
-      putReference(entry, 0, OrderIndex.getLinks(base, order));
-      putReference(entry, Integer.BYTES, OrderIndex.getBucket(base, order));
+      putEntry(entry, OrderIndex.getLinks(base, order), OrderIndex.getBucket(base, order));
     }
     end = Math.min(getReference(base, ADDITION_END), ADDITIONS + maxCount * Integer.BYTES);
     for (long item = ADDITIONS; item != end; item += Integer.BYTES, entry += ENTRY_BYTES) {
       long order = getReference(base, item);
       long sentinel = FirmTable.getLinks(OrderStore.getOwner(base, order));
-      putReference(entry, 0, getReference(base, sentinel + PriceTree.PREVIOUS));
-      putReference(entry, Integer.BYTES, OrderIndex.getBucket(base, order));
+      putEntry(
+          entry, getReference(base, sentinel + PriceTree.PREVIOUS), OrderIndex.getBucket(base, order));
     }
     return entry;
+  }
+
+  /** One store, because the store buffer fills while the round's notification misses the cache. */
+  private static void putEntry(long entry, long first, long second) {
+    putLong(entry, second << Integer.SIZE | first);
   }
 
   /** It takes four entries at a time, so the list is padded first. */

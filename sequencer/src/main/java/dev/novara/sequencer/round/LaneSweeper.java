@@ -190,14 +190,14 @@ final class LaneSweeper {
     long mask = positionMask;
     int capacity = ringCapacity;
     long heavyLanes = 0;
+    int heavyPendingCount = 0;
     long end = 0;
     for (long lanes = Long.rotateRight(openLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
       long lane = findLane(lanes, firstLane);
       long word = getLong(words, lane);
-      long count =
-          Math.min(
-              countPending(word, getLong(previousWords, lane), capacity),
-              TailWord.countOpen(word, cutoff));
+      int pendingCount = countPending(word, getLong(previousWords, lane), capacity);
+      long count = Math.min(pendingCount, TailWord.countOpen(word, cutoff));
+      heavyPendingCount += pendingCount & -(int) (count >>> 2);
       heavyLanes |= lanes & -lanes & -(count >>> 2);
       listThree(list, end, getLong(rings, lane), RequestWord.getPosition(word - count), mask);
       end += count & (HEAVY_COUNT - 1);
@@ -207,11 +207,11 @@ final class LaneSweeper {
     limitedCount = (int) end - lightCount;
     return heavyLanes == 0
         ? lightCount
-        : listHeavyLanes(lightCount, maxCount, heavyLanes, firstLane);
+        : listHeavyLanes(lightCount, maxCount, heavyLanes, heavyPendingCount, firstLane);
   }
 
   /** Each heavy lane gets an equal share of what is left, and more if the later ones leave it. */
-  private int listHeavyLanes(int lightCount, int maxCount, long heavyLanes, int firstLane) {
+  private int listHeavyLanes(int lightCount, int maxCount, long heavyLanes, int heavyPendingCount, int firstLane) {
     long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
     long[] list = requireNonNull(requests);
@@ -223,11 +223,7 @@ final class LaneSweeper {
     int equalShares =
         divide(maxCount * heavyCount + scaleFraction(rotation << Byte.SIZE, openCount), openCount);
     int end = Math.min(lightCount, maxCount - Math.min(equalShares, HEAVY_COUNT * heavyCount));
-    int laterCount = 0;
-    for (long lanes = heavyLanes; lanes != 0; lanes &= lanes - 1) {
-      long lane = findLane(lanes, firstLane);
-      laterCount += countPending(getLong(words, lane), getLong(previousWords, lane), capacity);
-    }
+    int laterCount = heavyPendingCount;
     int listableCount = lightCount + laterCount;
     for (long lanes = heavyLanes; lanes != 0; lanes &= lanes - 1, heavyCount--) {
       long lane = findLane(lanes, firstLane);
