@@ -294,7 +294,6 @@ public final class RoundEngine implements Agent {
   }
 
   private void finishRound(int stepCount) {
-    book.commit();
     queue.writeEvents(book.getEvents());
     queueFreeCount -= stepCount;
     if (book.isPending()) {
@@ -304,6 +303,8 @@ public final class RoundEngine implements Agent {
     } else {
       queue.writeSteps(book.getRecords(), stepCount);
     }
+    // It comes last, so that its loads overlap the misses of the notification and of the queue.
+    book.commit();
   }
 
   /** Makes time for a round, by adopting a guard's decision or by shedding the oldest requests. */
