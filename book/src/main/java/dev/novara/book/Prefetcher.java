@@ -140,7 +140,9 @@ final class Prefetcher {
       long order = getReference(base, item);
       long sentinel = FirmTable.getLinks(OrderStore.getOwner(base, order));
       putEntry(
-          entry, getReference(base, sentinel + PriceTree.PREVIOUS), OrderIndex.getBucket(base, order));
+          entry,
+          getReference(base, sentinel + PriceTree.PREVIOUS),
+          OrderIndex.getBucket(base, order));
     }
     return entry;
   }

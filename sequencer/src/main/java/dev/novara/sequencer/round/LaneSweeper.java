@@ -211,7 +211,8 @@ final class LaneSweeper {
   }
 
   /** Each heavy lane gets an equal share of what is left, and more if the later ones leave it. */
-  private int listHeavyLanes(int lightCount, int maxCount, long heavyLanes, int heavyPendingCount, int firstLane) {
+  private int listHeavyLanes(
+      int lightCount, int maxCount, long heavyLanes, int heavyPendingCount, int firstLane) {
     long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
     long[] list = requireNonNull(requests);

@@ -67,6 +67,7 @@ final class RoundBuffer {
         index++) {
       checkRequest(requests[index], cutoffNanos, nowNanos, commitNanos);
     }
+    claimSlots();
     return (int) (admittedEnd - firstRecord) >> StepRecords.RECORD_SHIFT;
   }
 
@@ -154,6 +155,15 @@ final class RoundBuffer {
     return (int) (offset >> 3);
   }
 
+  /** A load only shares a slot's line. These stores take it over while the targets are loaded. */
+  private void claimSlots() {
+    SharedMemory slots = requireNonNull(memory);
+    long address = lanesAddress + LaneLayout.DETAIL_OFFSET;
+    for (long record = firstRecord, end = admittedEnd; record != end; record += RECORD_BYTES) {
+      slots.putLong(address + (int) StepRecords.getAttachment(record), 0);
+    }
+  }
+
   private void checkRequest(long request, long cutoffNanos, long nowNanos, long commitNanos) {
     long slot = lanesAddress + (int) request;
     long timestamp = memory.getLongAcquire(slot + TIMESTAMP_OFFSET);
@@ -193,7 +203,5 @@ final class RoundBuffer {
         slots.getLong(slot + TARGET_ORDER_ID_OFFSET),
         slots.getLong(slot + PRICE_QUANTITY_OFFSET));
     StepRecords.setHandle(firstRecord, record, (int) slots.getLong(slot + HANDLE_OFFSET));
-    // The load only shared the line. This store takes it over, well before the response needs it.
-    slots.putLong(slot + LaneLayout.DETAIL_OFFSET, 0);
   }
 }
