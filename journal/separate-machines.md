@@ -174,3 +174,76 @@ subscriber in the same way; only unit tests show this. The client now also leave
 each time. The run then passed. A healthy replay of over 10 s is started again elsewhere, and so can take up to three times as long.
 
 A replica that delivers slowly still keeps its subscriber: through a link of 20 Mbit/s the check did not end within 100 s.
+
+## Failover and admission in 0.3.0
+
+A fourth cluster of the same shape, with a fresh venue for each run and the builds in turn. "Old" is `60d0d57`.
+
+| Case | Old | `9572dba` |
+|---|---|---|
+| Kill, until the other host serves, ms | 70, 61, 80, 70 | 17.7, 17.1, 22.0, 25.7 |
+| Kill, until the restarted sequencer trades, s | 11.5, 11.9, 16.9, 11.4 | 2.4, 2.5, 2.9, 2.8 |
+| Partition, ms | 52, 73, 67 | 50, 60, 55 |
+| 100,000/s with 5 ms of delay on three replicas: applied | 80, 72, 54% | 87, 82, 77% |
+| BUSY for finality | 11, 7.0, 27% | 3.3, 5.6, 7.0% |
+| Late notices | 4.4, 3.8, 6.8% | 3.7, 7.0, 8.2% |
+| 1M/s with four spinning processes on each replica: goodput | 0.17M | 0.43, 0.30M; without a window 0.35M |
+| Late notices | 29% | 29, 42%; without a window 36% |
+
+What the delay still costs is the tail age: the median is 7.5-7.9 ms, so any stall of 1.5 ms closes admission.
+
+The lean round, in three pairs. The new build always ran first. Each cell lists the three runs.
+
+| Offered | Old | `74ca5bb` |
+|---|---|---|
+| 10/s: BUSY or refused, of about 100 requests | 21, 27, 27% | 63, 76, 26% |
+| Of all requests, rolled back | 10, 24, 18% | 47, 69, 25% |
+| 10,000/s: BUSY or refused | 18, 5.9, 11% | 19, 7.6, 9.5% |
+| 1M/s: BUSY or refused | 26, 9.5, 27% | 39, 13, 27% |
+| BUSY for finality | 1.2, 1.1, 3.6% | 6.1, 0.8, 6.9% |
+| Finality p99, ms | 9.7, 9.2, 14.8 | 14.3, 9.5, 18.7 |
+| 4.1-6.6M/s: goodput | 1.08, 3.30, 1.49M | 1.48, 2.47, 1.36M |
+| A replica's replay, M steps/s, on five machines | 3.3-4.5 | 5.3-7.8 |
+
+These hosts show no gain from the lean round, and `74ca5bb` is worse at 10/s. A later change of the client's cold send path was not measured here.
+I do not know why finality was worse in two pairs. Two earlier pairs, with the new admission and the old round, shed 0.1 and 0.9% for finality against 8.5 and 1.5%.
+
+Mistakes: one script started the machines' runs at different times, so that a new cluster met the sequencer of the previous one. Another
+let two experiments overlap. Those runs were discarded, and so were runs whose history check did not end in their time slot. With five minutes between them, one host gave 1.0 and 3.3M/s for the same build, at 10 and 6.6M/s offered.
+
+## Finality in 0.1.0
+
+`novara bench --config cluster.toml --allow-trading --workload FILE`, with the bounds of 5 µs and 10 ms, a commit trace directory, one sequencer and
+`election_timeout_ms = 500`. Rates are per second. Every history was ok.
+
+The next table is `open.toml`: the ranges of three runs on two sequencer hosts. The two generator threads of an 8-CPU host cannot offer its 40M/s.
+
+| Phase | Offered | Goodput | BUSY | Late responses | Maximum | Late notices | Maximum |
+|---|---|---|---|---|---|---|---|
+| Burst, 2 s | 15.3-19.1M | 3.34-5.92M | 69-80% | 21,339-72,642 | 70-126 µs | 0-0.55% | 9.0-14.7 ms |
+| After it, 1 s | 5M | 2.74-4.03M | 19-45% | 2,277-13,920 | 81-103 µs | 0-0.42% | 9.2-13.7 ms |
+
+The round thread limited the rate: `finality` caused 1-2% of the BUSY answers. The tunnel's process has no CPU of its own here, and preempts
+the pinned threads.
+
+The next table is `steady.toml` at 3M/s for 5 s. A row without a range is one run.
+
+| Condition | Goodput | BUSY | Late responses | Maximum | Late notices | Maximum |
+|---|---|---|---|---|---|---|
+| No fault: the run with the fewest late notices of five, and one on the other host | 2.13-2.62M | 13-29% | 5,128-17,115 | 82-148 µs | 0.004-0.43% | 10.2-15.6 ms |
+| No fault, sequencer host with 9% steal time | 1.25M | 51% | 41,029 | 1,484 µs | 1,128,747 (15%) | 36.2 ms |
+| One disk at 2 MiB/s and 100 operations/s | 2.07M | 30% | 29,854 | 2,008 µs | 85,584 (0.82%) | 32.5 ms |
+| Two replicas down | 2.17M | 26% | 23,079 | 113 µs | 204,881 (1.9%) | 20.9 ms |
+| Two down, on the host with steal time, worst of three | Under 0.01M | 99.7% | 26,744 | 4,714 µs | 39,584 (94%) | 54.0 ms |
+| The sequencer's link capped at 200 Mbit/s, which five copies of about 1.5M steps/s fill | 1.40M | 52% | 36,505 | 345 µs | 134,789 (1.9%) | 14.4 ms |
+
+With two replicas down, a stall of any other delays finality. Where the median finality time nears the bound, admission sheds almost everything.
+
+### Sustained load in 0.1.0
+
+One run of 120 s at 3M/s: 298M final steps, with no election. The recording was analyzed on the
+sequencer's host during the run. The sequencer's resident memory stayed at 729 MB.
+
+| Goodput | BUSY | Late responses | Maximum | Late notices | Maximum |
+|---|---|---|---|---|---|
+| 2.47M | 17% | 369,603 | 1,329 µs | 1,851,879 (0.62%) | 31.4 ms |
