@@ -175,7 +175,8 @@ public final class RunCommand implements Callable<Integer> {
         seed % 2 == 0 ? 150 : 500,
         50_000,
         3,
-        seed % 3 == 0,
+        // An operator would have to move the gateway after the clients.
+        seed % 3 == 0 && !hasGateway,
         false,
         hasTruncatedLane,
         hasGateway);
