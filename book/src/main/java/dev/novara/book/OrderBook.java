@@ -239,12 +239,7 @@ public final class OrderBook implements AutoCloseable {
   /** Makes the steps since the last commit permanent. */
   public void commit() {
     prefetcher.prepareCommit();
-    state.commit();
-    controls.commit();
-    passiveLimits.refresh();
-    committedStep += appliedCount;
-    appliedCount = 0;
-    stagedCount = 0;
+    commitChanges();
   }
 
   /** Reverts the steps since the last commit, and removes their events. */
@@ -274,7 +269,8 @@ public final class OrderBook implements AutoCloseable {
   public void applyAll(StepBatch steps, StepListener listener) {
     events.setCount(0);
     for (int start = 0; start < steps.getCount(); ) {
-      commit();
+      // The lookups have loaded the removed orders' buckets, so a pass for the rest does not pay.
+      commitChanges();
       int count = Math.min(BULK_ROUND_STEPS, steps.getCount() - start);
       records.copyFromWords(steps.getWords(), start, count);
       stage(count);
@@ -393,6 +389,15 @@ public final class OrderBook implements AutoCloseable {
 
   int getPageCount() {
     return state.getPageCount();
+  }
+
+  private void commitChanges() {
+    state.commit();
+    controls.commit();
+    passiveLimits.refresh();
+    committedStep += appliedCount;
+    appliedCount = 0;
+    stagedCount = 0;
   }
 
   private void stageRecords(int count, boolean findsTargets) {
