@@ -38,6 +38,28 @@ Three changes followed together, and were not measured apart: ZGC, one write for
 cache. The commit still takes over half of the session thread's samples. A request writes about ten records. One record for each
 commit would be the next step. [The manual](../docs/fix.md#rate-and-latency) has the figures.
 
+## On separate machines, with release 0.2.0
+
+These figures are from `gateway/interop/run`'s load program, with its 300 sessions on a 4-CPU machine. The gateway shared four CPUs of an 8-CPU host with
+the network tunnel and the sequencer's background threads, and each replica had its own 2-CPU machine. All were AMD EPYC virtual
+machines on shared hosts, whose speed varies by a factor of two. A round trip took 3.5 ms, and a flush on the gateway's disk 2.8 ms.
+The load is open loop: 60% new orders, and 20% each replacements and cancels. Each run lasted 10-25 s.
+
+| Requests/s offered | New order to its final report, p50 | p99 | Added to the lane's p50 |
+|---|---|---|---|
+| 200, two runs | 18-26 ms | 34-44 ms | 13-21 ms |
+| 2,000, three runs | 29-47 ms | 77-280 ms | 24-42 ms |
+| 5,000, two runs | 92-113 ms | 265-908 ms | 87-108 ms |
+| 10,000, one run | 7,500/s were answered, and the rest queued for seconds | | |
+
+On the same machines, a lane client had its finality notice after 5.2 ms (p99 12 ms) at 2,000 requests/s. The gateway adds
+the firm's round trip and two flushes, each after a wait for the flush before it. One thread bounds the rate; more gateways, on
+other lanes, each have their own. In the first 20 s of a new process, 3,000 requests/s queued for seconds.
+
+In a run of 55 s at 2,000 requests/s, the gateway and then the only sequencer were killed and restarted. All sessions had logged
+on again 11 s after the first kill. Each request had one answer, 11% of them `busy`, and no message failed validation. The 382,456
+executions of that run and of the five before it equalled `novara trades` for every firm.
+
 ## Planted bugs
 
 | Change | Caught by |

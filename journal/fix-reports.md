@@ -37,7 +37,8 @@ spare bits, too few for an index, and has neither the time nor the cause of a ca
 | The feed alone, after the lane client's events | New order to report at 200/s: p50 5.9-6.5 ms instead of 3.8-4.9. At 5,000/s: 15-22 ms instead of 9-16. Three alternating runs each, 300 sessions, one 32-CPU host. |
 | The feed, but a result without events goes ahead, and the applier wakes the feed server | Chosen, together with a flush on another thread. |
 
-Each lane in use now holds a feed connection, so its replica writes feed records all the time.
+The chosen design against release 0.2.0, p50 in three alternating runs: 4.7-5.1 ms against 3.9-4.2 at 200/s, 7.0-8.0 against 6.3-8.2 at 2,000/s, 8.9-10.3
+against 11.0-17.7 at 5,000/s, and 40-57 against 68-212 at 12,000/s. Its three parts were not measured apart. Each lane in use now holds a feed connection, so its replica writes feed records all the time.
 
 Ids hold the step, the record's index and the step's time. The incarnation would serve as well, but the time is in each record, also
 in a replica's files, and it differs after a new `format` too.
@@ -54,6 +55,8 @@ With 128 reports in a transaction, a serial flush and the feed behind the lane c
 17 and 167 ms in a mass cancel of 100,000 orders, 17 and 90 ms in a suspension, and 11 and 174 ms in a sweep (`gateway/interop/isolation`, one run on
 the same host). The maximum belongs to the lane of the long step. Its events lap the lane's ring of 65,536, so the lane client probably read
 them a second time from a new feed connection. Results therefore no longer wait for that client's events, and a transaction has 64 reports.
+That did not remove the maximum: in one run on a busy host it was 235 ms on that lane and 75 ms on the other, against 80-85 ms when idle. So the second
+read was not the cause, or not the only one. A lane's feed is one stream in step order, and the bystander's first result waits behind the long step's 6.4 MB.
 
 ## An old copy of the store
 
@@ -71,3 +74,13 @@ a checksum of one digit cost the next message, and that an invalid HeartBtInt go
 | `19a`, `21` | They need the echo application: the order is for another symbol, and SecurityDefinition is unsupported. |
 | `2m`, `RejectResentMessage` | They end with a Logout after a gap, which gets a ResendRequest first, as the specification says. |
 | `1d_InvalidLogonBadSendingTime`, `8_OnlyAdminMessages`, `14b`, of QuickFIX only | The two engines differ, and the gateway does as QuickFIX/J's definitions say: a Logout for the first two, and another of two missing tags. |
+
+## Planted bugs
+
+| Change | Caught by |
+|---|---|
+| A cancel waits behind BUSY orders | `RequestSchedulerTest` |
+| The pending limit applies to cancels; the position within a step is not stored; unread requests are not counted | `FirmTest`, one case each |
+| The gap buffer survives a reset; a Logout does not wait for the resend | `FixSessionTest`, one case each |
+| The marker is not compared | `StoreTest` |
+| The lanes are polled while the session thread hangs | `HungDiskTest` |
