@@ -313,8 +313,10 @@ final class AuditCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     supervisor.close();
     network.close();
+    // The deletion of the directory would follow the link.
+    Files.delete(installationLink);
   }
 }
