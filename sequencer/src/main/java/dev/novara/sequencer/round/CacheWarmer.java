@@ -15,7 +15,7 @@ import java.lang.foreign.MemorySegment;
  * of cache and TLB misses, and loses. See journal/idle-caches.md.
  */
 final class CacheWarmer {
-  private static final int INTERVAL_NANOS = 8000;
+  private static final int INTERVAL_NANOS = 6000;
 
   /** The orders are up to this many ticks behind the best price. */
   private static final int PRICE_RANGE = 64;
@@ -32,15 +32,17 @@ final class CacheWarmer {
 
   private final OrderBook book;
   private final LaneSweeper sweeper;
+  private final FirmGate firmGate;
   private final MemorySegment slot =
       Arena.ofAuto().allocate(LaneLayout.SLOT_BYTES, LaneLayout.SLOT_BYTES);
 
   private long nextNanos;
   private int runCount;
 
-  CacheWarmer(OrderBook book, LaneSweeper sweeper) {
+  CacheWarmer(OrderBook book, LaneSweeper sweeper, FirmGate firmGate) {
     this.book = book;
     this.sweeper = sweeper;
+    this.firmGate = firmGate;
   }
 
   void recordUse(long nowNanos) {
@@ -69,7 +71,8 @@ final class CacheWarmer {
         book.getOrderId(handle),
         StepBatch.packPriceQuantity(Math.max(price, 1), 1),
         handle);
-    sweeper.warmLane(lane);
+    // A permit is returned after the run, but taking new ones would raise the firm's burst.
+    sweeper.warmLane(lane, firmGate.hasPermit(firm) ? 0 : RequestWord.NO_PERMIT);
     return slot.address();
   }
 }

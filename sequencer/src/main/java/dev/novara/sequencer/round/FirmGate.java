@@ -87,6 +87,10 @@ final class FirmGate {
     return true;
   }
 
+  boolean hasPermit(int firm) {
+    return getInt(getEntryAddress(permitsAddress, firm)) >= 0;
+  }
+
   /** Undoes the use of a permit by the request with {@code header}. */
   void returnPermit(long header) {
     long address = getEntryAddress(permitsAddress, header);

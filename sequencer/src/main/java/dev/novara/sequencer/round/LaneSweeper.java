@@ -159,16 +159,16 @@ final class LaneSweeper {
   }
 
   /**
-   * Lists one request of {@code lane}, with the distance 0 and the tag 0, that needs no permit. It
-   * also runs the code of a selection, and keeps the address translation of the lane's slots
-   * cached. It loads the last slot, because the next one's line should stay with the client.
+   * Lists one request of {@code lane}, with the distance 0 and the tag 0. It also runs the code of
+   * a selection, and keeps the address translation of the lane's slots cached. It loads the last
+   * slot, because the next one's line should stay with the client.
    */
-  void warmLane(int lane) {
+  void warmLane(int lane, long flags) {
     long position = RequestWord.getPosition(tailWords[lane] - 1) & positionMask;
     prefetchSink = memory.getLong(lanesAddress + (int) (ringWords[lane] + position));
     openLanes = 1L << lane;
     selectRequests(0);
-    requests[0] = RequestWord.packRing(lane, 0) | RequestWord.NO_PERMIT;
+    requests[0] = RequestWord.packRing(lane, 0) | flags;
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */

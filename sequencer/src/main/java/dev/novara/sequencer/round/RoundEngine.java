@@ -92,7 +92,7 @@ public final class RoundEngine implements Agent {
     planner = new RoundPlanner(timing);
     firmGate = new FirmGate(book.getControls(), boundNanos);
     buffer = new RoundBuffer(control.getMemory(), book.getRecords(), sweeper, firmGate);
-    warmer = new CacheWarmer(book, sweeper);
+    warmer = new CacheWarmer(book, sweeper, firmGate);
   }
 
   /**
@@ -169,13 +169,13 @@ public final class RoundEngine implements Agent {
     }
     sweeper.readTails();
     boolean hasRequests = sweeper.findOpenLanes(decision.getCutoffNanos());
-    if (hasRequests) {
-      runRound(startNanos, stepWords == null ? getStepAllowance() : 0);
+    boolean isRefreshDue = startNanos - decision.getCutoffNanos() > timing.refreshAgeNanos();
+    // A dry run shares this call, so that it warms the same compiled code.
+    if (hasRequests || (isRefreshDue && warmer.isDue(startNanos))) {
+      runRound(startNanos, stepWords == null ? getStepAllowance() : 0, !hasRequests);
       warmer.recordUse(startNanos);
-    } else if (startNanos - decision.getCutoffNanos() > timing.refreshAgeNanos()
-        && commit(startNanos - timing.idleAgeNanos(), 0)
-        && warmer.isDue(startNanos)) {
-      runDryRound(startNanos);
+    } else if (isRefreshDue) {
+      commit(startNanos - timing.idleAgeNanos(), 0);
     }
 
     if (startNanos >= nextCounterNanos) {
@@ -185,44 +185,38 @@ public final class RoundEngine implements Agent {
     return hasRequests ? 1 : 0;
   }
 
-  private void runRound(long startNanos, int allowance) {
+  private void runRound(long startNanos, int allowance, boolean isDryRun) {
     long deadlineNanos = decision.getCutoffNanos() + timing.commitAgeNanos();
     int capacity = planner.getRequestCapacity(deadlineNanos - startNanos);
-    int selectedCount = sweeper.selectRequests(Math.min(capacity, allowance));
-    int stagedCount = stageRequests(sweeper.getLanesAddress(), selectedCount, startNanos);
+    int maxCount = Math.min(capacity, allowance);
+    long lanesAddress = isDryRun ? warmer.selectRequest(startNanos) : sweeper.getLanesAddress();
+    int selectedCount = isDryRun ? Math.min(maxCount, 1) : sweeper.selectRequests(maxCount);
+    int stagedCount = stageRequests(lanesAddress, selectedCount, startNanos);
     long stagedNanos = clock.nanoTime();
     int stepCount = applyRequests(stagedCount, stagedNanos, deadlineNanos);
 
     int shedCount = sweeper.getLimitedCount() + stagedCount - stepCount;
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
-    seatWriter.setHints(
-        startNanos,
-        shedCount == 0
-            ? SheddingCause.NONE
-            : isGated ? SheddingCause.FINALITY : SheddingCause.OVERLOAD);
     long commitNanos = Math.min(stagedNanos + planner.predictApplyNanos(stepCount), deadlineNanos);
-    boolean isWon = commit(planner.chooseCutoff(startNanos, commitNanos, stepCount), stepCount);
+    long cutoffNanos = planner.chooseCutoff(startNanos, commitNanos, stepCount);
+    int cause = isGated ? SheddingCause.FINALITY : SheddingCause.OVERLOAD;
+    if (isDryRun) {
+      buffer.clearResponses();
+      book.rollback();
+    } else {
+      seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause);
+    }
+    boolean isWon = commit(cutoffNanos, isDryRun ? 0 : stepCount);
 
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
     }
     buffer.endRound();
-    counters.recordRound(isWon, stepCount);
-    counters.addBusy(isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD, shedCount);
-    planner.recordRound(
-        stagedNanos - startNanos,
-        decision.getCommitNanos() - stagedNanos,
-        stepCount,
-        sweeper.getDemand());
-  }
-
-  private void runDryRound(long startNanos) {
-    warmer.recordUse(startNanos);
-    if (getStepAllowance() > 0) {
-      applyRequests(stageRequests(warmer.selectRequest(startNanos), 1, startNanos), 0, 0);
-      buffer.clearResponses();
-      book.rollback();
-      buffer.endRound();
+    if (!isDryRun) {
+      counters.recordRound(isWon, stepCount);
+      counters.addBusy(isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD, shedCount);
+      long applyNanos = decision.getCommitNanos() - stagedNanos;
+      planner.recordRound(stagedNanos - startNanos, applyNanos, stepCount, sweeper.getDemand());
     }
   }
 
