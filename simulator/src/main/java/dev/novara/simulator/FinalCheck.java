@@ -15,6 +15,7 @@ final class FinalCheck {
   private final Cluster cluster;
   private final FinalLog log;
   private int waitingCount;
+  private boolean hasOverridden;
 
   FinalCheck(Cluster cluster) {
     this.cluster = cluster;
@@ -91,7 +92,10 @@ final class FinalCheck {
    */
   private void actAsOperator() {
     cluster.moveClientsToActiveHost();
-    cluster.replicas.stream().filter(ReplicaService::isRefused).forEach(ReplicaService::wipeDisk);
+    // A replica that misses a forced election refuses it if it has later steps, even unfinalized.
+    cluster.replicas.stream()
+        .filter(replica -> replica.isRefused() && (replica.hasOldDisk() || hasOverridden))
+        .forEach(ReplicaService::wipeDisk);
     boolean isWaiting =
         cluster.findActiveSequencer().isEmpty()
             && cluster.services.stream().allMatch(Service::isRunning)
@@ -100,9 +104,17 @@ final class FinalCheck {
     if (waitingCount == OVERRIDE_DELAY_CHECKS) {
       cluster.environment.trace("the operator accepts data loss");
       cluster.environment.coverage().increment(Coverage.Event.OPERATOR_OVERRIDES);
-      cluster.replicas.stream()
-          .filter(ReplicaService::hasOldDisk)
-          .forEach(ReplicaService::wipeDisk);
+      // An operator may not know of an old disk, so the first attempt must be safe with it. Before
+      // an incarnation's first step, however, another restore's disk is as good as its own.
+      if (hasOverridden || log.getLastStep() == log.getInheritedStep()) {
+        cluster.replicas.stream()
+            .filter(ReplicaService::hasOldDisk)
+            .forEach(ReplicaService::wipeDisk);
+      }
+      if (cluster.replicas.stream().anyMatch(ReplicaService::hasOldDisk)) {
+        waitingCount = 0;
+      }
+      hasOverridden = true;
       cluster.sequencers.getFirst().restartWithOverride();
     }
   }

@@ -281,7 +281,7 @@ final class ReplicaService extends Service {
 
   private void observeEvent(String format) {
     if (format.startsWith("not voting in epoch")) {
-      isRefused = hasOldDisk;
+      isRefused = true;
     } else if (format.startsWith("joined")) {
       isRefused = false;
       hasOldDisk = false;
