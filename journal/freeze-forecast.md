@@ -38,3 +38,9 @@ difference (1,196-1,984 against 1,631-2,433), so the guard's own speed is not th
 At first a stall counted only if it was longer than the bound. At a 50 µs bound the forecast therefore learned nothing,
 and overloaded rounds, which use the whole bound, had 341,000-523,000 late responses in 80M. Counting every stall over
 5 µs gave 4-3,294, for 2.4% refused.
+
+## Any guard
+
+Only guard 0 made the forecast, and a run that killed it had 48,722 late responses. Now every guard learns the freezes. If all wrote the
+interval, one with a series of its own CPU would overwrite the others'. So a guard writes only if the published interval is its own, or
+started over 0.9 ms ago.

@@ -23,3 +23,6 @@ One run each, at 100 requests a second, on a machine that changes from run to ru
 
 With the two changes that were kept, `quiet.toml` answers 12-21% BUSY at 50 requests a second. That is still a miss: the
 request's own book lines and slot page remain cold. A client must retry on BUSY in any case.
+
+The scratch engine was removed later: a dry run of a limit order, a cancel, a replace or a trade on the real engine reaches the same code.
+[The lean round](lean-round.md#wrong-guesses) has what went wrong on the way.
