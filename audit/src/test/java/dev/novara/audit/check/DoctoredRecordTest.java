@@ -28,6 +28,18 @@ class DoctoredRecordTest extends CorrectHistory {
   private static final ControlStep RESUME = ControlStep.create(ControlKind.RESUME, 0);
 
   @Test
+  void requiresTheDelayOfEachResultButTheOldestAfterARestart() {
+    entries.remove(SELL_FINAL);
+    Entry open = Entry.createOpen(0, 3, 0, entries.indexOf(REVOKED_FILL) + 1);
+    Entry idlePoll = Entry.createMarker(Kind.IDLE_POLL, 20_000_000, 0, 0);
+    Entry delay = REVOKED_RESPONSE.copyAs(Kind.DELAYED, 20_000_000);
+    insertAfter(REVOKED_FILL, open, delay, idlePoll, SELL_FINAL);
+    assertThat(checkHistory()).isEmpty();
+    entries.remove(delay);
+    assertThat(checkHistory()).containsExactly(Promise.P3);
+  }
+
+  @Test
   void acceptsTheCorrectHistory() {
     assertThat(checkHistory()).isEmpty();
   }
