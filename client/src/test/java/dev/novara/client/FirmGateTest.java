@@ -17,6 +17,8 @@ import dev.novara.protocol.lane.SharedMemory;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits that depend on time, on a manual clock in which each duty cycle takes 300 ns. */
 class FirmGateTest {
@@ -52,8 +54,9 @@ class FirmGateTest {
     assertThat(sendOrders(client, 3)).containsExactly(1, 1, ResultCode.RATE_LIMIT);
   }
 
-  @Test
-  void neitherDryRunsNorLostRoundsChangeTheBurstOfARate() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000_000_000})
+  void neitherDryRunsNorLostRoundsChangeTheBurstOfARate(int idleNanos) {
     activateWithRate(5);
     for (int cycle = 0; cycle < 10_000; cycle++) {
       runCycle();
@@ -68,6 +71,8 @@ class FirmGateTest {
     lanes.expireBound();
     runCycle();
     assertThat(client.poll()).hasSize(3).allMatch(Answer::isBusy);
+    lanes.clock.advance(idleNanos);
+    runCycle();
 
     assertThat(sendOrders(client, 6)).containsExactly(1, 1, 1, 1, 1, ResultCode.RATE_LIMIT);
   }

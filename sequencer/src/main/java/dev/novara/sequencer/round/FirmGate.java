@@ -61,6 +61,9 @@ final class FirmGate {
   /** For each firm, the time up to which it has taken the tokens of its bucket. */
   private final long[] refillNanos = new long[Limits.MAX_FIRMS];
 
+  /** Whether a firm has taken tokens since {@link #pollTokenUse}. */
+  private boolean hasTakenTokens;
+
   FirmGate(VenueControls controls, int boundNanos) {
     this.controls = controls;
     penalties = new LongOrderPenalties(boundNanos);
@@ -95,6 +98,28 @@ final class FirmGate {
   void returnPermit(long header) {
     long address = getEntryAddress(permitsAddress, header);
     putInt(address, getInt(address) + ONE_PERMIT);
+  }
+
+  /** Returns whether a firm has taken tokens from its bucket since the last call. */
+  boolean pollTokenUse() {
+    boolean result = hasTakenTokens;
+    hasTakenTokens = false;
+    return result;
+  }
+
+  /**
+   * Turns the permits of the firm of {@code header} back into tokens. A round can take and return
+   * many permits, and the bucket would refill beside them.
+   */
+  void refundPermits(long header) {
+    int firm = StepBatch.unpackFirm(header);
+    long address = getEntryAddress(permitsAddress, firm);
+    long permitCount = Math.floorDiv(getInt(address), ONE_PERMIT) + 1L;
+    long rate = controls.getMaxRequestRate(firm);
+    if (permitCount > rate / GRANTS_PER_SECOND && rate != Integer.MAX_VALUE) {
+      refillNanos[firm] -= permitCount * NANOS_PER_SECOND / rate;
+      putInt(address, NO_PERMITS);
+    }
   }
 
   /** Returns {@link #PERMITTED}, {@link #EXEMPT}, {@link #SHED}, or the code of a rejection. */
@@ -172,6 +197,7 @@ final class FirmGate {
     long startNanos = Math.max(refillNanos[firm], nowNanos - NANOS_PER_SECOND);
     long count =
         Math.min((nowNanos - startNanos) * rate / NANOS_PER_SECOND, 1 + rate / GRANTS_PER_SECOND);
+    hasTakenTokens = true;
     refillNanos[firm] = startNanos + count * NANOS_PER_SECOND / rate;
     return (int) count;
   }

@@ -110,8 +110,19 @@ final class RoundBuffer {
         firmGate.returnPermit(StepRecords.getHeader(record));
       }
     }
+    if (firmGate.pollTokenUse()) {
+      refundPermits();
+    }
     admittedEnd = firstRecord;
     answeredEnd = firstRecord;
+  }
+
+  private void refundPermits() {
+    for (long record = answeredEnd; record != admittedEnd; record += RECORD_BYTES) {
+      if ((StepRecords.getAttachment(record) & RequestWord.NO_PERMIT) == 0) {
+        firmGate.refundPermits(StepRecords.getHeader(record));
+      }
+    }
   }
 
   /** Records the latency of each response, which became visible at {@code commitNanos}. */
