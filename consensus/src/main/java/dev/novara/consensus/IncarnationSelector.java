@@ -187,6 +187,7 @@ final class IncarnationSelector {
   /**
    * A first epoch with steps was final on three replicas. If only one has it, and three others of
    * its generation have no first epoch, then it is from an earlier restore of their backup.
+   * Generation 0 has no restore.
    */
   private boolean isEstablished(Incarnation incarnation) {
     if (incarnation.firstEntry == null) {
@@ -205,7 +206,8 @@ final class IncarnationSelector {
     boolean hasSteps =
         countDisks(disk -> disk.hasSteps && disk.incarnation.equals(incarnation)) > 0;
     return holderCount >= Limits.QUORUM_SIZE
-        || (hasSteps && (holderCount > 1 || pendingCount <= MINORITY_SIZE));
+        || (hasSteps
+            && (holderCount > 1 || incarnation.generation == 0 || pendingCount <= MINORITY_SIZE));
   }
 
   /** Replicas without a first epoch could belong to either of two restores of one backup. */

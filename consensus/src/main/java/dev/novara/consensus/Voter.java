@@ -110,7 +110,7 @@ public final class Voter {
   void onJoin(Connection connection, int epoch, EpochHistory history, long nowNanos) {
     if (isIncarnationConflict(epoch, history)
         || (!isFenced(epoch) && storage.hasSnapshotOutside(history))) {
-      refuseIncarnation(epoch, history);
+      refuseIncarnation(connection, epoch, history);
     } else if (!isFenced(epoch)) {
       if (Incarnations.isInitialPromise(promisedEpoch) || !isOfPromisedGeneration(epoch)) {
         becomeEmpty(epoch);
@@ -136,8 +136,8 @@ public final class Voter {
         || tail.getLastStep() > tail.getHistory().findLastCommonStep(history);
   }
 
-  private void refuseIncarnation(int epoch, EpochHistory history) {
-    if (sequencer != null && !isSequencerSilent()) {
+  private void refuseIncarnation(Connection connection, int epoch, EpochHistory history) {
+    if (sequencer != null && sequencer != connection && !isSequencerSilent()) {
       return;
     }
     isOfOtherIncarnation = true;
