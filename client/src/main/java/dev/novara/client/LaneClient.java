@@ -108,7 +108,11 @@ public final class LaneClient implements AutoCloseable {
     }
     state.checkOpenEntries();
     state.replayAfterBoot(memory.control(), feed != null);
-    finality.readRecords();
+    try {
+      finality.readRecords();
+    } catch (HistoryDivergedException exception) {
+      throw limitToDeliveredSteps(exception);
+    }
     attachment = new LaneAttachment(state, memory);
     channel = attachment.getChannel();
     sender = new RequestSender(state, channel, settings.ringCapacity());
@@ -239,12 +243,19 @@ public final class LaneClient implements AutoCloseable {
       }
       return responseCount + processInput(nowNanos, limit);
     } catch (HistoryDivergedException exception) {
-      divergence = exception;
+      divergence = limitToDeliveredSteps(exception);
       sender.updateSequenceLimit(false);
-      throw exception;
+      throw divergence;
     } finally {
       isPolling = false;
     }
+  }
+
+  /**
+   * The next client resumes after the last common step, so that must precede every undelivered one.
+   */
+  private HistoryDivergedException limitToDeliveredSteps(HistoryDivergedException exception) {
+    return exception.limitTo(state.getResumePoint().getStep() - 1);
   }
 
   public ConnectionState getConnectionState() {

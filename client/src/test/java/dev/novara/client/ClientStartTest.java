@@ -235,6 +235,23 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
+  void lastCommonStepPrecedesTheStepsThatAnUnfinishedReplayHasNotDelivered() {
+    restOrder();
+    fillOrder();
+    restOrder();
+    loseState();
+    openClient(createOptions().setFeed(createFeed()).setResumeStep(2)).close();
+    venue.restoreBackup(venue.getHistory(), 2);
+    assertDivergence(
+        () -> {
+          client = openClient(createOptions().setFeed(createFeed()));
+          settle();
+        },
+        1);
+    assertThat(lines).isEmpty();
+  }
+
+  @Test
   void noticesARestoreThatReusesTheEpochAndItsFirstStep() {
     restOrder();
     EpochHistory backup = venue.getHistory();

@@ -10,6 +10,7 @@ public final class HistoryDivergedException extends NovaraException {
   private static final long serialVersionUID = 1;
 
   private final long lastCommonStep;
+  private final long knownFinalStep;
 
   /** {@code knownFinalStep} is the last step that the client knew to be final. */
   public HistoryDivergedException(long lastCommonStep, long knownFinalStep) {
@@ -19,9 +20,19 @@ public final class HistoryDivergedException extends NovaraException {
                 + " every result after step %d, and resume from step %d")
             .formatted(knownFinalStep, lastCommonStep, lastCommonStep, lastCommonStep + 1));
     this.lastCommonStep = lastCommonStep;
+    this.knownFinalStep = knownFinalStep;
   }
 
-  /** Returns the last step that is the same in both histories, or 0. */
+  /**
+   * Returns this error for a client that has delivered only the steps up to {@code deliveredStep}.
+   */
+  public HistoryDivergedException limitTo(long deliveredStep) {
+    return deliveredStep < lastCommonStep
+        ? new HistoryDivergedException(deliveredStep, knownFinalStep)
+        : this;
+  }
+
+  /** Returns the last step that is the same in both histories and was delivered, or 0. */
   public long getLastCommonStep() {
     return lastCommonStep;
   }
