@@ -144,3 +144,78 @@ That lane was detached after seven truncations. The runbook's limit is 16 modifi
 | 717d9bf: a process may exit on "lane is detached" | Looser: it covered every client and lane, so a wrongly detached lane would have passed. It now covers the damaged lane's client alone. |
 | 717d9bf: `DamagedLaneFileTest` replaces `TruncatedLaneFileTest` | It covers more, but is looser in one point: it retries a revoked trade, so it would miss a failover that the damage caused. |
 | 580df43: any `MalformedDataException` refuses a changed block | As strict: every changed byte must still be refused, and a second test still requires the hash check. |
+
+## Fourth audit: restores, recovering clients, prunes, FIX and upgrades
+
+The third audit passed while a restore could erase final trades, a killed replay hid requests, a prune stranded clients and the
+gateway reported live orders as dead. It ran none of those operations.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Which final results a restore may lose | Those that a client got before it, above the step that `restore` printed | Those of an earlier epoch generation | Two restores of one backup use the same epochs. |
+| When the checker drops them | At the client's resume, from its resume step on | At the restore | A client that overlooks the restore then keeps results that the log lacks. |
+| The operator's lost controls | It is idle, with everything reverted, during a backup and a restore | Repeating them | The control call's step is a type of `consensus`, which the audit must not use. |
+| The FIX engine | About 400 lines of its own | QuickFIX/J | The gateway uses that library, so a shared fault would cancel out. A stock engine also leaves no gap on request. |
+| Data of earlier releases | Their own servers and recorders write it in each run | Stored fixtures | The record format is unchanged, so one check spans the upgrade, with open results and client state. |
+| Votes in a trace | Decrypt the frames | Count the sends between flushes | A replica also sends statuses and repeats votes, so only the content tells. |
+
+### Product faults
+
+| Found by | Fault | Fix |
+|---|---|---|
+| `--restore --seed 8043` | A client had replayed to step 1,141, and knew of final steps beyond the backup's 12,198. It was told to resume after step 12,198, and so skipped 75 events without an error. Seven other restore seeds had no client that far behind. | The last common step is at most the last delivered one. |
+| `--restore --seed 7001` | Every replica was killed while two trading sessions were between CONNECTED and their order query. Both programs ended with "no replica is available". | The session asks again every 100 ms, unless a replica has refused it. |
+| `--prune --seed 7043` | A firm with a limit of 26 a second had 29 requests applied in 44 ms. Permits that a round returned stayed with the firm while its bucket refilled. | A round that took tokens refunds the unused ones. |
+| Simulator seed 11520 | An old disk that had granted the election ignored the winner's join, and did not show as conflicting. | It refuses that sequencer too. |
+| Simulator seed 31689 | Only one replica had the first steps, after a wipe and a rollback. It was taken for a disk of another restore, and four restarted replicas waited. | Generation 0 has no restore. After a restore, that case still needs the operator. |
+
+The seeds of the last two are those of `1c42e91`.
+
+### Planted bugs
+
+| Bug | Options | Result |
+|---|---|---|
+| A restore keeps steps that are not final | `--restore` | 721 violations of P6, and P2, P4, P5 and positions |
+| A restore starts no new generation | `--restore` | The old disk erased final steps: P5 from a live feed, and sequencers that exit |
+| The state file forgets an unfinished replay | `CRASH_IN_RECOVERY` | "The replay omits 11,131 results" |
+| Feeds do not read the archive | `--prune` | Survived at first: the replicas served all 117,659 steps from memory. They now restart before the check, which then fails. |
+| The gateway executes a resent order again | `--fix` | 67 violations |
+| It answers a duplicate without the order's state | `--fix` | 4 violations |
+| A snapshot of version 2 loses a firm's limit | `--upgrade-from` | P4, P5, matching, positions and controls |
+| No `fdatasync` of a flush group | The trace | 323 of 323 votes |
+| A vote for the received blocks | The trace | 328 of 336 votes |
+
+### What failed in the audit itself
+
+| Failure | Cause and change |
+|---|---|
+| 2 FIX replacements in 14,653 requests | The gateway started more slowly than a wave lasted. Each wave now waits for 300 reports of each firm: 1,066 in 24,651. |
+| The forging lane's client exited | The client now takes a handle word of 0 for an erased slot. The forger writes bit 63 instead; the sequencer still reads 0. |
+| A close differed from the reference book | Each removal names its order's firm as the taker, which hides it from firm 0. Its completion goes to firm 0, so the operator now waits for that client. |
+| 30 s without progress beside an old disk | The wait compared steps with that disk's. It now counts synced replicas only. |
+| FIX logons were refused for minutes | The clients had moved to the second host, and the gateway had restarted on the first. The runbook says to move it, so `--fix` has one host. |
+| Seed 7042: no delay notice for one result | SIGKILL came after the client had noted its outcome, and before the callback ran. That note exists so that no delay follows an outcome, and no order of the two stores gives both. The guide now says so. The check spares the oldest open result after a restart, which is the only one that it can be. |
+| A second seed found no `bin/novara` | Deleting the first seed's directory followed the link to the installation. |
+
+### Review of the lean round
+
+It was read for P2, P5, the order within a lane, slot reuse, hostile tail words and slots, and the return of permits. The reading found no fault,
+and so missed the one in the permits above. These points carry the argument:
+
+- A request is read only if its timestamp is after the cutoff that the commit's compare-and-set expects. A slot that is reused later means
+  that a guard has won, so the round loses.
+- A lane's listed range lies within its new requests and within one ring, and the cursor never returns to it.
+- A stalled sequencer's late stores reach only its own seat's ring, in which no other process writes responses.
+- `endRound` returns permits before a penalty or a control can reset the entry.
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| `TwoLaneCluster`, `SKIP_BOOK_ROLLBACK`, `COUNT_OLD_EPOCH_VOTES`, the real placement in every seed, ExecIDs across firms | Stricter |
+| The simulated operator overrides the election also for formatted and old disks | Looser for progress, as the product now counts those as empty. A rollback to a formatted directory is likewise two faults in the audit. |
+| 86123bd: it empties old disks before every forced election | Looser: no seed then forced an election beside an old disk. The first attempt keeps them again, and 40,000 seeds pass. The operator now also empties a replica that missed the forced election and refuses it (seed 8112). |
+| `WIPED_REPLICA_VOTES` and `COUNT_EMPTY_GRANTS` moved to a new scenario | As strict: a second rule now stops them in the old one, which still runs. |
+| `BookSnapshotTest`: a flipped bit need not change the hash in the version, or in a firm's origin step | Slightly looser. The origin must still survive a round trip. |
+| `FixMessageFuzzer` no longer requires a positive HeartBtInt from the parser | The check moved to the session, where `FixSessionTest` covers it. |
+| `FixOrderTest`: garbled input no longer disconnects | The specified behaviour; `FixSessionTest` has those inputs. |
