@@ -6,7 +6,7 @@
 bypassed `SharedMemory`, penalties, lane counters and the preference for cancels, and halved wide prices. The aim was that speed with
 every feature, and then twice `60d0d57`.
 
-**The product now equals the patch, and twice was missed.** [Performance](../docs/performance.md) has the whole runs.
+**The product now equals the patch. It applies 1.48 times as much as `60d0d57` without replication, and 1.36 times in whole runs.**
 
 ## Method
 
@@ -41,6 +41,30 @@ changes of the next table, in M/s at 40M/s offered:
 | 80M/s offered | 6.35 | 9.34 | 9.33 |
 | No handles (after those changes) | 4.96 | | 7.24 |
 | A fifth of the cancels stale (after them) | 5.04 | | 6.39 |
+
+## Whole runs
+
+Medians of runs that alternate, on 32 CPUs with five flushing replicas. [Performance](../docs/performance.md) has the product's ranges.
+
+| Case | Pairs | Product: goodput, BUSY and refusals, late, maximum | `60d0d57`: the same |
+|---|---|---|---|
+| The open | 7 | 6.94M/s, 82.6%, 1,095, 52 µs | 5.09M/s (4.90-6.85), 87.3%, 3,435, 55 µs |
+| 10M/s | 7 | 5.43M/s (5.16-7.71), 45.7%, 105, 14 µs | 5.89M/s (4.45-6.93), 41.0%, 291, 51 µs |
+| 10M/s, before the last tuning | 3 | 5.56M/s, 44.3%, 314, 52 µs | 4.60M/s, 54.0%, 221, 52 µs |
+| 5M/s | 7 | 4.28M/s, 14.6%, 68, 14 µs | 4.11M/s, 17.7%, 222, 48 µs |
+| 1M/s | 7 | 0.979M/s, 2.1%, 10, 11 µs | 0.975M/s, 2.6%, 17, 45 µs |
+| `wide_prices` | 3 | 3.13M/s, 92.2%, 3,200, 194 µs | 2.28M/s, 94.3%, 3,554, 194 µs |
+| `deep_book` | 3 | 3.20M/s, 92.1%, 3,877, 145 µs | 2.28M/s, 94.3%, 4,555, 58 µs |
+| 80M/s requested | 3 | 6.25M/s of 71M/s, 91.3%, 3,698, 86 µs | 5.17M/s of 77M/s, 93.3%, 4,735, 70 µs |
+| 49 client processes | 3 | 5.25M/s, 84.3%, 4,356, 61 µs | 4.17M/s, 88.1%, 5,222, 56 µs |
+| A bound of 20 µs | 5 | 7.23M/s, 80.9%, 2,701, 61 µs | `644154a`: 11.0M/s, 72.0%, 7,776, 59 µs |
+
+- At 20 µs one thread is a third below the three of `644154a`. They were not brought back.
+- The fence before the late clock read slows the generator: it offers 71M/s of 80M/s.
+- In whole runs every CPU is busy, and both builds reach only about 70% of their rate in the comparison tool. Why 10M/s gained nothing in
+  the seven pairs, and 20-35% in the tool and in the three pairs, is not known.
+- On an 8-CPU host, in two pairs, BUSY and refusals were 11-17% against 4-13% at 10/s, 8% against 9-10% at 10,000/s, 11-14% against 9-20% at 1M/s,
+  and 32-34% of 5.7M/s against 44-58% of 6.2-7.0M/s.
 
 ## Steps from the first version
 
@@ -109,7 +133,8 @@ The last two columns include the idle time between turns, under "tails". The thr
 
 ## The slowest requests
 
-`60d0d57` had maxima of 1-6 ms in some runs. I could not provoke one. A client refuses requests while no responder runs, so such a response
+`60d0d57` had maxima of 1-6 ms in some runs. Here it had 2.1 ms once, on `wide_prices`, and the product 2.3 and 3.3 ms in a run whose virtual CPUs
+waited 316 s for the host. A client refuses requests while no responder runs, so such a response
 needs a pause of the whole machine, or a sender that loses its CPU between its clock read and its publish. That interval held all of the
 staging, and now holds a few stores. This is an inference, not a finding.
 
