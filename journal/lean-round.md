@@ -57,9 +57,14 @@ Medians of runs that alternate, on 32 CPUs with five flushing replicas. [Perform
 | `deep_book` | 3 | 3.20M/s, 92.1%, 3,877, 145 µs | 2.28M/s, 94.3%, 4,555, 58 µs |
 | 80M/s requested | 3 | 6.25M/s of 71M/s, 91.3%, 3,698, 86 µs | 5.17M/s of 77M/s, 93.3%, 4,735, 70 µs |
 | 49 client processes | 3 | 5.25M/s, 84.3%, 4,356, 61 µs | 4.17M/s, 88.1%, 5,222, 56 µs |
+| Guard 0 and the sequencer killed | 3 | 6.18M/s, 84.4%, 9,023, 132 µs | 4.49M/s, 88.8%, 113,997, 125 µs |
 | A bound of 20 µs | 5 | 7.23M/s, 80.9%, 2,701, 61 µs | `644154a`: 11.0M/s, 72.0%, 7,776, 59 µs |
 
 - At 20 µs one thread is a third below the three of `644154a`. They were not brought back.
+- With 49 client processes, finality stalled for 150-330 ms in every run, against 9-29 ms with `60d0d57`, and one run had an election. I suspected a
+  collection, and then the inlining of `publishNow`; it was neither. The clients' compilers were still busy 2 s into the timed phases, on the replicas'
+  CPUs. Why they need longer now is not known. With a warm-up of 10 s the stalls were gone in two runs, so the default grew from 6.2 to 9.7 s.
+- A program that calls `offer` had 1.7%, 0.6%, 1.1% and 1.5% BUSY at 10/s, 100/s, 10,000/s and 1M/s, against 4.2%, 3.1%, 1.4% and 1.3%.
 - The fence before the late clock read slows the generator: it offers 71M/s of 80M/s.
 - In whole runs every CPU is busy, and both builds reach only about 70% of their rate in the comparison tool. Why 10M/s gained nothing in
   the seven pairs, and 20-35% in the tool and in the three pairs, is not known.

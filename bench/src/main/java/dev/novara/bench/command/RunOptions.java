@@ -15,10 +15,10 @@ import picocli.CommandLine.Option;
 final class RunOptions {
   private static final int MAX_BOUND_MICROS = 1_000_000;
   private static final int MAX_WARM_UP_MILLIS = 10_000;
-  private static final int BASE_WARM_UP_MILLIS = 1300;
+  private static final int BASE_WARM_UP_MILLIS = 1150;
 
   /** Each process compiles the generator for itself, on CPUs that all of them share. */
-  private static final int WARM_UP_MILLIS_PER_PROCESS = 100;
+  private static final int WARM_UP_MILLIS_PER_PROCESS = 175;
 
   @Option(
       names = {"-c", "--config"},
@@ -68,7 +68,7 @@ final class RunOptions {
       names = "--warm-up-ms",
       paramLabel = "N",
       description =
-          "Untimed load before the first phase. Default: 1300, and 100 for each client process.")
+          "Untimed load before the first phase. Default: 1150, and 175 for each client process.")
   private @Nullable Integer warmUpMillis;
 
   @Option(
