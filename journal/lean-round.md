@@ -138,8 +138,8 @@ The last two columns include the idle time between turns, under "tails". The thr
 
 ## The slowest requests
 
-`60d0d57` had maxima of 1-6 ms in some runs. Here it had 2.1 ms once, on `wide_prices`, and the product 2.3 and 3.3 ms in a run whose virtual CPUs
-waited 316 s for the host. A client refuses requests while no responder runs, so such a response
+`60d0d57` had maxima of 1-6 ms in some runs. Here it had 2.1 ms once, on `wide_prices`, and the product 2.3 ms in a run whose virtual CPUs
+waited 316 s for the host, and 3.3 ms in an ordinary one. A client refuses requests while no responder runs, so such a response
 needs a pause of the whole machine, or a sender that loses its CPU between its clock read and its publish. That interval held all of the
 staging, and now holds a few stores. This is an inference, not a finding.
 
