@@ -247,3 +247,24 @@ sequencer's host during the run. The sequencer's resident memory stayed at 729 M
 | Goodput | BUSY | Late responses | Maximum | Late notices | Maximum |
 |---|---|---|---|---|---|
 | 2.47M | 17% | 369,603 | 1,329 µs | 1,851,879 (0.62%) | 31.4 ms |
+
+## Faults on `644154a`
+
+These results come from `bench` and the
+[audit](../docs/audit.md#on-separate-machines). A power loss drops unflushed writes.
+
+| Fault | Result |
+|---|---|
+| Power loss of one, three or five replicas | History ok, nothing revoked |
+| Power loss of every machine | Serves again, with every final step, 8 s after the processes are started |
+| Two-way and one-way partitions; a full disk | Audit ok; service resumes without an operator |
+| A replica is destroyed and replaced | Synced 1.3 s after it joins, at about 8M steps |
+
+The audit ran five random schedules of 90-100 s, at a trickle and at peaks of up to 12.6M requests/s offered. **Every promise that it checks held.**
+The faults overlap, and are drawn from these:
+
+| Target | Faults |
+|---|---|
+| Machines | Power loss of one, of all replicas or of all seven; pauses; one-way and two-way partitions |
+| Sequencers, guards, replicas, clients | Kills and pauses; SIGTERM; a crash inside a callback; clients that return four epochs later |
+| Disks | Slow or full on any replica; wiped, rolled back or with a flipped bit on one |
