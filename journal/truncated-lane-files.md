@@ -77,10 +77,7 @@ Two more cases gave a false BUSY:
 
 - A state file whose pages have different ages. Recovery searched the log for the previous lap's request. Each saved request now has a check
   value, and the header says which results were stored, so such a file is refused.
-- A detachment during a round sent the round's responses to private memory, and left the slots intact. The tail word is now detached one bound
-  before the slots. A round that is later than that loses to a guard. It cannot then take back responses that it has already
-  written, so a client that does not poll until a later round has reused their step would deliver them. Waiting for the round thread would close
-  that, but that thread may be the one that faults.
+- A detachment during a round sent the round's responses to private memory, and left the slots intact. See [below](#detaching-during-a-round).
 
 Cost, on one thread of a busy virtual machine, old and new alternately. Each figure is the fastest slice of a run, because whole runs differed by 2x.
 
@@ -89,6 +86,21 @@ Cost, on one thread of a busy virtual machine, old and new alternately. Each fig
 | `RequestChannel.poll`, runs of 64 BUSY responses, three runs | 2.04, 2.11, 2.77 | 2.39, 2.40, 2.99 |
 | `LaneClientBenchmark` stage, six runs | 19.9-22.8 | 21.2-21.9 |
 | `LaneClientBenchmark` poll of applied requests, six runs | 37.6-39.8 | 39.1-44.2 |
+
+## Detaching during a round
+
+A round uses a slot twice after it has read it: it writes the response, and clears it if it loses. If the mapping is replaced before the
+write, an applied request looks BUSY. If it is replaced between the two, the response stays in the file, and a client that polls after
+the next round has reused its step delivers a request that was never applied. `MappedLaneTest` shows both.
+
+| Option | Result |
+|---|---|
+| Detach the tail word one bound before the slots | The first fix. It assumes that a later round loses to a guard, and misses the second case. |
+| Wait for the round thread | It may be the thread that faults, and only the detachment ends that. |
+| Invalidate the open slots in the file | A store can fault, and a `write` can block on the client's inode lock. |
+| Publish the time of the detachment, and let clients distrust older requests | Clients in other languages stay wrong, and right responses become errors. |
+| Detach only the pages that fault, for good | The idle round thread loads a slot of each lane, so a loop of truncations could keep stalling it. |
+| **Detach the tail word and the faulting pages at once, and the rest two duty cycles of the round thread later** | Chosen. A page that faults has lost its slots, which the client detects. The count of cycles existed, so a round has no new instruction. |
 
 ## What remains
 

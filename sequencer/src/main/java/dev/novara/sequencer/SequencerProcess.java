@@ -83,7 +83,8 @@ public final class SequencerProcess implements AutoCloseable {
             },
             task -> Thread.ofPlatform().daemon().start(task));
     Counters counters = Counters.create(config.getCountersPath(name));
-    LaneSeat lanes = openLanes(laneDirectory, name, counters);
+    LaneFileMappings mappings = mapLaneFiles(laneDirectory, counters);
+    LaneSeat lanes = openLanes(laneDirectory, mappings, name);
     new FinalityPublisher(lanes.eventFiles(), lanes.seat()).bindCluster(keys.getClusterId());
     AsyncEventLog eventLog = resources.add(new AsyncEventLog(SequencerProcess.class));
     var settings = ConsensusSettings.from(config);
@@ -103,6 +104,7 @@ public final class SequencerProcess implements AutoCloseable {
             lanes,
             counters,
             eventLog);
+    mappings.setRoundCycleCounter(node.getRoundAgent()::getCycleCount);
     node.getReplicationAgent()
         .setFailureDetector(
             resources.add(
@@ -171,17 +173,21 @@ public final class SequencerProcess implements AutoCloseable {
     return lanes;
   }
 
-  private LaneSeat openLanes(LaneDirectory lanes, String name, Counters counters) {
-    Path directory = member.laneDirectory();
-    int seat = config.getSeat(index);
-    LaneFileMappings mappings =
-        resources.add(
-            new LaneFileMappings(directory, lanes.getControl().getSettings(), seat, counters));
+  private LaneFileMappings mapLaneFiles(LaneDirectory lanes, Counters counters) {
+    return resources.add(
+        new LaneFileMappings(
+            member.laneDirectory(),
+            lanes.getControl().getSettings(),
+            config.getSeat(index),
+            counters));
+  }
+
+  private LaneSeat openLanes(LaneDirectory lanes, LaneFileMappings mappings, String name) {
     return new LaneSeat(
         lanes.getControl(),
         mappings.getRequestAddresses(),
-        resources.add(EventFiles.open(directory, mappings.getEventAddresses())),
-        seat,
+        resources.add(EventFiles.open(member.laneDirectory(), mappings.getEventAddresses())),
+        config.getSeat(index),
         mappings.getRingDamage(),
         ResponderFiles.createTrace(config, name));
   }

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Path;
+import org.agrona.UnsafeApi;
 
 /**
  * An address range that shows either a shared file or private zeroed memory, and that can change
@@ -73,6 +74,19 @@ public final class DetachableMapping implements AutoCloseable {
   /** Detaches the pages that hold the first {@code lengthBytes} of the range. */
   public void detachPrefix(long lengthBytes) {
     AddressRange.mapZeroedMemory(address, lengthBytes);
+  }
+
+  /** Detaches each page on which an access would raise SIGBUS. */
+  public void detachFaultingPages() {
+    if (populatePages()) {
+      return;
+    }
+    int pageBytes = UnsafeApi.pageSize();
+    for (long page = address; page < address + sizeBytes; page += pageBytes) {
+      if (!populateRange(page, pageBytes)) {
+        AddressRange.mapZeroedMemory(page, pageBytes);
+      }
+    }
   }
 
   /** Discards what the range shows, and makes it show the file. */

@@ -14,6 +14,7 @@ import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.sequencer.publish.RingDamage;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CompositeAgent;
@@ -39,6 +40,7 @@ public final class LaneFileMappings implements AutoCloseable {
   private final long[] requestAddresses;
   private final long[] eventAddresses;
   private final RingDamage ringDamage;
+  private volatile LongSupplier roundCycleCounter = () -> 0;
 
   /** The caller must hold the lock of {@code seat}. A lane that cannot be repaired is detached. */
   public LaneFileMappings(Path directory, LaneSettings settings, int seat, Counters counters) {
@@ -67,9 +69,18 @@ public final class LaneFileMappings implements AutoCloseable {
     return ringDamage;
   }
 
+  /** Sets the count of the round thread's duty cycles. Call it before that thread starts. */
+  public void setRoundCycleCounter(LongSupplier counter) {
+    roundCycleCounter = counter;
+  }
+
   @Override
   public void close() {
     resources.close();
+  }
+
+  private long getRoundCycleCount() {
+    return roundCycleCounter.getAsLong();
   }
 
   private void openLanes(LaneSettings settings, int seat, Counters counters) {
@@ -85,7 +96,7 @@ public final class LaneFileMappings implements AutoCloseable {
       DetachableMapping events = mapFile(lane, "events", eventRange, eventBytes);
       requestAddresses[lane] = requests.getAddress();
       eventAddresses[lane] = events.getAddress();
-      lanes[lane] = new MappedLane(lane, requests, events, ringDamage, settings.boundNanos());
+      lanes[lane] = new MappedLane(lane, requests, events, ringDamage, this::getRoundCycleCount);
       restorers[lane] = new LaneFileRestorer(lanes[lane], directory, lane, seat, counters);
     }
     var signal = new WakeUpSignal(RESTORER_INTERVAL_NANOS);

@@ -61,6 +61,11 @@ final class LaneFileMonitor implements Agent {
   public int doWork() {
     hasNewDamage = false;
     int eventCount = watcher.pollEvents(TICK_MILLIS, eventListener);
+    for (MappedLane lane : lanes) {
+      if (lane.isDraining()) {
+        lane.continueDetachment();
+      }
+    }
     long nowNanos = System.nanoTime();
     if (nowNanos - tickNanos >= TICK_NANOS) {
       tickNanos = nowNanos;
@@ -92,7 +97,7 @@ final class LaneFileMonitor implements Agent {
   private void recordDamage(int laneIndex) {
     MappedLane lane = lanes[laneIndex];
     lane.markModified();
-    if (lane.isDetached()) {
+    if (lane.isDetached() && !lane.isDraining()) {
       return;
     }
     hasNewDamage = true;

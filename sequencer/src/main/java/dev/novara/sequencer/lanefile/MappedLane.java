@@ -4,28 +4,39 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.runtime.DetachableMapping;
 import dev.novara.sequencer.publish.RingDamage;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * The two files of a lane that its client can write. While the lane is detached, the sequencer sees
  * private memory instead: it finds no requests, and nobody reads its events.
  */
 final class MappedLane {
+  /** The duty cycle that is in progress, and the one that sees the tail word change to 0. */
+  private static final int DRAIN_CYCLE_COUNT = 2;
+
   private final int index;
-  private final int boundNanos;
+  private final LongSupplier roundCycleCount;
   private final RingDamage ringDamage;
   private final DetachableMapping requests;
   private final DetachableMapping events;
   private final AtomicBoolean isModified = new AtomicBoolean();
   private volatile boolean isDetached = true;
 
+  /** True while the tail word is detached and the slots are not. */
+  private volatile boolean isDraining;
+
+  private long drainStartCycleCount;
+
+  /**
+   * @param roundCycleCount returns how many duty cycles the round thread has started
+   */
   MappedLane(
       int index,
       DetachableMapping requests,
       DetachableMapping events,
       RingDamage ringDamage,
-      int boundNanos) {
-    this.boundNanos = boundNanos;
+      LongSupplier roundCycleCount) {
+    this.roundCycleCount = roundCycleCount;
     this.index = index;
     this.ringDamage = ringDamage;
     this.requests = requests;
@@ -34,6 +45,10 @@ final class MappedLane {
 
   boolean isDetached() {
     return isDetached;
+  }
+
+  boolean isDraining() {
+    return isDraining;
   }
 
   synchronized void markModified() {
@@ -59,25 +74,41 @@ final class MappedLane {
   }
 
   /**
-   * Detaches the tail word one bound before the slots. A round that has read a request thus writes
-   * its response to the file, or loses to a guard; otherwise an applied request would look BUSY.
+   * Detaches the event file and the tail word. The slots stay attached until {@link
+   * #continueDetachment} finds that the current round has ended, because that round must still
+   * write its responses to the file, and clear them there if it loses.
    */
   synchronized void detachFiles() {
     if (!isDetached) {
       markDamaged();
+      isDraining = true;
       isDetached = true;
       events.detachFile();
       requests.detachPrefix(LaneLayout.getTailOffset(index) + Long.BYTES);
-      long endNanos = System.nanoTime() + boundNanos;
-      while (endNanos - System.nanoTime() > 0) {
-        LockSupport.parkNanos(endNanos - System.nanoTime());
-      }
+      drainStartCycleCount = roundCycleCount.getAsLong();
+      continueDetachment();
+    }
+  }
+
+  /**
+   * Detaches the slots once no round uses them. Until then it detaches only the pages on which the
+   * round thread would fault. Their slots are erased in the file, which the client detects.
+   */
+  synchronized void continueDetachment() {
+    if (!isDraining) {
+      return;
+    }
+    if (roundCycleCount.getAsLong() - drainStartCycleCount >= DRAIN_CYCLE_COUNT) {
       requests.detachFile();
+      isDraining = false;
+    } else {
+      requests.detachFaultingPages();
     }
   }
 
   synchronized void attachFiles() {
     isDetached = false;
+    isDraining = false;
     events.attachFile();
     requests.attachFile();
   }

@@ -50,6 +50,11 @@ public final class RoundAgent implements Agent {
     steps = new StepBatch(maxBlockSteps);
   }
 
+  /** Returns how many duty cycles have started. Any thread may call it. */
+  public long getCycleCount() {
+    return queues.getWord(Word.ROUND_CYCLE_COUNT);
+  }
+
   @Override
   public int doWork() {
     queues.incrementWord(Word.ROUND_CYCLE_COUNT);
