@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * <pre>
  * header     int magic "NVBK", int version, int lanes, int firms, int book capacity,
  *            long last step, int order count
- * controls   as {@link VenueControls#write} describes; absent in version 1
+ * controls   as {@link ControlsSnapshot} describes; absent in version 1
  * each order bids, then asks, in priority order:
  *            short firm, byte side | day flag, long id, int price, int quantity
  * each firm  by ascending number: long last id, the ids of its orders ascending, long 0
@@ -50,7 +50,7 @@ final class BookSnapshot {
     output.writeInt(settings.bookCapacity());
     output.writeLong(lastStep);
     output.writeInt(OrderStore.getOrderCount(base));
-    controls.write(output);
+    ControlsSnapshot.write(controls, output);
     for (int side = BUY; side <= SELL; side++) {
       long order = BookState.findBestOrder(base, side);
       for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
@@ -85,7 +85,7 @@ final class BookSnapshot {
       require(lastStep >= 0, "the last step is negative");
       require(orderCount >= 0 && orderCount <= settings.bookCapacity(), "invalid order count");
       if (version > 1) {
-        controls.read(input);
+        ControlsSnapshot.read(controls, settings.laneCount(), version, input);
       }
       for (int index = 0; index < orderCount; index++) {
         readOrder(input, base, controls);

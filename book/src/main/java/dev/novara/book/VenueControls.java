@@ -5,14 +5,10 @@ import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -38,20 +34,20 @@ public final class VenueControls {
   /** What {@link #getLane} returns for a firm that does not exist. */
   public static final int NO_LANE = -1;
 
-  private static final int FIRM_WORDS = 8;
-  private static final int ADDED = 0;
-  private static final int SUSPENDED = 5;
-  private static final int DISCONNECT_TIMEOUT = 6;
-  private static final int KEY_STEP = 7;
-  private static final int VENUE = Limits.MAX_FIRMS * FIRM_WORDS;
-  private static final int HALTED = VENUE;
-  private static final int LANE_KEY_STEPS = VENUE + 16;
+  static final int FIRM_WORDS = 8;
+  static final int ADDED = 0;
+  static final int SUSPENDED = 5;
+  static final int DISCONNECT_TIMEOUT = 6;
+  static final int KEY_STEP = 7;
+  static final int VENUE = Limits.MAX_FIRMS * FIRM_WORDS;
+  static final int HALTED = VENUE;
+  static final int LANE_KEY_STEPS = VENUE + 16;
 
   /** These change no result, and older snapshots lack them, so the hash leaves them out. */
-  private static final int FIRM_ORIGINS = LANE_KEY_STEPS + Limits.MAX_LANES;
+  static final int FIRM_ORIGINS = LANE_KEY_STEPS + Limits.MAX_LANES;
 
   private static final long RESET_FLAG = 1;
-  private static final int STORED_WORDS = FIRM_ORIGINS + Limits.MAX_FIRMS;
+  static final int STORED_WORDS = FIRM_ORIGINS + Limits.MAX_FIRMS;
 
   // These two follow from the stored words.
   private static final int ADDED_FIRM_COUNT = STORED_WORDS;
@@ -310,44 +306,24 @@ public final class VenueControls {
     return hash;
   }
 
-  /**
-   * Writes an int index and a long value for each word that is not 0, by ascending index, then the
-   * int -1 and the int last trade price.
-   */
-  void write(DataOutput output) throws IOException {
-    for (int index = findNextWord(0); index < STORED_WORDS; index = findNextWord(index + 1)) {
-      output.writeInt(index);
-      output.writeLong(words.get(index));
-    }
-    output.writeInt(-1);
-    output.writeInt(lastTradePrice);
+  long getWord(int index) {
+    return words.get(index);
   }
 
-  /** Reads what {@link #write} wrote. The state must be the initial one. */
-  void read(DataInput input) throws IOException {
-    int previousIndex = -1;
-    for (int index = input.readInt(); index != -1; index = input.readInt()) {
-      long value = input.readLong();
-      if (index <= previousIndex || !isValidWord(index, value)) {
-        throw new NovaraException(
-            "invalid book snapshot: control word " + index + " has the value " + value);
-      }
-      storeWord(index, value);
-      if (index < VENUE && index % FIRM_WORDS == ADDED) {
-        storeWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
-      } else if (index < VENUE
-          ? index % FIRM_WORDS == KEY_STEP
-          : index >= LANE_KEY_STEPS && index < FIRM_ORIGINS) {
-        storeWord(LAST_KEY_STEP, Math.max(getLastKeyStep(), value));
-      }
-      previousIndex = index;
+  int getLastTradePrice() {
+    return lastTradePrice;
+  }
+
+  /** Sets a stored word that is 0, without undo, and updates the words that follow from it. */
+  void loadWord(int index, long value) {
+    storeWord(index, value);
+    if (index < VENUE && index % FIRM_WORDS == ADDED) {
+      storeWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
+    } else if (index < VENUE
+        ? index % FIRM_WORDS == KEY_STEP
+        : index >= LANE_KEY_STEPS && index < FIRM_ORIGINS) {
+      storeWord(LAST_KEY_STEP, Math.max(getLastKeyStep(), value));
     }
-    int price = input.readInt();
-    recordTrade(Math.max(price, 0));
-    if (lastTradePrice != price) {
-      throw new NovaraException("invalid book snapshot: the last trade price is " + price);
-    }
-    commit();
   }
 
   /** For a snapshot that does not record resets of ids. */
@@ -416,42 +392,19 @@ public final class VenueControls {
   }
 
   /** Returns the first index from {@code index} on whose word is not 0, or STORED_WORDS. */
-  private int findNextWord(int index) {
+  int findNextWord(int index) {
     while (index < STORED_WORDS && words.getPlain(index) == 0) {
       index++;
     }
     return index;
   }
 
-  private static boolean isValidLimit(int firstIndex, int limitCode, long value) {
+  static boolean isValidLimit(int firstIndex, int limitCode, long value) {
     VenueLimit limit = VenueLimit.findByCode(limitCode);
     return limit != null
         && (firstIndex == VENUE || limit.isPerFirm())
         && value >= VenueLimit.UNSET
         && value <= limit.getMaxValue();
-  }
-
-  private boolean isValidWord(int index, long value) {
-    if (value == 0) {
-      return false;
-    }
-    if (index >= FIRM_ORIGINS) {
-      return hasFirm(index - FIRM_ORIGINS) && value > 0;
-    }
-    if (index >= LANE_KEY_STEPS) {
-      return index - LANE_KEY_STEPS < settings.laneCount() && value > 0;
-    }
-    if (index >= VENUE) {
-      return index == HALTED ? value == 1 : isValidLimit(VENUE, index - VENUE, value - 1);
-    }
-    int field = index % FIRM_WORDS;
-    boolean exists = hasFirm(index / FIRM_WORDS);
-    return switch (field) {
-      case ADDED -> !exists && value == 1;
-      case SUSPENDED -> exists && value == 1;
-      case DISCONNECT_TIMEOUT, KEY_STEP -> exists && value > 0;
-      default -> exists && isValidLimit(index - field, field, value - 1);
-    };
   }
 
   private long getEffectiveMaximum(int firm, VenueLimit limit) {

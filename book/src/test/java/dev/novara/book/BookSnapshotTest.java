@@ -14,13 +14,21 @@ import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BookSnapshotTest {
+  private static final int VERSION_OFFSET = 7;
+  private static final int HEADER_BYTES = 32;
+  private static final int CONTROL_WORD_BYTES = 12;
+
   private static final byte[] VERSION_1_FIXTURE =
       HexFormat.of()
           .parseHex(
@@ -112,24 +120,33 @@ class BookSnapshotTest {
     assertThat(writeSnapshot(book)).isEqualTo(expected);
   }
 
-  @Test
-  void flippedBitInVersion3IsRefusedOrChangesTheState() throws IOException {
-    readSnapshot(VERSION_3_FIXTURE);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void flippedBitIsRefusedOrChangesTheState(int version) throws IOException {
+    byte[] fixture = version == 2 ? VERSION_2_FIXTURE : VERSION_3_FIXTURE;
+    readSnapshot(fixture);
     long originalHash = book.computeStateHash();
-    int originOffset = 32 + 3 * 12;
-    for (int bit = 0; bit < VERSION_3_FIXTURE.length * Byte.SIZE; bit++) {
-      byte[] bytes = VERSION_3_FIXTURE.clone();
+    List<Long> originalOrigins = listOrigins();
+    for (int bit = 0; bit < fixture.length * Byte.SIZE; bit++) {
+      byte[] bytes = fixture.clone();
       bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-      boolean isVersion2 = bit == 7 * Byte.SIZE;
-      // The hash leaves out the word with the step that added the firm.
-      boolean isOrigin = bit / Byte.SIZE >= originOffset && bit / Byte.SIZE < originOffset + 12;
       try {
         readSnapshot(bytes);
-        assertThat(isVersion2 || Arrays.equals(writeSnapshot(book), bytes)).isTrue();
       } catch (NovaraException exception) {
-        assertThat(book.getControls().computeHash()).isZero();
+        assertThat(book.getControls().computeHash()).as("bit %d", bit).isZero();
+        assertThat(book.computeStateHash()).as("bit %d", bit).isNotEqualTo(originalHash);
+        continue;
       }
-      assertThat(isVersion2 || isOrigin || book.computeStateHash() != originalHash).isTrue();
+      byte[] written = writeSnapshot(book);
+      assertThat(bytes[VERSION_OFFSET] == 2 ? convertToVersion2(written) : written)
+          .as("bit %d", bit)
+          .isEqualTo(bytes);
+      // The hash covers exactly what version 2 stores.
+      if (Arrays.equals(convertToVersion2(bytes), VERSION_2_FIXTURE)) {
+        assertThat(listOrigins()).as("bit %d", bit).isNotEqualTo(originalOrigins);
+      } else {
+        assertThat(book.computeStateHash()).as("bit %d", bit).isNotEqualTo(originalHash);
+      }
     }
   }
 
@@ -188,6 +205,30 @@ class BookSnapshotTest {
                 book.getControls()
                     .findFirstOrderStep(firm, book.getLastOrderId(firm), book.getLastStep()))
         .toList();
+  }
+
+  /** Returns each firm's first order step, with and without a last id. */
+  private List<Long> listOrigins() {
+    return Stream.of(0, 1, 7)
+        .flatMap(
+            firm ->
+                Stream.of(0, 1)
+                    .map(id -> book.getControls().findFirstOrderStep(firm, id, book.getLastStep())))
+        .toList();
+  }
+
+  /** Sets the version, and removes the control words of the firms' origins. */
+  private static byte[] convertToVersion2(byte[] snapshot) {
+    var input = ByteBuffer.wrap(snapshot);
+    var output = ByteBuffer.allocate(snapshot.length).put(snapshot, 0, HEADER_BYTES);
+    int offset = HEADER_BYTES;
+    for (; input.getInt(offset) != -1; offset += CONTROL_WORD_BYTES) {
+      if (input.getInt(offset) < VenueControls.FIRM_ORIGINS) {
+        output.put(snapshot, offset, CONTROL_WORD_BYTES);
+      }
+    }
+    output.put(snapshot, offset, snapshot.length - offset).put(VERSION_OFFSET, (byte) 2);
+    return Arrays.copyOf(output.array(), output.position());
   }
 
   private static byte[] copyWithByte(int index, int value) {

@@ -1,0 +1,88 @@
+package dev.novara.book;
+
+import static dev.novara.book.VenueControls.ADDED;
+import static dev.novara.book.VenueControls.DISCONNECT_TIMEOUT;
+import static dev.novara.book.VenueControls.FIRM_ORIGINS;
+import static dev.novara.book.VenueControls.FIRM_WORDS;
+import static dev.novara.book.VenueControls.HALTED;
+import static dev.novara.book.VenueControls.KEY_STEP;
+import static dev.novara.book.VenueControls.LANE_KEY_STEPS;
+import static dev.novara.book.VenueControls.STORED_WORDS;
+import static dev.novara.book.VenueControls.SUSPENDED;
+import static dev.novara.book.VenueControls.VENUE;
+import static dev.novara.book.VenueControls.isValidLimit;
+
+import dev.novara.protocol.NovaraException;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * The stored form of {@link VenueControls}: an int index and a long value for each word that is not
+ * 0, by ascending index, then the int -1 and the int last trade price.
+ */
+final class ControlsSnapshot {
+  private ControlsSnapshot() {}
+
+  static void write(VenueControls controls, DataOutput output) throws IOException {
+    for (int index = controls.findNextWord(0);
+        index < STORED_WORDS;
+        index = controls.findNextWord(index + 1)) {
+      output.writeInt(index);
+      output.writeLong(controls.getWord(index));
+    }
+    output.writeInt(-1);
+    output.writeInt(controls.getLastTradePrice());
+  }
+
+  /**
+   * Reads into {@code controls}, which must be in the initial state.
+   *
+   * @param version the book snapshot's; version 2 has no words for the firms' origins
+   */
+  static void read(VenueControls controls, int laneCount, int version, DataInput input)
+      throws IOException {
+    int endIndex = version == 2 ? FIRM_ORIGINS : STORED_WORDS;
+    int previousIndex = -1;
+    for (int index = input.readInt(); index != -1; index = input.readInt()) {
+      long value = input.readLong();
+      if (index <= previousIndex
+          || index >= endIndex
+          || !isValidWord(controls, laneCount, index, value)) {
+        throw new NovaraException(
+            "invalid book snapshot: control word " + index + " has the value " + value);
+      }
+      controls.loadWord(index, value);
+      previousIndex = index;
+    }
+    int price = input.readInt();
+    controls.recordTrade(Math.max(price, 0));
+    if (controls.getLastTradePrice() != price) {
+      throw new NovaraException("invalid book snapshot: the last trade price is " + price);
+    }
+    controls.commit();
+  }
+
+  private static boolean isValidWord(VenueControls controls, int laneCount, int index, long value) {
+    if (value == 0) {
+      return false;
+    }
+    if (index >= FIRM_ORIGINS) {
+      return controls.hasFirm(index - FIRM_ORIGINS) && value > 0;
+    }
+    if (index >= LANE_KEY_STEPS) {
+      return index - LANE_KEY_STEPS < laneCount && value > 0;
+    }
+    if (index >= VENUE) {
+      return index == HALTED ? value == 1 : isValidLimit(VENUE, index - VENUE, value - 1);
+    }
+    int field = index % FIRM_WORDS;
+    boolean exists = controls.hasFirm(index / FIRM_WORDS);
+    return switch (field) {
+      case ADDED -> !exists && value == 1;
+      case SUSPENDED -> exists && value == 1;
+      case DISCONNECT_TIMEOUT, KEY_STEP -> exists && value > 0;
+      default -> exists && isValidLimit(index - field, field, value - 1);
+    };
+  }
+}
