@@ -102,10 +102,22 @@ the next round has reused its step delivers a request that was never applied. `M
 | Detach only the pages that fault, for good | The idle round thread loads a slot of each lane, so a loop of truncations could keep stalling it. |
 | **Detach the tail word and the faulting pages at once, and the rest two duty cycles of the round thread later** | Chosen. A page that faults has lost its slots, which the client detects. The count of cycles existed, so a round has no new instruction. |
 
+## Writes inside a slot
+
+Other bytes from the response word on, or a step with other high bytes, read as an uncommitted response and so as BUSY. The options were
+compared by reasoning.
+
+| Option | Result |
+|---|---|
+| A check value in the request's words | A stalled round writes to a slot that the client has reused, and would change the new request. |
+| A check value in the step's high bits | A new lane format for every client, and about four instructions for each response. It still misses a response word that is set to 0, because a lost round leaves exactly that. It also misses changes of the request. |
+| The sequencer's inotify event | It comes after the write, so the client may have polled. A store raises none. |
+| **The client checks that a response is possible** | Chosen. It needs no new format and nothing in a round. It finds the ten new cases of `DamagedRequestsTest`, but no plausible value. `docs/guarantees.md` lists what is left. |
+
 ## What remains
 
 - Each repair stalls the round thread until it is done. A client that stays under the limit of 16 modifications in 10 s
   can keep causing such stalls, and late responses with them. Spinning mode was not measured.
-- A write that changes only some bytes inside one slot can still falsify that response, as a store through the mapping can.
+- A write that changes only some bytes inside one slot can still falsify that response; see [above](#writes-inside-a-slot).
   For events, see [client-start-and-tracking.md](client-start-and-tracking.md#events-lost-with-a-lane-file).
 - A lane's user can still fill the tmpfs. Running lanes do not notice, but a new state file there cannot be created.

@@ -10,6 +10,7 @@ import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.ControlBlock;
@@ -72,6 +73,10 @@ final class RequestChannel {
   private long stagedEnd;
   private long publishedEnd;
   private long deliveredEnd;
+
+  // Those of the last applied request that was delivered.
+  private int deliveredEpoch = 1;
+  private long deliveredStep;
 
   /** Requests below it precede a committed response of this lane, so they are decided. */
   private long decidedEnd;
@@ -403,7 +408,9 @@ final class RequestChannel {
     long slot = getSlotAddress(sequence);
     long response = readResponse(sequence, slot);
     long step = memory.getLongAcquire(slot + STEP_OFFSET);
-    if (response == 0 ? !isIntact(sequence) : step == 0) {
+    if (response == 0 ? !isUnanswered(sequence, slot) : !isNextResponse(response, step)) {
+      // The next client then finds the damage when it opens the lane.
+      memory.putLong(slot + STEP_OFFSET, 0);
       throw new NovaraException(
           "the lane's request file was damaged, so the first responses are unknown: open the client"
               + " again with a feed, which reads them from the log");
@@ -417,8 +424,33 @@ final class RequestChannel {
       long detail = memory.getLong(slot + DETAIL_OFFSET);
       updateHandles(slot, epoch, ResultDetail.getHandle(code, detail));
       handler.onResponse(sequence, code, epoch, step, ResultDetail.removeHandle(code, detail));
+      deliveredEpoch = epoch;
+      deliveredStep = step;
     }
     deliveredEnd = end;
+  }
+
+  /** A lane's applied requests keep their order, so a response that does not is damaged. */
+  private boolean isNextResponse(long response, long step) {
+    int epoch = LaneLayout.getResponseEpoch(response);
+    return epoch >= deliveredEpoch
+        && step > (epoch == deliveredEpoch ? deliveredStep : 0)
+        && ResultCode.isValid(LaneLayout.getResponseCode(response));
+  }
+
+  /** Returns true if the slot is intact, and holds no response or one that a lost round wrote. */
+  private boolean isUnanswered(long sequence, long slot) {
+    long response = memory.getLongAcquire(slot + RESPONSE_OFFSET);
+    long tagDifference = (LaneLayout.getTag(response) - sequence) & TAG_MASK;
+    // A stalled round can also write to the slot of a later lap.
+    boolean isOfLostRound =
+        (tagDifference & indexMask) == 0
+            && ResultCode.isValid(LaneLayout.getResponseCode(response))
+            && LaneLayout.getResponseEpoch(response) <= decision.getEpoch()
+            && (tagDifference != 0
+                || memory.getLong(slot + STEP_OFFSET) - decision.getCommittedStep()
+                    < DecisionWord.STEP_RANGE);
+    return (response == 0 || isOfLostRound) && isIntact(sequence);
   }
 
   /** Returns false if the slot of an undelivered request was erased or overwritten. */

@@ -44,7 +44,17 @@ final class DamagedRequestsTest implements LaneListener {
     "4224, 4288, 0",
     "4096, 4144, 0",
     "4264, 5120, 0",
-    "4272, 5120, 0"
+    "4272, 5120, 0",
+    "4200, 4224, 85",
+    "4208, 4224, 85",
+    "4208, 4224, -1",
+    "4200, 4201, 0",
+    "4200, 4201, 85",
+    "4201, 4202, 0",
+    "4202, 4203, 85",
+    "4205, 4206, 0",
+    "4208, 4209, 1",
+    "4212, 4213, 85"
   })
   void runningClientFailsAndTheNextReadsTheLog(int startOffset, int endOffset, byte value) {
     sendOrders(3);

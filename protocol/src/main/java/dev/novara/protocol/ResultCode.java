@@ -34,6 +34,11 @@ public final class ResultCode {
 
   private ResultCode() {}
 
+  /** Returns whether {@code code} is in the range of the codes above. */
+  public static boolean isValid(int code) {
+    return code >= ACCEPTED && code <= PRICE_BAND;
+  }
+
   public static boolean isRejection(int code) {
     return code >= DUPLICATE_ID;
   }
