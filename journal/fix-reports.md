@@ -60,8 +60,32 @@ read was not the cause, or not the only one. A lane's feed is one stream in step
 
 ## An old copy of the store
 
-The log cannot tell which fills were reported, and a marker in the gateway's directory is restored with it. So the marker is beside the
-counters. A reboot loses it, and then the reports that were due carry PossResend.
+The steps do not tell which fills were reported. The first marker was beside the counters, since one in the gateway's directory is restored with it.
+A reboot lost it, and a restore from a backup nearly always comes with a reboot.
+
+| Witness | Outcome |
+|---|---|
+| A flushed file | Not built: a third flush for each order. An unflushed one in the directory is added, and is exact after an orderly reboot. |
+| A logged request that the store does not know | `novara order` on the lane of a stopped gateway looks the same. |
+| A logged marker before each report | Not built: a second wait for finality. |
+| A logged marker each minute while a firm is logged on | Not built. Idle lanes would count as senders, and take the lead from a host that trades. |
+| A cancel with id 0, like the client's probe | The test failed: the log keeps only the reason of that rejection, not the target. |
+| A cancel with id 1, at the start and with requests every 10 s | Chosen. Its target is a time that the store has committed. |
+
+The stored time changes only after the lane has caught up. A resume step in the marker would not do, because a refused copy advances its own
+while it reads towards the marker.
+
+## Orders from store version 1
+
+That version stored no TimeInForce, and its orders have no day flag in the book. A cancel at the upgrade would lose every order. A new entry with the flag would lose
+priority, and can be rejected. So the gateway cancels them after a close, which it sees through a new feed filter; the full feed would be millions of records a
+second. A GTC order expires with them, which is the safer error, since its firm is told. They can still trade if the gateway is stopped from the close to the next `resume`.
+
+## A restart away from the leader
+
+Logons waited for the lane client's probe, which needs an active sequencer on the same host. The first guess was that the lead never came because no
+firm could send. But the probe already counts as a sender: the lead stayed away only while the other host had as many. A logon now waits only for the
+steps that were final at the start, and the probe holds back just the requests.
 
 ## Acceptance definitions
 

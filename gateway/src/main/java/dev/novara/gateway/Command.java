@@ -35,23 +35,10 @@ record Command(
   static final Duration MAX_AGE = Duration.ofSeconds(5);
 
   /** The mass cancel that follows the end of a session with cancel on disconnect. */
-  static final Command DISCONNECT_CANCEL =
-      new Command(
-          Kind.DISCONNECT_CANCEL,
-          "",
-          "",
-          "",
-          "",
-          '1',
-          RequestType.LIMIT,
-          '\0',
-          0,
-          0,
-          false,
-          '7',
-          null,
-          false,
-          null);
+  static final Command DISCONNECT_CANCEL = createInternal(Kind.DISCONNECT_CANCEL);
+
+  /** The cancel of one of the {@link UpgradedOrders} after a close. */
+  static final Command EXPIRY = createInternal(Kind.EXPIRY);
 
   enum Kind {
     NEW,
@@ -59,6 +46,12 @@ record Command(
     REPLACE,
     MASS_CANCEL,
     DISCONNECT_CANCEL,
+    EXPIRY,
     STATUS
+  }
+
+  private static Command createInternal(Kind kind) {
+    return new Command(
+        kind, "", "", "", "", '1', RequestType.LIMIT, '\0', 0, 0, false, '7', null, false, null);
   }
 }

@@ -34,7 +34,9 @@ final class CommandHandler {
   }
 
   void executeCommand(Command command) {
-    if (command.kind() == Kind.STATUS) {
+    if (mayNameUpgradedOrder(command)) {
+      reportSink.accept(reports.createUnlinkedIdReject(command));
+    } else if (command.kind() == Kind.STATUS) {
       sendStatus(command);
     } else if (command.kind() != Kind.DISCONNECT_CANCEL && isDuplicate(command)) {
       answerDuplicate(command);
@@ -74,6 +76,7 @@ final class CommandHandler {
           }
           case MASS_CANCEL, DISCONNECT_CANCEL ->
               reports.createMassCancelReject(command, rejection, stamp);
+          case EXPIRY -> throw new IllegalArgumentException("an expiry has no rejection report");
         });
   }
 
@@ -82,6 +85,21 @@ final class CommandHandler {
     long targetId =
         order.replacementBookOrderId == 0 ? order.bookOrderId : order.replacementBookOrderId;
     pendingRequests.submitRequest(command, order.orderId, RequestType.CANCEL, targetId, 0, 0);
+  }
+
+  /** The report that linked an earlier ClOrdID to an upgraded order can have been overwritten. */
+  private boolean mayNameUpgradedOrder(Command command) {
+    if (!orders.hasUpgradedOrders()) {
+      return false;
+    }
+    String clOrdId =
+        switch (command.kind()) {
+          case CANCEL, REPLACE -> command.origClOrdId();
+          case NEW -> isDuplicate(command) ? command.clOrdId() : "";
+          case STATUS -> command.clOrdId();
+          default -> "";
+        };
+    return orders.isUnlinkedId(clOrdId) && findOrder(clOrdId) == null;
   }
 
   private boolean isDuplicate(Command command) {

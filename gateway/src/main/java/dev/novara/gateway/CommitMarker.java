@@ -6,8 +6,8 @@ import dev.novara.protocol.runtime.MappedFile;
 import java.nio.file.Path;
 
 /**
- * The count of a store's commits, in a file outside the gateway's directory, so that an old copy of
- * the store is detected. A reboot may lose it.
+ * The count of a store's commits, in a file outside the store, so that an old copy of the store is
+ * detected. It is not flushed, so a power loss can leave a lower count.
  *
  * <pre>
  *  0  format version     8  id of the store     16  its commit count

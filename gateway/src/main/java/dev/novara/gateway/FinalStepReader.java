@@ -28,6 +28,13 @@ import java.util.Queue;
 final class FinalStepReader implements FeedListener {
   private final Queue<FinalStep> steps = new ArrayDeque<>();
   private final Map<Integer, FinalStep> currentStepsByFirm = new HashMap<>();
+  private final LogMarker marker;
+  private final Runnable closeListener;
+
+  FinalStepReader(LogMarker marker, Runnable closeListener) {
+    this.marker = marker;
+    this.closeListener = closeListener;
+  }
 
   boolean isEmpty() {
     return steps.isEmpty();
@@ -45,6 +52,21 @@ final class FinalStepReader implements FeedListener {
 
   @Override
   public void onStep(FeedStep feedStep) {
+    ControlKind kind =
+        feedStep.getType() == OrderType.CONTROL
+            ? ControlKind.findByCode(feedStep.getPrice())
+            : null;
+    if (kind != null && kind.isPublic()) {
+      if (kind == ControlKind.CLOSE) {
+        closeListener.run();
+      }
+      return;
+    }
+    if (feedStep.getType() == OrderType.CANCEL
+        && feedStep.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
+      marker.checkTarget(feedStep.getTargetOrderId());
+      return;
+    }
     FinalStep step = getStep(feedStep, feedStep.getFirm());
     if (RequestType.fromCode(feedStep.getType()) != RequestType.INVALID) {
       step.result = Result.copyOf(feedStep);
@@ -55,7 +77,7 @@ final class FinalStepReader implements FeedListener {
           case OrderType.MASS_CANCEL -> CancelCause.MASS_CANCEL;
           case OrderType.DISCONNECT_CANCEL -> CancelCause.CANCEL_ON_DISCONNECT;
           case OrderType.CONTROL ->
-              feedStep.getPrice() == ControlKind.SUSPEND_FIRM.getCode()
+              kind == ControlKind.SUSPEND_FIRM
                   ? CancelCause.FIRM_SUSPENDED
                   : CancelCause.CANCELED_BY_OPERATOR;
           default -> CancelCause.SELF_TRADE_PREVENTION;

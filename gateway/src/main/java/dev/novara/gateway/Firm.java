@@ -13,6 +13,7 @@ final class Firm implements FixSession.Listener {
   final PendingRequests pendingRequests;
   final ResultHandler results;
   final ProvisionalNotices notices;
+  final UpgradedOrders upgradedOrders;
 
   private final CommandHandler commands;
   private final Counter cancelOnDisconnectFlag;
@@ -40,7 +41,16 @@ final class Firm implements FixSession.Listener {
     orders = new OrderTable(store, firm);
     pendingRequests = new PendingRequests(store, firm, orders, requestSink);
     commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
-    results = new ResultHandler(orders, pendingRequests, commands, reports, session::sendReport);
+    upgradedOrders =
+        new UpgradedOrders(
+            store,
+            firm,
+            orders,
+            sessionStore,
+            order -> commands.submitCancel(Command.EXPIRY, order));
+    results =
+        new ResultHandler(
+            orders, pendingRequests, commands, upgradedOrders, reports, session::sendReport);
     notices = new ProvisionalNotices(store, firm, reports, session::sendReport);
     cancelOnDisconnectFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
     appliedStep = store.loadCounter(firm, "applied_step", 0);
@@ -53,7 +63,7 @@ final class Firm implements FixSession.Listener {
 
   void announceResponse(ResultName name, LaneRequest request, boolean isRejected) {
     Order order = orders.findOpenOrder(request);
-    if (hasProvisionalResults && order != null) {
+    if (hasProvisionalResults && order != null && request.command().kind() != Command.Kind.EXPIRY) {
       notices.announceResponse(name, order, request, isRejected);
     }
   }
@@ -88,7 +98,7 @@ final class Firm implements FixSession.Listener {
     if (notices.revokeNextNotice()) {
       return false;
     }
-    sessionStore.endPossibleResends();
+    upgradedOrders.resumeCancels();
     return true;
   }
 

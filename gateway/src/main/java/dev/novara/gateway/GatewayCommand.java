@@ -60,6 +60,7 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
         new Store(
             storeDirectory,
             KeyDirectory.open(config.keyDirectory()).getClusterId(),
+            gateway.directory().resolve("commit-marker"),
             config.countersDirectory().resolve(name + ".commit-marker"));
     var counters = Counters.create(config.getCountersPath(name));
     var lanes = new LaneAgent();

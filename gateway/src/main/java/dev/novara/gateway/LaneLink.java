@@ -59,6 +59,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private final int lane;
   private final SessionAgent sessions;
   private final RequestScheduler scheduler;
+  private final LogMarker marker;
   private final OrderRequest orderRequest = new OrderRequest();
   private final Map<Integer, Firm.Options> optionsByFirm = new HashMap<>();
 
@@ -70,7 +71,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   private final List<FinalStep> earlySteps = new ArrayList<>();
 
-  private FinalStepReader finalSteps = new FinalStepReader();
+  private FinalStepReader finalSteps;
+  private FeedFilter feedFilter = FeedFilter.OWN_LANE;
   private @Nullable LaneClient client;
   private @Nullable FeedClient feed;
   private @Nullable ResumePoint resumePoint;
@@ -78,10 +80,16 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private long nextProgressNanos = System.nanoTime();
   private String lastOpenFailure = "";
 
+  /** The venue's final step when the client first knew it; -1 until then. */
+  private long catchUpStep;
+
   /** Every result of an earlier client is at or before this step, or revoked; -1 if unknown. */
   private long recoveryEndStep;
 
   private boolean isClaimed;
+  private boolean isCaughtUp;
+
+  /** Unlike {@link #isCaughtUp}, it needs an active sequencer on this host. */
   private boolean isRecovered;
 
   private record RequestName(int firm, long id) {}
@@ -91,6 +99,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
       ClusterConfig.Gateway gateway,
       int lane,
       @Nullable ResumePoint resumePoint,
+      long markerMillis,
       SessionAgent sessions) {
     this.config = config;
     this.gateway = gateway;
@@ -98,6 +107,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
     this.resumePoint = resumePoint;
     this.sessions = sessions;
     isClaimed = resumePoint != null;
+    marker = new LogMarker(gateway.directory().resolve("store"), markerMillis);
+    finalSteps = createReader();
     scheduler =
         new RequestScheduler(
             (long) BUSY_TIMEOUT_FINALITY_BOUNDS * config.finalityBoundNanos(),
@@ -110,6 +121,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
     isClaimed = true;
   }
 
+  /** Makes the link report each close. Call it before the first poll. */
+  void watchCloses() {
+    feedFilter = FeedFilter.OWN_LANE_AND_VENUE;
+  }
+
   /** Adds a request that this or an earlier process may have offered. */
   void addOpenRequest(LaneRequest request) {
     openRequests.put(new RequestName(request.firm(), request.id()), request);
@@ -117,6 +133,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   void submitRequest(LaneRequest request, long creationNanos) {
     scheduler.addRequest(request, creationNanos, System.nanoTime());
+  }
+
+  void scheduleMarker(int firm, long timeMillis) {
+    marker.scheduleMarker(firm, timeMillis);
   }
 
   void setOptions(int firm, Firm.Options options) {
@@ -138,6 +158,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
       } else {
         workCount = client.poll();
         workCount += pollFeed(client);
+        if (isRecovered) {
+          marker.offerIfDue(client);
+        }
       }
     } catch (HistoryDivergedException exception) {
       throw new NovaraException(
@@ -150,6 +173,12 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   @Override
   public void onResponse(Response response) {
+    if (response.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
+      if (response.isBusy()) {
+        marker.handleFailure();
+      }
+      return;
+    }
     var name = new RequestName(response.getFirm(), response.getClientOrderId());
     LaneRequest request = openRequests.get(name);
     scheduler.handleResponse(response.getFirm(), response.isBusy(), System.nanoTime());
@@ -168,6 +197,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
   @Override
   public void onFinal(Response response) {
     int firm = response.getFirm();
+    if (response.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
+      return;
+    }
     if (!isRecovered || !isPassedOn(awaitedStepsByFirm.get(firm))) {
       awaitFeed(firm, response.getStep());
     } else if (!isPassedOn(response.getStep())) {
@@ -198,6 +230,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   @Override
   public void onRevoked(Response response) {
+    if (response.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
+      marker.handleFailure();
+      return;
+    }
     revokeNotices(response.getFirm(), new ResultName(response.getEpoch(), response.getStep()));
     LaneRequest request =
         openRequests.remove(new RequestName(response.getFirm(), response.getClientOrderId()));
@@ -220,10 +256,15 @@ final class LaneLink implements LaneListener, AutoCloseable {
     CloseHelper.closeAll(client, feed);
     client = null;
     feed = null;
+    isCaughtUp = false;
     isRecovered = false;
-    finalSteps = new FinalStepReader();
+    finalSteps = createReader();
     earlySteps.clear();
     scheduler.dropOfferedRequests();
+  }
+
+  private FinalStepReader createReader() {
+    return new FinalStepReader(marker, () -> sessions.postClose(lane));
   }
 
   private boolean offerRequest(LaneRequest request) {
@@ -261,6 +302,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     options.setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
     try {
       client = LaneClient.open(gateway.laneDirectory(), lane, this, options);
+      catchUpStep = -1;
       recoveryEndStep = -1;
     } catch (HistoryDivergedException exception) {
       throw exception;
@@ -274,9 +316,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   private int pollFeed(LaneClient client) {
-    if (recoveryEndStep < 0 && client.getConnectionState() == ConnectionState.CONNECTED) {
-      recoveryEndStep = client.getFinalStep();
+    ConnectionState state = client.getConnectionState();
+    boolean isConnected = state == ConnectionState.CONNECTED;
+    if (catchUpStep < 0 && (isConnected || state == ConnectionState.RECOVERING)) {
+      catchUpStep = client.getFinalStep();
       resumePoint = resumePoint == null ? client.getResumePoint() : resumePoint;
+    }
+    if (recoveryEndStep < 0 && isConnected) {
+      recoveryEndStep = client.getFinalStep();
     }
     if (resumePoint == null) {
       return 0;
@@ -285,7 +332,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
       var credentials =
           KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
       feed = FeedClient.create(credentials, config.getFeedAddresses(), finalSteps);
-      feed.subscribe(resumePoint.getStep(), FeedFilter.OWN_LANE);
+      feed.subscribe(resumePoint.getStep(), feedFilter);
     }
     int workCount = sessions.isBacklogFull(lane) ? 0 : feed.poll(0);
     passOnFinalSteps(client, feed);
@@ -294,9 +341,12 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   /** A step waits until the lane client, which checks the history, knows it to be final. */
   private void passOnFinalSteps(LaneClient client, FeedClient feed) {
+    boolean isCatchingUp = !isCaughtUp && catchUpStep >= 0;
     boolean isRecovering = !isRecovered && recoveryEndStep >= 0;
-    boolean isProgressDue = isRecovered && System.nanoTime() - nextProgressNanos >= 0;
-    if (finalSteps.isEmpty() && earlySteps.isEmpty() && !isRecovering && !isProgressDue) {
+    boolean isProgressDue = isCaughtUp && System.nanoTime() - nextProgressNanos >= 0;
+    if (finalSteps.isEmpty()
+        && earlySteps.isEmpty()
+        && !(isCatchingUp || isRecovering || isProgressDue)) {
       return;
     }
     ResumePoint clientPoint = client.getResumePoint();
@@ -307,12 +357,20 @@ final class LaneLink implements LaneListener, AutoCloseable {
     earlySteps.clear();
     steps.sort(Comparator.comparingLong(step -> step.step));
     boolean isRecoveryEnd = isRecovering && endStep > recoveryEndStep;
-    if (!steps.isEmpty() || isRecoveryEnd || (isProgressDue && !isPassedOn(endStep - 1))) {
+    boolean isCatchUpEnd = isCatchingUp && endStep > catchUpStep;
+    if (!steps.isEmpty()
+        || isCatchUpEnd
+        || isRecoveryEnd
+        || (isProgressDue && !isPassedOn(endStep - 1))) {
       steps.forEach(this::attachRequest);
       resumePoint = clientPoint.withStep(endStep);
       sessions.postFinalSteps(lane, steps, resumePoint);
     }
     nextProgressNanos = System.nanoTime() + IDLE_PROGRESS_INTERVAL_NANOS;
+    if (isCatchUpEnd) {
+      isCaughtUp = true;
+      sessions.postCatchUp(lane);
+    }
     if (isRecoveryEnd) {
       isRecovered = true;
       openRequests.values().forEach(sessions::postFailure);

@@ -24,7 +24,7 @@ final class Order {
   char side;
   RequestType type = RequestType.LIMIT;
 
-  /** The FIX TimeInForce, or 0 if it is unknown. */
+  /** The FIX TimeInForce, or 0 if it is unknown, as in store version 1. */
   char timeInForce;
 
   int price;
@@ -41,6 +41,9 @@ final class Order {
 
   /** Whether other ClOrdIDs than {@link #clOrdId} name the order. */
   boolean hasAliases;
+
+  /** Set only in an upgraded order: its last replacement with a TimeInForce had the value 1. */
+  boolean isGoodTillCancel;
 
   /** Set only in store version 1: the first of a replacement's two requests removed the order. */
   boolean isWithdrawn;
@@ -86,6 +89,11 @@ final class Order {
 
   int getLeavesQuantity() {
     return isRejected || isCanceled || isExpired ? 0 : quantity - filledQuantity;
+  }
+
+  /** Returns whether it is one of the {@link UpgradedOrders}. */
+  boolean isUpgraded() {
+    return timeInForce == 0;
   }
 
   boolean isDone() {

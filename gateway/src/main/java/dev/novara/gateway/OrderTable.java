@@ -3,8 +3,12 @@ package dev.novara.gateway;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.novara.gateway.Store.Counter;
 import dev.novara.gateway.Store.Table;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One firm's open orders, and its latest retired ClOrdIDs with the orders that they name. */
@@ -20,6 +24,7 @@ final class OrderTable {
   private final Map<Long, Order> ordersById = new HashMap<>();
   private final Map<Long, Order> ordersByBookId = new HashMap<>();
   private final Map<String, Order> ordersByClOrdId = new HashMap<>();
+  private final Set<Long> upgradedOrderIds = new HashSet<>();
   private final Counter retiredIdCount;
   private final Counter retiredIdCountAtReset;
 
@@ -41,8 +46,12 @@ final class OrderTable {
     store.listValues(Table.OPEN_ORDER, firm, Order.class).forEach(this::indexOrder);
   }
 
-  boolean hasOpenOrders() {
-    return !ordersById.isEmpty();
+  Collection<Order> getOpenOrders() {
+    return ordersById.values();
+  }
+
+  boolean hasUpgradedOrders() {
+    return !upgradedOrderIds.isEmpty();
   }
 
   @Nullable Order findOpenOrder(long bookOrderId) {
@@ -81,6 +90,25 @@ final class OrderTable {
         && (includesIdsBeforeReset || retiredId.index >= retiredIdCountAtReset.getValue());
   }
 
+  /** Returns whether {@code clOrdId} was used by a request whose order, if any, is not recorded. */
+  boolean isUnlinkedId(String clOrdId) {
+    RetiredId retiredId = findRetiredId(clOrdId);
+    return retiredId != null && retiredId.order == null && retiredId.orderId == 0;
+  }
+
+  /**
+   * Lets {@code clOrdId} name the order {@code orderId}, if the id is unlinked and that is open.
+   */
+  void linkEarlierId(String clOrdId, long orderId) {
+    Order order = ordersById.get(orderId);
+    if (order != null && isUnlinkedId(clOrdId)) {
+      long index = Objects.requireNonNull(findRetiredId(clOrdId)).index;
+      store.putValue(Table.HISTORY, firm, clOrdId, new RetiredId(index, null, orderId, false));
+      order.hasAliases = true;
+      saveOrder(order);
+    }
+  }
+
   /** Allows the ClOrdIDs that are retired by now to be used again. */
   void releaseRetiredIds() {
     retiredIdCountAtReset.setValue(retiredIdCount.getValue());
@@ -103,6 +131,7 @@ final class OrderTable {
   /** Forgets an order. Its ids may then change, before it is saved again. */
   void removeOrder(Order order) {
     ordersById.remove(order.orderId, order);
+    upgradedOrderIds.remove(order.orderId);
     ordersByBookId.remove(order.bookOrderId, order);
     ordersByClOrdId.remove(order.clOrdId, order);
     store.deleteValue(Table.OPEN_ORDER, firm, order.orderId);
@@ -149,5 +178,8 @@ final class OrderTable {
     ordersById.put(order.orderId, order);
     ordersByBookId.put(order.bookOrderId, order);
     ordersByClOrdId.put(order.clOrdId, order);
+    if (order.isUpgraded()) {
+      upgradedOrderIds.add(order.orderId);
+    }
   }
 }

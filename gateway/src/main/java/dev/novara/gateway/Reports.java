@@ -129,6 +129,26 @@ final class Reports {
     return report;
   }
 
+  /** Returns a rejection that, unlike the others, states no OrdStatus. */
+  Message createUnlinkedIdReject(Command command) {
+    var reject = new Message();
+    reject.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
+    reject.getHeader().setString(MsgType.FIELD, MsgType.BUSINESS_MESSAGE_REJECT);
+    reject.setString(
+        RefMsgType.FIELD,
+        switch (command.kind()) {
+          case CANCEL -> MsgType.ORDER_CANCEL_REQUEST;
+          case REPLACE -> MsgType.ORDER_CANCEL_REPLACE_REQUEST;
+          case STATUS -> MsgType.ORDER_STATUS_REQUEST;
+          default -> MsgType.ORDER_SINGLE;
+        });
+    reject.setString(BusinessRejectRefID.FIELD, command.clOrdId());
+    reject.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.UNKNOWN_ID);
+    reject.setString(
+        Text.FIELD, "unlinked_cl_ord_id: its order may be open; name it by its latest ClOrdID");
+    return reject;
+  }
+
   Message createMassCancelReport(Command command, long requestId, int canceledCount, Stamp stamp) {
     Message report = createMassCancelMessage(command, requestId, command.massCancelType(), stamp);
     report.setInt(TotalAffectedOrders.FIELD, canceledCount);

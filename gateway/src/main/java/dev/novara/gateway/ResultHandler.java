@@ -13,6 +13,7 @@ import quickfix.Message;
 import quickfix.field.ExecType;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.SecondaryExecID;
+import quickfix.field.TimeInForce;
 
 /** Applies the outcomes of one firm's requests, and its events, to its orders, and reports them. */
 final class ResultHandler {
@@ -22,6 +23,7 @@ final class ResultHandler {
   private final OrderTable orders;
   private final PendingRequests pendingRequests;
   private final CommandHandler commands;
+  private final UpgradedOrders upgradedOrders;
   private final Reports reports;
   private final Consumer<Message> reportSink;
 
@@ -29,11 +31,13 @@ final class ResultHandler {
       OrderTable orders,
       PendingRequests pendingRequests,
       CommandHandler commands,
+      UpgradedOrders upgradedOrders,
       Reports reports,
       Consumer<Message> reportSink) {
     this.orders = orders;
     this.pendingRequests = pendingRequests;
     this.commands = commands;
+    this.upgradedOrders = upgradedOrders;
     this.reports = reports;
     this.reportSink = reportSink;
   }
@@ -101,6 +105,10 @@ final class ResultHandler {
       orders.retireId(command.clOrdId(), null);
       reportSink.accept(
           reports.createMassCancelReport(command, request.id(), step.events.size(), stamp));
+    } else if (command.kind() == Kind.EXPIRY) {
+      Order order = Objects.requireNonNull(orders.findOpenOrder(request));
+      removeQuantity(order, order.quantity, CancelCause.END_OF_DAY, stamp);
+      upgradedOrders.cancelNextOrder();
     } else if (command.kind() != Kind.DISCONNECT_CANCEL) {
       Order order = Objects.requireNonNull(orders.findOpenOrder(request));
       if (command.kind() == Kind.NEW) {
@@ -124,6 +132,9 @@ final class ResultHandler {
     } else {
       order.account = command.account().isEmpty() ? order.account : command.account();
       order.price = command.price();
+      if (order.isUpgraded() && command.timeInForce() != 0) {
+        order.isGoodTillCancel = command.timeInForce() == TimeInForce.GOOD_TILL_CANCEL;
+      }
       order.quantity = Math.max(command.quantity(), order.filledQuantity);
       if (!request.isCancel() && !order.isDone()) {
         order.bookOrderId = request.id();
@@ -144,6 +155,8 @@ final class ResultHandler {
       if (isBusy) {
         commands.executeCommand(command);
       }
+    } else if (command.kind() == Kind.EXPIRY) {
+      upgradedOrders.handleRejection(request, isBusy);
     } else if (order == null) {
       Order target = commands.findTarget(command);
       boolean isUnknown = target == null && rejection.equals(Rejection.TOO_LATE);

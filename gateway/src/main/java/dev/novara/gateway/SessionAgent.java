@@ -67,16 +67,22 @@ final class SessionAgent implements Agent {
   private boolean hasWork;
 
   private static final class LaneState {
-    final CountDownLatch recoveryLatch = new CountDownLatch(1);
+    final CountDownLatch catchUpLatch = new CountDownLatch(1);
     final AtomicLong backlogSize = new AtomicLong();
 
     /** All steps before it are reported or in the backlog. */
     @Nullable ResumePoint endPoint;
 
     boolean hasAdvanced;
+    boolean isCaughtUp;
 
     /** Whether a lost, later state of the store may have sent the reports that are due. */
     boolean mayRepeatReports;
+
+    /** The time in the lane's last {@link LogMarker}. */
+    long markerMillis;
+
+    long nextMarkerNanos;
   }
 
   /** Loads the state of {@code store}, and adds the gateway's lanes to {@code lanes}. */
@@ -98,26 +104,38 @@ final class SessionAgent implements Agent {
       var state = new LaneState();
       state.endPoint = point == null ? null : ResumePoint.decode(point);
       state.mayRepeatReports = point != null && store.mayBeOldCopy();
+      // The markers of a lost store are earlier than a new one.
+      state.markerMillis =
+          point == null
+              ? System.currentTimeMillis()
+              : Objects.requireNonNullElse(
+                  store.findValue(Table.LOG_MARKER, lane, 0L, Long.class), 0L);
+      store.putValue(Table.LOG_MARKER, lane, 0L, state.markerMillis);
+      state.nextMarkerNanos =
+          System.nanoTime() + (point == null ? LogMarker.INTERVAL.toNanos() : 0);
       laneStates.put(lane, state);
-      var link = new LaneLink(config, gateway, lane, state.endPoint, this);
+      var link = new LaneLink(config, gateway, lane, state.endPoint, state.markerMillis, this);
       lanes.addLink(lane, link);
       for (int number : store.listValues(Table.FIRM, lane, Integer.class)) {
         Firm firm = getFirm(number);
         firm.pendingRequests.getRequests().forEach(link::addOpenRequest);
         link.setOptions(number, firm.getOptions());
         firm.onLogout();
+        if (firm.orders.hasUpgradedOrders()) {
+          link.watchCloses();
+        }
       }
     }
     checkTickSize();
   }
 
   /**
-   * Opens the lane of {@code firm}, if this is its first logon, and waits until the lane has
-   * accounted for the requests of earlier processes. Returns false after {@code timeout}.
+   * Opens the lane of {@code firm}, if this is its first logon, and waits until the lane has read
+   * the steps that it missed. Returns false after {@code timeout}.
    */
   boolean waitForLane(int firm, Duration timeout) throws InterruptedException {
     lanes.postToLane(getLane(firm), LaneLink::claimLane);
-    return getLaneState(getLane(firm)).recoveryLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    return getLaneState(getLane(firm)).catchUpLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   boolean isServed(int firm) {
@@ -181,18 +199,35 @@ final class SessionAgent implements Agent {
         });
   }
 
-  /** Reports that {@code lane} has passed on every result of its earlier clients. */
-  void postRecovery(int lane) {
+  /** Reports a close that follows the steps that {@code lane} has passed on. */
+  void postClose(int lane) {
+    tasks.add(
+        () -> listFirms(lane).forEach(number -> getFirm(number).upgradedOrders.handleClose()));
+  }
+
+  /** Reports that {@code lane} has passed on the steps that were final when its client opened. */
+  void postCatchUp(int lane) {
     LaneState state = getLaneState(lane);
     tasks.add(
         () -> {
+          state.isCaughtUp = true;
           state.mayRepeatReports = false;
-          for (int number : firms.keySet()) {
-            if (getLane(number) == lane) {
-              addResult(number, getEndStep(lane), 0, Firm::continueRecovery);
-            }
-          }
-          committedActions.add(state.recoveryLatch::countDown);
+          addResultToFirms(
+              lane,
+              firm -> {
+                firm.sessionStore.endPossibleResends();
+                return true;
+              });
+          committedActions.add(state.catchUpLatch::countDown);
+        });
+  }
+
+  /** Reports that {@code lane} has passed on every result of its earlier clients. */
+  void postRecovery(int lane) {
+    tasks.add(
+        () -> {
+          addResultToFirms(lane, Firm::continueRecovery);
+          listFirms(lane).forEach(this::markLogIfDue);
         });
   }
 
@@ -282,6 +317,23 @@ final class SessionAgent implements Agent {
     backlog.addTask(number, getLane(number), resumeStep, countedAction);
   }
 
+  private void addResultToFirms(int lane, Predicate<Firm> action) {
+    listFirms(lane).forEach(number -> addResult(number, getEndStep(lane), 0, action));
+  }
+
+  /** Until the lane has caught up, a new time could hide the marker of a later store. */
+  private void markLogIfDue(int firm) {
+    int lane = getLane(firm);
+    LaneState state = getLaneState(lane);
+    if (state.isCaughtUp && System.nanoTime() - state.nextMarkerNanos >= 0) {
+      state.nextMarkerNanos = System.nanoTime() + LogMarker.INTERVAL.toNanos();
+      long timeMillis = Math.max(state.markerMillis + 1, System.currentTimeMillis());
+      state.markerMillis = timeMillis;
+      store.putValue(Table.LOG_MARKER, lane, 0L, timeMillis);
+      postAfterCommit(firm, link -> link.scheduleMarker(firm, timeMillis));
+    }
+  }
+
   private long getEndStep(int lane) {
     ResumePoint point = getLaneState(lane).endPoint;
     return point == null ? Long.MAX_VALUE : point.getStep();
@@ -292,12 +344,16 @@ final class SessionAgent implements Agent {
     String storedText = store.findValue(Table.TICK_SIZE, 0, 0L, String.class);
     var storedSize = new BigDecimal(Objects.requireNonNullElse(storedText, "1"));
     if (storedSize.compareTo(instrument.tickSize()) != 0
-        && firms.values().stream().anyMatch(firm -> firm.orders.hasOpenOrders())) {
+        && firms.values().stream().anyMatch(firm -> !firm.orders.getOpenOrders().isEmpty())) {
       throw new NovaraException(
           "tick_size is %s, but open orders were entered with %s: cancel them before the change"
               .formatted(instrument.tickSize().toPlainString(), storedSize.toPlainString()));
     }
     store.putValue(Table.TICK_SIZE, 0, 0L, instrument.tickSize().toPlainString());
+  }
+
+  private List<Integer> listFirms(int lane) {
+    return firms.keySet().stream().filter(number -> getLane(number) == lane).toList();
   }
 
   private LaneState getLaneState(int lane) {
@@ -317,6 +373,7 @@ final class SessionAgent implements Agent {
             instrument,
             request -> {
               long creationNanos = System.nanoTime();
+              markLogIfDue(number);
               postAfterCommit(number, link -> link.submitRequest(request, creationNanos));
             },
             options -> postAfterCommit(number, link -> link.setOptions(number, options)));

@@ -5,12 +5,15 @@ import dev.novara.gateway.Store.Table;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageStore;
 import quickfix.MessageUtils;
+import quickfix.field.ExecType;
 import quickfix.field.MsgType;
 import quickfix.field.PossResend;
 
@@ -20,6 +23,8 @@ final class SessionStore implements MessageStore {
   static final int RETAINED_MESSAGE_COUNT = 100_000;
 
   private static final int MAX_REJECT_LENGTH = 512;
+  private static final String REPLACED_FIELD =
+      "\u0001" + ExecType.FIELD + "=" + ExecType.REPLACED + "\u0001";
 
   private final Store store;
   private final int firm;
@@ -74,6 +79,15 @@ final class SessionStore implements MessageStore {
       report.getHeader().setBoolean(PossResend.FIELD, true);
     }
     return report;
+  }
+
+  /** Returns the stored reports with ExecType Replaced. Call it before any message is added. */
+  List<Message> readReplacedReports() {
+    return Stream.of(Table.SENT_MESSAGE, Table.UNSENT_MESSAGE)
+        .flatMap(table -> store.listValues(table, firm, String.class).stream())
+        .filter(text -> text.contains(REPLACED_FIELD))
+        .map(SessionStore::parseStoredReport)
+        .toList();
   }
 
   static Message parseStoredReport(String text) {

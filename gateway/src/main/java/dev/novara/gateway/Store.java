@@ -51,7 +51,8 @@ final class Store implements AutoCloseable {
     HISTORY(8),
     HISTORY_RING(9),
     PROVISIONAL_NOTICE(10),
-    TICK_SIZE(11);
+    TICK_SIZE(11),
+    LOG_MARKER(12);
 
     private final int code;
 
@@ -60,8 +61,8 @@ final class Store implements AutoCloseable {
     }
   }
 
-  /** Version 3 only adds fields to version 1. There was no version 2. */
-  private static final int FORMAT_VERSION = 3;
+  /** Versions 3 and 4 only add fields, tables and values to version 1. There was no version 2. */
+  private static final int FORMAT_VERSION = 4;
 
   private static final byte[] DELETED = {};
   private static final long CACHE_BYTES = 128L << 20;
@@ -73,7 +74,7 @@ final class Store implements AutoCloseable {
 
   private final Environment environment;
   private final Database database;
-  private final CommitMarker marker;
+  private final List<CommitMarker> markers;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fix-store").factory());
   private final boolean mayBeOldCopy;
@@ -129,9 +130,11 @@ final class Store implements AutoCloseable {
   /**
    * Opens the store of the cluster {@code clusterId} in {@code directory}, which exists.
    *
-   * @throws NovaraException if {@code markerFile} shows that the store is an old copy
+   * @param diskMarkerFile survives a reboot, but may be restored together with the store
+   * @param memoryMarkerFile is in no backup, so it can also prove that the store is the latest copy
+   * @throws NovaraException if a marker file shows that the store is an old copy
    */
-  Store(Path directory, long clusterId, Path markerFile) {
+  Store(Path directory, long clusterId, Path diskMarkerFile, Path memoryMarkerFile) {
     var config = new EnvironmentConfig().setAllowCreate(true).setTransactional(true);
     config.setCacheSize(CACHE_BYTES).setCacheMode(CacheMode.EVICT_LN);
     config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
@@ -149,7 +152,9 @@ final class Store implements AutoCloseable {
     database =
         environment.openDatabase(
             null, "gateway", new DatabaseConfig().setAllowCreate(true).setTransactional(true));
-    marker = new CommitMarker(markerFile);
+    var memoryMarker = new CommitMarker(memoryMarkerFile);
+    var diskMarker = new CommitMarker(diskMarkerFile);
+    markers = List.of(memoryMarker, diskMarker);
     Identity stored =
         Objects.requireNonNullElse(
             findValue(Table.IDENTITY, 0, 0L, Identity.class),
@@ -162,7 +167,8 @@ final class Store implements AutoCloseable {
           "%s has format version %d and cluster id %016x, but expected up to %d and %016x"
               .formatted(directory, stored.version, stored.clusterId, FORMAT_VERSION, clusterId));
     }
-    long markedCount = marker.getCommitCount(storeId);
+    long memoryCount = memoryMarker.getCommitCount(storeId);
+    long markedCount = Math.max(memoryCount, diskMarker.getCommitCount(storeId));
     if (markedCount > stored.commitCount) {
       close();
       throw new NovaraException(
@@ -170,7 +176,7 @@ final class Store implements AutoCloseable {
               .formatted(directory, stored.commitCount, markedCount));
     }
     // A crash can come between a commit and its marker.
-    mayBeOldCopy = markedCount == 0 || markedCount < stored.commitCount - 1;
+    mayBeOldCopy = memoryCount == 0 || memoryCount < stored.commitCount - 1;
   }
 
   /** Returns true if nothing proved at the start that no later state of this store existed. */
@@ -262,7 +268,8 @@ final class Store implements AutoCloseable {
         CompletableFuture.runAsync(
             () -> {
               writeChanges(encodedChanges);
-              marker.setCommitCount(newIdentity.storeId, newIdentity.commitCount);
+              markers.forEach(
+                  marker -> marker.setCommitCount(newIdentity.storeId, newIdentity.commitCount));
               release.run();
             },
             writer);
@@ -273,7 +280,7 @@ final class Store implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
-    marker.close();
+    markers.forEach(CommitMarker::close);
     database.close();
     environment.close();
   }

@@ -30,13 +30,19 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 final class GatewayCluster implements AutoCloseable {
   static final Member GATEWAY = new Member(Role.GATEWAY, 0);
 
-  final LocalCluster cluster =
-      LocalCluster.start(
-          new LocalClusterOptions(new VenueSettings(3, 90, 100_000), CpuLayout.createSleeping())
-              .setGatewayLanes(List.of(1, 2)));
-  final ClusterConfig config = cluster.getConfig();
+  final LocalCluster cluster;
+  final ClusterConfig config;
 
   private int lastFirm;
+
+  GatewayCluster() {
+    this(LocalCluster.start(createOptions()));
+  }
+
+  GatewayCluster(LocalCluster cluster) {
+    this.cluster = cluster;
+    config = cluster.getConfig();
+  }
 
   /** Gives the tests in which no process fails one cluster, as a constructor parameter. */
   static final class Shared implements ParameterResolver {
@@ -52,6 +58,11 @@ final class GatewayCluster implements AutoCloseable {
           .getStore(ExtensionContext.Namespace.GLOBAL)
           .getOrComputeIfAbsent(GatewayCluster.class, _ -> new GatewayCluster());
     }
+  }
+
+  static LocalClusterOptions createOptions() {
+    return new LocalClusterOptions(new VenueSettings(3, 90, 100_000), CpuLayout.createSleeping())
+        .setGatewayLanes(List.of(1, 2));
   }
 
   static void waitUntil(Callable<Boolean> condition) {

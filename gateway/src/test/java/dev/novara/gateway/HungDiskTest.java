@@ -30,7 +30,9 @@ final class HungDiskTest {
         new ClusterConfig.Gateway(
             "", 0, directory, laneDirectory, List.of(0), "NOVARA", BigDecimal.ONE, List.of());
     var lanes = new LaneAgent();
-    var store = new Store(directory, 1, directory.resolve("marker"));
+    var store =
+        new Store(
+            directory, 1, directory.resolve("disk-marker"), directory.resolve("memory-marker"));
     var sessions = new SessionAgent(venue.config, gateway, store, lanes, Counters.createInMemory());
     try (var laneThread = new AgentThreads()) {
       laneThread.start(lanes, new SleepingMillisIdleStrategy(), CpuAffinity.UNPINNED);

@@ -24,10 +24,15 @@ final class InProcessFirm implements AutoCloseable {
 
   private long lastStep;
 
-  /** Opens {@code directory}/store, with the commit marker beside it. */
+  /** Opens {@code directory}/store, with the commit markers beside it. */
   InProcessFirm(Path directory, Instrument instrument) throws IOException {
     Path storeDirectory = Files.createDirectories(directory.resolve("store"));
-    store = new Store(storeDirectory, CLUSTER_ID, directory.resolve("marker"));
+    store =
+        new Store(
+            storeDirectory,
+            CLUSTER_ID,
+            directory.resolve("disk-marker"),
+            directory.resolve("memory-marker"));
     firm = new Firm(store, NUMBER, instrument, requests::add, _ -> {});
   }
 

@@ -7,6 +7,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -27,10 +28,7 @@ final class StoreTest {
    */
   @Test
   void opensAStoreOfVersion1Whole() throws Exception {
-    Files.createDirectory(directory.resolve("store"));
-    try (InputStream fixture = getClass().getResourceAsStream("/fixtures/store-v1/00000000.jdb")) {
-      Files.copy(fixture, directory.resolve(LOG_FILE));
-    }
+    copyFixture("store-v1");
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
       SessionStore session = subject.firm.sessionStore;
       assertThat(session.getNextTargetMsgSeqNum()).isEqualTo(14);
@@ -61,6 +59,53 @@ final class StoreTest {
     }
   }
 
+  /**
+   * Release 0.2.0 wrote the fixture. Its open orders have the chains a1-a2-a3, b1 and lost1-lost2.
+   * The report of a2 is sent, that of a3 is queued, and that of lost2 is no longer stored.
+   */
+  @Test
+  void anEarlierClOrdIdOfVersion1NeverReportsAnOpenOrderAsRejected() throws Exception {
+    copyFixture("store-v1-chains");
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.expectReports("11=a3 150=5");
+      subject.exchange("35=H 11=a1 54=1", "11=a3 41=a1 39=0 151=10");
+    }
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.exchange("35=D 11=a2 54=1 44=90 38=1", "150=8 103=6 39=0 151=10");
+      subject.exchange("35=H 11=lost1 54=1", "35=j 372=H 379=lost1 380=1 39=");
+      subject.exchange("35=F 11=x 41=lost1 54=1", "35=j 372=F 379=x");
+      subject.exchange("35=D 11=lost1 54=1 44=90 38=1", "35=j 372=D");
+      subject.exchange("35=H 11=unused 54=1", "35=8 39=8");
+      subject.exchange("35=F 11=a4 41=a1 54=1");
+      subject.completeRequest(ACCEPTED, "11=a4 41=a3 150=4");
+      subject.exchange("35=H 11=a2 54=1", "39=4");
+    }
+  }
+
+  @Test
+  void ordersOfVersion1ExpireAtTheCloseAlsoAcrossARestart() throws Exception {
+    copyFixture("store-v1-chains");
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.expectReports("11=a3 150=5");
+      subject.firm.continueRecovery();
+      assertThat(subject.requests).isEmpty();
+      subject.firm.upgradedOrders.handleClose();
+      assertThat(subject.requests).hasSize(3);
+    }
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      List.copyOf(subject.firm.pendingRequests.getRequests())
+          .forEach(subject.firm.pendingRequests::removeRequest);
+      subject.firm.continueRecovery();
+      subject.firm.results.failRequest(subject.requests.removeFirst());
+      subject.expectReports();
+      for (int index = 0; index < 3; index++) {
+        subject.completeRequest(ACCEPTED, "150=C 39=C 151=0 58=end_of_day");
+      }
+      assertThat(subject.requests).isEmpty();
+      assertThat(subject.firm.orders.getOpenOrders()).isEmpty();
+    }
+  }
+
   @Test
   void refusesAnOldCopyOrElseKnowsThatItMayBeOne() throws Exception {
     new InProcessFirm(directory, INSTRUMENT).close();
@@ -72,9 +117,20 @@ final class StoreTest {
     assertThatThrownBy(() -> new InProcessFirm(directory, INSTRUMENT))
         .hasMessageContaining("is an old copy, with 1 of 2 commits");
 
-    Files.delete(directory.resolve("marker"));
+    Files.delete(directory.resolve("memory-marker"));
+    assertThatThrownBy(() -> new InProcessFirm(directory, INSTRUMENT))
+        .hasMessageContaining("is an old copy, with 1 of 2 commits");
+
+    Files.delete(directory.resolve("disk-marker"));
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
       assertThat(subject.store.mayBeOldCopy()).isTrue();
+    }
+  }
+
+  private void copyFixture(String name) throws IOException {
+    Files.createDirectory(directory.resolve("store"));
+    try (InputStream log = getClass().getResourceAsStream("/fixtures/" + name + "/00000000.jdb")) {
+      Files.copy(log, directory.resolve(LOG_FILE));
     }
   }
 }

@@ -7,5 +7,7 @@ public enum FeedFilter {
   /** Every step. Those of other firms show only their anonymous effect on the book. */
   ALL,
   /** The steps of the key's firms and the events in which they are taker or maker. */
-  OWN_LANE
+  OWN_LANE,
+  /** Those of {@link #OWN_LANE}, and the control steps that concern all firms, such as a close. */
+  OWN_LANE_AND_VENUE
 }

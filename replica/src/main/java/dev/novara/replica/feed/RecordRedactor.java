@@ -21,13 +21,15 @@ import org.agrona.MutableDirectBuffer;
 final class RecordRedactor {
   private final FirmAccess access;
   private final boolean isOwnOnly;
+  private final boolean includesPublicSteps;
   private final MutableDirectBuffer buffer;
   private final FeedStep step = new FeedStep();
 
   RecordRedactor(FirmAccess access, FeedFilter filter, MutableDirectBuffer buffer) {
     this.access = access;
     this.buffer = buffer;
-    isOwnOnly = filter == FeedFilter.OWN_LANE;
+    isOwnOnly = filter != FeedFilter.ALL;
+    includesPublicSteps = filter != FeedFilter.OWN_LANE;
   }
 
   /** Writes the record at {@code offset} if the client may see it, and returns the byte count. */
@@ -42,12 +44,14 @@ final class RecordRedactor {
 
   private boolean copyStep(FeedRecordRing ring, long position, long header, int offset) {
     int price = (int) ring.getWord(position, PRICE_QUANTITY_WORD);
-    boolean isOwn = access.ownsStep(header, price);
-    if (isOwnOnly && !isOwn) {
+    boolean isShownInFull =
+        access.ownsStep(header, price)
+            || (includesPublicSteps && FirmAccess.isPublicStep(header, price));
+    if (isOwnOnly && !isShownInFull) {
       return false;
     }
     copyWords(ring, position, offset);
-    if (!isOwn && !FirmAccess.isPublicStep(header, price)) {
+    if (!isShownInFull) {
       hideRequest(offset);
     }
     return true;

@@ -1,0 +1,73 @@
+package dev.novara.gateway;
+
+import dev.novara.client.LaneClient;
+import dev.novara.client.OfferResult;
+import dev.novara.client.OrderRequest;
+import dev.novara.protocol.NovaraException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * Records the age of the store in the venue's log, which no restore of the gateway's host changes.
+ * A marker is a cancel with id 1, which the venue rejects. Its target holds a time that the store
+ * has committed, so a store that reads a later one is an old copy. The lane thread alone uses it.
+ *
+ * <pre>
+ * target:  bits 63-48  the tag, which is also the format version    bits 47-0  epoch milliseconds
+ * </pre>
+ */
+final class LogMarker {
+  static final long CLIENT_ORDER_ID = 1;
+
+  /** A lane logs a marker when it starts, and then with its requests at most this often. */
+  static final Duration INTERVAL = Duration.ofSeconds(10);
+
+  private static final long TAG = 0x4604L << 48;
+  private static final long TIME_MASK = (1L << 48) - 1;
+  private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+
+  private final Path storeDirectory;
+  private int firm;
+  private long storedMillis;
+  private int remainingAttemptCount;
+  private boolean isOffered;
+  private long nextOfferNanos = System.nanoTime();
+
+  LogMarker(Path storeDirectory, long storedMillis) {
+    this.storeDirectory = storeDirectory;
+    this.storedMillis = storedMillis;
+  }
+
+  /** Schedules a marker of {@code timeMillis}, which the store has committed. */
+  void scheduleMarker(int firm, long timeMillis) {
+    this.firm = firm;
+    storedMillis = timeMillis;
+    remainingAttemptCount = MAX_ATTEMPT_COUNT;
+    isOffered = false;
+  }
+
+  void offerIfDue(LaneClient client) {
+    if (remainingAttemptCount > 0 && !isOffered && System.nanoTime() - nextOfferNanos >= 0) {
+      var request = new OrderRequest().setCancel(firm, CLIENT_ORDER_ID, TAG | storedMillis);
+      isOffered = client.offer(request) == OfferResult.ENQUEUED;
+      remainingAttemptCount--;
+      nextOfferNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
+    }
+  }
+
+  /** Repeats the marker, which got BUSY or was revoked. */
+  void handleFailure() {
+    isOffered = false;
+  }
+
+  /** Throws if {@code targetId}, of a logged cancel with id 1, is a marker of a later store. */
+  void checkTarget(long targetId) {
+    if ((targetId & ~TIME_MASK) == TAG && (targetId & TIME_MASK) > storedMillis) {
+      throw new NovaraException(
+          "%s is an old copy, without the commit of %s in the venue's log, and would repeat reports: put the latest one back, or move it away"
+              .formatted(storeDirectory, Instant.ofEpochMilli(targetId & TIME_MASK)));
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package dev.novara.gateway;
+
+import static dev.novara.gateway.FixMessages.getValue;
+import static dev.novara.gateway.GatewayCluster.GATEWAY;
+import static dev.novara.gateway.GatewayCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.client.LaneClient;
+import dev.novara.client.LaneListener;
+import dev.novara.client.OrderRequest;
+import dev.novara.client.RequestType;
+import dev.novara.client.Response;
+import dev.novara.client.Side;
+import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.gateway.Store.Table;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.net.KeyDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway that starts with an upgraded store, with an old one, or away from the leader. */
+final class GatewayRestartTest {
+  @TempDir private Path directory;
+
+  @Test
+  void upgradedOrdersExpireAtTheClose() throws Exception {
+    int orderCount = UpgradedOrders.CANCEL_WINDOW_SIZE + 10;
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      for (int index = 0; index <= orderCount; index++) {
+        client.exchange("35=D 54=2 44=100 38=1 59=1 11=" + index, "150=0");
+      }
+      venue.cluster.kill(GATEWAY);
+      eraseTimeInForce(venue.config, client.firm);
+      venue.restartGateway();
+      client.logOn("").exchange("35=G 11=kept 41=0 54=2 44=101 38=1 59=1", "150=5");
+      client.exchange("35=D 11=new 54=2 44=102 38=1 59=1", "150=0");
+      venue.runCommand("halt");
+      venue.runCommand("resume");
+      client.exchange("35=H 11=1 54=2", "150=I 39=0");
+
+      venue.runCommand("close");
+      for (int index = 0; index < orderCount; index++) {
+        client.expect("150=C 39=C 151=0 58=end_of_day");
+      }
+      client.exchange("35=H 11=kept 54=2", "150=I 39=0");
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 2);
+    }
+  }
+
+  @Test
+  void theLogExposesAnOldCopyOfTheWholeDirectory() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      venue.cluster.kill(GATEWAY);
+      copyDirectory(gatewayDirectory, directory.resolve("copy"));
+      venue.runCommand("order", "--side=buy", "--price=100", "--quantity=1");
+      venue.restartGateway();
+      client.logOn("").expect("150=F 11=a");
+      client.exchange("35=D 11=b 54=2 44=100 38=5", "150=0");
+
+      venue.cluster.kill(GATEWAY);
+      IoUtil.delete(gatewayDirectory.toFile(), false);
+      copyDirectory(directory.resolve("copy"), gatewayDirectory);
+      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+      // The first refusal must not bring the copy up to date.
+      for (int attempt = 0; attempt < 2; attempt++) {
+        venue.cluster.restart(GATEWAY);
+        waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+        assertThat(venue.cluster.getProcess(GATEWAY).describeExit()).contains("is an old copy");
+      }
+
+      IoUtil.delete(gatewayDirectory.resolve("store").toFile(), false);
+      venue.restartGateway();
+      client.logOn(" 141=Y").exchange("35=D 11=c 54=2 44=100 38=5", "150=0");
+    }
+  }
+
+  @Test
+  void servesFirmsWhileAnotherHostLeadsAndThenGetsTheLead() throws Exception {
+    var isSending = new AtomicBoolean(true);
+    try (var venue = startTwoHosts();
+        var client = venue.createClient().logOn("");
+        var executor = Executors.newSingleThreadExecutor()) {
+      try {
+        sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+        venue.cluster.kill(GATEWAY);
+        var unused = executor.submit(() -> buyUntilStopped(venue.config, isSending));
+        waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
+        venue.restartGateway();
+
+        client.logOn("").expect("150=F 11=a 39=2");
+        client.exchange("35=D 11=b 54=2 44=200 38=5", "150=8 58=busy");
+        assertThat(venue.cluster.findActiveSequencer()).isEqualTo(OptionalInt.of(1));
+      } finally {
+        isSending.set(false);
+      }
+      sendUntilAccepted(client, "35=D 11=b 54=2 44=200 38=5");
+    }
+  }
+
+  /** Sequencer 1 and guard 1 have a lane directory of their own, as on a second host. */
+  private GatewayCluster startTwoHosts() throws IOException {
+    ClusterConfig config = GatewayCluster.createOptions().createConfig(directory, directory);
+    Path file = directory.resolve("cluster.toml");
+    ClusterFileWriter.write(file, config);
+    String text = Files.readString(file);
+    for (String table : List.of("[[sequencer]]", "[[guard]]")) {
+      int index = text.indexOf("lanes\"", text.lastIndexOf(table));
+      text = text.substring(0, index) + "other-" + text.substring(index);
+    }
+    Files.writeString(file, text);
+    ClusterFormatter.formatCluster(config);
+    return new GatewayCluster(LocalCluster.start(file, directory));
+  }
+
+  private static void sendUntilAccepted(FixClient client, String fields) {
+    waitUntil(
+        () -> {
+          client.send(fields);
+          return getValue(client.receive(), 150).equals("0");
+        });
+  }
+
+  /** Keeps the lead on the second host. */
+  private static Void buyUntilStopped(ClusterConfig config, AtomicBoolean isSending)
+      throws InterruptedException {
+    Path laneDirectory = config.sequencers().getLast().laneDirectory();
+    LaneListener listener =
+        new LaneListener() {
+          @Override
+          public void onResponse(Response response) {}
+
+          @Override
+          public void onEventGap(long firstStep, long lastStep) {}
+        };
+    try (var laneClient = LaneClient.open(laneDirectory, 0, listener)) {
+      for (long id = 1; isSending.get(); id++) {
+        var unused =
+            laneClient.offer(new OrderRequest().setOrder(0, id, RequestType.IOC, Side.BUY, 100, 5));
+        laneClient.poll();
+        Thread.sleep(10);
+      }
+    }
+    return null;
+  }
+
+  /** Gives the firm's open orders the form that they have in store version 1. */
+  private void eraseTimeInForce(ClusterConfig config, int firm) throws IOException {
+    try (var store =
+        new Store(
+            config.gateways().getFirst().directory().resolve("store"),
+            KeyDirectory.open(config.keyDirectory()).getClusterId(),
+            directory.resolve("disk-marker"),
+            directory.resolve("memory-marker"))) {
+      for (Order order : store.listValues(Table.OPEN_ORDER, firm, Order.class)) {
+        order.timeInForce = 0;
+        store.putValue(Table.OPEN_ORDER, firm, order.orderId, order);
+      }
+      store.commit(() -> {}).join();
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
