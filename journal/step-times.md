@@ -19,8 +19,21 @@ snapshots, segment heads and the chain check of every replica. The simulator's U
 **A clock in the future** at first froze the step times until that moment. Letting a later step go back would break the order of the
 record, so the wrong time must not be logged. Slewing toward the clock fails after an idle night, in which the allowance grows to hours. A
 fixed delay only postpones the damage. A jump is now followed once it has lasted as long as it is large, so the error never exceeds the
-duration of the fault. The price is that a real step of one hour, as after a suspension, is followed an hour late or at a restart. A sequencer
-that starts on a wrong clock has no reference; times then advance at half speed instead of standing still.
+duration of the fault. The price is that a real step of one hour, as after a suspension, is followed an hour late or at a restart.
+
+**A sequencer that starts on a wrong clock** has no earlier reading to compare with, so it logged the wrong time, and later times advanced at half
+speed for twice the error. The last logged time is no bound, because a venue can be stopped for weeks. Each replica's status therefore carries
+its time, and an election needs three statuses. These options were compared by reasoning:
+
+| Option | Result |
+|---|---|
+| Replicas refuse a block from the future | A wrong clock then costs availability and revokes answered steps. |
+| A sequencer with a wrong clock is no candidate | The clients of its host get no service. |
+| Always use the replicas' median | It loses the microsecond precision to the network delay. |
+| **Use the median only while the host's clock differs from it by over 1 s** | Chosen |
+
+A status that waited in a socket during a pause shows an old time. The highest offset of the last 5 to 10 s hides that, but would also keep a
+jump of all clocks after its correction. So the host's clock is right if it lies between the medians of the last and of the highest offsets.
 
 ## Cost
 

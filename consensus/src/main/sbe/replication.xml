@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="3" byteOrder="littleEndian">
+                   id="1" version="4" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -66,6 +66,7 @@
     <field name="bound" id="12" type="Flag"/>
     <field name="conflicting" id="13" type="Flag"/>
     <field name="lastStep" id="14" type="int64"/>
+    <field name="utcMicros" id="15" type="int64"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>

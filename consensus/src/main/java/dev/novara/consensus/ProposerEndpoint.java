@@ -26,6 +26,7 @@ public final class ProposerEndpoint implements Network.Handler {
   private final ReplicaSession[] sessions = new ReplicaSession[Limits.REPLICA_COUNT];
   private final BackOffTimer[] errorTimers = new BackOffTimer[Limits.REPLICA_COUNT];
   private final Proposer proposer;
+  private final QuorumClock quorumClock = new QuorumClock();
   private final MessageReader reader = new MessageReader();
 
   private final ElectionResponseDecoder electionResponse = new ElectionResponseDecoder();
@@ -71,6 +72,10 @@ public final class ProposerEndpoint implements Network.Handler {
 
   public Proposer getProposer() {
     return proposer;
+  }
+
+  public QuorumClock getQuorumClock() {
+    return quorumClock;
   }
 
   public ReplicaSession getSession(int replicaIndex) {
@@ -128,6 +133,7 @@ public final class ProposerEndpoint implements Network.Handler {
       case VoteDecoder.TEMPLATE_ID -> proposer.onVote(session, reader.readFields(vote), nowNanos);
       case ReplicaStatusDecoder.TEMPLATE_ID -> {
         session.onStatus(reader);
+        quorumClock.recordTime(session.getReplicaIndex(), session.getUtcMicros(), nowNanos);
         proposer.onStatus();
       }
       case ReportDecoder.TEMPLATE_ID -> proposer.getReports().onReport(reader, nowNanos);

@@ -42,6 +42,7 @@ public final class ReplicaSession {
   private long finalBlockIndex;
   private long finalStep;
   private long flushedStep;
+  private long utcMicros;
 
   ReplicaSession(ConsensusSettings settings, int replicaIndex, Network network, long nowNanos) {
     this.settings = settings;
@@ -148,6 +149,7 @@ public final class ReplicaSession {
     isConflicting = status.conflictingRaw() == Flag.TRUE.value();
     lastBlockIndex = status.lastBlockIndex();
     lastStep = status.lastStep();
+    utcMicros = status.utcMicros();
     finalBlockIndex = status.finalBlockIndex();
     finalStep = status.finalStep();
   }
@@ -191,6 +193,11 @@ public final class ReplicaSession {
 
   long getLastStep() {
     return lastStep;
+  }
+
+  /** Returns the replica's time when it sent its last status. */
+  long getUtcMicros() {
+    return utcMicros;
   }
 
   int getPromisedEpoch() {

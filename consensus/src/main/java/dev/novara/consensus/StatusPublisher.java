@@ -8,6 +8,7 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.EpochMicroClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class StatusPublisher {
   private final ConsensusSettings settings;
   private final Voter voter;
   private final VoterStorage storage;
+  private final EpochMicroClock utcClock;
   private final MessageWriter writer;
   private final List<Subscriber> subscribers = new ArrayList<>();
 
@@ -43,10 +45,15 @@ final class StatusPublisher {
   private long sentNanos;
 
   StatusPublisher(
-      ConsensusSettings settings, Voter voter, VoterStorage storage, MessageWriter writer) {
+      ConsensusSettings settings,
+      Voter voter,
+      VoterStorage storage,
+      EpochMicroClock utcClock,
+      MessageWriter writer) {
     this.settings = settings;
     this.voter = voter;
     this.storage = storage;
+    this.utcClock = utcClock;
     this.writer = writer;
   }
 
@@ -111,6 +118,7 @@ final class StatusPublisher {
         .lastStep(storage.getTail().getLastStep())
         .finalBlockIndex(voter.getFinalBlockIndex())
         .finalStep(voter.getFinalStep())
+        .utcMicros(utcClock.microTime())
         .promisedEpoch(sentPromisedEpoch)
         .laneCount(venue.laneCount())
         .firmCount(venue.firmCount())

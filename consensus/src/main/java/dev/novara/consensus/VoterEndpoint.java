@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public final class VoterEndpoint implements Network.Handler {
       int replicaIndex,
       long bootId,
       NanoClock clock,
+      EpochMicroClock utcClock,
       Network network,
       VoterStorage storage,
       FetchHandler fetchHandler,
@@ -75,7 +77,7 @@ public final class VoterEndpoint implements Network.Handler {
     reports = new SequencerReports(settings);
     long nowNanos = clock.nanoTime();
     voter = new Voter(settings, bootId, storage, writer, eventLog, nowNanos);
-    statusPublisher = new StatusPublisher(settings, voter, storage, writer);
+    statusPublisher = new StatusPublisher(settings, voter, storage, utcClock, writer);
     catchUp =
         new PeerCatchUp(
             settings, replicaIndex, network, voter, storage, writer, eventLog, nowNanos);

@@ -19,9 +19,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class MessageTest {
-  // Frames of version 3. They never change.
+  // Frames of version 4. They never change.
   private static final String VOTE_FRAME =
-      "2500050001000300"
+      "2500050001000400"
           + "0700000000000000"
           + "6400000000000000"
           + "feffffffffffffff"
@@ -29,7 +29,7 @@ class MessageTest {
           + "03000000"
           + "02";
   private static final String HISTORY_FRAME =
-      "0500010001000300"
+      "0500010001000400"
           + "00000000"
           + "01"
           + "18000000"
@@ -100,7 +100,7 @@ class MessageTest {
   void anotherVersionIsRefusedByName() {
     assertThatThrownBy(() -> wrapFrame("04000c0001000100"))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll("version 3", "version 1");
+        .hasMessageContainingAll("version 4", "version 1");
   }
 
   private EpochHistory readHistory(String frame) {

@@ -13,6 +13,7 @@ import dev.novara.replica.feed.VoterView;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.List;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SleepingIdleStrategy;
@@ -41,6 +42,7 @@ public final class ReplicaNode implements AutoCloseable {
       int replicaIndex,
       long bootId,
       NanoClock clock,
+      EpochMicroClock utcClock,
       Network network,
       ReplicaDirectory directory,
       Counters counters,
@@ -61,7 +63,15 @@ public final class ReplicaNode implements AutoCloseable {
             directory, storage.getTail(), settings.getBatchBytes(), readAgent, rewriteLock);
     var endpoint =
         new VoterEndpoint(
-            settings, replicaIndex, bootId, clock, network, storage, fetchServer, eventLog);
+            settings,
+            replicaIndex,
+            bootId,
+            clock,
+            utcClock,
+            network,
+            storage,
+            fetchServer,
+            eventLog);
     voterAgent = new VoterAgent(settings, network, endpoint, storage, fetchServer, counters);
     eventLog.log(
         "%s at step %d: %s",

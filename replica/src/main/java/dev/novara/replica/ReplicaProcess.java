@@ -24,6 +24,7 @@ import dev.novara.replica.storage.StorageSettings;
 import java.security.SecureRandom;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** A running replica, with its directory, ports and threads. */
@@ -67,6 +68,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 index,
                 new SecureRandom().nextLong(),
                 clock,
+                new SystemEpochMicroClock(),
                 network,
                 directory,
                 counters,

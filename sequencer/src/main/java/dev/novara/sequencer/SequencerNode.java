@@ -89,7 +89,15 @@ public final class SequencerNode {
 
     var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat(), lanes.ringDamage());
     encoderAgent =
-        new EncoderAgent(settings, stepQueue, eventPublisher, queues, clock, utcClock, saltSource);
+        new EncoderAgent(
+            settings,
+            stepQueue,
+            eventPublisher,
+            queues,
+            clock,
+            utcClock,
+            endpoint.getQuorumClock(),
+            saltSource);
     replicationAgent =
         new ReplicationAgent(
             settings,

@@ -43,6 +43,11 @@ final class Host {
     skippedNanos += durationNanos;
   }
 
+  /** Sets only the UTC clock ahead. */
+  void advanceUtcClock(long durationNanos) {
+    skippedNanos += durationNanos;
+  }
+
   boolean isPowered() {
     return isPowered;
   }

@@ -116,6 +116,7 @@ final class ReplicaService extends Service {
             index,
             bootId,
             process,
+            host::getUtcMicros,
             createNetwork(process, principal),
             directory,
             counters,

@@ -1,7 +1,11 @@
 package dev.novara.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +39,21 @@ final class ClockScenarioTest {
       scenario.getActive().getHost().skipTime(durationNanos);
 
       scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void sequencersThatStartOnAFutureClockLogTheTimeOfTheReplicas() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      Host sequencerHost = scenario.getActive().getHost();
+      scenario.cluster.sequencers.forEach(Service::disable);
+      sequencerHost.advanceUtcClock(HOUR_NANOS);
+      scenario.cluster.sequencers.forEach(Service::enable);
+
+      scenario.checkPromises();
+
+      assertThat(scenario.cluster.finalLog.getBlocks().getLast().getLastTimeMicros())
+          .isCloseTo(scenario.getReplica(4).getHost().getUtcMicros(), within(1_000_000L));
     }
   }
 }

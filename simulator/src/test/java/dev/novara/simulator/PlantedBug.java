@@ -8,9 +8,10 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.util.List;
 import java.util.function.Consumer;
 
-/** Protocol bugs, each an edit of the bytecode of one production method. */
+/** Protocol bugs, each an edit of the bytecode of production methods. */
 enum PlantedBug {
   VOTE_BEFORE_FLUSH(
       "consensus.Voter",
@@ -49,8 +50,11 @@ enum PlantedBug {
       "consensus.LogFollower", "discardAfter", replaceCall("restartAfter", CodeBuilder::pop2)),
   SKIP_BOOK_ROLLBACK(
       "sequencer.round.RoundEngine", "commit", replaceCall("rollback", CodeBuilder::pop)),
+  /** The client's check is disabled too, so that the simulator's own must find the reused step. */
   KEEP_ROLLED_BACK_RESPONSES(
-      "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
+      new Edit(
+          "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
+      new Edit("client.RequestChannel", "isNextResponse", replaceResult(1))),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
   CONTROL_ANSWERED_BEFORE_FINAL(
       "sequencer.control.OperatorRequests",
@@ -72,16 +76,18 @@ enum PlantedBug {
   FINAL_BY_STEP_ALONE(
       "client.FinalityView", "getOutcome", replaceCall("getFinalStep", PlantedBug::loadFinalStep));
 
-  final String className;
-  final String methodName;
+  /** {@code className} is relative to {@code dev.novara}. */
+  record Edit(String className, String methodName, CodeTransform transform) {}
 
   @SuppressWarnings("ImmutableEnumChecker") // The transforms hold no state.
-  final CodeTransform transform;
+  final List<Edit> edits;
 
   PlantedBug(String className, String methodName, CodeTransform transform) {
-    this.className = "dev.novara." + className;
-    this.methodName = methodName;
-    this.transform = transform;
+    this(new Edit(className, methodName, transform));
+  }
+
+  PlantedBug(Edit... edits) {
+    this.edits = List.of(edits);
   }
 
   private static CodeTransform replaceCall(String name, Consumer<CodeBuilder> replacement) {

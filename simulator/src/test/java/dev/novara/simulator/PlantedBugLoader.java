@@ -49,7 +49,10 @@ public final class PlantedBugLoader extends ClassLoader {
     try (InputStream input = getResourceAsStream(name.replace('.', '/') + ".class")) {
       byte[] bytes = input.readAllBytes();
       for (PlantedBug bug : PlantedBug.values()) {
-        bytes = bug.className.equals(name) ? plantBug(bytes, bug) : bytes;
+        for (PlantedBug.Edit edit : bug.edits) {
+          bytes =
+              name.equals("dev.novara." + edit.className()) ? plantBug(bytes, bug, edit) : bytes;
+        }
       }
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException exception) {
@@ -60,14 +63,14 @@ public final class PlantedBugLoader extends ClassLoader {
   /**
    * Adds an edited copy of the instance method, which the original calls while the bug is enabled.
    */
-  private static byte[] plantBug(byte[] bytes, PlantedBug bug) {
+  private static byte[] plantBug(byte[] bytes, PlantedBug bug, PlantedBug.Edit edit) {
     ClassModel original = ClassFile.of().parse(bytes);
     MethodModel target =
         original.methods().stream()
-            .filter(method -> method.methodName().equalsString(bug.methodName))
+            .filter(method -> method.methodName().equalsString(edit.methodName()))
             .findAny()
             .orElseThrow(
-                () -> new AssertionError(bug.className + " has no method " + bug.methodName));
+                () -> new AssertionError(edit.className() + " has no method " + edit.methodName()));
     MethodTypeDesc type = target.methodTypeSymbol();
     CodeTransform addDispatch =
         new CodeTransform() {
@@ -94,12 +97,12 @@ public final class PlantedBugLoader extends ClassLoader {
                     bug.name(),
                     type,
                     ClassFile.ACC_PRIVATE,
-                    copy -> copy.transformCode(target.code().orElseThrow(), bug.transform)));
+                    copy -> copy.transformCode(target.code().orElseThrow(), edit.transform())));
     return ClassFile.of()
         .transformClass(
             original,
             ClassTransform.transformingMethodBodies(
-                    method -> method.methodName().equalsString(bug.methodName), addDispatch)
+                    method -> method.methodName().equalsString(edit.methodName()), addDispatch)
                 .andThen(addCopy));
   }
 

@@ -5,6 +5,7 @@ import dev.novara.book.VenueControls;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
 import dev.novara.consensus.ProposerEndpoint;
+import dev.novara.consensus.QuorumClock;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.StepBatch;
@@ -136,6 +137,7 @@ final class ReplicationBenchmark {
               index,
               index,
               CLOCK,
+              new SystemEpochMicroClock(),
               resources.add(openNetwork(keys, Principal.ofReplica(index))),
               resources.add(ReplicaDirectory.open(disk, identity, StorageSettings.DEFAULT, CLOCK)),
               index == 0 ? replicaCounters : Counters.createInMemory(),
@@ -172,6 +174,7 @@ final class ReplicationBenchmark {
             queues,
             CLOCK,
             new SystemEpochMicroClock(),
+            new QuorumClock(),
             new SecureRandom()),
         new ReplicationAgent(
             settings,

@@ -60,7 +60,15 @@ class MemoryCluster {
     var network = new MemoryNetwork(Principal.ofReplica(index), listeners, this::isLinkUp);
     var endpoint =
         new VoterEndpoint(
-            settings, index, nowNanos, () -> nowNanos, network, storage, storage, eventLog);
+            settings,
+            index,
+            nowNanos,
+            () -> nowNanos,
+            () -> nowNanos / 1000,
+            network,
+            storage,
+            storage,
+            eventLog);
     replicas.put(index, new Replica(network, storage, endpoint));
   }
 

@@ -1,6 +1,7 @@
 package dev.novara.sequencer.replication;
 
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.QuorumClock;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockEncoder;
@@ -51,12 +52,13 @@ public final class EncoderAgent implements Agent {
       PipelineQueues queues,
       NanoClock clock,
       EpochMicroClock utcClock,
+      QuorumClock quorumClock,
       RandomGenerator saltSource) {
     this.stepQueue = stepQueue;
     this.eventPublisher = eventPublisher;
     this.queues = queues;
     this.clock = clock;
-    stepClock = new StepClock(clock, utcClock);
+    stepClock = new StepClock(clock, utcClock, quorumClock);
     sealNanos = settings.sealNanos();
     encoder = new BlockEncoder(settings.maxBlockSteps(), settings.venue().laneCount(), saltSource);
     steps = new StepBatch(settings.maxBlockSteps());

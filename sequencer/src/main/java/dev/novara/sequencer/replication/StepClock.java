@@ -1,5 +1,6 @@
 package dev.novara.sequencer.replication;
 
+import dev.novara.consensus.QuorumClock;
 import dev.novara.protocol.StepBatch;
 import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.EpochMicroClock;
@@ -8,9 +9,10 @@ import org.agrona.concurrent.NanoClock;
 /**
  * Converts the timestamps of recent rounds to UTC microseconds. One thread uses an instance.
  *
- * <p>Logged times never decrease, so a wrong time in the future cannot be taken back. A forward
- * jump of the UTC clock is therefore followed only once it has lasted as long as it is large. While
- * UTC is behind an earlier result, results advance at half speed until it has caught up.
+ * <p>Logged times never decrease, so a wrong time in the future cannot be taken back. So the
+ * replicas' time replaces this host's while they contradict it, and a forward jump is followed only
+ * once it has lasted as long as it is large. While UTC is behind an earlier result, results advance
+ * at half speed until it has caught up.
  */
 public final class StepClock implements LongUnaryOperator {
   /** Reading UTC may allocate, and a slewed clock does not move against the monotonic one. */
@@ -26,11 +28,14 @@ public final class StepClock implements LongUnaryOperator {
 
   private final NanoClock monotonicClock;
   private final EpochMicroClock utcClock;
+  private final QuorumClock quorumClock;
   private long nowNanos;
   private long referenceNanos;
   private long referenceMicros;
   private long nextCalibrationNanos;
   private boolean isCalibrated;
+  private boolean hasQuorumTime;
+  private boolean isHostClockWrong;
 
   /** How far the results were ahead of UTC at {@link #leadNanos}. */
   private long leadMicros;
@@ -39,7 +44,8 @@ public final class StepClock implements LongUnaryOperator {
   private boolean isJumpPending;
   private long jumpNanos;
 
-  public StepClock(NanoClock monotonicClock, EpochMicroClock utcClock) {
+  public StepClock(NanoClock monotonicClock, EpochMicroClock utcClock, QuorumClock quorumClock) {
+    this.quorumClock = quorumClock;
     this.monotonicClock = monotonicClock;
     this.utcClock = utcClock;
     nextCalibrationNanos = monotonicClock.nanoTime();
@@ -47,6 +53,7 @@ public final class StepClock implements LongUnaryOperator {
 
   /** Continues a log whose last step has the time {@code lastTimeMicros}. */
   public void startEpoch(long lastTimeMicros) {
+    nextCalibrationNanos = monotonicClock.nanoTime();
     update();
     setLead(lastTimeMicros);
   }
@@ -60,8 +67,9 @@ public final class StepClock implements LongUnaryOperator {
     if (nowNanos - nextCalibrationNanos < 0) {
       return;
     }
-    long utcMicros = utcClock.microTime();
+    long hostMicros = utcClock.microTime();
     long readingNanos = monotonicClock.nanoTime() - nowNanos;
+    long utcMicros = quorumClock.hasTime() ? correctTime(hostMicros, readingNanos) : hostMicros;
     boolean isExact = readingNanos <= MAX_READING_NANOS;
     if (!deferJump(utcMicros - convertToMicros(nowNanos + readingNanos))
         && (isExact || !isExplainedByReference(utcMicros, readingNanos))) {
@@ -82,6 +90,22 @@ public final class StepClock implements LongUnaryOperator {
     long ageBits = StepBatch.packTimestamp(nowNanos) - (timestamp << StepBatch.TIMESTAMP_SHIFT);
     long ageNanos = ageBits >> StepBatch.TIMESTAMP_SHIFT << StepBatch.TIMESTAMP_UNIT_SHIFT;
     return convertWithLead(nowNanos - (timestamp == 0 ? 0 : Math.max(0, ageNanos)));
+  }
+
+  private long correctTime(long hostMicros, long readingNanos) {
+    // A reference that the replicas have not checked is no evidence of a jump.
+    isCalibrated &= hasQuorumTime;
+    hasQuorumTime = true;
+    long utcMicros = quorumClock.correctTime(hostMicros, nowNanos + readingNanos);
+    if (utcMicros != hostMicros && !isHostClockWrong) {
+      System.getLogger(StepClock.class.getName())
+          .log(
+              System.Logger.Level.WARNING,
+              "the UTC clock differs from that of the replicas by {0} s; step times follow theirs",
+              (hostMicros - utcMicros) / 1_000_000);
+    }
+    isHostClockWrong = utcMicros != hostMicros;
+    return utcMicros;
   }
 
   /** Returns true if a reading that is {@code jumpMicros} ahead of the reference is not used. */

@@ -2,6 +2,7 @@ package dev.novara.sequencer.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.consensus.QuorumClock;
 import dev.novara.protocol.StepBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,7 @@ class StepClockTest {
 
   private static final long YEAR_MICROS = 365 * 86_400_000_000L;
 
+  private final QuorumClock quorumClock = new QuorumClock();
   private long nowNanos;
   private long utcMicros = START_MICROS;
   private long readingNanos;
@@ -20,7 +22,7 @@ class StepClockTest {
   @ValueSource(longs = {1 << 20, -1 << 20, (1L << 48) - 256_000, Long.MAX_VALUE - 255_999})
   void convertsAcrossWrapsStepsAndInterruptedReadings(long startNanos) {
     nowNanos = startNanos;
-    var clock = new StepClock(() -> nowNanos, this::readUtcMicros);
+    var clock = new StepClock(() -> nowNanos, this::readUtcMicros, quorumClock);
     advanceClocks(512);
     clock.update();
     assertThat(clock.applyAsLong(getTimestamp(startNanos))).isEqualTo(START_MICROS);
@@ -83,8 +85,66 @@ class StepClockTest {
     assertThat(readTime(clock)).isEqualTo(utcMicros);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MICROS, 2_000_000, -YEAR_MICROS})
+  void sequencerThatStartsOnAWrongClockUsesTheTimeOfTheReplicas(long errorMicros) {
+    utcMicros += errorMicros;
+    var clock = new StepClock(() -> nowNanos, this::readUtcMicros, quorumClock);
+    clock.update();
+    recordReplicaErrors(-errorMicros, -errorMicros, 0);
+    clock.startEpoch(0);
+    assertThat(readTime(clock)).isEqualTo(START_MICROS);
+
+    for (int count = 0; count < 100; count++) {
+      advanceClocks(128_000);
+      recordReplicaErrors(-errorMicros, -errorMicros, 0);
+      assertThat(readTime(clock)).isEqualTo(utcMicros - errorMicros);
+    }
+    utcMicros -= errorMicros;
+    advanceClocks(128_000);
+    assertThat(readTime(clock)).isEqualTo(utcMicros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MICROS, -YEAR_MICROS})
+  void twoReplicasWithWrongClocksChangeNothing(long errorMicros) {
+    recordReplicaErrors(errorMicros, errorMicros, -500, 500, 500);
+    assertThat(readTime(startClock(0))).isEqualTo(utcMicros);
+  }
+
+  @Test
+  void delayedStatusesDoNotContradictTheClock() {
+    recordReplicaErrors(0, 0, 0);
+    advanceClocks(64_000_000);
+    recordReplicaErrors(-64_000_000, -64_000_000, -64_000_000);
+    assertThat(readTime(startClock(0))).isEqualTo(utcMicros);
+  }
+
+  @Test
+  void aJumpOfAllClocksThatIsCorrectedLeavesNoTrace() {
+    recordReplicaErrors(0, 0, 0);
+    StepClock clock = startClock(0);
+    utcMicros += 2_048_000;
+    recordReplicaErrors(0, 0, 0);
+    advanceClocks(128_000);
+    assertThat(readTime(clock)).isEqualTo(utcMicros - 2_048_000);
+    utcMicros -= 2_048_000;
+    for (int count = 0; count < 100; count++) {
+      advanceClocks(128_000);
+      recordReplicaErrors(0, 0, 0);
+      assertThat(readTime(clock)).isEqualTo(utcMicros);
+    }
+  }
+
+  /** Records a time from each of the first replicas, relative to this host's clock. */
+  private void recordReplicaErrors(long... errorsMicros) {
+    for (int index = 0; index < errorsMicros.length; index++) {
+      quorumClock.recordTime(index, utcMicros + errorsMicros[index], nowNanos);
+    }
+  }
+
   private StepClock startClock(long lastTimeMicros) {
-    var clock = new StepClock(() -> nowNanos, this::readUtcMicros);
+    var clock = new StepClock(() -> nowNanos, this::readUtcMicros, quorumClock);
     clock.startEpoch(lastTimeMicros);
     return clock;
   }

@@ -1,0 +1,81 @@
+package dev.novara.consensus;
+
+import dev.novara.protocol.Limits;
+import java.util.Arrays;
+
+/**
+ * The median of the replicas' UTC clocks, as an offset from this process's monotonic clock. One
+ * thread records the replicas' times, and any thread may read the result.
+ */
+public final class QuorumClock {
+  /** A clock that differs by more from the replicas' is wrong. */
+  private static final long MAX_DIFFERENCE_MICROS = 1_000_000;
+
+  /** A delayed message shows an old time, so the highest offset of two such windows is kept too. */
+  private static final long WINDOW_NANOS = 5_000_000_000L;
+
+  private static final long NO_OFFSET = Long.MIN_VALUE;
+
+  private final long[] lastOffsets = new long[Limits.REPLICA_COUNT];
+  private final long[] windowOffsets = new long[Limits.REPLICA_COUNT];
+  private final long[] highestOffsets = new long[Limits.REPLICA_COUNT];
+  private final long[] windowStartNanos = new long[Limits.REPLICA_COUNT];
+  private final long[] sortedOffsets = new long[Limits.REPLICA_COUNT];
+  private volatile long lastMedianMicros = NO_OFFSET;
+  private volatile long highestMedianMicros = NO_OFFSET;
+
+  public QuorumClock() {
+    Arrays.fill(windowOffsets, NO_OFFSET);
+    Arrays.fill(highestOffsets, NO_OFFSET);
+  }
+
+  /** Records that a message with the replica's time {@code utcMicros} has arrived. */
+  public void recordTime(int replicaIndex, long utcMicros, long nowNanos) {
+    long offsetMicros = utcMicros - Math.floorDiv(nowNanos, 1000);
+    if (windowOffsets[replicaIndex] == NO_OFFSET
+        || nowNanos - windowStartNanos[replicaIndex] >= WINDOW_NANOS) {
+      windowStartNanos[replicaIndex] = nowNanos;
+      highestOffsets[replicaIndex] = windowOffsets[replicaIndex];
+      windowOffsets[replicaIndex] = NO_OFFSET;
+    }
+    lastOffsets[replicaIndex] = offsetMicros;
+    windowOffsets[replicaIndex] = Math.max(windowOffsets[replicaIndex], offsetMicros);
+    highestOffsets[replicaIndex] = Math.max(highestOffsets[replicaIndex], offsetMicros);
+    long medianMicros = findMedian(lastOffsets, nowNanos);
+    if (medianMicros != NO_OFFSET) {
+      lastMedianMicros = medianMicros;
+      highestMedianMicros = findMedian(highestOffsets, nowNanos);
+    }
+  }
+
+  /** Returns true once a quorum has sent its times, which precedes any election. */
+  public boolean hasTime() {
+    return highestMedianMicros != NO_OFFSET;
+  }
+
+  /**
+   * Returns {@code utcMicros}, this host's time at {@code nowNanos}, or the replicas' time if they
+   * contradict it. It requires {@link #hasTime}.
+   */
+  public long correctTime(long utcMicros, long nowNanos) {
+    long offsetMicros = utcMicros - Math.floorDiv(nowNanos, 1000);
+    long highestMicros = highestMedianMicros;
+    boolean isConfirmed =
+        offsetMicros >= lastMedianMicros - MAX_DIFFERENCE_MICROS
+            && offsetMicros <= highestMicros + MAX_DIFFERENCE_MICROS;
+    return isConfirmed ? utcMicros : utcMicros - offsetMicros + highestMicros;
+  }
+
+  /** Returns the lower median among the replicas with a recent time, if they are a quorum. */
+  private long findMedian(long[] offsets, long nowNanos) {
+    int count = 0;
+    for (int index = 0; index < offsets.length; index++) {
+      if (windowOffsets[index] != NO_OFFSET
+          && nowNanos - windowStartNanos[index] < 2 * WINDOW_NANOS) {
+        sortedOffsets[count++] = offsets[index];
+      }
+    }
+    Arrays.sort(sortedOffsets, 0, count);
+    return count < Limits.QUORUM_SIZE ? NO_OFFSET : sortedOffsets[(count - 1) / 2];
+  }
+}
