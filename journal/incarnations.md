@@ -46,6 +46,18 @@ A revocation after the backup exists only where the operator ran the command. A 
 so the record is in `public.keys`, which every host needs anyway. Step numbers go back in a restore, so the revocation's value carries
 the least key step that is still unused. In a restored venue a replica also accepts a newer key than it knows, which revokes the older.
 
+That still depended on the operator's copy: a replica host with an older `public.keys` accepted a revoked key, silently. No file can prove that it
+is the newest, so a new incarnation now fails closed. The options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| `restore` requires the operator's key directory | A copy from the day of `format` passes. A forced election and a host that is replaced later have no `restore`. |
+| Each replica records the revocations that it applies | That record is lost with the hosts. |
+| A restore revokes every key | It needs no judgement, but every firm needs a new key file during an outage. |
+| Log the revocations again, and then a confirmation | No file to copy, but two new kinds of step and a new snapshot format. |
+| A confirmation for the generation, written by `restore` | A file from one restore passes for a second restore of the same backup. |
+| **`key confirm` merges the surviving records, and writes the incarnation's id to `public.keys`** | Chosen. The id is random and exists only after the first election, so no earlier copy has it. |
+
 ## Not done
 
 A replica records finality one flush late, so a restore from a crashed replica can omit its last final block. It names those steps.

@@ -8,6 +8,7 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.ResultCode;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +27,11 @@ final class ControlOptions {
     return configOption.readConfig();
   }
 
+  Duration getTimeout() {
+    Ranges.checkMinimum("--timeout", timeoutSeconds, 1);
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
   /** Blocks until {@code control} is final, and returns its step. */
   long submitControl(ControlStep control) {
     return submitControls(List.of(control));
@@ -33,8 +39,7 @@ final class ControlOptions {
 
   /** Makes each of {@code controls} final in turn, and returns the last one's step. */
   long submitControls(List<ControlStep> controls) {
-    Ranges.checkMinimum("--timeout", timeoutSeconds, 1);
-    try (var sender = new ControlSender(readConfig(), timeoutSeconds)) {
+    try (var sender = new ControlSender(readConfig(), (int) getTimeout().toSeconds())) {
       long step = 0;
       for (ControlStep control : controls) {
         step = getAcceptedStep(control, sender.sendControl(control));

@@ -9,14 +9,21 @@ import dev.novara.protocol.Ranges;
 import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "key", description = "Revokes or replaces the key of a firm or of a lane.")
+@Command(name = "key", description = "Revokes, replaces or confirms the keys of firms and lanes.")
 final class KeyCommand {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
+
   /** The options of each subcommand. */
   static final class KeyOptions {
     @Mixin private ControlOptions control = new ControlOptions();
@@ -48,6 +55,37 @@ final class KeyCommand {
   @Command(name = "replace", description = "Revokes the key, and writes its replacement.")
   void replaceKey(@Mixin KeyOptions options) {
     replaceKey(options.control, options.getHolder());
+  }
+
+  @Command(
+      name = "confirm",
+      description = {
+        "Declares the revocations in this key directory complete, and lists them.",
+        "After a restore or --accept-data-loss, a replica refuses the keys of all firms and lanes until it has the public.keys that this command writes."
+      })
+  void confirmRevocations(
+      @Mixin ControlOptions control,
+      @Parameters(
+              paramLabel = "FILE",
+              arity = "0..*",
+              description = "Another copy of public.keys, whose revocations are added.")
+          @Nullable List<Path> copies) {
+    ClusterConfig config = control.readConfig();
+    FeedAccess access = FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT);
+    long incarnation = IncarnationQuery.findIncarnation(access, control.getTimeout());
+    access.keys().confirmRevocations(incarnation, copies == null ? List.of() : copies);
+    Map<Principal, Long> keySteps =
+        KeyDirectory.open(config.keyDirectory()).getRevocations().keySteps();
+    keySteps.keySet().stream()
+        .sorted(Comparator.comparing(Principal::role).thenComparingInt(Principal::index))
+        .forEach(
+            holder ->
+                System.out.printf(
+                    "The keys of %s below key step %d are revoked.%n",
+                    holder.getName(), keySteps.get(holder)));
+    System.out.printf(
+        "Confirmed %d revocations. Repeat any that is missing, and copy %s to each other replica host.%n",
+        keySteps.size(), config.keyDirectory().resolve(KeyDirectory.PUBLIC_FILE_NAME));
   }
 
   static void replaceKey(ControlOptions control, Principal holder) {

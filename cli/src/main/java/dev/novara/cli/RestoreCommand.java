@@ -75,6 +75,8 @@ final class RestoreCommand implements Runnable {
       System.out.println("Restored " + directory + " up to step " + contents.finalStep() + ".");
       if (index == indexes.getLast()) {
         BackupCommand.printUnfinalizedSteps(contents, backupDirectory);
+        System.out.println(
+            "Run `novara key confirm` once the cluster serves; until then, firms get no feed.");
       }
     }
   }

@@ -38,9 +38,10 @@ class RestoreTest {
     }
     assertThat(runNovara("restore", directory.resolve("backup"), "-c", configFile).assertSuccess())
         .contains("up to step 14.")
-        .hasLineCount(5);
+        .hasLineCount(6);
 
     try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
       runCommand("book --key-of-firm 0").assertUserError("revoked");
       runCommand("book --key-of-firm 3").assertSuccess();
       Path previousKey = Files.copy(firmKey, directory.resolve("previous.key"));
@@ -74,6 +75,47 @@ class RestoreTest {
                       .contains("replica2 does not vote"));
       assertThat(runCommand("trades").assertSuccess()).isEqualTo(trades);
     }
+  }
+
+  @Test
+  void outdatedPublicKeysNeverReviveARevokedKey() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    Path publicKeys = directory.resolve("data/keys/public.keys");
+    Path oldCopy = directory.resolve("old.keys");
+    Path newCopy = directory.resolve("new.keys");
+    restoreBackup();
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      // Release 0.2.0 left the replacement of this key only in its key file.
+      assertThat(runCommand("key confirm").assertSuccess()).contains("firm1", "Confirmed 1 ");
+      runCommand("book --key-of-firm 0").assertSuccess();
+      Files.copy(publicKeys, oldCopy);
+      runCommand("key revoke --firm 0").assertSuccess();
+      runCommand("key replace --lane 1").assertSuccess();
+      runCommand("key revoke --firm 2").assertSuccess();
+    }
+    // The second restore has the same generation, and a file that was confirmed for the first.
+    Files.move(publicKeys, newCopy);
+    Files.copy(oldCopy, publicKeys);
+    restoreBackup();
+
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("book --key-of-firm 0 --timeout-ms 1000").assertUserError("novara key confirm");
+      assertThat(runCommand("status").output()).contains("novara key confirm");
+      runCommand("book").assertSuccess();
+
+      assertThat(runCommand("key confirm " + newCopy).assertSuccess())
+          .contains("lane1", "firm0", "firm2", "Confirmed 4 revocations");
+      runCommand("book --key-of-firm 0").assertUserError("revoked");
+      runCommand("book --key-of-firm 1").assertSuccess();
+      runCommand("book --lane 1").assertSuccess();
+    }
+  }
+
+  private void restoreBackup() {
+    for (int index = 0; index < 5; index++) {
+      IoUtil.delete(directory.resolve("data/replica" + index).toFile(), false);
+    }
+    runNovara("restore", directory.resolve("backup"), "-c", configFile).assertSuccess();
   }
 
   private CommandResult runCommand(String commandLine) {

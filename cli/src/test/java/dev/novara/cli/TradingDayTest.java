@@ -100,8 +100,9 @@ class TradingDayTest {
     }
 
     config.replicas().forEach(lost -> IoUtil.delete(lost.directory().toFile(), false));
-    assertThat(runNovara("restore", backup, "-c", configFile).assertSuccess()).hasLineCount(5);
+    assertThat(runNovara("restore", backup, "-c", configFile).assertSuccess()).hasLineCount(6);
     try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
       runCommand("resume").assertSuccess();
       runCommand("order --firm 3 --side buy --price 100 --quantity 20").assertSuccess();
       assertThat(

@@ -10,6 +10,7 @@ import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.RevocationList;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.replica.ReplicaNode;
 import dev.novara.replica.feed.FeedAgents;
@@ -25,6 +26,7 @@ import dev.novara.replica.storage.StorageSettings;
 import dev.novara.simulator.Violation.Kind;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Set;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +137,7 @@ final class ReplicaService extends Service {
             directory,
             node.getVoterView(),
             new VoteSigner(CLUSTER_ID, index, new byte[32]),
-            _ -> 0,
+            incarnation -> new RevocationList(incarnation, Map.of()),
             feedNetwork,
             process,
             counters);

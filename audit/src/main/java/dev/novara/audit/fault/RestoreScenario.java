@@ -158,6 +158,7 @@ final class RestoreScenario {
       history.observers.add(check.startObserver());
     }
     processes.forEach(ManagedProcess::restart);
+    cluster.runRequiredCommand("key", "confirm");
     operator.start();
   }
 

@@ -10,6 +10,7 @@ import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.replica.feed.FeedAgents;
 import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.round.RoundCounters;
 import java.util.ArrayList;
@@ -240,6 +241,10 @@ final class StatusEvaluator {
           name + " is " + EnumNames.toLowerCase(status.state()) + " and has not caught up");
     } else if (isAvailable && !status.hasSequencer()) {
       problems.add(name + " receives no heartbeat from the active sequencer");
+    } else if (process.getCounter(FeedAgents.KEYS_UNCONFIRMED_COUNTER) != 0) {
+      problems.add(
+          name
+              + " refuses the keys of firms and lanes until it has the public.keys of `novara key confirm`");
     }
     return new ClusterStatus.Replica(
         name,

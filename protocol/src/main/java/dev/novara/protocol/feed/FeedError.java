@@ -11,7 +11,10 @@ public enum FeedError {
   OVERLOADED("the replica has too many requests in progress"),
   STORAGE_FAILURE("the replica cannot read or change its files"),
   KEY_REVOKED("the key was revoked; ask the operator for its replacement"),
-  NO_SUCH_FILL("the step did not fill that resting order");
+  NO_SUCH_FILL("the step did not fill that resting order"),
+  KEYS_UNCONFIRMED(
+      "after a restore, keys are refused until the operator has run `novara key confirm` and"
+          + " copied its public.keys to this replica's host");
 
   private final String description;
 
@@ -25,6 +28,10 @@ public enum FeedError {
 
   /** Returns whether the same request can succeed later. */
   public boolean isTemporary() {
-    return this == NOT_SYNCED || this == NOT_FINAL || this == OVERLOADED || this == STORAGE_FAILURE;
+    return this == NOT_SYNCED
+        || this == NOT_FINAL
+        || this == OVERLOADED
+        || this == STORAGE_FAILURE
+        || this == KEYS_UNCONFIRMED;
   }
 }

@@ -19,6 +19,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /**
@@ -35,6 +38,7 @@ public final class KeyDirectory {
   private static final int KEY_BYTES = 32;
   private static final int CLUSTER_ID_BYTES = 16;
   private static final String CLUSTER_ID = "cluster_id";
+  private static final String CONFIRMED_INCARNATION = "confirmed_incarnation";
   private static final String KEY_STEP = ".key_step";
   private static final String AGREEMENT = ".x25519";
   private static final String SIGNING = ".ed25519";
@@ -158,16 +162,23 @@ public final class KeyDirectory {
     }
   }
 
-  /** Returns the key step of the last revocation of {@code holder} in the public file, or 0. */
-  public long getRevokedKeyStep(Principal holder) {
-    return readKeyStep(publicFile, holder);
+  /** Returns the revocations that the public file had when this directory was opened. */
+  public RevocationList getRevocations() {
+    Map<Principal, Long> keySteps = new HashMap<>();
+    for (Principal holder : listHolders()) {
+      long keyStep = readKeyStep(publicFile, holder);
+      if (keyStep != 0) {
+        keySteps.put(holder, keyStep);
+      }
+    }
+    return new RevocationList(readLong(publicFile, CONFIRMED_INCARNATION), keySteps);
   }
 
   /** Returns the highest key step of {@code holder} in the public file and in its key file. */
   public long findLastKeyStep(Principal holder) {
     Path path = getKeyPath(holder);
     return Math.max(
-        getRevokedKeyStep(holder),
+        readKeyStep(publicFile, holder),
         Files.exists(path) ? readKeyStep(KeyFile.read(path), holder) : 0);
   }
 
@@ -176,6 +187,33 @@ public final class KeyDirectory {
    * restore can lose the step of a revocation, but not this record.
    */
   public void recordRevocation(Principal holder, long keyStep) {
+    updatePublicFile(file -> raiseKeyStep(file, holder, keyStep));
+  }
+
+  /**
+   * Adds to the public file the revocations that the key files and {@code publicFileCopies} show,
+   * and records that it is complete for {@code incarnation}.
+   */
+  public void confirmRevocations(long incarnation, List<Path> publicFileCopies) {
+    List<KeyFile> copies = new ArrayList<>();
+    for (Path path : publicFileCopies) {
+      KeyFile copy = KeyFile.read(path);
+      if (!Arrays.equals(copy.getValue(CLUSTER_ID, CLUSTER_ID_BYTES), clusterId)) {
+        throw new NovaraException(path + " belongs to another cluster than " + directory);
+      }
+      copies.add(copy);
+    }
+    updatePublicFile(
+        file -> {
+          for (Principal holder : listHolders()) {
+            raiseKeyStep(file, holder, findLastKeyStep(holder));
+            copies.forEach(copy -> raiseKeyStep(file, holder, readKeyStep(copy, holder)));
+          }
+          putLong(file, CONFIRMED_INCARNATION, incarnation);
+        });
+  }
+
+  private void updatePublicFile(Consumer<KeyFile> update) {
     Path path = directory.resolve(PUBLIC_FILE_NAME);
     try (FileChannel lockChannel =
             FileChannel.open(
@@ -184,21 +222,41 @@ public final class KeyDirectory {
                 StandardOpenOption.WRITE);
         var _ = lockChannel.lock()) {
       KeyFile file = KeyFile.read(path);
-      putKeyStep(file, holder, Math.max(keyStep, readKeyStep(file, holder)));
+      update.accept(file);
       file.replaceDurably(PUBLIC_PERMISSIONS);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot record the revocation in " + path, exception);
     }
   }
 
+  private static List<Principal> listHolders() {
+    return Stream.concat(
+            IntStream.range(0, Limits.MAX_LANES).mapToObj(Principal::ofLane),
+            IntStream.range(0, Limits.MAX_FIRMS).mapToObj(Principal::ofFirm))
+        .toList();
+  }
+
+  private static void raiseKeyStep(KeyFile file, Principal holder, long keyStep) {
+    if (keyStep > readKeyStep(file, holder)) {
+      putKeyStep(file, holder, keyStep);
+    }
+  }
+
   private static long readKeyStep(KeyFile file, Principal holder) {
-    String name = holder.getName() + KEY_STEP;
-    return file.hasValue(name) ? ByteBuffer.wrap(file.getValue(name, Long.BYTES)).getLong() : 0;
+    return readLong(file, holder.getName() + KEY_STEP);
   }
 
   private static void putKeyStep(KeyFile file, Principal holder, long keyStep) {
-    file.putValue(
-        holder.getName() + KEY_STEP, ByteBuffer.allocate(Long.BYTES).putLong(keyStep).array());
+    putLong(file, holder.getName() + KEY_STEP, keyStep);
+  }
+
+  /** Returns 0 if {@code file} has no such value. */
+  private static long readLong(KeyFile file, String name) {
+    return file.hasValue(name) ? ByteBuffer.wrap(file.getValue(name, Long.BYTES)).getLong() : 0;
+  }
+
+  private static void putLong(KeyFile file, String name, long value) {
+    file.putValue(name, ByteBuffer.allocate(Long.BYTES).putLong(value).array());
   }
 
   public Path getKeyPath(Principal principal) {

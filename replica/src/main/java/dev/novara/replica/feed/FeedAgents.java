@@ -1,22 +1,24 @@
 package dev.novara.replica.feed;
 
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
-import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.RevocationList;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.replica.storage.ReplicaDirectory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.ToLongFunction;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.IdleStrategy;
@@ -28,6 +30,9 @@ import org.agrona.concurrent.SystemNanoClock;
 public final class FeedAgents implements AutoCloseable {
   public static final String CONNECTIONS_COUNTER = "feed_connections";
   public static final String REPLAYS_COUNTER = "feed_replays_total";
+
+  /** Is 1 while the replica refuses the keys of firms and lanes after a restore. */
+  public static final String KEYS_UNCONFIRMED_COUNTER = "keys_unconfirmed";
 
   private static final long APPLIER_SLEEP_NANOS = 500_000;
 
@@ -45,13 +50,21 @@ public final class FeedAgents implements AutoCloseable {
       ReplicaDirectory directory,
       VoterView voter,
       VoteSigner signer,
-      ToLongFunction<Principal> recordedKeySteps,
+      LongFunction<RevocationList> revocationLoader,
       Network network,
       NanoClock clock,
       Counters counters) {
     this.network = network;
     applier = new Applier(settings, venue, replicaIndex, directory, clock, counters);
-    queries = new QueryService(directory, voter, applier, signer, recordedKeySteps, clock);
+    queries = new QueryService(directory, voter, applier, signer, clock);
+    var keyChecker =
+        new KeyChecker(
+            directory.getLog(),
+            voter,
+            applier,
+            revocationLoader,
+            clock,
+            counters.getCounter(KEYS_UNCONFIRMED_COUNTER));
     for (int index = 0; index < settings.replaySlotCount(); index++) {
       replayers.add(new Replayer(settings.replayRingCapacity(), venue, directory, clock));
     }
@@ -66,6 +79,7 @@ public final class FeedAgents implements AutoCloseable {
             directory.getLog(),
             voter,
             queries,
+            keyChecker,
             scheduler,
             counters.getCounter(CONNECTIONS_COUNTER));
   }
@@ -91,13 +105,23 @@ public final class FeedAgents implements AutoCloseable {
           directory,
           voter,
           signer,
-          keys::getRevokedKeyStep,
+          _ -> reloadRevocations(config.keyDirectory(), keys),
           network,
           SystemNanoClock.INSTANCE,
           counters);
     } catch (RuntimeException exception) {
       network.close();
       throw exception;
+    }
+  }
+
+  /** Returns the revocations of {@code initialKeys} while the public file cannot be read. */
+  private static RevocationList reloadRevocations(Path directory, KeyDirectory initialKeys) {
+    try {
+      return KeyDirectory.open(directory).getRevocations();
+    } catch (NovaraException _) {
+      // The file may be in the middle of a copy, and then lacks its last line, the version.
+      return initialKeys.getRevocations();
     }
   }
 

@@ -26,7 +26,7 @@ import org.agrona.concurrent.status.AtomicCounter;
 
 /**
  * The network thread of the feed port. It only copies records and results to connections: it never
- * touches a book or the disk, and gives each connection a bounded part of a duty cycle.
+ * touches a book or a stored block, and gives each connection a bounded part of a duty cycle.
  */
 final class FeedServer implements Agent, Network.Handler {
   private static final long ACTIVE_WAIT_NANOS = 1_000_000;
@@ -39,6 +39,7 @@ final class FeedServer implements Agent, Network.Handler {
   private final BlockLog log;
   private final VoterView voter;
   private final QueryService queries;
+  private final KeyChecker keyChecker;
   private final ReplayScheduler scheduler;
   private final AtomicCounter connectionCount;
   private final UnsafeBuffer messageBuffer;
@@ -55,6 +56,7 @@ final class FeedServer implements Agent, Network.Handler {
       BlockLog log,
       VoterView voter,
       QueryService queries,
+      KeyChecker keyChecker,
       ReplayScheduler scheduler,
       AtomicCounter connectionCount) {
     this.settings = settings;
@@ -64,6 +66,7 @@ final class FeedServer implements Agent, Network.Handler {
     this.log = log;
     this.voter = voter;
     this.queries = queries;
+    this.keyChecker = keyChecker;
     this.scheduler = scheduler;
     this.connectionCount = connectionCount;
     long ringBytes = (long) settings.liveRingCapacity() * FeedRecord.BYTES;
@@ -71,7 +74,6 @@ final class FeedServer implements Agent, Network.Handler {
         new UnsafeBuffer(new byte[(int) Math.min(FeedMessages.MAX_MESSAGE_BYTES, ringBytes / 4)]);
   }
 
-  /** Waits inside the network when there is no work, so it needs no idle strategy. */
   /** Ends the wait for input if there is a subscriber. Any thread may call it. */
   void signalNewRecords() {
     if (hasSubscription) {
@@ -79,9 +81,11 @@ final class FeedServer implements Agent, Network.Handler {
     }
   }
 
+  /** Waits inside the network when there is no work, so it needs no idle strategy. */
   @Override
   public int doWork() {
     long nowNanos = clock.nanoTime();
+    keyChecker.updateRevocations();
     boolean isServing = queries.isServing();
     boolean hasQuery = false;
     int workCount = 0;
@@ -91,8 +95,8 @@ final class FeedServer implements Agent, Network.Handler {
       if (!isServing) {
         session.failRequests(FeedError.NOT_SYNCED);
       }
-      FeedError keyError = queries.checkKey(session.client, session.keyStep);
-      if (keyError == FeedError.KEY_REVOKED) {
+      FeedError keyError = keyChecker.checkKey(session.client, session.keyStep);
+      if (keyError == FeedError.KEY_REVOKED || keyError == FeedError.KEYS_UNCONFIRMED) {
         session.abortRequests(keyError);
       }
       workCount += session.sendQueryOutcome();
@@ -166,7 +170,7 @@ final class FeedServer implements Agent, Network.Handler {
     refuseUnless(
         session.client.role() != Role.REPLICA || request.type() == FeedRequest.STATUS,
         FeedError.FORBIDDEN);
-    FeedError keyError = queries.checkKey(session.client, session.keyStep);
+    FeedError keyError = keyChecker.checkKey(session.client, session.keyStep);
     if (keyError != null) {
       throw new RequestRefusedException(keyError);
     }

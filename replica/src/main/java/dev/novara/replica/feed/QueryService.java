@@ -4,7 +4,6 @@ import static dev.novara.replica.feed.RequestRefusedException.refuseUnless;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.VenueControls;
-import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockDecoder;
@@ -21,14 +20,11 @@ import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
-import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.List;
-import java.util.function.ToLongFunction;
-import org.agrona.collections.Object2LongHashMap;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +38,6 @@ final class QueryService implements Agent, AutoCloseable {
   private final VoterView voter;
   private final Applier applier;
   private final VoteSigner signer;
-  private final ToLongFunction<Principal> recordedKeySteps;
-
-  /** The highest key step that the key directory or a connection has shown for each holder. */
-  private final Object2LongHashMap<Principal> knownKeySteps = new Object2LongHashMap<>(-1);
-
   private final QueryQueue diskQueries;
   private final BlockDecoder decoder = new BlockDecoder();
   private final WakeUpSignal signal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
@@ -57,13 +48,11 @@ final class QueryService implements Agent, AutoCloseable {
       VoterView voter,
       Applier applier,
       VoteSigner signer,
-      ToLongFunction<Principal> recordedKeySteps,
       NanoClock clock) {
     this.directory = directory;
     this.voter = voter;
     this.applier = applier;
     this.signer = signer;
-    this.recordedKeySteps = recordedKeySteps;
     diskQueries = new QueryQueue(clock);
   }
 
@@ -92,45 +81,6 @@ final class QueryService implements Agent, AutoCloseable {
   /** Returns whether the replica may expose anything but its status. */
   boolean isServing() {
     return voter.getState() == ReplicaState.SYNCED && applier.isFollowing();
-  }
-
-  /**
-   * Returns why the client's key is not the current one as of the applied step, or null. The book
-   * holds a revocation before its step is in the ring, so no later record reaches the old key.
-   */
-  @Nullable FeedError checkKey(Principal client, long keyStep) {
-    if (!client.role().isParticipant()) {
-      return null;
-    }
-    long appliedStep = applier.getAppliedStep();
-    VenueControls controls = applier.getBook().getControls();
-    long loggedKeyStep =
-        client.role() == Principal.Role.FIRM
-            ? controls.getFirmKeyStep(client.index())
-            : controls.getLaneKeyStep(client.index());
-    long currentKeyStep = Math.max(loggedKeyStep, updateKnownKeyStep(client, keyStep));
-    if (keyStep == currentKeyStep) {
-      return null;
-    }
-    return (keyStep > Math.max(currentKeyStep, appliedStep) || !applier.isFollowing())
-        ? FeedError.NOT_SYNCED
-        : FeedError.KEY_REVOKED;
-  }
-
-  /**
-   * A restore can lose a revocation's step. The key directory still records it, and so does the
-   * replacement key, which only the operator can have issued.
-   */
-  private long updateKnownKeyStep(Principal client, long keyStep) {
-    long storedKeyStep = knownKeySteps.getValue(client);
-    long knownKeyStep = storedKeyStep < 0 ? recordedKeySteps.applyAsLong(client) : storedKeyStep;
-    if (Incarnations.getGeneration(voter.getPromisedEpoch()) > 0) {
-      knownKeyStep = Math.max(knownKeyStep, keyStep);
-    }
-    if (knownKeyStep != storedKeyStep) {
-      knownKeySteps.put(client, knownKeyStep);
-    }
-    return knownKeyStep;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.RevocationList;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.ReplicaDirectory;
@@ -11,6 +12,7 @@ import dev.novara.replica.storage.StorageSettings;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
@@ -65,7 +67,7 @@ final class ScriptedReplica implements VoterView {
             directory,
             this,
             signer,
-            _ -> 0,
+            incarnation -> new RevocationList(incarnation, Map.of()),
             networkFactory.apply(identity.replicaIndex()),
             clock,
             counters);
