@@ -21,7 +21,13 @@ enum StoredCluster {
    * Release 0.2.0: the cluster file, keys, replicas and a backup for 14 steps in 2 epochs. The
    * state file of lane 0 has the open result of step 13, whose order step 14 fills.
    */
-  VERSION_2("cluster-v2");
+  VERSION_2("cluster-v2"),
+  /**
+   * Release 0.3.0: the same kinds of files for 16 steps in 2 epochs. Firm 7 is added, the key of
+   * firm 1 is replaced and that of firm 3 revoked. The client of lane 0 has not seen the fill of
+   * step 16.
+   */
+  VERSION_3("cluster-v3");
 
   private final String directoryName;
 
@@ -55,7 +61,7 @@ enum StoredCluster {
     return Files.readString(getPath(name));
   }
 
-  /** Removes the last column of {@code trades}, which these releases did not print. */
+  /** Removes the last column of {@code trades}, which releases before 0.3.0 did not print. */
   static String removeTradeIds(String trades) {
     return trades.replaceAll(",[^,\n]*\n", "\n");
   }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,47 +87,86 @@ class UpgradeTest {
       assertThat(
               StoredCluster.removeTradeIds(runNovara("trades", "-c", configFile).assertSuccess()))
           .isEqualTo(stored.readOutput("trades.csv"));
-      assertThat(runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess())
-          .isEqualTo(stored.readOutput("book.txt"));
-      assertThat(runNovara("controls", "-c", configFile).assertSuccess().lines())
-          .containsAll(stored.readOutput("controls.txt").lines().toList());
-
-      ClusterConfig config = cluster.getConfig();
-      List<String> outcomes = new ArrayList<>();
-      var listener =
-          new LaneListener() {
-            @Override
-            public void onResponse(Response response) {
-              outcomes.add("response " + response.getStep());
-            }
-
-            @Override
-            public void onFinal(Response response) {
-              outcomes.add("final " + response.getStep());
-            }
-
-            @Override
-            public void onEventFinal(OrderEvent event) {
-              outcomes.add("fill of " + event.getQuantity() + " at " + event.getStep());
-            }
-          };
-      var options =
-          new LaneClientOptions()
-              .setStateFile(directory.resolve("lane0.state"))
-              .setFeed(ReplicaFeed.open(config.keyDirectory(), 0, config.getFeedAddresses()));
-      try (var client =
-          LaneClient.open(config.sequencers().getFirst().laneDirectory(), 0, listener, options)) {
-        await()
-            .atMost(Duration.ofMinutes(1))
-            .pollInSameThread()
-            .pollInterval(Duration.ofMillis(1))
-            .until(
-                () ->
-                    client.poll() == 0
-                        && client.getDeliveredEventStep() >= 14
-                        && !client.hasOpenResults());
-      }
-      assertThat(outcomes).containsExactlyInAnyOrder("final 13", "fill of 2 at 14");
+      assertBookAndControls(stored, configFile);
+      assertThat(resumeClient(cluster.getConfig(), directory, 14))
+          .containsExactlyInAnyOrder("final 13", "fill of 2 at 14");
     }
+  }
+
+  @Test
+  void clusterAndClientStateOfVersion3OpenWhole(@TempDir Path directory) throws IOException {
+    StoredCluster stored = StoredCluster.VERSION_3;
+    Path configFile = stored.unpackFiles(directory);
+    try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
+      assertThat(runNovara("trades", "-c", configFile).assertSuccess())
+          .isEqualTo(stored.readOutput("trades.csv"));
+      assertBookAndControls(stored, configFile);
+      runNovara("book", "-c", configFile, "--key-of-firm", 7).assertSuccess();
+      runNovara("book", "-c", configFile, "--key-of-firm", 3).assertUserError("revoked");
+      assertThat(resumeClient(cluster.getConfig(), directory, 16))
+          .containsExactly("fill of 2 at 16");
+    }
+  }
+
+  @Test
+  void backupOfVersion3RestoresWhole(@TempDir Path directory) throws IOException {
+    Path config = StoredCluster.VERSION_3.unpackFiles(directory);
+    Path replica = directory.resolve("data/replica0");
+    IoUtil.delete(replica.toFile(), false);
+
+    assertThat(
+            runNovara("restore", directory.resolve("backup"), "-c", config, "--replica", 0)
+                .assertSuccess())
+        .contains("up to step 16.");
+
+    assertThat(runNovara("trades", "--directory", replica).assertSuccess())
+        .isEqualTo(StoredCluster.VERSION_3.readOutput("trades.csv"));
+  }
+
+  private static void assertBookAndControls(StoredCluster stored, Path configFile)
+      throws IOException {
+    assertThat(runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess())
+        .isEqualTo(stored.readOutput("book.txt"));
+    assertThat(runNovara("controls", "-c", configFile).assertSuccess().lines())
+        .containsAll(stored.readOutput("controls.txt").lines().toList());
+  }
+
+  /** Returns the callbacks that the stored client of lane 0 gets up to {@code lastStep}. */
+  private static List<String> resumeClient(ClusterConfig config, Path directory, long lastStep) {
+    List<String> outcomes = new ArrayList<>();
+    var listener =
+        new LaneListener() {
+          @Override
+          public void onResponse(Response response) {
+            outcomes.add("response " + response.getStep());
+          }
+
+          @Override
+          public void onFinal(Response response) {
+            outcomes.add("final " + response.getStep());
+          }
+
+          @Override
+          public void onEventFinal(OrderEvent event) {
+            outcomes.add("fill of " + event.getQuantity() + " at " + event.getStep());
+          }
+        };
+    var options =
+        new LaneClientOptions()
+            .setStateFile(directory.resolve("lane0.state"))
+            .setFeed(ReplicaFeed.open(config.keyDirectory(), 0, config.getFeedAddresses()));
+    try (var client =
+        LaneClient.open(config.sequencers().getFirst().laneDirectory(), 0, listener, options)) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInSameThread()
+          .pollInterval(Duration.ofMillis(1))
+          .until(
+              () ->
+                  client.poll() == 0
+                      && client.getDeliveredEventStep() >= lastStep
+                      && !client.hasOpenResults());
+    }
+    return outcomes;
   }
 }
