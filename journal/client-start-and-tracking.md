@@ -112,4 +112,6 @@ The output of the failure of `ClientProgramsTest` was not kept, so these are the
 | Cause | Evidence | Fix |
 |---|---|---|
 | The test pauses five replicas and expects the next order to be revoked. `kill` returns before SIGSTOP has stopped the threads, so a replica could still store the order. | With 16 busy loops on 8 shared CPUs, a paused replica stored it in 1 of 296 trials; after the fix, in 0 of 381. A first count by `flushed_step` found none, because that counter follows the write. | `LocalCluster.pause` waits until every thread is stopped. |
+| The same cause, injected: SIGSTOP is sent 100 ms late, and the sequencer is killed 50 ms late. | Without the wait the test fails with no revocation, and with it passes, in one run each. The late signal alone did not fail it, because the kill came before the block was stored. | `ChildProcessTest` keeps a process from taking the signal, and checks the wait. |
+| The test stalls after the pause. The sequencer then admits nothing, so the order is BUSY until the timeout. | An injected stall of 3 s failed the test even with the first fix; one of 300 ms did not. | After a BUSY the test resumes the replicas and pauses them again. It then passed with that stall. |
 | The example maker had no quotes within two minutes. | 2 of 3 runs, with three clusters on two CPUs, where each process had about 5% of a CPU. Meanwhile the test made five handshakes in a tight loop. | The loop waits 50 ms. That load was not run again. |

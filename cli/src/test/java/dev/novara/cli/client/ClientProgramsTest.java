@@ -14,6 +14,7 @@ import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Client programs against one real cluster. Each test has its own lanes, and empties the book. */
 final class ClientProgramsTest {
   private static final Path EXAMPLES = Path.of(System.getProperty("novara.home"), "examples");
+  private static final int MAX_PAUSE_COUNT = 20;
 
   private static LocalCluster cluster;
   private static ClusterConfig config;
@@ -129,21 +131,39 @@ final class ClientProgramsTest {
           IntStream.range(0, Limits.REPLICA_COUNT)
               .mapToObj(index -> new Member(Role.REPLICA, index))
               .toList();
-      var sequencer = new Member(Role.SEQUENCER, cluster.findActiveSequencer().orElseThrow());
-      replicas.forEach(cluster::pause);
-      taker.applyRequest(request.setOrder(7, 2, RequestType.MARKET, Side.BUY, 0, 4));
+      long nextOrderId = tradeWithoutReplicas(taker, replicas);
+      long initialRevokedCount = taker.revokedCount;
+      int sequencerIndex =
+          ConsensusSettings.getEpochOwner(taker.lastEpoch, config.sequencers().size());
       taker.pollUntil(() -> taker.filledQuantity == 7);
-      cluster.kill(sequencer);
+      cluster.kill(new Member(Role.SEQUENCER, sequencerIndex));
       replicas.forEach(cluster::kill);
       replicas.forEach(cluster::restart);
       taker.pollUntilSettled();
-      assertThat(taker.revokedCount).isOne();
+      assertThat(taker.revokedCount - initialRevokedCount).isOne();
 
       // Position -10 moves the quotes by one tick.
-      taker.applyRequest(request.setOrder(7, 3, RequestType.MARKET, Side.BUY, 0, 7));
+      taker.applyRequest(request.setOrder(7, nextOrderId, RequestType.MARKET, Side.BUY, 0, 7));
       taker.pollUntil(() -> maker.isQuoting(1002, 100));
       assertThat(maker.stop()).isEqualTo("position=-10");
     }
+  }
+
+  /**
+   * Buys 4 while {@code replicas} are paused, and returns the next order id. The sequencer admits
+   * requests only for a short time without a quorum, so after a BUSY it gets the quorum back.
+   */
+  private long tradeWithoutReplicas(ClusterClient taker, List<Member> replicas) {
+    for (long orderId = 2; orderId < 2 + 2 * MAX_PAUSE_COUNT; orderId += 2) {
+      replicas.forEach(cluster::pause);
+      if (taker.tryRequest(request.setOrder(7, orderId, RequestType.MARKET, Side.BUY, 0, 4))) {
+        return orderId + 1;
+      }
+      replicas.forEach(cluster::resume);
+      taker.applyRequest(request.setCancel(7, orderId + 1, 1));
+      taker.pollUntilSettled();
+    }
+    throw new AssertionError("the order was BUSY in each of " + MAX_PAUSE_COUNT + " pauses");
   }
 
   private ClusterClient openClient(int lane) {

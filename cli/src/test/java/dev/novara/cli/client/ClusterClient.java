@@ -29,6 +29,7 @@ final class ClusterClient implements LaneListener, AutoCloseable {
 
   final LaneClient client;
   long appliedCount;
+  int lastEpoch;
   long busyCount;
   long finalCount;
   long revokedCount;
@@ -78,6 +79,14 @@ final class ClusterClient implements LaneListener, AutoCloseable {
         });
   }
 
+  /** Sends {@code request} once, and returns whether it was applied. */
+  boolean tryRequest(OrderRequest request) {
+    long initialCount = appliedCount;
+    client.offer(request);
+    pollUntil(() -> client.getUnansweredCount() == 0);
+    return appliedCount > initialCount;
+  }
+
   void pollUntilSettled() {
     pollUntil(() -> !client.hasOpenResults());
   }
@@ -95,6 +104,7 @@ final class ClusterClient implements LaneListener, AutoCloseable {
   @Override
   public void onResponse(Response response) {
     busyCount += response.isBusy() ? 1 : 0;
+    lastEpoch = Math.max(lastEpoch, response.getEpoch());
     appliedCount += response.isBusy() ? 0 : 1;
   }
 
