@@ -26,7 +26,7 @@ public final class ProposerEndpoint implements Network.Handler {
   private final ReplicaSession[] sessions = new ReplicaSession[Limits.REPLICA_COUNT];
   private final BackOffTimer[] errorTimers = new BackOffTimer[Limits.REPLICA_COUNT];
   private final Proposer proposer;
-  private final QuorumClock quorumClock = new QuorumClock();
+  private final QuorumClock quorumClock;
   private final MessageReader reader = new MessageReader();
 
   private final ElectionResponseDecoder electionResponse = new ElectionResponseDecoder();
@@ -46,6 +46,7 @@ public final class ProposerEndpoint implements Network.Handler {
       EventLog eventLog) {
     this.clock = clock;
     this.eventLog = eventLog;
+    quorumClock = new QuorumClock(eventLog);
     long nowNanos = clock.nanoTime();
     for (int index = 0; index < sessions.length; index++) {
       sessions[index] = new ReplicaSession(settings, index, network, nowNanos);

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * The median of the replicas' UTC clocks, as an offset from this process's monotonic clock. One
- * thread records the replicas' times, and any thread may read the result.
+ * thread records the replicas' times, and one other may call {@link #correctTime}.
  */
 public final class QuorumClock {
   /** A clock that differs by more from the replicas' is wrong. */
@@ -16,6 +16,7 @@ public final class QuorumClock {
 
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
+  private final EventLog eventLog;
   private final long[] lastOffsets = new long[Limits.REPLICA_COUNT];
   private final long[] windowOffsets = new long[Limits.REPLICA_COUNT];
   private final long[] highestOffsets = new long[Limits.REPLICA_COUNT];
@@ -23,8 +24,10 @@ public final class QuorumClock {
   private final long[] sortedOffsets = new long[Limits.REPLICA_COUNT];
   private volatile long lastMedianMicros = NO_OFFSET;
   private volatile long highestMedianMicros = NO_OFFSET;
+  private boolean wasConfirmed = true;
 
-  public QuorumClock() {
+  public QuorumClock(EventLog eventLog) {
+    this.eventLog = eventLog;
     Arrays.fill(windowOffsets, NO_OFFSET);
     Arrays.fill(highestOffsets, NO_OFFSET);
   }
@@ -63,6 +66,12 @@ public final class QuorumClock {
     boolean isConfirmed =
         offsetMicros >= lastMedianMicros - MAX_DIFFERENCE_MICROS
             && offsetMicros <= highestMicros + MAX_DIFFERENCE_MICROS;
+    if (wasConfirmed && !isConfirmed) {
+      eventLog.log(
+          "the UTC clock differs from that of the replicas by %d s; step times follow theirs",
+          (offsetMicros - highestMicros) / 1_000_000);
+    }
+    wasConfirmed = isConfirmed;
     return isConfirmed ? utcMicros : utcMicros - offsetMicros + highestMicros;
   }
 

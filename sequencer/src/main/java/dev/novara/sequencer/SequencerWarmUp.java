@@ -1,6 +1,7 @@
 package dev.novara.sequencer;
 
 import dev.novara.book.OrderBook;
+import dev.novara.consensus.EventLog;
 import dev.novara.consensus.QuorumClock;
 import dev.novara.consensus.warmup.ElectionWarmUp;
 import dev.novara.protocol.EventBatch;
@@ -34,7 +35,10 @@ final class SequencerWarmUp {
   private final StepBatch blockSteps = new StepBatch(BlockHeader.MAX_STEPS);
   private final UnsafeBuffer block = new UnsafeBuffer(new byte[BlockHeader.MAX_BLOCK_BYTES]);
   private final StepClock stepClock =
-      new StepClock(SystemNanoClock.INSTANCE, new SystemEpochMicroClock(), new QuorumClock());
+      new StepClock(
+          SystemNanoClock.INSTANCE,
+          new SystemEpochMicroClock(),
+          new QuorumClock(EventLog.DISABLED));
   private int blockCount;
 
   private SequencerWarmUp(OrderBook standbyBook, EventFiles files) {

@@ -174,7 +174,7 @@ final class ReplicationBenchmark {
             queues,
             CLOCK,
             new SystemEpochMicroClock(),
-            new QuorumClock(),
+            new QuorumClock(EventLog.DISABLED),
             new SecureRandom()),
         new ReplicationAgent(
             settings,

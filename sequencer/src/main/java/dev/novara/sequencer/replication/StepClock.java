@@ -35,7 +35,6 @@ public final class StepClock implements LongUnaryOperator {
   private long nextCalibrationNanos;
   private boolean isCalibrated;
   private boolean hasQuorumTime;
-  private boolean isHostClockWrong;
 
   /** How far the results were ahead of UTC at {@link #leadNanos}. */
   private long leadMicros;
@@ -96,16 +95,7 @@ public final class StepClock implements LongUnaryOperator {
     // A reference that the replicas have not checked is no evidence of a jump.
     isCalibrated &= hasQuorumTime;
     hasQuorumTime = true;
-    long utcMicros = quorumClock.correctTime(hostMicros, nowNanos + readingNanos);
-    if (utcMicros != hostMicros && !isHostClockWrong) {
-      System.getLogger(StepClock.class.getName())
-          .log(
-              System.Logger.Level.WARNING,
-              "the UTC clock differs from that of the replicas by {0} s; step times follow theirs",
-              (hostMicros - utcMicros) / 1_000_000);
-    }
-    isHostClockWrong = utcMicros != hostMicros;
-    return utcMicros;
+    return quorumClock.correctTime(hostMicros, nowNanos + readingNanos);
   }
 
   /** Returns true if a reading that is {@code jumpMicros} ahead of the reference is not used. */

@@ -2,6 +2,7 @@ package dev.novara.sequencer.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.consensus.EventLog;
 import dev.novara.consensus.QuorumClock;
 import dev.novara.protocol.StepBatch;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ class StepClockTest {
 
   private static final long YEAR_MICROS = 365 * 86_400_000_000L;
 
-  private final QuorumClock quorumClock = new QuorumClock();
+  private final QuorumClock quorumClock = new QuorumClock(EventLog.DISABLED);
   private long nowNanos;
   private long utcMicros = START_MICROS;
   private long readingNanos;
