@@ -6,14 +6,9 @@ import dev.novara.consensus.TakeoverTimeline.Stage;
 import dev.novara.consensus.codec.ConfirmResponseDecoder;
 import dev.novara.consensus.codec.ElectionResponseDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
-import dev.novara.protocol.EpochHistory;
-import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
-import dev.novara.protocol.net.Network.Connection;
 import java.util.function.Predicate;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The roles of one sequencer, and the transitions between them. */
@@ -47,7 +42,7 @@ public final class Proposer {
   private final ReportPublisher reportPublisher;
   private final OwnReportUpdater reportUpdater;
   private final LeaderPlacement placement;
-  private final BlockEncoder epochStartEncoder = new BlockEncoder(1);
+  private final LogAdoption adoption;
   private final Predicate<BlockHeader> sealedBlockConsumer = this::appendSealedBlock;
 
   private Role role = Role.STANDBY;
@@ -86,6 +81,7 @@ public final class Proposer {
     incarnations = new IncarnationSelector(sessions, log);
     int sourceIndex = sessions.length - 1 - sequencerIndex % sessions.length;
     follower = new LogFollower(settings, sessions, sourceIndex, log, writer, eventLog, nowNanos);
+    adoption = new LogAdoption(settings, log, pipeline, eventLog);
     reports = new SequencerReports(settings);
     ownReport = reports.getReport(sequencerIndex);
     reportPublisher = new ReportPublisher(settings, ownReport, sessions, writer);
@@ -268,15 +264,8 @@ public final class Proposer {
   }
 
   private void adoptLog(Election won) {
-    LogSummary chosen = selectLog(won.findHighestLog(), won.acceptsDataLoss());
-    if (!won.getGranters().isSafe()) {
-      eventLog.log(
-          "epoch %d is forced with %s: any final step after step %d is lost",
-          epoch, won.getGranters().toString(), chosen.lastStep());
-      log.clearFinalPosition();
-    }
-    long finalIndex = log.getFinalBlockIndex();
-    if (chosen.findLastCommonBlock(log.getFinalHistory(), finalIndex) < finalIndex) {
+    LogSummary chosen = adoption.selectLog(won, epoch);
+    if (adoption.lacksFinalBlock(chosen)) {
       abandonEpoch("the logs of the granters lack a block that is known to be final");
       return;
     }
@@ -284,7 +273,7 @@ public final class Proposer {
     incarnations.onElectionWon(epoch);
     adopted = chosen;
     follower.setTarget(chosen, cycleNanos);
-    if (chosen.lastStep() - tail.getLastStep() > settings.getSnapshotCostSteps()
+    if (adoption.requiresRebuild(chosen)
         && won.getGranters().isSafe()
         && placement.hasAlternative(cycleNanos)) {
       abandonEpoch("another sequencer can serve while this book is rebuilt");
@@ -297,24 +286,6 @@ public final class Proposer {
     runRecovering(chosen);
   }
 
-  /**
-   * Prefers this sequencer's own log if it can supply the difference, which revokes nothing. A log
-   * from before a restore takes no part.
-   */
-  private LogSummary selectLog(LogSummary highestGranted, boolean isForced) {
-    LogSummary own = LogSummary.of(tail);
-    int generation = Incarnations.getGeneration(isForced ? own.history().getLastEpoch() : epoch);
-    EpochHistory.Entry firstEntry = own.history().findFirstEntry(generation);
-    if (firstEntry == null
-        || !firstEntry.equals(highestGranted.history().findFirstEntry(generation))) {
-      return highestGranted;
-    }
-    long commonIndex = highestGranted.findLastCommonBlock(own.history(), own.lastBlockIndex());
-    return own.isAheadOf(highestGranted) && tail.getBlocks().contains(commonIndex + 1)
-        ? own
-        : highestGranted;
-  }
-
   private void runRecovering(LogSummary target) {
     if (abandonIfReplaced()) {
       return;
@@ -324,25 +295,10 @@ public final class Proposer {
       if (follower.isStalled(cycleNanos)) {
         abandonEpoch("no replica supplies the adopted log");
       }
-      return;
-    }
-    if (tail.getLastBlockIndex() == target.lastBlockIndex()) {
-      appendEpochStart();
-    }
-    log.offerToBook();
-    if (tail.getLastBlockIndex() > target.lastBlockIndex()
-        && log.isFullyOffered()
-        && pipeline.offerStart(tail.getPosition())) {
+    } else if (adoption.tryStartEpoch(
+        target, epoch, requireNonNull(replicator).getEpochId(), cycleNanos)) {
       changeRole(Role.ACTIVE, "the adopted log is complete");
     }
-  }
-
-  private void appendEpochStart() {
-    var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(0)]);
-    epochStartEncoder.getCursor().setPosition(tail.getPosition());
-    int epochId = requireNonNull(replicator).getEpochId();
-    epochStartEncoder.encodeEpochStart(epoch, epochId, settings.venue(), buffer, 0);
-    log.appendUnapplied(new BlockHeader().wrap(buffer, 0), cycleNanos);
   }
 
   private void runActive(Replicator current) {
@@ -426,7 +382,7 @@ public final class Proposer {
 
   private void resign(String reason) {
     writer.beginResign().epoch(epoch);
-    sendToReplicas();
+    ReplicaSession.sendToAll(sessions, writer);
     candidacy.postpone(cycleNanos + settings.getSettleNanos());
     becomeStandby(reason);
   }
@@ -453,16 +409,7 @@ public final class Proposer {
     heartbeatNanos = cycleNanos;
     if (pipeline.isAdvancing(cycleNanos) && (!isEpochStartFinal() || hasSyncedQuorum())) {
       writer.beginHeartbeat().epoch(epoch);
-      sendToReplicas();
-    }
-  }
-
-  private void sendToReplicas() {
-    for (ReplicaSession session : sessions) {
-      Connection connection = session.getConnection();
-      if (connection != null) {
-        writer.sendTo(connection);
-      }
+      ReplicaSession.sendToAll(sessions, writer);
     }
   }
 

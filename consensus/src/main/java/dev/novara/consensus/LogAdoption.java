@@ -1,0 +1,83 @@
+package dev.novara.consensus;
+
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.block.BlockEncoder;
+import dev.novara.protocol.block.BlockHeader;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Selects the log that the winner of an election continues, and starts its epoch on that log. */
+final class LogAdoption {
+  private final ConsensusSettings settings;
+  private final SequencerLog log;
+  private final LogTail tail;
+  private final StepPipeline pipeline;
+  private final EventLog eventLog;
+  private final BlockEncoder epochStartEncoder = new BlockEncoder(1);
+
+  LogAdoption(
+      ConsensusSettings settings, SequencerLog log, StepPipeline pipeline, EventLog eventLog) {
+    this.settings = settings;
+    this.log = log;
+    this.pipeline = pipeline;
+    this.eventLog = eventLog;
+    tail = log.getTail();
+  }
+
+  /** Returns the log to adopt. A forced election also clears the known final position. */
+  LogSummary selectLog(Election won, int epoch) {
+    LogSummary selected = preferOwnLog(won.findHighestLog(), epoch, won.acceptsDataLoss());
+    if (!won.getGranters().isSafe()) {
+      eventLog.log(
+          "epoch %d is forced with %s: any final step after step %d is lost",
+          epoch, won.getGranters().toString(), selected.lastStep());
+      log.clearFinalPosition();
+    }
+    return selected;
+  }
+
+  /**
+   * Prefers this sequencer's own log if it can supply the difference, which revokes nothing. A log
+   * from before a restore takes no part.
+   */
+  private LogSummary preferOwnLog(LogSummary highestGranted, int epoch, boolean isForced) {
+    LogSummary own = LogSummary.of(tail);
+    int generation = Incarnations.getGeneration(isForced ? own.history().getLastEpoch() : epoch);
+    EpochHistory.Entry firstEntry = own.history().findFirstEntry(generation);
+    if (firstEntry == null
+        || !firstEntry.equals(highestGranted.history().findFirstEntry(generation))) {
+      return highestGranted;
+    }
+    long commonIndex = highestGranted.findLastCommonBlock(own.history(), own.lastBlockIndex());
+    return own.isAheadOf(highestGranted) && tail.getBlocks().contains(commonIndex + 1)
+        ? own
+        : highestGranted;
+  }
+
+  boolean lacksFinalBlock(LogSummary selected) {
+    long finalIndex = log.getFinalBlockIndex();
+    return selected.findLastCommonBlock(log.getFinalHistory(), finalIndex) < finalIndex;
+  }
+
+  /** Returns whether catching up with {@code adopted} takes longer than loading a snapshot. */
+  boolean requiresRebuild(LogSummary adopted) {
+    return adopted.lastStep() - tail.getLastStep() > settings.getSnapshotCostSteps();
+  }
+
+  /**
+   * Appends the epoch-start block once, and returns true when the pipeline has accepted the start.
+   * The log must hold all of {@code adopted}.
+   */
+  boolean tryStartEpoch(LogSummary adopted, int epoch, int epochId, long nowNanos) {
+    if (tail.getLastBlockIndex() == adopted.lastBlockIndex()) {
+      var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(0)]);
+      epochStartEncoder.getCursor().setPosition(tail.getPosition());
+      epochStartEncoder.encodeEpochStart(epoch, epochId, settings.venue(), buffer, 0);
+      log.appendUnapplied(new BlockHeader().wrap(buffer, 0), nowNanos);
+    }
+    log.offerToBook();
+    return tail.getLastBlockIndex() > adopted.lastBlockIndex()
+        && log.isFullyOffered()
+        && pipeline.offerStart(tail.getPosition());
+  }
+}
