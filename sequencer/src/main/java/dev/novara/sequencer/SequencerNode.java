@@ -83,9 +83,7 @@ public final class SequencerNode {
             lanes.control().getSettings(),
             counters);
     endpoint.setControlHandler(controller);
-    roundAgent =
-        new RoundAgent(
-            book, engine, queues, controller.getInitialLimits(), settings.maxBlockSteps());
+    roundAgent = new RoundAgent(book, engine, queues, controller.getInitialLimits());
 
     var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat(), lanes.ringDamage());
     encoderAgent =

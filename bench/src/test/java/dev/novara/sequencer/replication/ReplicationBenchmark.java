@@ -205,7 +205,9 @@ final class ReplicationBenchmark {
     long offeredCount = 0;
     for (long now = startNanos; now - startNanos < durationNanos; now = CLOCK.nanoTime()) {
       queues.incrementWord(Word.ROUND_CYCLE_COUNT);
-      queues.getBookRing().read((_, _, _, _) -> {});
+      if (queues.getBookUpdates().peekUpdate() != null) {
+        queues.getBookUpdates().releaseUpdate();
+      }
       if (offeredCount * 1e9 < (now - startNanos) * OFFERED_PER_SECOND) {
         offeredCount += CHUNK_STEPS;
         long[] chunk = chunks.get((int) (chunkCount % chunks.size()));

@@ -18,7 +18,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Publishes the events of committed steps, and then seals the steps into blocks. A block is sealed
- * when it is full, or one seal interval after the previous one, so a lone step does not wait.
+ * when it is full, or one seal interval after the previous one, so a lone step does not wait. On a
+ * standby it runs the {@link LogDecoder}.
  */
 public final class EncoderAgent implements Agent {
   /** Each drain takes cache lines from the round thread, so drains are spaced. */
@@ -30,6 +31,7 @@ public final class EncoderAgent implements Agent {
   private final PipelineQueues queues;
   private final NanoClock clock;
   private final StepClock stepClock;
+  private final LogDecoder logDecoder;
   private final BlockEncoder encoder;
   private final StepBatch steps;
   private final EventBatch events;
@@ -59,6 +61,7 @@ public final class EncoderAgent implements Agent {
     this.queues = queues;
     this.clock = clock;
     stepClock = new StepClock(clock, utcClock, quorumClock);
+    logDecoder = new LogDecoder(queues, this::startEpoch);
     sealNanos = settings.sealNanos();
     encoder = new BlockEncoder(settings.maxBlockSteps(), settings.venue().laneCount(), saltSource);
     steps = new StepBatch(settings.maxBlockSteps());
@@ -70,7 +73,8 @@ public final class EncoderAgent implements Agent {
   public int doWork() {
     queues.incrementWord(Word.ENCODER_CYCLE_COUNT);
     if (epoch == 0) {
-      return startEpoch();
+      stepClock.update();
+      return logDecoder.decodeMessage();
     }
     if (unsentBytes > 0) {
       return sendBlock();
@@ -93,19 +97,13 @@ public final class EncoderAgent implements Agent {
     return drainedCount;
   }
 
-  private int startEpoch() {
-    LogPosition epochStart = queues.pollEncoderStart();
-    if (epochStart == null) {
-      stepClock.update();
-      return 0;
-    }
+  private void startEpoch(LogPosition epochStart) {
     epoch = epochStart.epoch();
     encoder.getCursor().setPosition(epochStart);
     stepClock.startEpoch(epochStart.lastTimeMicros());
     eventPublisher.startEpoch(epoch, epochStart.lastStep() + 1);
     nextSealNanos = clock.nanoTime();
     nextDrainNanos = nextSealNanos;
-    return 1;
   }
 
   private int drainStepQueue(long nowNanos) {

@@ -19,14 +19,14 @@ import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
 import org.agrona.concurrent.ringbuffer.RecordDescriptor;
 import org.agrona.concurrent.ringbuffer.RingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All memory that the three threads of a sequencer share, apart from the step queue and the gate.
  * The methods of {@link StepPipeline} belong to the replication thread.
  *
  * <pre>
- * replication --book ring--&gt; round --StepQueue--&gt; encoder --sealed ring--&gt; replication
+ * standby: replication --log ring--&gt; encoder --BookUpdateQueue--&gt; round
+ * active:  round --StepQueue--&gt; encoder --sealed ring--&gt; replication
  * </pre>
  */
 public final class PipelineQueues implements StepPipeline {
@@ -64,10 +64,10 @@ public final class PipelineQueues implements StepPipeline {
 
   private final AtomicLongArray words =
       new AtomicLongArray((Word.values().length + 2) * WORDS_PER_PADDED_LINE);
-  private final RingBuffer bookRing;
+  private final RingBuffer logRing;
   private final RingBuffer sealedRing;
   private final Queue<BookSnapshot> snapshots = new ConcurrentLinkedQueue<>();
-  private final Queue<LogPosition> encoderStarts = new ConcurrentLinkedQueue<>();
+  private final BookUpdateQueue bookUpdates;
   private final long stallNanos;
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[LogPosition.BYTES]);
   private final BlockHeader header = new BlockHeader();
@@ -85,8 +85,9 @@ public final class PipelineQueues implements StepPipeline {
     int ringBytes =
         BitUtil.findNextPositivePowerOfTwo(RING_MESSAGES * maxMessageBytes)
             + RingBufferDescriptor.TRAILER_LENGTH;
-    bookRing = new OneToOneRingBuffer(new UnsafeBuffer(ByteBuffer.allocateDirect(ringBytes)));
+    logRing = new OneToOneRingBuffer(new UnsafeBuffer(ByteBuffer.allocateDirect(ringBytes)));
     sealedRing = new OneToOneRingBuffer(new UnsafeBuffer(ByteBuffer.allocateDirect(ringBytes)));
+    bookUpdates = new BookUpdateQueue(settings.maxBlockSteps());
     stallNanos = settings.electionTimeoutNanos() / 2;
     advanceNanos = nowNanos - stallNanos - 1;
   }
@@ -103,8 +104,8 @@ public final class PipelineQueues implements StepPipeline {
     words.setRelease(word.index, words.getPlain(word.index) + 1);
   }
 
-  RingBuffer getBookRing() {
-    return bookRing;
+  RingBuffer getLogRing() {
+    return logRing;
   }
 
   RingBuffer getSealedRing() {
@@ -115,33 +116,32 @@ public final class PipelineQueues implements StepPipeline {
     return snapshots.remove();
   }
 
-  @Nullable LogPosition pollEncoderStart() {
-    return encoderStarts.poll();
+  BookUpdateQueue getBookUpdates() {
+    return bookUpdates;
   }
 
   @Override
   public boolean offerBlock(BlockHeader block) {
-    return bookRing.write(BLOCK_MESSAGE, block.getBuffer(), block.getOffset(), block.getLength());
+    return logRing.write(BLOCK_MESSAGE, block.getBuffer(), block.getOffset(), block.getLength());
   }
 
   @Override
   public boolean offerSnapshot(BookSnapshot snapshot) {
-    int claimIndex = bookRing.tryClaim(SNAPSHOT_MESSAGE, 0);
+    int claimIndex = logRing.tryClaim(SNAPSHOT_MESSAGE, 0);
     if (claimIndex < 0) {
       return false;
     }
     snapshots.add(snapshot);
-    bookRing.commit(claimIndex);
+    logRing.commit(claimIndex);
     return true;
   }
 
   @Override
   public boolean offerStart(LogPosition epochStart) {
     epochStart.encode(message, 0);
-    if (!bookRing.write(START_MESSAGE, message, 0, LogPosition.BYTES)) {
+    if (!logRing.write(START_MESSAGE, message, 0, LogPosition.BYTES)) {
       return false;
     }
-    encoderStarts.add(epochStart);
     runningEpoch = epochStart.epoch();
     return true;
   }

@@ -2,19 +2,14 @@ package dev.novara.sequencer.replication;
 
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.BookSnapshot;
-import dev.novara.protocol.StepBatch;
-import dev.novara.protocol.block.BlockDecoder;
-import dev.novara.protocol.block.BlockHeader;
-import dev.novara.protocol.block.LogPosition;
 import dev.novara.sequencer.control.InitialLimits;
+import dev.novara.sequencer.replication.BookUpdateQueue.Update;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.RoundEngine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.Agent;
-import org.agrona.concurrent.MessageHandler;
 
 /** The only user of the book. It runs the rounds while active, and otherwise applies the log. */
 public final class RoundAgent implements Agent {
@@ -26,10 +21,6 @@ public final class RoundAgent implements Agent {
   private final PipelineQueues queues;
 
   private final InitialLimits initialLimits;
-  private final StepBatch steps;
-  private final BlockDecoder decoder = new BlockDecoder();
-  private final BlockHeader header = new BlockHeader();
-  private final MessageHandler messageHandler = this::onMessage;
 
   /** Is 0 on a standby. */
   private int epoch;
@@ -37,17 +28,12 @@ public final class RoundAgent implements Agent {
   private boolean isStopping;
 
   public RoundAgent(
-      OrderBook book,
-      RoundEngine engine,
-      PipelineQueues queues,
-      InitialLimits initialLimits,
-      int maxBlockSteps) {
+      OrderBook book, RoundEngine engine, PipelineQueues queues, InitialLimits initialLimits) {
     this.initialLimits = initialLimits;
 
     this.book = book;
     this.engine = engine;
     this.queues = queues;
-    steps = new StepBatch(maxBlockSteps);
   }
 
   /** Returns how many duty cycles have started. Any thread may call it. */
@@ -59,7 +45,7 @@ public final class RoundAgent implements Agent {
   public int doWork() {
     queues.incrementWord(Word.ROUND_CYCLE_COUNT);
     if (epoch == 0) {
-      return queues.getBookRing().read(messageHandler, 1);
+      return applyUpdate();
     }
     if (!engine.isActive()) {
       queues.setWord(Word.ACTIVE_EPOCH, 0);
@@ -81,21 +67,23 @@ public final class RoundAgent implements Agent {
     return queues.getWord(Word.ACTIVE_EPOCH) != 0;
   }
 
-  private void onMessage(int type, MutableDirectBuffer buffer, int offset, int length) {
-    switch (type) {
-      case PipelineQueues.BLOCK_MESSAGE -> applyBlock(header.wrap(buffer, offset));
-      case PipelineQueues.SNAPSHOT_MESSAGE -> loadSnapshot(queues.takeSnapshot());
-      default -> activateEngine(LogPosition.decode(buffer, offset));
+  private int applyUpdate() {
+    Update update = queues.getBookUpdates().peekUpdate();
+    if (update == null) {
+      return 0;
+    }
+    if (update.snapshot != null) {
+      loadSnapshot(update.snapshot);
+    } else if (update.steps.getCount() > 0) {
+      book.applyAll(update.steps);
+    }
+    checkLastStep(update.lastStep);
+    if (update.startedEpoch != 0) {
+      activateEngine(update.startedEpoch);
     }
     queues.setWord(Word.APPLIED_STEP, book.getLastStep());
-  }
-
-  private void applyBlock(BlockHeader block) {
-    checkLastStep(block.getFirstStep() - 1);
-    if (block.getStepCount() > 0) {
-      decoder.decodeSteps(block, steps);
-      book.applyAll(steps);
-    }
+    queues.getBookUpdates().releaseUpdate();
+    return 1;
   }
 
   private void loadSnapshot(BookSnapshot snapshot) {
@@ -109,13 +97,11 @@ public final class RoundAgent implements Agent {
         throw new UncheckedIOException(exception);
       }
     }
-    checkLastStep(snapshot.position().lastStep());
     queues.setWord(Word.LOADING_SNAPSHOT, 0);
   }
 
-  private void activateEngine(LogPosition epochStart) {
-    checkLastStep(epochStart.lastStep());
-    epoch = epochStart.epoch();
+  private void activateEngine(int startedEpoch) {
+    epoch = startedEpoch;
     isStopping = false;
     if (engine.activate(epoch)) {
       queues.setWord(Word.ACTIVE_EPOCH, epoch);
