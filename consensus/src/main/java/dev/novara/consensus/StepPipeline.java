@@ -30,7 +30,10 @@ public interface StepPipeline {
   /** Returns true from a start until the last block of that epoch has been polled. */
   boolean isRunning();
 
-  /** Returns the last step of the offered blocks that the book has applied. */
+  /**
+   * Returns the last step of the offered blocks that the book has applied, or 0 until it has loaded
+   * each offered snapshot.
+   */
   long getAppliedStep();
 
   /** Returns false if the round thread or the encoder thread is stuck. */

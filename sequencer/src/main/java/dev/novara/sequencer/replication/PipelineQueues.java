@@ -55,6 +55,7 @@ public final class PipelineQueues implements StepPipeline {
     STOPPED_EPOCH,
     APPLIED_STEP,
     LOADING_SNAPSHOT,
+    LOADED_SNAPSHOT_COUNT,
     ROUND_CYCLE_COUNT,
     ENCODER_CYCLE_COUNT;
 
@@ -75,6 +76,7 @@ public final class PipelineQueues implements StepPipeline {
 
   private Predicate<BlockHeader> sealedBlockConsumer = _ -> false;
   private int runningEpoch;
+  private long offeredSnapshotCount;
   private long roundCycleCount;
   private long encoderCycleCount;
   private long advanceNanos;
@@ -132,6 +134,7 @@ public final class PipelineQueues implements StepPipeline {
       return false;
     }
     snapshots.add(snapshot);
+    offeredSnapshotCount++;
     logRing.commit(claimIndex);
     return true;
   }
@@ -180,7 +183,9 @@ public final class PipelineQueues implements StepPipeline {
 
   @Override
   public long getAppliedStep() {
-    return getWord(Word.APPLIED_STEP);
+    return getWord(Word.LOADED_SNAPSHOT_COUNT) == offeredSnapshotCount
+        ? getWord(Word.APPLIED_STEP)
+        : 0;
   }
 
   /** Reads the threads' cycle counts. Each call costs both threads a cache miss. */

@@ -97,6 +97,8 @@ public final class RoundAgent implements Agent {
         throw new UncheckedIOException(exception);
       }
     }
+    queues.setWord(Word.APPLIED_STEP, book.getLastStep());
+    queues.incrementWord(Word.LOADED_SNAPSHOT_COUNT);
     queues.setWord(Word.LOADING_SNAPSHOT, 0);
   }
 
