@@ -33,6 +33,10 @@ final class Election {
     Stage stage = Stage.EXCLUDED;
     ReplicaState state;
     long bootId;
+
+    /** Whether a grant arrived, even one that is too late to count. */
+    boolean hasGranted;
+
     LogSummary log = new LogSummary(EpochHistory.EMPTY, 0, 0);
 
     Ballot(ReplicaSession session) {
@@ -95,7 +99,9 @@ final class Election {
     if (response.epoch() != epoch || ballot.stage != Stage.REQUESTED) {
       return;
     }
-    if (response.grantedRaw() != Flag.TRUE.value() || isTooLateToGrant()) {
+    ballot.hasGranted = response.grantedRaw() == Flag.TRUE.value();
+    session.setLastBlockIndex(response.lastBlockIndex());
+    if (!ballot.hasGranted || isTooLateToGrant()) {
       ballot.stage = Stage.EXCLUDED;
       return;
     }
@@ -104,7 +110,6 @@ final class Election {
     ballot.bootId = response.bootId();
     ballot.log =
         new LogSummary(session.getHistory(), response.lastBlockIndex(), response.lastStep());
-    session.setLastBlockIndex(response.lastBlockIndex());
   }
 
   /** Confirmations apply only to the grants that preceded their request. */
@@ -210,6 +215,12 @@ final class Election {
 
   LogSummary findHighestLog() {
     return ballots[findMostAdvancedIndex()].log;
+  }
+
+  /** Returns whether the replica has stored the promise and reported its log on this connection. */
+  boolean hasGranted(ReplicaSession session) {
+    Ballot ballot = ballots[session.getReplicaIndex()];
+    return ballot.hasGranted && ballot.connection == session.getConnection();
   }
 
   /** Returns whether the replica's current boot granted before the confirmation round. */

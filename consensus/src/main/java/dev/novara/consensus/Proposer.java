@@ -20,7 +20,7 @@ public final class Proposer {
     CANDIDATE,
     /** Has won an epoch, and fetches the rest of the adopted log. */
     RECOVERING,
-    /** Seals and replicates blocks. It admits requests once its epoch-start block is final. */
+    /** Seals and replicates blocks. */
     ACTIVE,
     /** Admits nothing, and collects the blocks of the steps that it has committed. */
     STOPPING
@@ -421,9 +421,17 @@ public final class Proposer {
     return monitor.getSyncedCount() >= Limits.QUORUM_SIZE;
   }
 
-  /** Returns whether requests may be admitted. */
+  /**
+   * Returns whether requests may be admitted. Their steps follow the epoch-start block in the log,
+   * so they need not wait for its finality.
+   */
+  public boolean isAdmitting() {
+    return role == Role.ACTIVE && hasSyncedQuorum();
+  }
+
+  /** Returns whether it admits requests, and its epoch-start block is final. */
   public boolean isServing() {
-    return role == Role.ACTIVE && isEpochStartFinal() && hasSyncedQuorum();
+    return isAdmitting() && isEpochStartFinal();
   }
 
   /**

@@ -203,21 +203,22 @@ final class Replicator {
    * any replica before it joined: the quorum of that block shows that the epoch is still current.
    */
   private Stream createStream(ReplicaSession session, Connection connection) {
-    if (election.isGranter(session)) {
-      var stream = new Stream(session, connection, epochStartIndex, false);
+    boolean isGranter = election.isGranter(session);
+    long syncBlockIndex =
+        isGranter ? epochStartIndex : Math.max(epochStartIndex, tail.getLastBlockIndex() + 1);
+    if (!isGranter && session.getState() != ReplicaState.SYNCED) {
+      requiredBlockIndex = syncBlockIndex;
+    }
+    var stream = new Stream(session, connection, syncBlockIndex, !isGranter);
+    if (election.hasGranted(session)) {
       long lastIndex = session.getLastBlockIndex();
       stream.flushedBlockIndex = lastIndex;
       stream.lastBlockIndex = lastIndex;
       stream.isEarlyAppendDue =
           history.findLastCommonBlock(epochStartIndex - 1, session.getHistory(), lastIndex)
               == lastIndex;
-      return stream;
     }
-    long syncBlockIndex = Math.max(epochStartIndex, tail.getLastBlockIndex() + 1);
-    if (session.getState() != ReplicaState.SYNCED) {
-      requiredBlockIndex = syncBlockIndex;
-    }
-    return new Stream(session, connection, syncBlockIndex, true);
+    return stream;
   }
 
   /** Saves a round trip with a granter that has nothing to truncate. */

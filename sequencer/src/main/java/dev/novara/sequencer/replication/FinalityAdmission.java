@@ -131,7 +131,7 @@ final class FinalityAdmission {
     Arrays.setAll(samples, _ -> new Sample());
   }
 
-  /** Starts an epoch in which every step up to {@code lastStep} is final. */
+  /** Starts an epoch whose first step follows {@code lastStep}. */
   void reset(long lastStep, long nowNanos) {
     windowSteps = initialWindowSteps;
     baseLatencyNanos = 0;

@@ -151,7 +151,7 @@ public final class ReplicationAgent implements Agent {
     if (isSampleDue) {
       counters.publishState(
           endpoint,
-          activeEpoch != 0 && activeEpoch == servedEpoch,
+          activeEpoch != 0 && activeEpoch == servedEpoch && activeEpoch == finalEpoch,
           queues,
           admission.getWindowSteps(),
           nowNanos);
@@ -196,20 +196,22 @@ public final class ReplicationAgent implements Agent {
   }
 
   private void moveGate(long nowNanos) {
-    if (!proposer.isServing()) {
+    if (!proposer.isAdmitting()) {
       gate.setStepLimit(0);
       return;
     }
     BlockBuffer blocks = log.getTail().getBlocks();
     if (servedEpoch != proposer.getEpoch()) {
       servedEpoch = proposer.getEpoch();
-      admission.reset(log.getFinalStep(), nowNanos);
+      // Inherited blocks are not timed. They become final with the epoch-start block.
+      finalBlockIndex = Math.max(log.getFinalBlockIndex(), log.getTail().getLastBlockIndex() - 1);
+      admission.reset(log.getTail().getLastStep(), nowNanos);
       nextGateNanos = nowNanos;
-    } else if (finalBlockIndex != log.getFinalBlockIndex()) {
+    } else if (finalBlockIndex < log.getFinalBlockIndex()) {
       counters.recordFinalBlocks(blocks, finalBlockIndex + 1, log.getFinalBlockIndex(), nowNanos);
       admission.onFinal(log.getFinalStep(), nowNanos);
+      finalBlockIndex = log.getFinalBlockIndex();
     }
-    finalBlockIndex = log.getFinalBlockIndex();
     admission.onSealed(log.getTail().getLastStep(), nowNanos);
     if (nowNanos - nextGateNanos >= 0) {
       nextGateNanos = nowNanos + settings.finalityBoundNanos() / GATE_MOVES_PER_FINALITY_BOUND;
