@@ -13,8 +13,9 @@ import org.agrona.concurrent.status.AtomicCounter;
 
 /**
  * Applies the final blocks to the replica's book, one per duty cycle, and publishes their records.
- * Without a subscriber it defers the records. It starts from the newest intact snapshot. Voting
- * never waits for it, nor does it wait for a subscriber.
+ * Without a subscriber it defers the records, and writes none that it would evict on catching up.
+ * It starts from the newest intact snapshot. Voting never waits for it, nor does it wait for a
+ * subscriber.
  */
 public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   public static final String APPLIED_STEP_COUNTER = "applied_step";
@@ -152,6 +153,9 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
       boolean isSmall = follower.getBlock().getStepCount() < settings.minDeferredSteps();
       if (deferredBlocks.isEmpty() && (isSubscribed || isSmall)) {
         follower.recordBlock();
+      } else if (isFarBehind()) {
+        follower.applyBlock(null);
+        restartRecords();
       } else {
         deferredBlocks.applyBlock(follower);
       }
@@ -172,13 +176,23 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
     return 0;
   }
 
+  /** Returns whether the stored steps after the current block would evict its records. */
+  private boolean isFarBehind() {
+    long storedStep = directory.getLog().getFlushedPosition().lastStep();
+    return storedStep - follower.getBlockLastStep() > ring.getCapacity();
+  }
+
+  private void restartRecords() {
+    deferredBlocks.clear();
+    ring.restart(follower.getBlockLastStep() + 1);
+  }
+
   private int resumeFollowing() {
     if (state == State.AWAITING_REPAIR) {
       state = follower.seekNextBlock() ? State.FOLLOWING : State.RESTORING;
     } else if (follower.restoreBook(Long.MAX_VALUE)) {
       snapshots.onRestore(follower.getPosition());
-      deferredBlocks.clear();
-      ring.restart(follower.getBlockLastStep() + 1);
+      restartRecords();
       appliedStep.setRelease(follower.getBlockLastStep());
       state = State.FOLLOWING;
     } else {

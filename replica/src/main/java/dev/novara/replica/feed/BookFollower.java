@@ -161,8 +161,8 @@ final class BookFollower implements AutoCloseable {
     publishRecords();
   }
 
-  /** Applies the whole block, and passes its results to {@code sink}. */
-  void applyBlock(ResultSink sink) {
+  /** Applies the whole block, and passes its results to {@code sink} if there is one. */
+  void applyBlock(@Nullable ResultSink sink) {
     var blockRecorder = new ResultRecorder(book, sink);
     book.applyAll(steps, blockRecorder);
     blockTradeCount = blockRecorder.getTradeCount();

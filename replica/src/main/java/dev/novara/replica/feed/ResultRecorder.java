@@ -4,15 +4,16 @@ import dev.novara.book.OrderBook;
 import dev.novara.book.StepListener;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.feed.FeedRecord;
+import org.jspecify.annotations.Nullable;
 
-/** Passes a book's results and events to a sink. */
+/** Counts a book's trades, and passes its results and events to a sink if there is one. */
 final class ResultRecorder implements StepListener {
   private final OrderBook book;
-  private final ResultSink sink;
+  private final @Nullable ResultSink sink;
   private long tradeCount;
   private long tradedQuantity;
 
-  ResultRecorder(OrderBook book, ResultSink sink) {
+  ResultRecorder(OrderBook book, @Nullable ResultSink sink) {
     this.book = book;
     this.sink = sink;
   }
@@ -27,10 +28,12 @@ final class ResultRecorder implements StepListener {
 
   @Override
   public void onStep(int index, int resultCode, long resultDetail) {
-    int removedPrice = book.getRemovedPrice();
-    int removedLevel =
-        removedPrice == 0 ? 0 : FeedRecord.packLevel(book.getRemovedSide(), removedPrice);
-    sink.addStep(index, resultCode, resultDetail, removedLevel);
+    if (sink != null) {
+      int removedPrice = book.getRemovedPrice();
+      int removedLevel =
+          removedPrice == 0 ? 0 : FeedRecord.packLevel(book.getRemovedSide(), removedPrice);
+      sink.addStep(index, resultCode, resultDetail, removedLevel);
+    }
     onResume(index);
   }
 
@@ -43,11 +46,13 @@ final class ResultRecorder implements StepListener {
         tradeCount++;
         tradedQuantity += words[offset + EventBatch.PRICE_QUANTITY_WORD] >>> Integer.SIZE;
       }
-      sink.addEvent(
-          words[offset + EventBatch.HEADER_WORD],
-          words[offset + EventBatch.TAKER_ORDER_ID_WORD],
-          words[offset + EventBatch.MAKER_ORDER_ID_WORD],
-          words[offset + EventBatch.PRICE_QUANTITY_WORD]);
+      if (sink != null) {
+        sink.addEvent(
+            words[offset + EventBatch.HEADER_WORD],
+            words[offset + EventBatch.TAKER_ORDER_ID_WORD],
+            words[offset + EventBatch.MAKER_ORDER_ID_WORD],
+            words[offset + EventBatch.PRICE_QUANTITY_WORD]);
+      }
     }
   }
 }

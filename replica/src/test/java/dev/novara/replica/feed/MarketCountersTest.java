@@ -26,6 +26,15 @@ class MarketCountersTest extends FeedFixture {
   }
 
   @Test
+  void tradesCountInBlocksThatAreTooOldForRecords() {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addSweep(40);
+    log.addRestingOrders(1, 2 * replica.settings.liveRingCapacity());
+    applyLog();
+    assertTradesAfter(0, replica);
+  }
+
+  @Test
   void depthFollowsTheFinalBook() {
     ScriptedReplica replica = replicas.getFirst();
     log.addRestingOrders(1, 7);
