@@ -210,6 +210,27 @@ class FailoverScenarioTest {
   }
 
   @Test
+  void aWinnerAppliesRequestsWhileItsEpochStartIsInFlight() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      SequencerService standby = scenario.getStandby();
+      scenario.getActive().kill();
+      var scheduler = scenario.cluster.environment.scheduler();
+      assertThat(scheduler.runUntil(standby::hasWonEpoch, Cluster.PROGRESS_TIMEOUT_NANOS)).isTrue();
+      long adoptedStep = standby.getLastStep();
+      scenario.cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(2 * MILLISECOND));
+
+      assertThat(
+              scheduler.runUntil(
+                  () -> standby.getLastStep() > adoptedStep, Cluster.PROGRESS_TIMEOUT_NANOS))
+          .isTrue();
+
+      assertThat(standby.isServing()).isFalse();
+      scenario.cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(0));
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
   void plannedHandoversUnderLoadRevokeNothing() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       for (int count = 0; count < 4; count++) {

@@ -6,6 +6,7 @@ import dev.novara.consensus.ExitReportSender;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.Proposer.Role;
 import dev.novara.protocol.net.Principal;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,27 @@ class FailoverTest {
 
     assertThat(cluster.getFlushedPosition(0).epoch()).isEqualTo(standby.getEpoch());
     assertThat(standby.isServing()).isFalse();
+  }
+
+  @Test
+  void aLateGranterAlsoFlushesTheEpochStartBeforeItsFirstVoteArrives() {
+    Proposer standby = startStandby();
+    cluster.stalledDisks.addAll(List.of(0, 1));
+    cluster.killSequencer(0);
+    cluster.runUntil(() -> standby.getRole() == Role.CANDIDATE);
+    // The request for confirmations follows the grants of replicas 2 to 4, and is held back.
+    cluster.runCycle();
+    cluster.holdRequests(1, 4);
+    cluster.runTimeouts(1);
+    cluster.stalledDisks.clear();
+    cluster.runTimeouts(1);
+    cluster.healLinks();
+    cluster.runUntil(() -> standby.getRole() == Role.ACTIVE);
+
+    cluster.holdResponses(1, ALL_REPLICAS);
+    cluster.runTimeouts(1);
+
+    assertThat(cluster.getFlushedPosition(0).epoch()).isEqualTo(standby.getEpoch());
   }
 
   @Test
