@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
+import org.agrona.concurrent.YieldingIdleStrategy;
 
 /** A running sequencer, active or standby, with its lock, mappings, book and threads. */
 public final class SequencerProcess implements AutoCloseable {
@@ -192,10 +193,17 @@ public final class SequencerProcess implements AutoCloseable {
         ResponderFiles.createTrace(config, name));
   }
 
-  /** A thread without a CPU of its own sleeps when idle, because it shares one with others. */
+  /**
+   * A thread without a CPU of its own sleeps when idle, because it shares one with others. A pinned
+   * one yields, so that a task that wakes on its CPU does not wait for the end of its time slice.
+   * See journal/finality-admission.md.
+   */
   private void startHelperThread(AgentThreads threads, Agent agent, int cpu) {
-    IdleMode idleMode = cpu == CpuAffinity.UNPINNED ? IdleMode.SLEEP : config.idleMode();
-    threads.start(agent, idleMode.createIdleStrategy(), cpu);
+    boolean isSpinning = cpu != CpuAffinity.UNPINNED && config.idleMode() == IdleMode.SPIN;
+    threads.start(
+        agent,
+        isSpinning ? YieldingIdleStrategy.INSTANCE : IdleMode.SLEEP.createIdleStrategy(),
+        cpu);
   }
 
   private void waitForHandover(ReplicationAgent agent) {
