@@ -59,6 +59,10 @@ final class ReplicaService extends Service {
   private boolean mayBeRolledBack;
   private boolean hasFlippedBit;
   private boolean hasOldDisk;
+
+  /** The final block that an old disk had when it joined, or 0. It was final in another run. */
+  private long oldFinalBlockIndex;
+
   private boolean isRefused;
   private boolean isFlushFailurePending;
 
@@ -192,6 +196,10 @@ final class ReplicaService extends Service {
       for (BlockHeader block = reader.readFinalBlock();
           block != null;
           block = reader.readFinalBlock()) {
+        if (finalIndex == oldFinalBlockIndex
+            && block.getBlockIndex() > finalLog.getLastBlockIndex()) {
+          return;
+        }
         finalLog.recordBlock(block, getName());
         recordedBlockIndex = block.getBlockIndex();
       }
@@ -237,6 +245,7 @@ final class ReplicaService extends Service {
     kill();
     disk.wipe();
     hasOldDisk = false;
+    oldFinalBlockIndex = 0;
     recordDataLoss("is wiped", false);
   }
 
@@ -287,6 +296,7 @@ final class ReplicaService extends Service {
       isRefused = true;
     } else if (format.startsWith("joined")) {
       isRefused = false;
+      oldFinalBlockIndex = hasOldDisk ? getLog().getFinalBlockIndex() : oldFinalBlockIndex;
       hasOldDisk = false;
     }
   }
