@@ -36,6 +36,14 @@ final class FinalityAdmission {
   /** The share of the bound that the oldest unfinalized block may have waited. */
   private static final double MAX_TAIL_AGE_SHARE = 0.9;
 
+  /**
+   * It may also exceed the least latency by this share, so that jitter on a long link is no stall.
+   */
+  private static final double MIN_STALL_SHARE = 0.45;
+
+  /** The least latency rises by this share of the bound with each slower block. */
+  private static final double LEAST_LATENCY_DRIFT_SHARE = 0.0002;
+
   /** A decrease stays if it lowers the mean latency to this share. */
   private static final double MAX_KEPT_LATENCY_SHARE = 0.8;
 
@@ -84,6 +92,7 @@ final class FinalityAdmission {
   private double baseLatencyNanos;
   private double lastProbeLatencyNanos;
   private double meanLatencyNanos;
+  private double leastLatencyNanos;
 
   /** Whether the window is halved until the next block has been sealed within it. */
   private boolean isDraining;
@@ -137,6 +146,7 @@ final class FinalityAdmission {
     baseLatencyNanos = 0;
     lastProbeLatencyNanos = 0;
     meanLatencyNanos = boundNanos / 4;
+    leastLatencyNanos = (MAX_TAIL_AGE_SHARE - MIN_STALL_SHARE) * boundNanos;
     isDraining = false;
     undoWindowSteps = 0;
     isSaturated = false;
@@ -199,7 +209,7 @@ final class FinalityAdmission {
     double elapsedNanos = (double) (nowNanos - updateNanos);
     updateNanos = nowNanos;
     decayWindow(elapsedNanos, nowNanos);
-    if (tailAgeNanos > MAX_TAIL_AGE_SHARE * boundNanos) {
+    if (tailAgeNanos > getMaxTailAgeNanos()) {
       // Credit that accrued meanwhile would be released as one burst.
       return finalStep;
     }
@@ -270,6 +280,10 @@ final class FinalityAdmission {
     // A stall must not slow the pacing after it.
     meanLatencyNanos +=
         LATENCY_SMOOTHING * (Math.min(latencyNanos, targetNanos) - meanLatencyNanos);
+    leastLatencyNanos =
+        Math.min(
+            Math.min(latencyNanos, boundNanos),
+            leastLatencyNanos + LEAST_LATENCY_DRIFT_SHARE * boundNanos);
     periodSteps += sample.stepCount;
     periodLatencyNanos += Math.min(latencyNanos, boundNanos) * (double) sample.stepCount;
     hasPeriodOnTimeStep |= latencyNanos <= boundNanos;
@@ -282,8 +296,13 @@ final class FinalityAdmission {
     periodPeakStepsPerNano = Math.max(periodPeakStepsPerNano, stepsPerNano);
     boolean hasSpareCapacity =
         !sample.isLimited && !isSaturated && undoWindowSteps == 0 && latencyNanos <= targetNanos;
-    double spanNanos = hasSpareCapacity ? MAX_TAIL_AGE_SHARE * boundNanos : targetNanos;
+    double spanNanos = hasSpareCapacity ? getMaxTailAgeNanos() : targetNanos;
     setWindow(Math.max(windowSteps, stepsPerNano * spanNanos));
+  }
+
+  private double getMaxTailAgeNanos() {
+    return Math.max(
+        MAX_TAIL_AGE_SHARE * boundNanos, leastLatencyNanos + MIN_STALL_SHARE * boundNanos);
   }
 
   private double getTargetNanos() {

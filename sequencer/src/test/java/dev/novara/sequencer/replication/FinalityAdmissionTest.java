@@ -75,6 +75,19 @@ class FinalityAdmissionTest {
   }
 
   @Test
+  void shedsLittleForJitterOnALongLink() {
+    model.offeredPerSecond = 100e3;
+    model.delayNanos = 6_500_000;
+    model.meanJitterNanos = MILLISECOND;
+    model.run(2 * SECOND);
+
+    Outcome outcome = model.run(5 * SECOND);
+
+    assertThat(outcome.onTimePerSecond() / (1 - outcome.lateShare()))
+        .isGreaterThan(0.99 * model.offeredPerSecond);
+  }
+
+  @Test
   void undoesADecreaseThatDoesNotLowerTheLatency() {
     model.offeredPerSecond = 5e6;
     model.capacityPerSecond = 100e6;
