@@ -16,6 +16,7 @@ import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.replica.feed.ApplierWarmUp;
 import dev.novara.replica.feed.FeedAgents;
+import dev.novara.replica.feed.LongOrderWarmUp;
 import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaDirectory;
@@ -81,16 +82,19 @@ public final class ReplicaProcess implements AutoCloseable {
     AgentThreads threads = resources.add(new AgentThreads());
     node.startThreads(threads);
     feed.startThreads(threads);
-    if (config.idleMode() == IdleMode.SPIN) {
-      // The name gives it the applier's low priority.
-      Thread.ofPlatform().name("applier-warm-up").daemon().start(ReplicaProcess::warmUp);
-    }
+    // The name gives it the applier's low priority.
+    Thread.ofPlatform().name("applier-warm-up").daemon().start(() -> warmUp(config));
     counters.markReady();
   }
 
-  private static void warmUp() {
-    ElectionWarmUp.run();
-    ApplierWarmUp.run();
+  private static void warmUp(ClusterConfig config) {
+    if (config.idleMode() == IdleMode.SPIN) {
+      ElectionWarmUp.run();
+      ApplierWarmUp.run();
+    }
+    if (!config.gateways().isEmpty()) {
+      LongOrderWarmUp.run();
+    }
   }
 
   /** Stops the threads, flushes the log and releases the directory. */
