@@ -58,6 +58,52 @@ them a second time from a new feed connection. Results therefore no longer wait 
 That did not remove the maximum: in one run on a busy host it was 235 ms on that lane and 75 ms on the other, against 80-85 ms when idle. So the second
 read was not the cause, or not the only one. A lane's feed is one stream in step order, and the bystander's first result waits behind the long step's 6.4 MB.
 
+## The first long step
+
+Timestamps in the gateway gave this timeline, in ms from the offer of a mass cancel of 100,000 orders, on a `--sleep` cluster that shared its CPUs.
+
+| Mass cancel of the process | The sequencer serves again | First feed record | Last feed record | Longest wait on that lane |
+|---|---|---|---|---|
+| First | 17-33 | 61-78 | 133 | 140-143 |
+| Second | 12 | 17 | 54 | 54 |
+| Third | 4 | 11 | 30 | 32 |
+
+So the 6.4 MB were not the main cause. Ordinary orders never run the code of a long step, and compiled code that meets it is discarded.
+
+| Change | Outcome, in single runs of the first long step |
+|---|---|
+| The replica warms up a mass cancel and a sweep, from the book to a subscription | The applier's 44 ms became 7-9. Kept, if the cluster has a gateway. |
+| `PerMethodTrapLimit=0` for the gateway | With the first change, maxima of 64-77 ms. But the first 12 s at 3,000 requests/s had a p99 of 2.2 s instead of 0.8. Dropped. |
+| The gateway reads from another replica than the lane client's refill | No gain: both are read by one thread. Dropped. |
+| The gateway warms up on whole steps in a heap buffer | No gain: 900 ns for each record. Real frames are off the heap and end inside a step, so the first one deoptimized that code. |
+| The same with such frames, and the loops not inlined | 85 ns for each record. Kept. |
+| The lane client's refill waits until the gateway has read the step | It removed 1.4-3.8 ms of refill between any two reads of the feed. Kept. |
+| An open capacity with which the lane client is never lapped | Not built. It costs megabytes for each lane, moves the limit only to 131,072 events, and does not help a firm with a fill. |
+
+Alternating with release 0.3.0, a sweep's maxima were 55-65 ms against 132-139, and a mass cancel's 56-58 against 59-112. The trace itself misled for a while: the first use of each
+string concatenation in it took 4-19 ms.
+
+## Latency at a low rate
+
+Release 0.3.0 was 0.8 ms slower than 0.2.0 at 200 requests/s. Timestamps for each request showed four causes.
+
+| Cause | Change |
+|---|---|
+| About 40% of the orders traded, and their acknowledgment waited for the feed: 1.6-2.3 ms more, as a replica learns finality up to 2 ms after the block. | The acknowledgment goes ahead. Fills still wait, because their trade id needs the feed. |
+| Each cycle of the lane thread made a system call for each of 49 feeds. | A feed from which nothing is awaited is read every 10 ms. An idle cycle takes 8 µs instead of 28. |
+| The feed's copy of a reported step moved the resume point, which caused a third flush. | A resume point waits up to 1 s for other changes. |
+| Each flush woke another thread. | A small transaction is written by the session thread. |
+
+Alternating runs were useless on the busy host: the p50 of one version ranged from 4.1 to 7.6 ms. So two clusters ran at once, three times 7 s for each pair.
+
+| Pair | Difference of the p50 |
+|---|---|
+| The first three changes, less 0.3.0 | -1.3, -0.7, -1.8 ms |
+| The fourth change | -0.4, -0.3, +0.2 ms |
+| All four, less 0.2.0 | +0.1, +0.2, +0.3 ms, of 5.8-6.9. The p99 was 16-20 ms against 11-12. |
+
+The rest is not explained. The replicas still send a position to each of the 49 feeds for each step, on the same CPUs.
+
 ## An old copy of the store
 
 The steps do not tell which fills were reported. The first marker was beside the counters, since one in the gateway's directory is restored with it.
@@ -93,11 +139,16 @@ The FIX 4.4 server definitions of QuickFIX and of QuickFIX/J 2.3.1 were run over
 substituted, an ExecutionReport in place of each echoed order, and Text not compared. They found that an unknown user-defined tag was ignored, that
 a checksum of one digit cost the next message, and that an invalid HeartBtInt got no Logout. These differences remain:
 
-| Definition | Difference |
-|---|---|
-| `19a`, `21` | They need the echo application: the order is for another symbol, and SecurityDefinition is unsupported. |
-| `2m`, `RejectResentMessage` | They end with a Logout after a gap, which gets a ResendRequest first, as the specification says. |
-| `1d_InvalidLogonBadSendingTime`, `8_OnlyAdminMessages`, `14b`, of QuickFIX only | The two engines differ, and the gateway does as QuickFIX/J's definitions say: a Logout for the first two, and another of two missing tags. |
+| Definition | What it expects | Why the gateway differs | With that line corrected |
+|---|---|---|---|
+| `2m`, `RejectResentMessage`, of both | A Logout that skips numbers is confirmed at once. | A Logout after a gap gets a ResendRequest first, and the confirmation after it. | Both pass. |
+| `21`, of both | A SecurityDefinition with an empty group is echoed. | It is no message of the gateway, so it gets BusinessRejectReason 3, as `2r` demands. | It passes with that group in an order. |
+| `19a`, of both | A repeated order with PossResend gets no answer. | That is a decision of the application. Order state matrix F.1.b answers with the order's status. | Not applicable |
+| `8_OnlyAdminMessages`, of QuickFIX | A ResendRequest with a MsgSeqNum that is too low, and no PossDupFlag, is served. | That ends the session, as `2c` demands. | It passes. |
+| `14b`, of QuickFIX | Of the two missing tags 11 and 55, the Reject names 11. | The specification prescribes no order. | It passes with one missing tag. |
+| `1d_InvalidLogonBadSendingTime`, of QuickFIX | A disconnection without a Logout. | An invalid Logon of a known firm gets a Logout with the reason. QuickFIX/J's definition of that name demands it, so no acceptor passes both. | Not applicable |
+
+That leaves 61 of QuickFIX/J's 65, and 52 of QuickFIX's 59.
 
 ## Planted bugs
 

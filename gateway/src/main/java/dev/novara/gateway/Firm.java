@@ -90,7 +90,7 @@ final class Firm implements FixSession.Listener {
     if (appliedPartCount.getValue() < step.getPartCount()) {
       results.applyPart(step, (int) appliedPartCount.getAndIncrement());
     }
-    return appliedPartCount.getValue() == step.getPartCount();
+    return appliedPartCount.getValue() >= step.getPartCount();
   }
 
   /** Revokes a notice that an earlier lane client left open, and returns true if none is left. */

@@ -49,6 +49,7 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
         throw grant.createConflictException();
       }
     }
+    Thread.ofPlatform().name("feed-warm-up").daemon().start(FeedWarmUp::run);
     Path storeDirectory = gateway.directory().resolve("store");
     Path passwordDirectory = gateway.directory().resolve("passwords");
     PrivateDirectories.createDirectories(storeDirectory);

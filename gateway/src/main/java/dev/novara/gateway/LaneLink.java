@@ -51,6 +51,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(LaneLink.class.getName());
   private static final long OPEN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long IDLE_PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A poll is a system call, so a feed from which no step is awaited is read only this often. */
+  private static final long IDLE_FEED_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
   private static final int OPEN_CAPACITY = 1 << 13;
   private static final int BUSY_TIMEOUT_FINALITY_BOUNDS = 10;
 
@@ -69,6 +73,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** For each firm, the last step that only the feed can supply, or that follows such a step. */
   private final Long2LongHashMap awaitedStepsByFirm = new Long2LongHashMap(-1);
 
+  /** For each firm, a step such that no earlier one is awaited. */
+  private final Long2LongHashMap firstAwaitedStepsByFirm = new Long2LongHashMap(-1);
+
   private final List<FinalStep> earlySteps = new ArrayList<>();
 
   private FinalStepReader finalSteps;
@@ -78,6 +85,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private @Nullable ResumePoint resumePoint;
   private long nextOpenNanos = System.nanoTime();
   private long nextProgressNanos = System.nanoTime();
+  private long nextFeedPollNanos = System.nanoTime();
+  private long lastAwaitedStep;
+  private long lastResponseStep;
   private String lastOpenFailure = "";
 
   /** The venue's final step when the client first knew it; -1 until then. */
@@ -182,6 +192,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     var name = new RequestName(response.getFirm(), response.getClientOrderId());
     LaneRequest request = openRequests.get(name);
     scheduler.handleResponse(response.getFirm(), response.isBusy(), System.nanoTime());
+    if (!response.isBusy()) {
+      // While the lane client is behind with its events, only the feed has the outcome.
+      lastResponseStep = response.getStep();
+    }
     if (isRecovered && request != null) {
       if (response.isBusy()) {
         openRequests.remove(name);
@@ -193,14 +207,25 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
-  /** A result without events needs nothing from the feed, whose copy the firm then skips. */
+  /**
+   * Only events need the feed, so a result goes ahead of it, unless an earlier step of its firm
+   * waits. The firm then skips the result in the feed's copy.
+   */
   @Override
   public void onFinal(Response response) {
     int firm = response.getFirm();
     if (response.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
       return;
     }
-    if (!isRecovered || !isPassedOn(awaitedStepsByFirm.get(firm))) {
+    long firstAwaitedStep =
+        isPassedOn(awaitedStepsByFirm.get(firm))
+            ? Long.MAX_VALUE
+            : firstAwaitedStepsByFirm.get(firm);
+    // Only a fill proves that the step has an event, after which its remainder is canceled. The
+    // awaited event could be a revoked one with the same step number.
+    boolean hasFills =
+        response.getTradedQuantity() > 0 && response.getResultCode() != ResultCode.PENDING;
+    if (!isRecovered || firstAwaitedStep < response.getStep() + (hasFills ? 0 : 1)) {
       awaitFeed(firm, response.getStep());
     } else if (!isPassedOn(response.getStep())) {
       // The round that gave the step its time ran within the response bound of the enqueue.
@@ -212,7 +237,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
               response.getStep(),
               HighResolutionClock.epochMicros() - ageMicros);
       step.result = FinalStep.Result.copyOf(response);
-      step.isOrderResting = response.getResultCode() == ResultCode.RESTING;
+      step.isOrderResting = hasFills || response.getResultCode() == ResultCode.RESTING;
       earlySteps.add(step);
     }
   }
@@ -299,7 +324,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     } catch (IOException exception) {
       throw IoErrors.createException("cannot delete " + stateFile, exception);
     }
-    options.setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
+    options.setFeed(
+        new DeferredFeed(
+            ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()),
+            this::isAwaitingFinalStep));
     try {
       client = LaneClient.open(gateway.laneDirectory(), lane, this, options);
       catchUpStep = -1;
@@ -334,7 +362,13 @@ final class LaneLink implements LaneListener, AutoCloseable {
       feed = FeedClient.create(credentials, config.getFeedAddresses(), finalSteps);
       feed.subscribe(resumePoint.getStep(), feedFilter);
     }
-    int workCount = sessions.isBacklogFull(lane) ? 0 : feed.poll(0);
+    int workCount = 0;
+    long nowNanos = System.nanoTime();
+    boolean isAwaited = !isRecovered || !isPassedOn(Math.max(lastAwaitedStep, lastResponseStep));
+    if ((isAwaited || nowNanos - nextFeedPollNanos >= 0) && !sessions.isBacklogFull(lane)) {
+      workCount = feed.poll(0);
+      nextFeedPollNanos = nowNanos + (workCount > 0 ? 0 : IDLE_FEED_INTERVAL_NANOS);
+    }
     passOnFinalSteps(client, feed);
     return workCount;
   }
@@ -390,7 +424,19 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   private void awaitFeed(int firm, long step) {
+    if (isPassedOn(awaitedStepsByFirm.get(firm)) || step < firstAwaitedStepsByFirm.get(firm)) {
+      firstAwaitedStepsByFirm.put(firm, step);
+    }
+    lastAwaitedStep = Math.max(lastAwaitedStep, step);
     awaitedStepsByFirm.put(firm, Math.max(step, awaitedStepsByFirm.get(firm)));
+  }
+
+  /** Returns whether the awaited steps need nothing but the feed, and so not the lane client. */
+  private boolean isAwaitingFinalStep() {
+    return isRecovered
+        && client != null
+        && !isPassedOn(lastAwaitedStep)
+        && lastAwaitedStep <= client.getFinalStep();
   }
 
   private boolean isPassedOn(long step) {

@@ -48,6 +48,9 @@ final class SessionAgent implements Agent {
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Resume points alone cause a commit only this often, because its flush delays the next one. */
+  private static final long RESUME_POINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ClusterConfig config;
   private final Instrument instrument;
   private final Store store;
@@ -63,6 +66,7 @@ final class SessionAgent implements Agent {
   private final ResultBacklog backlog = new ResultBacklog();
   private final Set<Connection> connections = new HashSet<>();
   private long nextTimerNanos = System.nanoTime();
+  private long nextResumePointNanos = System.nanoTime();
   private int resultBudget = MIN_RESULTS_PER_COMMIT;
   private boolean hasWork;
 
@@ -210,6 +214,7 @@ final class SessionAgent implements Agent {
     LaneState state = getLaneState(lane);
     tasks.add(
         () -> {
+          saveResumePoints();
           state.isCaughtUp = true;
           state.mayRepeatReports = false;
           addResultToFirms(
@@ -275,14 +280,9 @@ final class SessionAgent implements Agent {
   }
 
   private void startCommit() throws IOException {
-    laneStates.forEach(
-        (lane, state) -> {
-          if (state.hasAdvanced && state.endPoint != null) {
-            long step = backlog.getResumeStep(lane, state.endPoint.getStep());
-            store.putValue(Table.RESUME_POINT, lane, 0L, state.endPoint.withStep(step).encode());
-            state.hasAdvanced = false;
-          }
-        });
+    if (store.hasChanges() || System.nanoTime() - nextResumePointNanos >= 0) {
+      saveResumePoints();
+    }
     List<Runnable> releases = new ArrayList<>(committedActions);
     committedActions.clear();
     for (Connection connection : connections) {
@@ -299,6 +299,18 @@ final class SessionAgent implements Agent {
     firms.values().forEach(firm -> firm.session.renewBudgets());
     connections.removeIf(Connection::isDisconnected);
     connectionCount.setRelease(connections.size());
+  }
+
+  private void saveResumePoints() {
+    nextResumePointNanos = System.nanoTime() + RESUME_POINT_INTERVAL_NANOS;
+    laneStates.forEach(
+        (lane, state) -> {
+          if (state.hasAdvanced && state.endPoint != null) {
+            long step = backlog.getResumeStep(lane, state.endPoint.getStep());
+            store.putValue(Table.RESUME_POINT, lane, 0L, state.endPoint.withStep(step).encode());
+            state.hasAdvanced = false;
+          }
+        });
   }
 
   /** Queues {@code action}, which counts as {@code size} in its lane's backlog until it is done. */

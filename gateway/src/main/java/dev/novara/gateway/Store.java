@@ -64,6 +64,9 @@ final class Store implements AutoCloseable {
   /** Versions 3 and 4 only add fields, tables and values to version 1. There was no version 2. */
   private static final int FORMAT_VERSION = 4;
 
+  /** About one request. Under such a load, waking the writer costs more than the overlap gains. */
+  private static final int MAX_INLINE_CHANGE_COUNT = 16;
+
   private static final byte[] DELETED = {};
   private static final long CACHE_BYTES = 128L << 20;
   private static final ObjectMapper MAPPER =
@@ -230,6 +233,10 @@ final class Store implements AutoCloseable {
     changes.put(new Key(table, owner, key), Optional.empty());
   }
 
+  boolean hasChanges() {
+    return !changes.isEmpty();
+  }
+
   /** Returns whether the last commit is still being written. Its failure is thrown here. */
   boolean isCommitting() {
     if (!lastCommit.isDone()) {
@@ -240,9 +247,10 @@ final class Store implements AutoCloseable {
   }
 
   /**
-   * Ends the transaction after the previous commit, and writes it on another thread.
+   * Ends the transaction after the previous commit, and writes it, unless it is small, on another
+   * thread.
    *
-   * @param release runs on that thread once the changes are flushed to the disk
+   * @param release runs on the writing thread once the changes are flushed to the disk
    * @return completes after {@code release}, or on a failure
    */
   CompletableFuture<Void> commit(Runnable release) throws IOException {
@@ -272,7 +280,7 @@ final class Store implements AutoCloseable {
                   marker -> marker.setCommitCount(newIdentity.storeId, newIdentity.commitCount));
               release.run();
             },
-            writer);
+            encodedChanges.size() <= MAX_INLINE_CHANGE_COUNT ? Runnable::run : writer);
     return lastCommit;
   }
 
