@@ -44,7 +44,7 @@ The winner logs when each stage ended. Two waits were avoidable:
 | A standby waited 12.5 ms for each dead one before it. | See [leader-placement.md](leader-placement.md). |
 
 What remains is the detection (0.5-0.75 ms by design), two flushes and four round trips: grant, confirmation, join and epoch start. Admitting requests before the
-epoch start is final would hide the last two. That was not tried: a new cluster's limits and the finality admission both rely on it.
+epoch start is final would hide the last two. That came [later](#admitting-before-the-epoch-start-is-final).
 
 Six kills at 200,000 requests/s, with the replicas on six CPUs that builds also used, took 14-23 ms. The confirmation was complete after 2.2-5.1 ms,
 the joins 4.1-9.5 ms later, and the epoch start 3.0-6.1 ms after that. Timers in both processes put those two stages on the replicas' side.
@@ -121,6 +121,40 @@ Failovers of 433-630 ms had been seen after a partition, in which the new leader
 or an early build on one host and between two took 52-75 ms. The logs of one host showed a way to it. A partitioned sequencer that lost its lanes stood again at once, with
 the higher epoch, and discarded its book as a candidate. Had it won after the partition, it would have rebuilt in the gap. Now it waits for pre-votes, and any winner
 without a book resigns if another sequencer can serve.
+
+A later reading of the code found another way. A sequencer that had discarded its log reported its book's old step until the round thread had
+emptied the book. It then looked ready, and could get a handover. The step now counts as 0 from the offer of a snapshot until it is loaded. No run has shown that
+handover.
+
+`PartitionedLeaderTest` covers the standby's side: 243 distributions of two unfinalized blocks over the replicas, each with five sets of late granters. None
+rebuilds, and all five sets fail if the winner's own log takes no part in the adoption. A rebuild remains possible after two faults: a candidate that
+fetched ahead loses, and the winner's epoch start reaches a replica before it fails too. In three partitions between hosts, one with two replicas on the
+leader's side, the standby took over in 15-20 ms from its candidacy. The old leader rebuilt twice, and got the lead back only afterwards.
+
+## Admitting before the epoch start is final
+
+A temporary trace of every frame, with each thread's CPU time, gave this for 21 ms between hosts: four round trips of 2-4.5 ms, two flushes, 1-2 ms to
+see the exit, and 4-6 ms of CPU time on the standby. I had taken the slow joins for the replicas' time, but 3.3 ms passed between the last confirmation and
+the first write.
+
+| Change | Evidence | Kept |
+|---|---|---|
+| `-XX:-UseTypeSpeculation` | The trap limits of 0 do not cover speculation: four deoptimizations in a standby's takeover, and one in a replica's. With the flag and without a queue for the encoder's start, the 3.3 ms were 1.6-1.8 ms. The whole failover showed no gain from it alone. | Yes |
+| The early append goes to late granters too | Only the first three granters got it, so the slowest of those three decided. Not timed alone. | Yes |
+| Admit once the epoch start is appended | It hides the last round trip and flush, and the first cold rounds overlap them. Those steps are revoked if the epoch fails, like any unfinalized step. A new cluster still waits, because no replica is synced. | Yes |
+| Format log messages 30 ms later | 18.8 and 19.9 ms, against 13.2, 18.1 and 20.4 ms | No |
+| A standing election request, which a replica grants when its sequencer exits | It would save one more round trip, but moves the order of the standbys into the replicas. | Not built |
+
+Eight kills of each build in turn, four in each direction. A client on the standby's host offered a request every 50 µs, and the hosts' clocks were
+compared just before each kill.
+
+| Build | First applied response, ms | Median | Median until it is final |
+|---|---|---|---|
+| `852a6b0` | 17.7, 18.2, 19.8, 19.9, 23.7, 24.7, 27.7, 30.1 | 21.8 | 24.7 |
+| `3e91358` | 11.8, 14.9, 15.6, 15.6, 16.4, 16.5, 19.1, 23.8 | 16.0 | 19.8 |
+
+No election rule changed. Of about 50,000 simulator seeds one failed, through the checker: a disk from another restore joined, and its three empty final
+blocks were taken as this cluster's, although no quorum had them. The checker now adds such blocks only once the cluster has extended them.
 
 ## Allocation for each status
 

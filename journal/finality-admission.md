@@ -114,3 +114,34 @@ The cost is in the last rows: where the quorum is really full, a stall can undo 
 
 Of the gain at 7 ms of delay, the undo alone gives 0.070 to 0.078, and the tail age of 9 ms the rest. Closing at 8 ms shed steps that
 were as often on time as the others. [separate-machines.md](separate-machines.md#failover-and-admission-in-030) has the runs on real machines.
+
+## What the shedding buys
+
+Whole runs differ too much, so variants changed every 268 or 537 ms within a run, and the sequencer counted each variant's steps from the seal to the third vote. They
+shared one window. "Contended" is an 8-CPU host whose five replicas share two CPUs.
+
+Counters of the gate showed that the tail age, not the window, does nearly all the shedding: on separate machines at 1M/s the window's share was 0. With
+both rules off, the late share by the tail age at admission was:
+
+| Case | 2 ms | 5 ms | 7 ms | 9 ms | 11 ms |
+|---|---|---|---|---|---|
+| Separate machines, 1M/s | 1% | 6% | 10% | 38% | 12% |
+| 5 ms of delay on three replicas | 0% | 6% | 15% | 21% | 39% |
+| Contended, 1M/s | 2% | 18% | 36% | 47% | 58% |
+
+So shedding at 9 ms does lower the late share. Without it the contended host had 30-40% late.
+
+| Tried | Result | Kept |
+|---|---|---|
+| No window, contended, 11 pairs | The window gave 0.90-1.07 times the on-time steps, with a median of 1.00. | No: it gains nothing here, and a full link needs the window. |
+| Decrease only if 90% of the steps are slow | 0.97, 1.00 and 1.05 times the on-time steps | No |
+| Close at the mean latency plus 7 ms, one rule instead of two | With the delay, 90% applied against 86-89%. Contended, 7.9, 22 and 24% late against 6.5, 13 and 21%. | No |
+| Close at the least latency plus 4.5 ms, and not before 9 ms | With the delay, 91% applied against 89%, and 1.4% late against 1.8%. Contended, 8.9, 11 and 20% late. | Yes |
+| A seal every 500 µs | A mean of 2.9 ms against 3.0 ms, but 80% applied against 85% | No |
+| The encoder and replication threads yield when idle | On separate machines, steps over 5 ms fell from 5.7, 8.0 and 11% to 2.6, 5.2 and 8.5%. Contended at the peak, 8, 17, 23 and 173% more on-time steps. Late responses did not change, and the peak on separate machines changed by -8 and +2%. | Yes |
+| No applier on the replicas | p99 6.2-6.3 ms against 6.6-7.5 ms | No |
+
+The replication thread had waited for its own CPU for a tenth of the time: its writes wake the tunnel's process there.
+
+Beside busy processes on those two threads' CPUs, yielding seemed to cut the late share from 34-43% to 2-4%. Whole runs disproved that: clients saw 93-100%
+late with either build. The steps probably wait for the starved encoder, before the seal, and admission does not measure that time.

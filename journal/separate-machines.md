@@ -211,6 +211,30 @@ I do not know why finality was worse in two pairs. Two earlier pairs, with the n
 Mistakes: one script started the machines' runs at different times, so that a new cluster met the sequencer of the previous one. Another
 let two experiments overlap. Those runs were discarded, and so were runs whose history check did not end in their time slot. With five minutes between them, one host gave 1.0 and 3.3M/s for the same build, at 10 and 6.6M/s offered.
 
+## Failover and admission in 0.4.0
+
+A fifth cluster, with a fresh venue for each run and the builds in turn. [failover.md](failover.md#admitting-before-the-epoch-start-is-final) has the kills, and
+[finality-admission.md](finality-admission.md#what-the-shedding-buys) the variants.
+
+| Case | `60d0d57` | `852a6b0` | `3e91358` |
+|---|---|---|---|
+| 1M/s: BUSY for finality | 0.7, 0.5, 0.0% | 0.6, 0.4, 0.1% | 0.3, 1.4, 0.0% |
+| Finality p99, ms; a plain echo had 5.5 just before | 8.6, 8.1, 6.8 | 9.6, 8.9, 8.2 | 8.2, 8.5, 7.3 |
+| Late responses | 2,442, 3,107, 1,551 | 2,243, 12,126, 1,882 | 11,380, 4,985, 23,840 |
+| 100,000/s: applied | 91, 91, 92% | 87, 86, 90% | 89, 87, 93% |
+| With 5 ms of delay on three replicas, ten minutes earlier | | 80, 72, 68% | 84, 77, 90% |
+| Its late notices | | 5.3, 21, 14% | 13, 7.0, 9.3% |
+| Peak: goodput, M/s | | 4.35, 5.05, 4.11, 3.16 | 4.28, 3.39, 4.38, 3.04 |
+| Contended host, 1M/s: goodput (`fd0eee5`) | | 0.43, 0.41, 0.89 | 0.75, 0.83, 0.92 |
+| The same at about 6M/s | | 1.58, 3.26, 4.14 | 1.90, 2.12, 4.64 |
+
+The earlier excess of BUSY for finality did not recur. Such shedding comes from the tail age, so from stalls of the machines; the new build had always run first then.
+
+The last build had more late responses, and a lower peak in three of four pairs. I suspected the yielding threads, but turns within one run showed no effect
+on late decisions and no consistent one on the peak. The cause is not known; `-XX:-UseTypeSpeculation` was not tested apart.
+
+The p99 stays 2-3 ms above the echo's. Up to 1 ms is the wait for the seal. The echo also runs on an idle host, where the tunnel needs no busy CPU.
+
 ## Finality in 0.1.0
 
 `novara bench --config cluster.toml --allow-trading --workload FILE`, with the bounds of 5 µs and 10 ms, a commit trace directory, one sequencer and

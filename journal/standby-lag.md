@@ -30,3 +30,18 @@ loads a snapshot.
 
 A standby that warms up is not counted. Its replay runs in the interpreter at first, and would hold the venue at the minimum rate
 after each restart.
+
+## Faster replay
+
+The goal is that a standby and a replica apply 1.5 times as fast as the sequencer admits. The input is 13.8M recorded steps of `steady.toml`, and the variants
+alternate in one process.
+
+| Change | Before | After |
+|---|---|---|
+| The standby's encoder thread decodes, up to eight blocks ahead; M steps/s | 11.1, 12.9, 13.7, 13.4, 12.7, 11.1, 9.7 | 15.7, 16.1, 17.0, 14.0, 14.4, 12.2, 12.4 |
+| A replica that is over a ring's capacity behind only counts trades; ns a step on a fast machine | 39-41 | 31-32 |
+| The same on two slow machines | 135-177 and 84-128 | 105-152 and 67-108 |
+
+That standby's host admitted 3.1M/s as the leader, and 5.5M/s of 6.1M/s with a bound of 20 µs. On the fast machine a replica's 39 ns are 8.5 for decoding, 18 for the
+book and 12.5 for the [deferred records](feed.md#deferred-records). Those records had replaced a skip during a backlog. It is back, because the ring would
+evict them before the replica has caught up. A second thread for decoding was not tried on replicas: the voter, the flush and the network need the other CPU.
