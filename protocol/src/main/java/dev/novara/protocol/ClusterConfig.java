@@ -67,19 +67,7 @@ public record ClusterConfig(
    */
   public record Sequencer(String host, Path laneDirectory, List<Integer> cpus) {
     public int getRoundCpu() {
-      return getCpu(0);
-    }
-
-    public int getEncoderCpu() {
-      return getCpu(1);
-    }
-
-    public int getReplicationCpu() {
-      return getCpu(2);
-    }
-
-    private int getCpu(int threadIndex) {
-      return threadIndex < cpus.size() ? cpus.get(threadIndex) : CpuAffinity.UNPINNED;
+      return cpus.isEmpty() ? CpuAffinity.UNPINNED : cpus.getFirst();
     }
   }
 

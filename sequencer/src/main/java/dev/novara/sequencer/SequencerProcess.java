@@ -16,6 +16,7 @@ import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.protocol.runtime.CpuExchange;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.lanefile.LaneFileMappings;
@@ -31,9 +32,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.IdleStrategy;
 import org.agrona.concurrent.SystemEpochMicroClock;
 import org.agrona.concurrent.SystemNanoClock;
 import org.agrona.concurrent.YieldingIdleStrategy;
+import org.jspecify.annotations.Nullable;
 
 /** A running sequencer, active or standby, with its lock, mappings, book and threads. */
 public final class SequencerProcess implements AutoCloseable {
@@ -119,16 +122,23 @@ public final class SequencerProcess implements AutoCloseable {
     AgentThreads threads = resources.add(new AgentThreads());
     restrictProcessIfPinned(backgroundCpus);
 
-    threads.start(
-        node.getRoundAgent(), config.idleMode().createIdleStrategy(), member.getRoundCpu());
-    startHelperThread(threads, node.getEncoderAgent(), member.getEncoderCpu());
-    startHelperThread(threads, node.getReplicationAgent(), member.getReplicationCpu());
+    CpuExchange cpuExchange =
+        config.idleMode() == IdleMode.SPIN && member.cpus().size() == CpuExchange.THREAD_COUNT
+            ? new CpuExchange(member.cpus(), book::getLastStep)
+            : null;
+    startAgents(
+        threads,
+        List.of(node.getRoundAgent(), node.getEncoderAgent(), node.getReplicationAgent()),
+        cpuExchange);
     resources.add(() -> waitForHandover(node.getReplicationAgent()));
     if (config.idleMode() == IdleMode.SPIN) {
       if (lanes.eventFiles().getFinalityRecord(lanes.seat()).getEpochCount() > 0) {
         waitForCatchUp(node.getReplicationAgent());
       }
       warmUp(node, eventLog);
+    }
+    if (cpuExchange != null) {
+      cpuExchange.start();
     }
     counters.markReady();
   }
@@ -193,17 +203,29 @@ public final class SequencerProcess implements AutoCloseable {
         ResponderFiles.createTrace(config, name));
   }
 
+  /** Starts the threads in the order of the cluster file's CPUs. */
+  private void startAgents(
+      AgentThreads threads, List<Agent> agents, @Nullable CpuExchange exchange) {
+    for (int index = 0; index < agents.size(); index++) {
+      IdleStrategy strategy = createIdleStrategy(index);
+      threads.start(
+          agents.get(index),
+          exchange == null ? strategy : exchange.addThread(index, strategy),
+          index < member.cpus().size() ? member.cpus().get(index) : CpuAffinity.UNPINNED);
+    }
+  }
+
   /**
-   * A thread without a CPU of its own sleeps when idle, because it shares one with others. A pinned
-   * one yields, so that a task that wakes on its CPU does not wait for the end of its time slice.
+   * The encoder and replication threads sleep when idle if they have no CPU of their own. Otherwise
+   * they yield, so that a task that wakes on their CPU does not wait for the end of a time slice.
    * See journal/finality-admission.md.
    */
-  private void startHelperThread(AgentThreads threads, Agent agent, int cpu) {
-    boolean isSpinning = cpu != CpuAffinity.UNPINNED && config.idleMode() == IdleMode.SPIN;
-    threads.start(
-        agent,
-        isSpinning ? YieldingIdleStrategy.INSTANCE : IdleMode.SLEEP.createIdleStrategy(),
-        cpu);
+  private IdleStrategy createIdleStrategy(int threadIndex) {
+    if (threadIndex == 0) {
+      return config.idleMode().createIdleStrategy();
+    }
+    boolean isSpinning = threadIndex < member.cpus().size() && config.idleMode() == IdleMode.SPIN;
+    return isSpinning ? YieldingIdleStrategy.INSTANCE : IdleMode.SLEEP.createIdleStrategy();
   }
 
   private void waitForHandover(ReplicationAgent agent) {

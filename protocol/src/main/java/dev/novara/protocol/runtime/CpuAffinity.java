@@ -34,11 +34,11 @@ public final class CpuAffinity {
 
   /** Returns the CPUs on which the calling thread may run, in ascending order. */
   public static List<Integer> getAllowedCpus() {
-    long[] mask = new long[MAX_CPUS / Long.SIZE];
+    MemorySegment mask = allocateMask(List.of());
     if (!invokeFunction(GET_AFFINITY, CURRENT_THREAD, mask)) {
       throw new IllegalStateException("sched_getaffinity failed");
     }
-    return BitSet.valueOf(mask).stream().boxed().toList();
+    return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().boxed().toList();
   }
 
   /** Pins the calling thread to {@code cpu}, unless it is {@link #UNPINNED}. */
@@ -50,7 +50,7 @@ public final class CpuAffinity {
 
   /** Restricts the calling thread, and the threads and processes that it starts later. */
   public static void restrictCurrentThread(List<Integer> cpus) {
-    if (!invokeFunction(SET_AFFINITY, CURRENT_THREAD, createMask(cpus))) {
+    if (!trySetMask(CURRENT_THREAD, allocateMask(cpus))) {
       throw new NovaraException(
           "cannot run on CPUs " + cpus + ": they are offline or outside this process's cpuset");
     }
@@ -69,26 +69,39 @@ public final class CpuAffinity {
       for (Path task : tasks) {
         // The mask is valid, so the call fails only for a thread that has exited.
         boolean unused =
-            invokeFunction(
-                SET_AFFINITY, Integer.parseInt(task.getFileName().toString()), createMask(cpus));
+            trySetMask(Integer.parseInt(task.getFileName().toString()), allocateMask(cpus));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  private static long[] createMask(List<Integer> cpus) {
-    var bits = new BitSet();
-    cpus.forEach(bits::set);
-    return Arrays.copyOf(bits.toLongArray(), MAX_CPUS / Long.SIZE);
+  /** Returns the kernel's id of the calling thread. */
+  static int getCurrentThreadId() {
+    try {
+      return Integer.parseInt(
+          Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
-  private static boolean invokeFunction(MethodHandle function, int threadId, long[] mask) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment segment = arena.allocateFrom(JAVA_LONG, mask);
-      int result = (int) function.invokeExact(threadId, segment.byteSize(), segment);
-      MemorySegment.ofArray(mask).copyFrom(segment);
-      return result == 0;
+  /** Returns a mask for {@link #trySetMask}. */
+  static MemorySegment allocateMask(List<Integer> cpus) {
+    var bits = new BitSet();
+    cpus.forEach(bits::set);
+    return Arena.ofAuto()
+        .allocateFrom(JAVA_LONG, Arrays.copyOf(bits.toLongArray(), MAX_CPUS / Long.SIZE));
+  }
+
+  /** Returns once the thread runs on a CPU of {@code mask}, or false. It allocates nothing. */
+  static boolean trySetMask(int threadId, MemorySegment mask) {
+    return invokeFunction(SET_AFFINITY, threadId, mask);
+  }
+
+  private static boolean invokeFunction(MethodHandle function, int threadId, MemorySegment mask) {
+    try {
+      return (int) function.invokeExact(threadId, mask.byteSize(), mask) == 0;
     } catch (Throwable throwable) {
       throw new IllegalStateException(throwable);
     }

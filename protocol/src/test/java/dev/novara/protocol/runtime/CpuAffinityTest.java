@@ -5,10 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.agrona.concurrent.Agent;
 import org.junit.jupiter.api.Test;
 
 class CpuAffinityTest {
+  @Test
+  void oneThreadMovesAnother() {
+    List<Integer> cpus = List.of(CpuAffinity.getAllowedCpus().getLast());
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      int threadId = CompletableFuture.supplyAsync(CpuAffinity::getCurrentThreadId, thread).join();
+
+      assertThat(CpuAffinity.trySetMask(threadId, CpuAffinity.allocateMask(cpus))).isTrue();
+
+      assertThat(CompletableFuture.supplyAsync(CpuAffinity::getAllowedCpus, thread).join())
+          .isEqualTo(cpus);
+    }
+  }
+
   @Test
   void anAgentRunsOnItsCpuAndIsClosed() {
     List<Integer> allowedCpus = CpuAffinity.getAllowedCpus();
