@@ -173,13 +173,6 @@ public final class OrderBook implements AutoCloseable {
     }
   }
 
-  /** Discards the next staged step. Its header and attachment move behind the staged records. */
-  public void skipNextStep() {
-    Objects.checkIndex(appliedCount, stagedCount);
-    StepRecords.moveToEnd(
-        StepRecords.getRecord(base, appliedCount), StepRecords.getRecord(base, stagedCount--));
-  }
-
   /** Returns the units of matching work of all steps so far, modulo 2^32. */
   public int getWorkUnits() {
     return matcher.getWorkUnits();
@@ -245,7 +238,7 @@ public final class OrderBook implements AutoCloseable {
 
   /** Makes the steps since the last commit permanent. */
   public void commit() {
-    if (!dev.novara.protocol.runtime.X.w(64) || appliedCount > 8) prefetcher.prepareCommit();
+    prefetcher.prepareCommit();
     commitChanges();
   }
 
@@ -416,7 +409,7 @@ public final class OrderBook implements AutoCloseable {
     if (findsTargets) {
       prefetcher.findTargets(first, end);
     } else {
-      if (!dev.novara.protocol.runtime.X.w(128) || count > 8) prefetcher.prepareTargets(first, end);
+      prefetcher.prepareTargets(first, end);
     }
     if (state.getPageCount() > WIDE_PAGE_COUNT) {
       prefetcher.prepareLeaves(first, end);

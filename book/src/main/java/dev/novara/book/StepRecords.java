@@ -97,19 +97,6 @@ public final class StepRecords {
         (long) count * RECORD_BYTES);
   }
 
-  /** Moves {@code record} behind the others before {@code end}. It keeps no input but its header. */
-  static void moveToEnd(long record, long end) {
-    long header = getHeader(record);
-    long attachment = getAttachment(record);
-    for (long next = record + RECORD_BYTES; next != end; record = next, next += RECORD_BYTES) {
-      setInput(record, getHeader(next), getOrderId(next), getTargetId(next), getPriceQuantity(next));
-      setTarget(record, getTarget(next));
-      setAttachment(record, getAttachment(next));
-    }
-    putLong(record, header);
-    setAttachment(record, attachment);
-  }
-
   public static long getHeader(long record) {
     return getLong(record);
   }

@@ -424,7 +424,6 @@ final class RequestChannel {
       long detail = memory.getLong(slot + DETAIL_OFFSET);
       updateHandles(slot, epoch, ResultDetail.getHandle(code, detail));
       handler.onResponse(sequence, code, epoch, step, ResultDetail.removeHandle(code, detail));
-if (dev.novara.protocol.runtime.X.w(16)) memory.putLong(slot + DETAIL_OFFSET, detail);
       deliveredEpoch = epoch;
       deliveredStep = step;
     }

@@ -18,6 +18,7 @@ import dev.novara.protocol.StepBatch;
 public final class TailWord {
   public static final int STAMP_COUNT = 4;
   public static final int CANCEL_FLAG_COUNT = 8;
+  public static final int OPEN_BIT_INDEX = 62;
 
   private static final long STAMP_MASK = 0x7F;
   private static final long STAMP_ONES = 0x01010101L << 32;
@@ -51,19 +52,18 @@ public final class TailWord {
     return ((cutoffNanos >> stampShift) & STAMP_MASK) * STAMP_ONES;
   }
 
-  /** Returns the last argument of {@link #countOpen} that limits its result to {@code maxCount}. */
-  public static long packCountLimit(int maxCount) {
-    return (STAMP_ONES << 6) << (Byte.SIZE * Math.max(STAMP_COUNT - maxCount, 0));
+  /**
+   * Returns bit {@link #OPEN_BIT_INDEX} if the count has advanced, and the newest request does not
+   * precede the cutoff's stamp unit. Otherwise it returns 0.
+   */
+  public static long getOpenBit(long word, long previousWord, long packedCutoff) {
+    long advanceBits = (previousWord - word) << (OPEN_BIT_INDEX + 1 - LaneLayout.TAG_BITS);
+    return advanceBits & ~(word - (packedCutoff & (STAMP_MASK << 56))) & (1L << OPEN_BIT_INDEX);
   }
 
-  /**
-   * Returns how many of the newest 4 requests do not precede the cutoff's stamp unit. It adds the
-   * bits with shifts, because the compiler does not vectorize a {@code bitCount} that is widened.
-   */
-  public static long countOpen(long word, long packedCutoff, long packedLimit) {
-    long bytes = (~((word | (STAMP_ONES << 7)) - packedCutoff) & packedLimit) >>> 38;
-    long pairs = bytes + (bytes >>> 16);
-    return (pairs + (pairs >>> 8)) & 7;
+  /** Returns how many of the newest 4 requests do not precede the cutoff's stamp unit. */
+  public static int countOpen(long word, long packedCutoff) {
+    return Long.bitCount(~((word | (STAMP_ONES << 7)) - packedCutoff) & (STAMP_ONES << 6));
   }
 
   /** Returns the index of the first cancel among the newest 1 to 8 requests, or 32. */

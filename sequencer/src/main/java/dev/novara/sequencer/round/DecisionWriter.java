@@ -91,7 +91,7 @@ final class DecisionWriter {
     control.updateBaseNanos(cutoffNanos);
     control.writeNotification(word);
 
-    if (trace != null && !dev.novara.protocol.runtime.X.w(32768)) {
+    if (trace != null) {
       trace.append(cutoffNanos, commitNanos, step, epoch);
     }
     // The first decision follows the start-up, during which clients refused their requests.

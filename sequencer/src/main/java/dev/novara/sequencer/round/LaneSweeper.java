@@ -16,7 +16,6 @@ import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.TailWord;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.agrona.BitUtil;
 
 /**
  * Reads the lanes' tails, and lists the {@link RequestWord}s of the new requests that a round
@@ -31,14 +30,6 @@ final class LaneSweeper {
   /** A lane above its share may start this many requests earlier, if that is at a cancel. */
   private static final int CANCEL_LOOK_BACK = 2;
 
-  /**
-   * The index of lane 0 in the arrays of the lanes. The compiler vectorizes a loop from an aligned
-   * element on, after at least one scalar iteration.
-   */
-  private static final int FIRST_INDEX = 2;
-
-  private static final int VECTOR_LENGTH = 4;
-
   private static final int GOLDEN_RATIO_INCREMENT = 0x9E3779B9;
 
   private static final int RECIPROCAL_BITS = 24;
@@ -52,14 +43,8 @@ final class LaneSweeper {
   private final int ringCapacity;
   private final long positionMask;
   private final int stampShift;
-  private final long countLimit;
   private final long[] tailAddresses;
   private final long[] ringWords;
-  private final long[] laneBits;
-
-  /** For each lane, the position of its first open request, plus their count of at most four. */
-  private final long[] openRanges;
-
   private final long[] receivedCounts;
   private final long[] countedTails;
 
@@ -68,9 +53,8 @@ final class LaneSweeper {
 
   private long[] tailWords;
   private long[] previousTailWords;
+  private long packedCutoff;
   private long openLanes;
-  private long heavyLanes;
-  private int heavyPendingCount;
   private int rotation;
   private int limitedCount;
   private int demand;
@@ -89,13 +73,9 @@ final class LaneSweeper {
     positionMask = RequestWord.getPositionMask(ringCapacity);
     stampShift = TailWord.getStampShift(settings.boundNanos());
     tailAddresses = new long[laneCount];
-    countLimit = TailWord.packCountLimit(ringCapacity);
-    int length = FIRST_INDEX + BitUtil.align(laneCount, VECTOR_LENGTH);
-    ringWords = new long[length];
-    laneBits = new long[length];
-    openRanges = new long[length];
-    tailWords = new long[length];
-    previousTailWords = new long[length];
+    ringWords = new long[laneCount];
+    tailWords = new long[laneCount];
+    previousTailWords = new long[laneCount];
     receivedCounts = new long[laneCount];
     countedTails = new long[laneCount];
     for (int lane = 0; lane < laneCount; lane++) {
@@ -104,8 +84,7 @@ final class LaneSweeper {
         throw new IllegalArgumentException("lane " + lane + " is over 2 GiB from another lane");
       }
       tailAddresses[lane] = laneAddresses[lane] + LaneLayout.getTailOffset(lane);
-      laneBits[FIRST_INDEX + lane] = 1L << lane;
-      ringWords[FIRST_INDEX + lane] =
+      ringWords[lane] =
           RequestWord.packRing(
               lane, (int) (distanceBytes + LaneLayout.getRingOffset(settings, seat)));
     }
@@ -124,7 +103,7 @@ final class LaneSweeper {
   /** Ignores every request that is enqueued now. */
   void skipToTails() {
     readTails();
-    System.arraycopy(tailWords, FIRST_INDEX, countedTails, 0, countedTails.length);
+    System.arraycopy(tailWords, 0, countedTails, 0, tailWords.length);
   }
 
   /** Moves every cursor to its lane's tail. */
@@ -136,67 +115,30 @@ final class LaneSweeper {
     tailWords = words;
     // Nothing else is done in this pass, so that all its cache misses fit in the reorder buffer.
     for (int lane = 0; lane < addresses.length; lane++) {
-      putLong(words, (long) FIRST_INDEX + lane, lanes.getLong(addresses[lane]));
+      putLong(words, lane, lanes.getLong(addresses[lane]));
     }
     lanes.acquireFence();
   }
 
-  /**
-   * Returns whether any tail has advanced to a request after {@code cutoffNanos}. The compiler
-   * vectorizes the loop, which has only operations on longs and plain array accesses.
-   */
-  long packedCutoff;
-  boolean findOldLanes(long cutoffNanos) {
-    long[] words = tailWords; long[] previousWords = requireNonNull(previousTailWords);
-    long cutoff = TailWord.packCutoff(cutoffNanos, stampShift); long mask = 0;
-    for (int lane = 2; lane < tailAddresses.length + 2; lane++) { long w = words[lane];
-      mask = Long.rotateRight(mask, 1) | ((getLong(previousWords, lane) - w) << 39 & ~(w - (cutoff & 0x7FL << 56)) & 1L << 62); }
-    packedCutoff = cutoff; openLanes = Long.rotateLeft(mask, tailAddresses.length - 63); return mask != 0; }
-  private int listOldRequests(int maxCount) {
-    long[] words = requireNonNull(tailWords); long[] previousWords = requireNonNull(previousTailWords); long[] rings = requireNonNull(ringWords); long[] list = requireNonNull(requests);
-    rotation += GOLDEN_RATIO_INCREMENT; int firstLane = scaleFraction(rotation, tailAddresses.length);
-    long cutoff = packedCutoff, mask = positionMask; int capacity = ringCapacity; long heavy = 0; int hp = 0; long end = 0;
-    for (long lanes = Long.rotateRight(openLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
-      long lane = findLaneIndex(lanes, firstLane); long word = getLong(words, lane);
-      int pendingCount = (int) countPending(word, getLong(previousWords, lane), capacity);
-      long count = Math.min(pendingCount, Long.bitCount(~((word | 0x80808080L << 32) - cutoff) & 0x40404040L << 32));
-      hp += pendingCount & -(int) (count >>> 2); heavy |= lanes & -lanes & -(count >>> 2);
-      listThree(list, end, getLong(rings, lane), RequestWord.getPosition(word - count), mask); end += count & 3; }
-    heavyLanes = Long.rotateLeft(heavy, firstLane); heavyPendingCount = hp;
-    demand = (int) end + HEAVY_COUNT * Long.bitCount(heavyLanes);
-    int lightCount = Math.min((int) end, maxCount); limitedCount = (int) end - lightCount;
-    return heavyLanes == 0 ? lightCount : listHeavyLanes(lightCount, maxCount, firstLane);
-  }
+  /** Returns whether any tail has advanced to a request after {@code cutoffNanos}. */
   boolean findOpenLanes(long cutoffNanos) {
-    long[] words = requireNonNull(tailWords);
+    long[] words = tailWords;
     long[] previousWords = requireNonNull(previousTailWords);
-    long[] ranges = requireNonNull(openRanges);
-    long[] bits = requireNonNull(laneBits);
     long cutoff = TailWord.packCutoff(cutoffNanos, stampShift);
-    long limit = countLimit;
-    long capacity = ringCapacity;
-    long open = 0;
-    long heavy = 0;
-    long heavyPending = 0;
-    for (int index = FIRST_INDEX - 1; index < words.length; index++) {
-      long word = words[index];
-      long pendingCount = countPending(word, previousWords[index], capacity);
-      long count = Math.min(pendingCount, TailWord.countOpen(word, cutoff, limit));
-      ranges[index] = RequestWord.getPosition(word - count) + count;
-      long heavyMask = -(count >>> 2);
-      open |= bits[index] & (-count >> 63);
-      heavy |= bits[index] & heavyMask;
-      heavyPending += pendingCount & heavyMask;
+    long mask = 0;
+    for (int lane = 0; lane < words.length; lane++) {
+      mask =
+          Long.rotateRight(mask, 1)
+              | TailWord.getOpenBit(words[lane], getLong(previousWords, lane), cutoff);
     }
-    openLanes = open;
-    heavyLanes = heavy;
-    heavyPendingCount = (int) heavyPending;
-    return open != 0;
+    packedCutoff = cutoff;
+    openLanes = Long.rotateLeft(mask, words.length - 1 - TailWord.OPEN_BIT_INDEX);
+    return mask != 0;
   }
 
   /** Lists at most {@code maxCount} requests, loads their slots, and returns their count. */
   int selectRequests(int maxCount) {
-    int count = dev.novara.protocol.runtime.X.w(1) ? listRequests(maxCount) : listOldRequests(maxCount);
+    int count = listRequests(maxCount);
     // The entries after the list could name slots that a client is about to write.
     listThree(requests, count, requests[0], 0, 0);
     loadSlots(count);
@@ -222,8 +164,8 @@ final class LaneSweeper {
    * slot, because the next one's line should stay with the client.
    */
   void warmLane(int lane, long flags) {
-    long position = RequestWord.getPosition(tailWords[FIRST_INDEX + lane] - 1) & positionMask;
-    prefetchSink = memory.getLong(lanesAddress + (int) (ringWords[FIRST_INDEX + lane] + position));
+    long position = RequestWord.getPosition(tailWords[lane] - 1) & positionMask;
+    prefetchSink = memory.getLong(lanesAddress + (int) (ringWords[lane] + position));
     openLanes = 1L << lane;
     selectRequests(0);
     requests[0] = RequestWord.packRing(lane, 0) | flags;
@@ -231,35 +173,46 @@ final class LaneSweeper {
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */
   long updateReceivedCount(int laneIndex) {
-    long word = tailWords[FIRST_INDEX + laneIndex];
-    receivedCounts[laneIndex] += (word - countedTails[laneIndex]) & TAG_MASK;
-    countedTails[laneIndex] = word;
+    receivedCounts[laneIndex] += (tailWords[laneIndex] - countedTails[laneIndex]) & TAG_MASK;
+    countedTails[laneIndex] = tailWords[laneIndex];
     return receivedCounts[laneIndex];
   }
 
   private int listRequests(int maxCount) {
-    long[] ranges = requireNonNull(openRanges);
+    long[] words = requireNonNull(tailWords);
+    long[] previousWords = requireNonNull(previousTailWords);
     long[] rings = requireNonNull(ringWords);
     long[] list = requireNonNull(requests);
     // The first lane rotates, so that no lane index is favoured in a round that ends early.
     rotation += GOLDEN_RATIO_INCREMENT;
-    int firstLane = scaleFraction(rotation, tailAddresses.length);
+    int firstLane = scaleFraction(rotation, words.length);
+    long cutoff = packedCutoff;
     long mask = positionMask;
+    int capacity = ringCapacity;
+    long heavyLanes = 0;
+    int heavyPendingCount = 0;
     long end = 0;
-    for (long lanes = Long.rotateRight(openLanes & ~heavyLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
-      long lane = findLaneIndex(lanes, firstLane);
-      long range = getLong(ranges, lane);
-      listThree(list, end, getLong(rings, lane), range, mask);
-      end += range & (HEAVY_COUNT - 1);
+    for (long lanes = Long.rotateRight(openLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
+      long lane = findLane(lanes, firstLane);
+      long word = getLong(words, lane);
+      int pendingCount = countPending(word, getLong(previousWords, lane), capacity);
+      long count = Math.min(pendingCount, TailWord.countOpen(word, cutoff));
+      heavyPendingCount += pendingCount & -(int) (count >>> 2);
+      heavyLanes |= lanes & -lanes & -(count >>> 2);
+      listThree(list, end, getLong(rings, lane), RequestWord.getPosition(word - count), mask);
+      end += count & (HEAVY_COUNT - 1);
     }
     demand = (int) end + HEAVY_COUNT * Long.bitCount(heavyLanes);
     int lightCount = Math.min((int) end, maxCount);
     limitedCount = (int) end - lightCount;
-    return heavyLanes == 0 ? lightCount : listHeavyLanes(lightCount, maxCount, firstLane);
+    return heavyLanes == 0
+        ? lightCount
+        : listHeavyLanes(lightCount, maxCount, heavyLanes, heavyPendingCount, firstLane);
   }
 
   /** Each heavy lane gets an equal share of what is left, and more if the later ones leave it. */
-  private int listHeavyLanes(int lightCount, int maxCount, int firstLane) {
+  private int listHeavyLanes(
+      int lightCount, int maxCount, long heavyLanes, int heavyPendingCount, int firstLane) {
     long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
     long[] list = requireNonNull(requests);
@@ -273,10 +226,10 @@ final class LaneSweeper {
     int end = Math.min(lightCount, maxCount - Math.min(equalShares, HEAVY_COUNT * heavyCount));
     int laterCount = heavyPendingCount;
     int listableCount = lightCount + laterCount;
-    for (long lanes = Long.rotateRight(heavyLanes, firstLane); lanes != 0; lanes &= lanes - 1, heavyCount--) {
-      long lane = findLaneIndex(lanes, firstLane);
+    for (long lanes = heavyLanes; lanes != 0; lanes &= lanes - 1, heavyCount--) {
+      long lane = findLane(lanes, firstLane);
       long word = getLong(words, lane);
-      int pendingCount = (int) countPending(word, getLong(previousWords, lane), capacity);
+      int pendingCount = countPending(word, getLong(previousWords, lane), capacity);
       int freeCount = maxCount - end;
       laterCount -= pendingCount;
       int share = Math.max(divide(freeCount + heavyCount - 1, heavyCount), freeCount - laterCount);
@@ -320,14 +273,14 @@ final class LaneSweeper {
     return (int) ((Integer.toUnsignedLong(fraction) * bound) >>> Integer.SIZE);
   }
 
-  /** Returns the array index of the first of {@code lanes}, a set rotated by {@code firstLane}. */
-  private static long findLaneIndex(long lanes, int firstLane) {
-    return FIRST_INDEX + (((long) Long.numberOfTrailingZeros(lanes) + firstLane) & (Long.SIZE - 1));
+  /** Returns the first of {@code lanes}, a set that is rotated by {@code firstLane}. */
+  private static long findLane(long lanes, int firstLane) {
+    return ((long) Long.numberOfTrailingZeros(lanes) + firstLane) & (Long.SIZE - 1);
   }
 
   /** No slot is listed twice, whatever a client writes. */
-  private static long countPending(long word, long previousWord, long ringCapacity) {
-    return Math.min((word - previousWord) & TAG_MASK, ringCapacity);
+  private static int countPending(long word, long previousWord, int ringCapacity) {
+    return Math.min((int) (word - previousWord) & TAG_MASK, ringCapacity);
   }
 
   private static void listThree(long[] list, long index, long ring, long position, long mask) {

@@ -70,7 +70,7 @@ final class RecordRing {
       return;
     }
     long head = cursors.getPlain(HEAD_INDEX);
-    int index = (int) head & (capacity - 1); if (wordsPerRecord == 4 && dev.novara.protocol.runtime.X.w(32)) index &= 1023;
+    int index = (int) head & (capacity - 1);
     int firstWordCount = Math.min(count, capacity - index) * wordsPerRecord;
     int targetOffset = targetIndex * wordsPerRecord;
     System.arraycopy(words, index * wordsPerRecord, target, targetOffset, firstWordCount);

@@ -67,7 +67,7 @@ final class RoundBuffer {
         index++) {
       checkRequest(requests[index], cutoffNanos, nowNanos, commitNanos);
     }
-    if (!dev.novara.protocol.runtime.X.w(8)) claimSlots();
+    claimSlots();
     return (int) (admittedEnd - firstRecord) >> StepRecords.RECORD_SHIFT;
   }
 

@@ -168,7 +168,7 @@ public final class RoundEngine implements Agent {
       return 1;
     }
     sweeper.readTails();
-    boolean hasRequests = dev.novara.protocol.runtime.X.w(1) ? sweeper.findOpenLanes(decision.getCutoffNanos()) : sweeper.findOldLanes(decision.getCutoffNanos());
+    boolean hasRequests = sweeper.findOpenLanes(decision.getCutoffNanos());
     boolean isRefreshDue = startNanos - decision.getCutoffNanos() > timing.refreshAgeNanos();
     // A dry run shares this call, so that it warms the same compiled code.
     if (hasRequests || (isRefreshDue && warmer.isDue(startNanos))) {
@@ -179,7 +179,6 @@ public final class RoundEngine implements Agent {
     }
 
     if (startNanos >= nextCounterNanos) {
-dev.novara.protocol.runtime.X.tick(startNanos, book.getLastStep()); dev.novara.protocol.runtime.Y.tick(startNanos, book.getLastStep());
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       counters.publishNext(sweeper, buffer.getAppliedCounts());
     }
@@ -189,12 +188,10 @@ dev.novara.protocol.runtime.X.tick(startNanos, book.getLastStep()); dev.novara.p
   private void runRound(long startNanos, int allowance, boolean isDryRun) {
     long deadlineNanos = decision.getCutoffNanos() + timing.commitAgeNanos();
     int capacity = planner.getRequestCapacity(deadlineNanos - startNanos);
-    if (dev.novara.protocol.runtime.X.w(4096)) capacity += capacity / 6; if (dev.novara.protocol.runtime.X.w(8192)) capacity -= capacity / 8;
     int maxCount = Math.min(capacity, allowance);
     long lanesAddress = isDryRun ? warmer.selectRequest(startNanos) : sweeper.getLanesAddress();
     int selectedCount = isDryRun ? Math.min(maxCount, 1) : sweeper.selectRequests(maxCount);
     int stagedCount = stageRequests(lanesAddress, selectedCount, startNanos);
-    if (dev.novara.protocol.runtime.X.w(256)) dev.novara.protocol.runtime.X.delay();
     long stagedNanos = clock.nanoTime();
     int stepCount = applyRequests(stagedCount, stagedNanos, deadlineNanos);
 
@@ -202,7 +199,6 @@ dev.novara.protocol.runtime.X.tick(startNanos, book.getLastStep()); dev.novara.p
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
     long commitNanos = Math.min(stagedNanos + planner.predictApplyNanos(stepCount), deadlineNanos);
     long cutoffNanos = planner.chooseCutoff(startNanos, commitNanos, stepCount);
-    if (dev.novara.protocol.runtime.X.w(1024)) cutoffNanos += 200; if (dev.novara.protocol.runtime.X.w(2048)) cutoffNanos -= 200;
     int cause = isGated ? SheddingCause.FINALITY : SheddingCause.OVERLOAD;
     if (isDryRun) {
       buffer.clearResponses();
@@ -215,7 +211,7 @@ dev.novara.protocol.runtime.X.tick(startNanos, book.getLastStep()); dev.novara.p
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
     }
-    buffer.endRound(); if (dev.novara.protocol.runtime.X.w(512)) dev.novara.protocol.runtime.X.delay();
+    buffer.endRound();
     if (!isDryRun) {
       counters.recordRound(isWon, stepCount);
       counters.addBusy(isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD, shedCount);
@@ -249,11 +245,10 @@ dev.novara.protocol.runtime.X.tick(startNanos, book.getLastStep()); dev.novara.p
       if (count == stagedCount) {
         break;
       }
-      if (!dev.novara.protocol.runtime.X.w(16384) || endNanos - nowNanos - planner.predictApplyNanos(count) < 900) nowNanos = clock.nanoTime();
+      nowNanos = clock.nanoTime();
       if (count < endIndex) {
         if (count > 0 && endNanos - nowNanos < GENERAL_STEP_NANOS) {
-          if (!dev.novara.protocol.runtime.X.w(4)) break;
-          book.skipNextStep(); stagedCount--; continue;
+          break;
         }
         book.applyNextStep();
         count++;
@@ -293,7 +288,6 @@ dev.novara.protocol.runtime.X.tick(startNanos, book.getLastStep()); dev.novara.p
   }
 
   private void finishRound(int stepCount) {
-if (dev.novara.protocol.runtime.X.w(2)) book.commit();
     queue.writeEvents(book.getEvents());
     queueFreeCount -= stepCount;
     if (book.isPending()) {
@@ -304,7 +298,7 @@ if (dev.novara.protocol.runtime.X.w(2)) book.commit();
       queue.writeSteps(book.getRecords(), stepCount);
     }
     // It comes last, so that its loads overlap the misses of the notification and of the queue.
-    if (!dev.novara.protocol.runtime.X.w(2)) book.commit();
+    book.commit();
   }
 
   /** Makes time for a round, by adopting a guard's decision or by shedding the oldest requests. */

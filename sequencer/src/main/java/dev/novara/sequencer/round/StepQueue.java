@@ -72,7 +72,7 @@ public final class StepQueue {
 
   /** Appends the inputs of the first {@code count} records. */
   void writeSteps(StepRecords records, int count) {
-    int index = steps.getWriteIndex(); if (dev.novara.protocol.runtime.X.w(32)) index &= 1023;
+    int index = steps.getWriteIndex();
     int firstCount = Math.min(count, capacity - index);
     records.copyToWords(0, firstCount, steps.getWords(), index);
     if (firstCount < count) {
