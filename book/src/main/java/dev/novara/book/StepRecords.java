@@ -51,9 +51,9 @@ public final class StepRecords {
     this.base = base;
   }
 
-  /** Returns the first record. The others follow it at intervals of {@link #RECORD_BYTES}. */
-  public long getFirst() {
-    return getRecord(base, 0);
+  /** Returns a record of the round. They lie at intervals of {@link #RECORD_BYTES}. */
+  public long getRecord(int index) {
+    return getRecord(base, index);
   }
 
   public static void setInput(

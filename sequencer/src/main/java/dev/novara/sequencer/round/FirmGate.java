@@ -61,9 +61,6 @@ final class FirmGate {
   /** For each firm, the time up to which it has taken the tokens of its bucket. */
   private final long[] refillNanos = new long[Limits.MAX_FIRMS];
 
-  /** Whether a firm has taken tokens since {@link #pollTokenUse}. */
-  private boolean hasTakenTokens;
-
   FirmGate(VenueControls controls, int boundNanos) {
     this.controls = controls;
     penalties = new LongOrderPenalties(boundNanos);
@@ -94,32 +91,21 @@ final class FirmGate {
     return getInt(getEntryAddress(permitsAddress, firm)) >= 0;
   }
 
-  /** Undoes the use of a permit by the request with {@code header}. */
-  void returnPermit(long header) {
-    long address = getEntryAddress(permitsAddress, header);
-    putInt(address, getInt(address) + ONE_PERMIT);
-  }
-
-  /** Returns whether a firm has taken tokens from its bucket since the last call. */
-  boolean pollTokenUse() {
-    boolean result = hasTakenTokens;
-    hasTakenTokens = false;
-    return result;
-  }
-
   /**
-   * Turns the permits of the firm of {@code header} back into tokens. A round can take and return
-   * many permits, and the bucket would refill beside them.
+   * Undoes the use of a permit by the request with {@code header}. Permits beyond one grant become
+   * tokens again: a round can take and return many, and the bucket would refill beside them.
    */
-  void refundPermits(long header) {
+  void returnPermit(long header) {
     int firm = StepBatch.unpackFirm(header);
     long address = getEntryAddress(permitsAddress, firm);
-    long permitCount = Math.floorDiv(getInt(address), ONE_PERMIT) + 1L;
+    int entry = getInt(address) + ONE_PERMIT;
+    long permitCount = entry / ONE_PERMIT + 1L;
     long rate = controls.getMaxRequestRate(firm);
-    if (permitCount > rate / GRANTS_PER_SECOND && rate != Integer.MAX_VALUE) {
+    if (rate != Integer.MAX_VALUE && permitCount > rate / GRANTS_PER_SECOND) {
       refillNanos[firm] -= permitCount * NANOS_PER_SECOND / rate;
-      putInt(address, NO_PERMITS);
+      entry = NO_PERMITS;
     }
+    putInt(address, entry);
   }
 
   /** Returns {@link #PERMITTED}, {@link #EXEMPT}, {@link #SHED}, or the code of a rejection. */
@@ -197,7 +183,6 @@ final class FirmGate {
     long startNanos = Math.max(refillNanos[firm], nowNanos - NANOS_PER_SECOND);
     long count =
         Math.min((nowNanos - startNanos) * rate / NANOS_PER_SECOND, 1 + rate / GRANTS_PER_SECOND);
-    hasTakenTokens = true;
     refillNanos[firm] = startNanos + count * NANOS_PER_SECOND / rate;
     return (int) count;
   }

@@ -41,7 +41,7 @@ final class RoundBuffer {
   RoundBuffer(SharedMemory memory, StepRecords records, LaneSweeper sweeper, FirmGate firmGate) {
     this.memory = memory;
     this.firmGate = firmGate;
-    firstRecord = records.getFirst();
+    firstRecord = records.getRecord(0);
     requests = sweeper.getRequests();
     admittedEnd = firstRecord;
     answeredEnd = firstRecord;
@@ -67,7 +67,6 @@ final class RoundBuffer {
         index++) {
       checkRequest(requests[index], cutoffNanos, nowNanos, commitNanos);
     }
-    claimSlots();
     return (int) (admittedEnd - firstRecord) >> StepRecords.RECORD_SHIFT;
   }
 
@@ -110,19 +109,8 @@ final class RoundBuffer {
         firmGate.returnPermit(StepRecords.getHeader(record));
       }
     }
-    if (firmGate.pollTokenUse()) {
-      refundPermits();
-    }
     admittedEnd = firstRecord;
     answeredEnd = firstRecord;
-  }
-
-  private void refundPermits() {
-    for (long record = answeredEnd; record != admittedEnd; record += RECORD_BYTES) {
-      if ((StepRecords.getAttachment(record) & RequestWord.NO_PERMIT) == 0) {
-        firmGate.refundPermits(StepRecords.getHeader(record));
-      }
-    }
   }
 
   /** Records the latency of each response, which became visible at {@code commitNanos}. */
@@ -164,15 +152,6 @@ final class RoundBuffer {
     }
     admittedEnd = record;
     return (int) (offset >> 3);
-  }
-
-  /** A load only shares a slot's line. These stores take it over while the targets are loaded. */
-  private void claimSlots() {
-    SharedMemory slots = requireNonNull(memory);
-    long address = lanesAddress + LaneLayout.DETAIL_OFFSET;
-    for (long record = firstRecord, end = admittedEnd; record != end; record += RECORD_BYTES) {
-      slots.putLong(address + (int) StepRecords.getAttachment(record), 0);
-    }
   }
 
   private void checkRequest(long request, long cutoffNanos, long nowNanos, long commitNanos) {

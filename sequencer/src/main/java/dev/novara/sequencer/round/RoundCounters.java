@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.protocol.lane.SheddingCause;
 import dev.novara.protocol.runtime.Counters;
 import org.agrona.concurrent.status.AtomicCounter;
 
@@ -47,6 +48,11 @@ public final class RoundCounters {
 
     BusyCause(String label) {
       this.label = label;
+    }
+
+    /** Returns the {@link SheddingCause} that tells clients of a round's own shedding. */
+    int getHint() {
+      return this == FINALITY ? SheddingCause.FINALITY : SheddingCause.OVERLOAD;
     }
   }
 

@@ -199,12 +199,12 @@ public final class RoundEngine implements Agent {
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
     long commitNanos = Math.min(stagedNanos + planner.predictApplyNanos(stepCount), deadlineNanos);
     long cutoffNanos = planner.chooseCutoff(startNanos, commitNanos, stepCount);
-    int cause = isGated ? SheddingCause.FINALITY : SheddingCause.OVERLOAD;
+    BusyCause cause = isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD;
     if (isDryRun) {
       buffer.clearResponses();
       book.rollback();
     } else {
-      seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause);
+      seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause.getHint());
     }
     boolean isWon = commit(cutoffNanos, isDryRun ? 0 : stepCount);
 
@@ -214,7 +214,7 @@ public final class RoundEngine implements Agent {
     buffer.endRound();
     if (!isDryRun) {
       counters.recordRound(isWon, stepCount);
-      counters.addBusy(isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD, shedCount);
+      counters.addBusy(cause, shedCount);
       long applyNanos = decision.getCommitNanos() - stagedNanos;
       planner.recordRound(stagedNanos - startNanos, applyNanos, stepCount, sweeper.getDemand());
     }
@@ -323,9 +323,7 @@ public final class RoundEngine implements Agent {
     boolean isComplete = book.resume();
     queue.writeEvents(book.getEvents());
     if (isComplete) {
-      long header =
-          StepRecords.getHeader(
-              book.getRecords().getFirst() + (unqueuedStepCount - 1L) * StepRecords.RECORD_BYTES);
+      long header = StepRecords.getHeader(book.getRecords().getRecord(unqueuedStepCount - 1));
       if (StepBatch.unpackType(header) <= OrderType.MASS_CANCEL) {
         firmGate.chargeLongOrder(
             StepBatch.unpackFirm(header), book.getWorkUnits() - longOrderStartUnits, nowNanos);
