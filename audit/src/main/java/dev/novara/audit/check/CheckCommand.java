@@ -1,13 +1,15 @@
 package dev.novara.audit.check;
 
+import dev.novara.audit.fix.FixRecordFile;
 import dev.novara.cluster.config.ClusterFile;
+import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Checks records that {@code audit record} wrote. */
+/** Checks what {@code audit record}, {@code record-fix} and {@code record-restore} wrote. */
 @Command(
     name = "check",
     mixinStandardHelpOptions = true,
@@ -26,10 +28,28 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--directory", description = "Holds the records.")
   private Path directory = Path.of("record");
 
+  @Option(names = "--pruned", description = "The log was pruned, so a replica may lack steps.")
+  private boolean isPruned;
+
+  @Option(
+      names = "--last-legacy-epoch",
+      paramLabel = "N",
+      description = "The last epoch in which a release before 0.3.0 ran the cluster.")
+  private int lastLegacyEpoch;
+
   @Override
   public Integer call() throws IOException {
     var findings = new Findings();
-    new ClusterCheck(ClusterFile.read(config), findings).check(directory, new RunHistory());
+    ClusterConfig cluster = ClusterFile.read(config);
+    var history = new RunHistory();
+    history.isPruned = isPruned;
+    history.lastLegacyEpoch = lastLegacyEpoch;
+    RecordRestoreCommand.readRestores(directory, history);
+    history.fixRecords.addAll(FixRecordFile.readRecords(directory));
+    if (!history.fixRecords.isEmpty()) {
+      history.uncheckedLane = history.fixRecords.getFirst().firm() % cluster.venue().laneCount();
+    }
+    new ClusterCheck(cluster, findings).check(directory, history);
     findings.print(System.out);
     return findings.getBrokenPromises().isEmpty() ? 0 : 1;
   }

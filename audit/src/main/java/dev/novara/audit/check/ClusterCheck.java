@@ -68,20 +68,7 @@ public final class ClusterCheck {
 
   /** Adds every violation to the findings. */
   public void check(Path recordDirectory, RunHistory history) throws IOException {
-    var timings = new Timings(venue);
-    List<LaneChecker> lanes = new ArrayList<>();
-    for (int lane = 0; lane < venue.laneCount(); lane++) {
-      Path path = RecordFile.getPath(recordDirectory, lane);
-      boolean isChecked = lane != history.uncheckedLane;
-      if (isChecked && !Files.exists(path)) {
-        throw new NovaraException(path + " does not exist: every lane must be recorded");
-      }
-      lanes.add(new LaneChecker(lane, new RecordFile(path), venue, history, findings, timings));
-      if (isChecked) {
-        lanes.getLast().check();
-      }
-    }
-    timings.report(findings);
+    List<LaneChecker> lanes = checkLanes(recordDirectory, history);
     try (var queries =
         FeedQueries.create(credentials, cluster.getFeedAddresses(), PROGRESS_TIMEOUT)) {
       waitUntilDisconnectedFirmsAreCancelled(queries);
@@ -89,7 +76,7 @@ public final class ClusterCheck {
       var controlChecker =
           new ControlChecker(cluster.limits(), history.confirmedControls, findings);
       var logChecker =
-          new LogChecker(venue, lanes, controlChecker, history.lastEpochBeforeUpgrade, findings);
+          new LogChecker(venue, lanes, controlChecker, history.lastLegacyEpoch, findings);
       var reference = new LogDigest("the log", findings);
       List<LogDigest> digests =
           IntStream.range(0, REPLICA_COUNT)
@@ -120,7 +107,7 @@ public final class ClusterCheck {
       checkCertificates(queries, history.isPruned ? finalStep : 1, finalStep);
       int firm = venue.firmCount() - 1;
       // Release 0.1.0 formatted no firm keys.
-      if (history.lastEpochBeforeUpgrade == 0
+      if (history.lastLegacyEpoch == 0
           || Files.exists(cluster.keyDirectory().resolve("firm" + firm + ".key"))) {
         readLog(
             keys.loadCredentials(Principal.ofFirm(firm)),
@@ -130,6 +117,30 @@ public final class ClusterCheck {
     } catch (FeedException exception) {
       findings.addViolation(Promise.RECOVERY, "a query failed: " + exception.getMessage());
     }
+  }
+
+  private List<LaneChecker> checkLanes(Path recordDirectory, RunHistory history)
+      throws IOException {
+    List<LaneChecker> lanes = new ArrayList<>();
+    List<Timings> laneTimings = new ArrayList<>();
+    for (int lane = 0; lane < venue.laneCount(); lane++) {
+      Path path = RecordFile.getPath(recordDirectory, lane);
+      if (lane != history.uncheckedLane && !Files.exists(path)) {
+        throw new NovaraException(path + " does not exist: every lane must be recorded");
+      }
+      laneTimings.add(new Timings(venue));
+      lanes.add(
+          new LaneChecker(
+              lane, new RecordFile(path), venue, history, findings, laneTimings.getLast()));
+    }
+    IntStream.range(0, lanes.size())
+        .parallel()
+        .filter(lane -> lane != history.uncheckedLane)
+        .forEach(lane -> lanes.get(lane).check());
+    var timings = new Timings(venue);
+    laneTimings.forEach(timings::addAll);
+    timings.report(findings);
+    return lanes;
   }
 
   /** A firm that still has orders at the timeout is reported by the {@link LogChecker}. */

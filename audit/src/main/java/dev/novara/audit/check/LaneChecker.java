@@ -280,11 +280,13 @@ final class LaneChecker {
     openNanos = open.timeNanos();
     hasMoved |= open.step() != entries.getFirst().step();
     // The client notes an outcome before its callback, and reports no delay for it afterwards. A
-    // kill between the two can affect only the oldest open result.
-    openResults.keySet().stream()
-        .min(Long::compare)
-        .map(openResults::get)
-        .ifPresent(undelayedResults::remove);
+    // kill between the two is inside a poll, and can affect only the oldest open result.
+    if (open.flags() == 0) {
+      openResults.keySet().stream()
+          .min(Long::compare)
+          .map(openResults::get)
+          .ifPresent(undelayedResults::remove);
+    }
     // An offer is recorded before it is staged, so a kill can leave offers that were never sent.
     unansweredOffers.removeIf(offer -> offer.sequence() >= open.sequence());
     for (Entry entry : entries.subList(Math.max((int) open.detail(), resumeIndex + 1), index)) {

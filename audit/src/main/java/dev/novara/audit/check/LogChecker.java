@@ -47,7 +47,7 @@ final class LogChecker implements Consumer<LogStep> {
   private final Venue venue;
   private final List<LaneChecker> lanes;
   private final Findings findings;
-  private final int lastEpochBeforeUpgrade;
+  private final int lastLegacyEpoch;
   private final ReferenceBook book;
   private final PriorityQueue<LaneChecker> lanesByNextFinalStep =
       new PriorityQueue<>(Comparator.comparingLong(LogChecker::getNextFinalStep));
@@ -74,9 +74,9 @@ final class LogChecker implements Consumer<LogStep> {
       Venue venue,
       List<LaneChecker> lanes,
       ControlChecker controlChecker,
-      int lastEpochBeforeUpgrade,
+      int lastLegacyEpoch,
       Findings findings) {
-    this.lastEpochBeforeUpgrade = lastEpochBeforeUpgrade;
+    this.lastLegacyEpoch = lastLegacyEpoch;
     this.venue = venue;
     this.lanes = lanes;
     this.findings = findings;
@@ -218,7 +218,7 @@ final class LogChecker implements Consumer<LogStep> {
       claimCount++;
     }
     Request request = step.request();
-    if (request.type() != OrderType.CONTROL && step.epoch() > lastEpochBeforeUpgrade) {
+    if (request.type() != OrderType.CONTROL && step.epoch() > lastLegacyEpoch) {
       controlChecker.checkRequest(step.step());
     }
     if (claimCount > 1) {
@@ -285,8 +285,8 @@ final class LogChecker implements Consumer<LogStep> {
 
   private Request getLoggedForm(Request request, int resultCode, int lane) {
     int code;
-    // Amends and day orders are malformed in the earlier releases.
-    boolean isUpgraded = lastEpoch > lastEpochBeforeUpgrade;
+    // Amends and day orders are malformed before release 0.3.0.
+    boolean isUpgraded = lastEpoch > lastLegacyEpoch;
     boolean isAmend = isUpgraded && request.type() == OrderType.AMEND;
     if (!isAmend && (request.type() < OrderType.LIMIT || request.type() > OrderType.MASS_CANCEL)) {
       code = ResultCode.INVALID_TYPE;

@@ -24,6 +24,12 @@ final class Timings {
       maxNanos = Math.max(maxNanos, nanos);
     }
 
+    private void addAll(Latency other) {
+      count += other.count;
+      lateCount += other.lateCount;
+      maxNanos = Math.max(maxNanos, other.maxNanos);
+    }
+
     @Override
     public String toString() {
       return "%d of %d later than %d us, maximum %.1f us"
@@ -44,6 +50,13 @@ final class Timings {
 
   void addOffers(long timeNanos, long count) {
     offerCountByWindow.addAndGet(timeNanos / RATE_WINDOW_NANOS, count);
+  }
+
+  void addAll(Timings other) {
+    response.addAll(other.response);
+    uninterruptedResponse.addAll(other.uninterruptedResponse);
+    finality.addAll(other.finality);
+    other.offerCountByWindow.forEach(offerCountByWindow::addAndGet);
   }
 
   void report(Findings findings) {

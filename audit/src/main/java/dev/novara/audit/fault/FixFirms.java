@@ -6,23 +6,25 @@ import dev.novara.audit.fix.FixFirm;
 import dev.novara.audit.fix.FixRecord;
 import dev.novara.audit.record.Venue;
 import dev.novara.protocol.ClusterConfig;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** The firms of a cluster's gateways, if it has any. */
+/** The firms of the first lane of a cluster's first gateway, if it has one. */
 final class FixFirms {
   private static final int REPORTS_BETWEEN_WAVES = 300;
 
   private final List<FixFirm> firms = new ArrayList<>();
   private final Findings findings;
 
-  FixFirms(ClusterConfig config, long seed, Findings findings) {
+  /** Each logon calls {@code configSupplier}, so the firms follow a gateway that has moved. */
+  FixFirms(Supplier<ClusterConfig> configSupplier, long seed, Findings findings) {
     this.findings = findings;
-    for (ClusterConfig.Gateway gateway : config.gateways()) {
-      var address = new InetSocketAddress(gateway.host(), gateway.port());
-      for (int firm : Venue.fromConfig(config).getFirms(gateway.lanes().getFirst())) {
-        firms.add(new FixFirm(firm, address, gateway.directory(), seed));
+    ClusterConfig config = configSupplier.get();
+    if (!config.gateways().isEmpty()) {
+      int lane = config.gateways().getFirst().lanes().getFirst();
+      for (int firm : Venue.fromConfig(config).getFirms(lane)) {
+        firms.add(new FixFirm(firm, () -> configSupplier.get().gateways().getFirst(), seed));
       }
     }
   }

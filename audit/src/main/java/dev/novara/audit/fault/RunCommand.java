@@ -5,6 +5,7 @@ import dev.novara.audit.check.ClusterCheck;
 import dev.novara.audit.check.FeedObserver;
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Promise;
+import dev.novara.audit.check.RecordRestoreCommand;
 import dev.novara.audit.check.RunHistory;
 import dev.novara.audit.fix.FixFirm;
 import dev.novara.audit.record.RecordCommand;
@@ -26,7 +27,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "audit",
     mixinStandardHelpOptions = true,
-    subcommands = {RecordCommand.class, CheckCommand.class},
+    subcommands = {
+      RecordCommand.class,
+      RecordFixCommand.class,
+      RecordRestoreCommand.class,
+      CheckCommand.class
+    },
     description = {
       "Starts a local cluster, injects seeded faults under load, and checks every promise.",
       "Exits with 1, and keeps the files of that seed, if a promise is broken."
@@ -151,7 +157,8 @@ public final class RunCommand implements Callable<Integer> {
                 ? !Collections.disjoint(faultKinds, LANE_DAMAGE_KINDS)
                 : !isShort && seed % 5 == 0);
     if (isSpinning) {
-      int clientCpuCount = Runtime.getRuntime().availableProcessors() >= 32 ? 16 : 4;
+      // The servers take up to 17 CPUs, and 12 of 16.
+      int clientCpuCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 16, 4, 15);
       return new AuditCluster.Settings(
           49,
           300,
@@ -244,7 +251,7 @@ public final class RunCommand implements Callable<Integer> {
       var history = new RunHistory();
       history.uncheckedLane = cluster.getUncheckedLane();
       history.isPruned = isPruning;
-      var fixFirms = new FixFirms(cluster.getConfig(), seed, findings);
+      var fixFirms = new FixFirms(cluster::getConfig, seed, findings);
       try {
         injectFaults(seed, cluster, check, fixFirms, history, findings);
         fixFirms.waitForReports(FixFirm.Stage.IDLE);

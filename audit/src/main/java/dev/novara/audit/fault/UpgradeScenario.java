@@ -50,6 +50,8 @@ final class UpgradeScenario {
    */
   void run(boolean isOrderly) throws IOException, InterruptedException {
     boolean isFirstRelease = cluster.isFirstRelease();
+    boolean isLegacyRelease =
+        cluster.runRequiredCommand("--version").matches("(?s).*novara 0\\.[12]\\..*");
     if (!isFirstRelease) {
       cluster.runRequiredCommand("firm", "set-limits", "--firm=1", "--max-quantity=15");
       history.confirmedControls.add(ControlStep.createFirmLimit(1, VenueLimit.MAX_QUANTITY, 15));
@@ -73,7 +75,9 @@ final class UpgradeScenario {
     }
     cluster.setInstallation(AuditCluster.INSTALLATION_DIRECTORY);
     cluster.replicas.forEach(ManagedProcess::restart);
-    history.lastEpochBeforeUpgrade = waitForPromisedEpoch();
+    if (isLegacyRelease) {
+      history.lastLegacyEpoch = waitForPromisedEpoch();
+    }
     cluster.processes.stream()
         .filter(process -> !cluster.replicas.contains(process))
         .forEach(ManagedProcess::restart);

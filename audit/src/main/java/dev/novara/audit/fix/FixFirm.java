@@ -1,12 +1,12 @@
 package dev.novara.audit.fix;
 
+import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /** One firm's thread. It trades, and breaks, ends, resets and rewinds its session at random. */
 public final class FixFirm {
@@ -39,11 +39,10 @@ public final class FixFirm {
   private String probeId = "";
   private long requestNanos;
 
-  public FixFirm(int firm, InetSocketAddress address, Path gatewayDirectory, long seed) {
+  public FixFirm(int firm, Supplier<ClusterConfig.Gateway> gatewaySupplier, long seed) {
     record = new FixRecord(firm, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     session =
-        new FixSession(
-            firm, address, gatewayDirectory, this::addReport, record.sessionViolations()::add);
+        new FixSession(firm, gatewaySupplier, this::addReport, record.sessionViolations()::add);
     random = new SplittableRandom(seed << 12 ^ firm);
     generator = new FixRequestGenerator(random);
   }

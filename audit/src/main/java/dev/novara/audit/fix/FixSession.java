@@ -1,6 +1,7 @@
 package dev.novara.audit.fix;
 
 import dev.novara.audit.record.Venue;
+import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,7 @@ final class FixSession {
   }
 
   private final int firm;
-  private final InetSocketAddress address;
-  private final Path gatewayDirectory;
+  private final Supplier<ClusterConfig.Gateway> gatewaySupplier;
   private final Consumer<FixMessage> reportConsumer;
   private final Consumer<String> violationConsumer;
   private final NavigableMap<Long, FixMessage> sentRequests = new TreeMap<>();
@@ -51,13 +52,11 @@ final class FixSession {
   /** {@code reportConsumer} gets each application message once, in order. */
   FixSession(
       int firm,
-      InetSocketAddress address,
-      Path gatewayDirectory,
+      Supplier<ClusterConfig.Gateway> gatewaySupplier,
       Consumer<FixMessage> reportConsumer,
       Consumer<String> violationConsumer) {
     this.firm = firm;
-    this.address = address;
-    this.gatewayDirectory = gatewayDirectory;
+    this.gatewaySupplier = gatewaySupplier;
     this.reportConsumer = reportConsumer;
     this.violationConsumer = violationConsumer;
   }
@@ -76,6 +75,9 @@ final class FixSession {
   }
 
   void logOn(boolean sendsNextExpectedNumber) throws IOException {
+    ClusterConfig.Gateway gateway = gatewaySupplier.get();
+    Path gatewayDirectory = gateway.directory();
+    var address = new InetSocketAddress(gateway.host(), gateway.port());
     String password =
         Files.readString(gatewayDirectory.resolve("passwords/firm" + firm + ".password")).strip();
     connection = new FixConnection(address, gatewayDirectory.resolve("tls.crt"));

@@ -71,9 +71,12 @@ public record Entry(
     return new Entry(kind, timeNanos, 0, 0, 0, 0, 0, detail, 0, 0, 0, 0, step);
   }
 
-  public static Entry createOpen(long timeNanos, long sequence, long generation, long polledCount) {
+  /** The flags are 1 if the previous client is known to have ended between two polls. */
+  public static Entry createOpen(
+      long timeNanos, long sequence, long generation, long polledCount, boolean isBetweenPolls) {
+    int flags = isBetweenPolls ? 1 : 0;
     return new Entry(
-        Kind.OPEN, timeNanos, sequence, 0, 0, 0, 0, polledCount, 0, 0, 0, 0, generation);
+        Kind.OPEN, timeNanos, sequence, 0, 0, flags, 0, polledCount, 0, 0, 0, 0, generation);
   }
 
   public static Entry createBusyRange(long timeNanos, long firstSequence, long count) {

@@ -159,6 +159,7 @@ final class LaneRecorder {
 
   private int pollClient(long nowNanos) {
     int callbackCount;
+    record.markPollStart();
     try {
       callbackCount =
           session != null ? session.poll() : client.poll(nowNanos, LaneClient.DEFAULT_POLL_LIMIT);
@@ -335,7 +336,8 @@ final class LaneRecorder {
             openNanos,
             opened.client().getNextSequence(),
             opened.generation(),
-            record.getPolledCount()));
+            record.getPolledCount(),
+            record.isBetweenPolls()));
     return opened.client();
   }
 }

@@ -27,6 +27,10 @@ public final class RecordFile extends AbstractList<Entry> {
   private static final long VERSION_OFFSET = 0;
   private static final long COUNT_OFFSET = 8;
   private static final long POLLED_COUNT_OFFSET = 16;
+
+  /** Holds 1 between polls. The recorders of releases before 0.4.0 leave it at 0. */
+  private static final long BETWEEN_POLLS_OFFSET = 24;
+
   private static final long HEADER_BYTES = 72;
   private static final long ENTRY_BYTES = 72;
   private static final long CAPACITY = 1 << 28;
@@ -136,10 +140,20 @@ public final class RecordFile extends AbstractList<Entry> {
     VarHandle.releaseFence();
   }
 
+  void markPollStart() {
+    memory.set(JAVA_LONG, BETWEEN_POLLS_OFFSET, 0);
+    VarHandle.releaseFence();
+  }
+
   /** Notes that a poll has returned, so that no callback up to here may be repeated. */
   void markPollComplete() {
     VarHandle.releaseFence();
     memory.set(JAVA_LONG, POLLED_COUNT_OFFSET, size());
+    memory.set(JAVA_LONG, BETWEEN_POLLS_OFFSET, 1);
+  }
+
+  boolean isBetweenPolls() {
+    return memory.get(JAVA_LONG, BETWEEN_POLLS_OFFSET) == 1;
   }
 
   long getPolledCount() {

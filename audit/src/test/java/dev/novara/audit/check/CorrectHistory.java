@@ -51,7 +51,7 @@ abstract class CorrectHistory {
   final List<Entry> entries =
       new ArrayList<>(
           List.of(
-              Entry.createOpen(0, 0, 0, 0),
+              Entry.createOpen(0, 0, 0, 0, false),
               Entry.createOffer(0, 0, SELL),
               SELL_RESPONSE,
               SELL_FINAL,

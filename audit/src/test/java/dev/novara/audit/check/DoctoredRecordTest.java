@@ -30,12 +30,22 @@ class DoctoredRecordTest extends CorrectHistory {
   @Test
   void requiresTheDelayOfEachResultButTheOldestAfterARestart() {
     entries.remove(SELL_FINAL);
-    Entry open = Entry.createOpen(0, 3, 0, entries.indexOf(REVOKED_FILL) + 1);
+    Entry open = Entry.createOpen(0, 3, 0, entries.indexOf(REVOKED_FILL) + 1, false);
     Entry idlePoll = Entry.createMarker(Kind.IDLE_POLL, 20_000_000, 0, 0);
     Entry delay = REVOKED_RESPONSE.copyAs(Kind.DELAYED, 20_000_000);
     insertAfter(REVOKED_FILL, open, delay, idlePoll, SELL_FINAL);
     assertThat(checkHistory()).isEmpty();
     entries.remove(delay);
+    assertThat(checkHistory()).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void requiresTheDelayOfTheOldestResultIfNoPollWasInterrupted() {
+    entries.remove(SELL_FINAL);
+    Entry open = Entry.createOpen(0, 3, 0, entries.indexOf(REVOKED_FILL) + 1, true);
+    Entry idlePoll = Entry.createMarker(Kind.IDLE_POLL, 20_000_000, 0, 0);
+    Entry delay = REVOKED_RESPONSE.copyAs(Kind.DELAYED, 20_000_000);
+    insertAfter(REVOKED_FILL, open, delay, idlePoll, SELL_FINAL);
     assertThat(checkHistory()).containsExactly(Promise.P3);
   }
 
@@ -96,7 +106,7 @@ class DoctoredRecordTest extends CorrectHistory {
   void acceptsTheRepeatOfABusyRangeInParts() {
     appendTwoOffers(
         Entry.createBusyRange(0, 4, 2),
-        Entry.createOpen(0, 6, 0, entries.indexOf(BUY_FINAL) + 1),
+        Entry.createOpen(0, 6, 0, entries.indexOf(BUY_FINAL) + 1, false),
         Entry.createBusyRange(0, 4, 1),
         Entry.createBusyRange(0, 5, 1));
     assertThat(checkHistory()).isEmpty();
@@ -286,14 +296,15 @@ class DoctoredRecordTest extends CorrectHistory {
     insertAfter(
         SELL_FINAL,
         Entry.createOffer(0, 1, BUY),
-        Entry.createOpen(0, 1, 0, entries.indexOf(SELL_FINAL)),
+        Entry.createOpen(0, 1, 0, entries.indexOf(SELL_FINAL), false),
         SELL_FINAL);
     assertThat(checkHistory()).isEmpty();
   }
 
   @Test
   void rejectsTheRepeatOfACompletePoll() {
-    insertAfter(SELL_FINAL, Entry.createOpen(0, 1, 0, entries.indexOf(SELL_FINAL) + 1), SELL_FINAL);
+    insertAfter(
+        SELL_FINAL, Entry.createOpen(0, 1, 0, entries.indexOf(SELL_FINAL) + 1, false), SELL_FINAL);
     assertThat(checkHistory()).containsExactly(Promise.P6);
   }
 

@@ -29,7 +29,7 @@ class DoctoredReplayTest extends CorrectHistory {
     insertAfter(
         MAKER_FILL.copyAs(Kind.EVENT_FINAL, 0),
         RESUMED,
-        Entry.createOpen(0, 0, 0, 0),
+        Entry.createOpen(0, 0, 0, 0, false),
         REPLAYED_SELL,
         REPLAYED_BUY,
         REPLAYED_FILL,

@@ -20,7 +20,7 @@ class DoctoredRestoreTest extends CorrectHistory {
         List.of(
             DIVERGED,
             RESUMED,
-            Entry.createOpen(0, 0, 0, 0),
+            Entry.createOpen(0, 0, 0, 0, false),
             Entry.createMarker(Kind.DRAINED, 0, 0, 1)));
     history.addRestore(RESTORE_NANOS, 1);
   }
