@@ -217,6 +217,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     if (response.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
       return;
     }
+    if (ResultCode.isLoggedWithoutFirm(response.getResultCode())) {
+      reportAnonymousRejection(response);
+      return;
+    }
     long firstAwaitedStep =
         isPassedOn(awaitedStepsByFirm.get(firm))
             ? Long.MAX_VALUE
@@ -286,6 +290,24 @@ final class LaneLink implements LaneListener, AutoCloseable {
     finalSteps = createReader();
     earlySteps.clear();
     scheduler.dropOfferedRequests();
+  }
+
+  /** The feed never supplies a rejection that the log holds without its firm. */
+  private void reportAnonymousRejection(Response response) {
+    LaneRequest request =
+        openRequests.remove(new RequestName(response.getFirm(), response.getClientOrderId()));
+    if (request == null) {
+      return;
+    }
+    var name = new ResultName(response.getEpoch(), response.getStep());
+    Rejection rejection = Rejection.fromReason(response.getRejectReason());
+    sessions.postResult(request.firm(), firm -> !firm.notices.closeNextNotice(name, true));
+    sessions.postResult(
+        request.firm(),
+        firm -> {
+          firm.results.failRequest(request, rejection);
+          return true;
+        });
   }
 
   private FinalStepReader createReader() {

@@ -44,8 +44,12 @@ final class ResultHandler {
 
   /** Ends a request that is not in the final log, and never will be. */
   void failRequest(LaneRequest request) {
+    failRequest(request, Rejection.BUSY);
+  }
+
+  void failRequest(LaneRequest request, Rejection rejection) {
     pendingRequests.removeRequest(request);
-    rejectRequest(request, Rejection.BUSY, commands.createStamp());
+    rejectRequest(request, rejection, commands.createStamp());
   }
 
   /** Applies the result if {@code partIndex} is 0, and otherwise an event. */

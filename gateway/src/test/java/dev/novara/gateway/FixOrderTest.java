@@ -105,6 +105,25 @@ final class FixOrderTest {
     maker.expect("150=F 11=a 39=2 38=10");
   }
 
+  /** The fills come from the feed, which names no firm in the rejections between them. */
+  @Test
+  void everyOrderAboveTheRequestRateGetsAnAnswer() throws Exception {
+    int orderCount = 500;
+    maker.exchange("35=D 11=a 54=1 44=90 38=" + orderCount, "150=0");
+    venue.runCommand("firm", "set-limits", "--firm", taker.firm, "--max-request-rate", 50);
+    for (int index = 0; index < orderCount; index++) {
+      taker.send("35=D 54=2 44=90 38=1 59=3 11=" + index);
+    }
+
+    int rejectionCount = 0;
+    for (int completedCount = 0; completedCount < orderCount; ) {
+      Message report = taker.receive();
+      completedCount += getValue(report, 151).equals("0") ? 1 : 0;
+      rejectionCount += report.toString().contains("58=rate_limit") ? 1 : 0;
+    }
+    assertThat(rejectionCount).isPositive();
+  }
+
   /** FIX 4.4 matrices C.3.b and C.3.c. */
   @Test
   void aTotalAtOrBelowTheFilledQuantityEndsTheOrderAsFilled() throws Exception {

@@ -39,6 +39,11 @@ public final class ResultCode {
     return code >= ACCEPTED && code <= PRICE_BAND;
   }
 
+  /** Returns whether the log holds only {@code code}, and not the request that got it. */
+  public static boolean isLoggedWithoutFirm(int code) {
+    return code == RATE_LIMIT || (code >= INVALID_TYPE && code <= INVALID_FIRM);
+  }
+
   public static boolean isRejection(int code) {
     return code >= DUPLICATE_ID;
   }
