@@ -6,6 +6,7 @@ import dev.novara.consensus.TakeoverTimeline.Stage;
 import dev.novara.consensus.codec.ConfirmResponseDecoder;
 import dev.novara.consensus.codec.ElectionResponseDecoder;
 import dev.novara.consensus.codec.VoteDecoder;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.BlockHeader;
 import java.util.function.Predicate;
@@ -423,10 +424,17 @@ public final class Proposer {
 
   /**
    * Returns whether requests may be admitted. Their steps follow the epoch-start block in the log,
-   * so they need not wait for its finality.
+   * so they need not wait for its finality, except in a new incarnation.
    */
   public boolean isAdmitting() {
-    return role == Role.ACTIVE && hasSyncedQuorum();
+    return role == Role.ACTIVE && hasSyncedQuorum() && isIncarnationFinal();
+  }
+
+  /** Clients and elections tell two restores of one backup apart by their final first epochs. */
+  private boolean isIncarnationFinal() {
+    int finalEpoch = log.getFinalHistory().getLastEpoch();
+    return finalEpoch > 0
+        && Incarnations.getGeneration(finalEpoch) == Incarnations.getGeneration(epoch);
   }
 
   /** Returns whether it admits requests, and its epoch-start block is final. */

@@ -1,7 +1,9 @@
 package dev.novara.simulator;
 
+import dev.novara.consensus.LogTail;
 import dev.novara.consensus.Proposer;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.simulator.Violation.Kind;
@@ -49,11 +51,27 @@ final class QuorumCheck {
       } else if (winner.proposer != proposer) {
         throw new Violation(Kind.FINAL_CHANGED, "two processes have won epoch " + epoch);
       }
+      checkIncarnationIsFinalBeforeSteps(proposer, name);
     }
     long finalIndex = proposer.getLog().getFinalBlockIndex();
     if (finalIndex > highestFinalIndex) {
       highestFinalIndex = finalIndex;
       checkFinalization(name, epoch, finalIndex);
+    }
+  }
+
+  /**
+   * Two restores of one backup use the same epochs, and only a final epoch shows clients its id.
+   */
+  private static void checkIncarnationIsFinalBeforeSteps(Proposer proposer, String name) {
+    LogTail tail = proposer.getLog().getTail();
+    int generation = Incarnations.getGeneration(proposer.getEpoch());
+    if (tail.getLastStep() >= tail.getHistory().entries().getLast().firstStep()
+        && proposer.getLog().getFinalHistory().findFirstEntry(generation) == null) {
+      throw new Violation(
+          Kind.OUTCOME,
+          "%s applied step %d in epoch %d, before any epoch of its incarnation was final"
+              .formatted(name, tail.getLastStep(), proposer.getEpoch()));
     }
   }
 

@@ -41,6 +41,7 @@ enum PlantedBug {
       "isSafe",
       replaceField("emptyCount", code -> code.pop().iconst_0())),
   REJOIN_WITHOUT_BARRIER("consensus.Voter", "hasCaughtUp", replaceResult(1)),
+  APPLY_BEFORE_INCARNATION_IS_FINAL("consensus.Proposer", "isIncarnationFinal", replaceResult(1)),
   ADMIT_OTHER_INCARNATION("consensus.IncarnationSelector", "isMember", replaceResult(1)),
   RESTORE_UNFINALIZED_STEPS(
       "replica.storage.StoredLog",
