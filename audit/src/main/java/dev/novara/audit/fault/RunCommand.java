@@ -157,8 +157,9 @@ public final class RunCommand implements Callable<Integer> {
                 ? !Collections.disjoint(faultKinds, LANE_DAMAGE_KINDS)
                 : !isShort && seed % 5 == 0);
     if (isSpinning) {
-      // The servers take up to 17 CPUs, and 12 of 16.
-      int clientCpuCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 16, 4, 15);
+      // The replicas take a quarter of the CPUs, and the sequencers and guards eight or nine.
+      int cpuCount = Runtime.getRuntime().availableProcessors();
+      int clientCpuCount = Math.clamp(cpuCount - cpuCount / 4 - 9, 4, 16);
       return new AuditCluster.Settings(
           49,
           300,

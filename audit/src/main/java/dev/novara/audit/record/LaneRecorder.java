@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class LaneRecorder {
   private static final int BATCH_SIZE = 16;
+
+  /** A lane that is this far behind its schedule offers larger batches, to poll less often. */
+  private static final int OVERLOAD_BACKLOG = 1_024;
+
+  private static final int OVERLOAD_BATCH_SIZE = 64;
   private static final int FORGING_LANE = 1;
   private static final int MAX_BACKLOG = 4_096;
   private static final long MARKER_PERIOD_NANOS = 10_000_000;
@@ -49,7 +54,7 @@ final class LaneRecorder {
   private final RecordingListener listener;
   private final LoadCycle load;
   private final double trafficShare;
-  private final StepBatch batch = new StepBatch(BATCH_SIZE);
+  private final StepBatch batch = new StepBatch(OVERLOAD_BATCH_SIZE);
   private final OrderRequest singleRequest = new OrderRequest();
 
   private LaneClient client;
@@ -103,7 +108,8 @@ final class LaneRecorder {
     double dueCount = (nowNanos - scheduleNanos) * 1e-9 * trafficShare * load.getRate(nowNanos);
     backlog = Math.min(MAX_BACKLOG, backlog + dueCount);
     scheduleNanos = nowNanos;
-    int count = Math.min(BATCH_SIZE, (int) backlog);
+    int count =
+        backlog >= OVERLOAD_BACKLOG ? OVERLOAD_BATCH_SIZE : Math.min(BATCH_SIZE, (int) backlog);
     backlog -= count;
     if (count > 0 && isReady()) {
       offerBatch(count, false);

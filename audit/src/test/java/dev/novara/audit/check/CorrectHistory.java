@@ -86,7 +86,7 @@ abstract class CorrectHistory {
     timings.report(findings);
     var logChecker =
         new LogChecker(
-            VENUE, List.of(lane), createControlChecker(), history.lastEpochBeforeUpgrade, findings);
+            VENUE, List.of(lane), createControlChecker(), history.lastLegacyEpoch, findings);
     log.forEach(logChecker);
     logChecker.finish();
     return findings.getBrokenPromises();
