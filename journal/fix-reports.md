@@ -40,6 +40,8 @@ spare bits, too few for an index, and has neither the time nor the cause of a ca
 The chosen design against release 0.2.0, p50 in three alternating runs: 4.7-5.1 ms against 3.9-4.2 at 200/s, 7.0-8.0 against 6.3-8.2 at 2,000/s, 8.9-10.3
 against 11.0-17.7 at 5,000/s, and 40-57 against 68-212 at 12,000/s. Its three parts were not measured apart. Each lane in use now holds a feed connection, so its replica writes feed records all the time.
 
+A rejection for the request rate is logged without its firm, so no feed has it. Such a result once waited for the feed behind a fill, and its order was never answered.
+
 Ids hold the step, the record's index and the step's time. The incarnation would serve as well, but the time is in each record, also
 in a replica's files, and it differs after a new `format` too.
 
@@ -101,8 +103,9 @@ Alternating runs were useless on the busy host: the p50 of one version ranged fr
 | The first three changes, less 0.3.0 | -1.3, -0.7, -1.8 ms |
 | The fourth change | -0.4, -0.3, +0.2 ms |
 | All four, less 0.2.0 | +0.1, +0.2, +0.3 ms, of 5.8-6.9. The p99 was 16-20 ms against 11-12. |
+| The same, started in the other order | +0.7, +1.8, +0.4 ms, of 7.6-9.4 |
 
-The rest is not explained. The replicas still send a position to each of the 49 feeds for each step, on the same CPUs.
+The cluster that starts second may be at a disadvantage, which in the first pair was 0.3.0. The rest is not explained. The replicas still send a position to each of the 49 feeds for each step, on the same CPUs.
 
 ## An old copy of the store
 
@@ -157,5 +160,6 @@ That leaves 61 of QuickFIX/J's 65, and 52 of QuickFIX's 59.
 | A cancel waits behind BUSY orders | `RequestSchedulerTest` |
 | The pending limit applies to cancels; the position within a step is not stored; unread requests are not counted | `FirmTest`, one case each |
 | The gap buffer survives a reset; a Logout does not wait for the resend | `FixSessionTest`, one case each |
-| The marker is not compared | `StoreTest` |
+| The marker is not compared; the one on the disk is not; earlier ClOrdIDs are not linked | `StoreTest` |
+| The feed omits the close; a logon waits for the probe | `GatewayRestartTest`, one case each |
 | The lanes are polled while the session thread hangs | `HungDiskTest` |
