@@ -7,6 +7,7 @@ import dev.novara.cli.doctor.HostSettings;
 import dev.novara.cli.doctor.StallProbe;
 import dev.novara.cluster.command.JsonOutput;
 import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.InterruptCpus;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.runtime.CpuAffinity;
@@ -61,7 +62,8 @@ final class DoctorCommand implements Callable<Integer> {
     Ranges.checkRange("--duration-ms", durationMillis, 1, MAX_DURATION_MILLIS);
     Duration duration = Duration.ofMillis(durationMillis);
     List<Integer> allowedCpus = cpuList == null ? findUsableCpus() : CpuList.parse(cpuList);
-    CpuLayout hostLayout = CpuLayout.chooseForSequencerHost(allowedCpus);
+    CpuLayout hostLayout =
+        CpuLayout.chooseForSequencerHost(allowedCpus).moveRespondersOff(InterruptCpus.findCpus());
     List<Integer> responderCpus = selectResponderCpus(hostLayout, allowedCpus);
 
     System.err.println("Measuring flushes in " + directory);
@@ -87,7 +89,8 @@ final class DoctorCommand implements Callable<Integer> {
             HostReport.computeBoundMicros(stalls.freezes()),
             coreLatency,
             flush,
-            CpuLayout.chooseForLocalCluster(allowedCpus),
+            CpuLayout.chooseForLocalCluster(allowedCpus)
+                .moveRespondersOff(InterruptCpus.findCpus()),
             hostLayout,
             HOST_SETTINGS.checkAll(pinnedCpus));
     if (printsJson) {

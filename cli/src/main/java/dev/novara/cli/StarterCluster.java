@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.novara.cluster.config.ClusterFileWriter;
 import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.InterruptCpus;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
@@ -89,7 +90,9 @@ final class StarterCluster {
       throw new NovaraException(
           "--replica-hosts must name " + Limits.REPLICA_COUNT + " hosts, but is " + replicaHosts);
     }
-    CpuLayout layout = CpuLayout.chooseForSequencerHost(CpuAffinity.getAllowedCpus());
+    CpuLayout layout =
+        CpuLayout.chooseForSequencerHost(CpuAffinity.getAllowedCpus())
+            .moveRespondersOff(InterruptCpus.findCpus());
     List<Integer> ports =
         IntStream.range(FIRST_PORT, FIRST_PORT + LocalClusterOptions.PORT_COUNT).boxed().toList();
     ClusterFileWriter.write(

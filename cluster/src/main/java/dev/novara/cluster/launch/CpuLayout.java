@@ -4,8 +4,14 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Assigns the CPUs of one host to the processes of a cluster. An empty list means no pinning.
@@ -42,7 +48,8 @@ public record CpuLayout(
 
   /** Returns the layout of a whole cluster on the CPUs that the calling thread may use. */
   public static CpuLayout chooseForLocalCluster() {
-    return chooseForLocalCluster(CpuAffinity.getAllowedCpus());
+    return chooseForLocalCluster(CpuAffinity.getAllowedCpus())
+        .moveRespondersOff(InterruptCpus.findCpus());
   }
 
   /** Returns a layout of five replicas, two or three sequencers and two guards. */
@@ -75,6 +82,40 @@ public record CpuLayout(
         List.of(),
         List.of(),
         List.of());
+  }
+
+  /**
+   * Returns this layout after each round thread and guard on one of {@code interruptCpus} has
+   * exchanged it for another CPU: that of an encoder or replication thread, or else a spare one. An
+   * interrupt stalls a responder for longer than the bound.
+   */
+  public CpuLayout moveRespondersOff(Set<Integer> interruptCpus) {
+    if (!isDedicated()) {
+      return this;
+    }
+    Iterator<Integer> quietCpus =
+        Stream.concat(
+                sequencerCpus.stream().flatMap(cpus -> cpus.stream().skip(1)), spareCpus.stream())
+            .filter(cpu -> !interruptCpus.contains(cpu))
+            .iterator();
+    Map<Integer, Integer> replacements = new HashMap<>();
+    for (int cpu :
+        Stream.concat(sequencerCpus.stream().map(List::getFirst), guardCpus.stream()).toList()) {
+      if (interruptCpus.contains(cpu) && quietCpus.hasNext()) {
+        int quietCpu = quietCpus.next();
+        replacements.put(cpu, quietCpu);
+        replacements.put(quietCpu, cpu);
+      }
+    }
+    UnaryOperator<List<Integer>> replaceCpus =
+        cpus -> cpus.stream().map(cpu -> replacements.getOrDefault(cpu, cpu)).toList();
+    return new CpuLayout(
+        idleMode,
+        sequencerCpus.stream().map(replaceCpus).toList(),
+        replaceCpus.apply(guardCpus),
+        replicaCpus,
+        backgroundCpus,
+        replaceCpus.apply(spareCpus));
   }
 
   /** Returns the default bound: the product's if threads spin, else one that a scheduler keeps. */

@@ -6,10 +6,33 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.runtime.CpuList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CpuLayoutTest {
+  @Test
+  void respondersAvoidTheCpusThatServeDeviceInterrupts() {
+    Set<Integer> interruptCpus =
+        InterruptCpus.parseCpus(
+            List.of(
+                "       CPU0   CPU2   CPU3   CPU4",
+                " 34:     19      0      0      0  PCI-MSIX 1-edge keyboard",
+                " 38:      0      0   4592      0  PCI-MSIX 1-edge net-input",
+                " 39:      0      0      0   5070  PCI-MSIX 2-edge net-output",
+                "LOC:  11489  13039  12713  14322  Local timer interrupts",
+                "ERR:      0"));
+    assertThat(interruptCpus).containsExactlyInAnyOrder(3, 4);
+
+    CpuLayout layout = CpuLayout.chooseForSequencerHost(CpuList.parse("0-7"));
+    CpuLayout moved = layout.moveRespondersOff(interruptCpus);
+
+    assertThat(moved.sequencerCpus()).containsExactly(List.of(2, 3, 4));
+    assertThat(moved.guardCpus()).containsExactly(1);
+    assertThat(moved.spareCpus()).isEqualTo(layout.spareCpus());
+    assertThat(layout.moveRespondersOff(Set.copyOf(CpuList.parse("0-7")))).isEqualTo(layout);
+  }
+
   @Test
   void everySpinningThreadHasItsOwnCpuForEveryCpuCount() {
     for (int cpuCount = 1; cpuCount <= 256; cpuCount++) {

@@ -36,6 +36,9 @@ public final class CpuExchange {
   /** The least time between two exchanges, and the time over which CPU time is compared. */
   private static final long INTERVAL_NANOS = 25_000_000;
 
+  /** This long after the load, the primary returns to its own CPU, which may have fewer stalls. */
+  private static final long RETURN_DELAY_NANOS = 100_000_000;
+
   /** A thread that ran for less of an interval shares its CPU, which the probe cannot see. */
   private static final int MIN_CPU_TIME_PERCENT = 95;
 
@@ -124,22 +127,26 @@ public final class CpuExchange {
             : sum - average + Math.min(durationNanos, 2 * average));
   }
 
-  private void exchangeIfFaster(Participant secondary, long nowNanos) {
-    Participant primary = participants[0];
+  private boolean hasFasterCpu(Participant secondary) {
+    return secondary.hasExclusiveCpu
+        && 100 * durationSums.get(secondary.cpuIndex)
+            <= MAX_DURATION_PERCENT * durationSums.get(participants[0].cpuIndex);
+  }
+
+  private void exchangeCpus(Participant secondary, long nowNanos) {
     long dueNanos = nextExchangeNanos.get();
-    int slowIndex = primary.cpuIndex;
-    int fastIndex = secondary.cpuIndex;
-    if (nowNanos < dueNanos
-        || !secondary.hasExclusiveCpu
-        || 100 * durationSums.get(fastIndex) > MAX_DURATION_PERCENT * durationSums.get(slowIndex)
-        || !nextExchangeNanos.compareAndSet(dueNanos, SUSPENDED)
-        || !secondary.tryMove(slowIndex)) {
+    if (nowNanos < dueNanos || !nextExchangeNanos.compareAndSet(dueNanos, SUSPENDED)) {
       return;
     }
-    if (primary.tryMove(fastIndex)) {
+    Participant primary = participants[0];
+    int secondaryIndex = secondary.cpuIndex;
+    if (!secondary.tryMove(primary.cpuIndex)) {
+      return;
+    }
+    if (primary.tryMove(secondaryIndex)) {
       nextExchangeNanos.set(nowNanos + INTERVAL_NANOS);
     } else {
-      boolean unused = secondary.tryMove(fastIndex);
+      boolean unused = secondary.tryMove(secondaryIndex);
     }
   }
 
@@ -153,6 +160,7 @@ public final class CpuExchange {
     private int cycleCount;
     private long sampleNanos;
     private long sampleStepCount;
+    private long loadedNanos;
     private long intervalStartNanos;
     private long intervalStartCpuNanos;
 
@@ -196,11 +204,20 @@ public final class CpuExchange {
         sampleStepCount = count;
       }
       if (isLoaded) {
+        loadedNanos = nowNanos;
         recordSample(cpuIndex, probe.getAsLong());
-        if (index != 0) {
-          checkCpuTime(nowNanos);
-          exchangeIfFaster(participants[THREAD_COUNT - index], nowNanos);
-        }
+      }
+      if (index != 0 && isStarted) {
+        placePrimary(participants[THREAD_COUNT - index], nowNanos);
+      }
+    }
+
+    private void placePrimary(Participant secondary, long nowNanos) {
+      checkCpuTime(nowNanos);
+      if (isLoaded
+          ? hasFasterCpu(secondary)
+          : secondary.cpuIndex == 0 && nowNanos - loadedNanos >= RETURN_DELAY_NANOS) {
+        exchangeCpus(secondary, nowNanos);
       }
     }
 

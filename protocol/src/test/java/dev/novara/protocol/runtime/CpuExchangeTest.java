@@ -65,6 +65,19 @@ class CpuExchangeTest {
   }
 
   @Test
+  void primaryReturnsToItsOwnCpuAfterTheLoad() {
+    exchange.start();
+    runSamples(100);
+    stepsPerSample = 0;
+    runSamples(10);
+    assertThat(cpuIndexes[0]).isEqualTo(2);
+
+    runSamples(100);
+    assertThat(cpuIndexes).containsExactly(0, 1, 2);
+    assertThat(movingThreadIndexes).hasSize(4);
+  }
+
+  @Test
   void smallDifferenceMovesNoThread() {
     probeNanos = new long[] {210, 200, 200};
     assertNoThreadMoves();
