@@ -1,0 +1,63 @@
+# Which CPU runs the round
+
+## Problem
+
+Whole runs of one build applied 5.8 to 9.6M/s, and a dozen changes to the round gained under 2% each ([round-latency.md](round-latency.md)).
+Separately, an 8-CPU sequencer host answered 8-17% BUSY at any low rate, and a 32-CPU host about 2%.
+
+## The shared core
+
+A loop of independent additions ran on 24 virtual CPUs for 4 s. Its speed had three levels, in the ratio 3:4:6, and a CPU kept its level for
+seconds. Two of the slowest changed to the fastest in the same instant, so the level is the state of the core's other hardware thread. The guest's topology
+shows none. A CPU had a whole core for 10-35% of the time.
+
+The same loop then ran on the round thread every 200 µs, at 40M/s offered without replication. Two runs of 27 s gave:
+
+| The loop took | 240-279 ns | 280-299 ns | 300-399 ns |
+|---|---|---|---|
+| Applied | 10.5-11.2M/s | 9.1-9.2M/s | 7.3-7.7M/s |
+
+So a whole core is worth 48%, and 0.3 µs of measuring tells whether a thread has one.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Sleep, so that the host places the CPU anew | After sleeps of 2 and 20 ms, a CPU kept its level as long as one that spun. |
+| Take the best of the sequencer's three CPUs, always. The faster secondary thread makes the exchange. | The open: 7.81M/s against 6.34M/s. But BUSY at 1M/s was 3.0% against 2.1%, and 2 of 80 exchanges took 1.6-2.5 ms. |
+| **The same only under load, and made by the third thread** | The table below. |
+| **The round thread returns to its own CPU after the load** | Added for the next section: the other two CPUs may serve interrupts. Not measured apart. |
+| Take the best CPU of all sequencers and guards | Not built. Nine CPUs would give a whole core about 80% of the time instead of 45%, or 14% more. But a pause or a crash during an exchange could leave two spinning threads of different processes on one CPU. |
+
+Medians of nine runs each in turn, with five flushing replicas. All had `history_ok`. The new build also lacks one store a request, which is worth 1%.
+
+| Offered | With the exchange: goodput, BUSY and refusals, late, maximum | Without |
+|---|---|---|
+| 40M/s | 8.32M/s (6.54-10.5), 79.2%, 2,180, 52 µs | 6.81M/s (5.84-9.61), 83.0%, 1,560, 117 µs |
+| 10M/s | 6.15M/s, 38.5%, 300, 14 µs | 5.88M/s, 41.2%, 602, 40 µs |
+| 5M/s | 4.32M/s, 13.6%, 131, 27 µs | 4.29M/s, 14.3%, 180, 39 µs |
+| 1M/s | 0.973M/s, 2.8%, 5, 6 µs | 0.980M/s, 2.2%, 6, 6 µs |
+
+It won eight of the nine pairs at 40M/s. An exchange takes about 250 µs, during which a guard answers BUSY, and there are up to three a second. On cores
+of equal speed there is none.
+
+In the first version, the secondary thread slept in its system call and was meant to wake on the CPU that the round thread had left. At that moment
+the kernel's migration thread still runs there, so it can instead queue behind the round thread until the next tick. That probably explains the slow exchanges.
+
+## Interrupts
+
+On the 8-CPU host, the round without replication had 0.9-1.6% BUSY from 10,000/s to 1M/s. So the cause was not the host's speed or a cold cache, which I
+had assumed. `/proc/interrupts` showed the network's receive interrupt on the round thread's CPU, and its transmit interrupt on the guard's. The tasks
+that they wake ran there too: the round thread waited 0.2-0.55 s of 24 s for its CPU. Each cell is one run with remote replicas.
+
+| Setting | BUSY and refusals at 1,000/s; 100,000/s; 1M/s | Late at 1M/s | Maximum |
+|---|---|---|---|
+| Unchanged, twice | 4.4, 11.5%; 6.4, 19.0%; 5.4, 11.6% | 738; 2,745 | 189; 225 µs |
+| The round thread at nice -20 | 9.2%; 11.0%; 22.9% | 6,232 | 148 µs |
+| Both interrupts moved away | 3.1%; 3.6%; 6.3% | 131 | 55 µs |
+| Both changes | 2.6%; 2.9%; 4.0% | 41 | 41 µs |
+
+Moving an interrupt needs a privilege, and `doctor` already asks for it. Choosing other CPUs needs none, so the default layout now does that. The priority
+was not kept: it needs a privilege too, and would delay the kernel's own threads on that CPU.
+
+LAYOUT_RESULT
