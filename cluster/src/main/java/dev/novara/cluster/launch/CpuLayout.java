@@ -86,8 +86,8 @@ public record CpuLayout(
 
   /**
    * Returns this layout after each round thread and guard on one of {@code interruptCpus} has
-   * exchanged it for another CPU: that of an encoder or replication thread, or else a spare one. An
-   * interrupt stalls a responder for longer than the bound.
+   * exchanged it for a spare CPU, or else that of an encoder or replication thread. An interrupt
+   * stalls a responder for longer than the bound.
    */
   public CpuLayout moveRespondersOff(Set<Integer> interruptCpus) {
     if (!isDedicated()) {
@@ -95,7 +95,7 @@ public record CpuLayout(
     }
     Iterator<Integer> quietCpus =
         Stream.concat(
-                sequencerCpus.stream().flatMap(cpus -> cpus.stream().skip(1)), spareCpus.stream())
+                spareCpus.stream(), sequencerCpus.stream().flatMap(cpus -> cpus.stream().skip(1)))
             .filter(cpu -> !interruptCpus.contains(cpu))
             .iterator();
     Map<Integer, Integer> replacements = new HashMap<>();

@@ -25,11 +25,11 @@ class CpuLayoutTest {
     assertThat(interruptCpus).containsExactlyInAnyOrder(3, 4);
 
     CpuLayout layout = CpuLayout.chooseForSequencerHost(CpuList.parse("0-7"));
-    CpuLayout moved = layout.moveRespondersOff(interruptCpus);
+    CpuLayout moved = layout.moveRespondersOff(Set.of(3, 4, 6, 7));
 
-    assertThat(moved.sequencerCpus()).containsExactly(List.of(2, 3, 4));
-    assertThat(moved.guardCpus()).containsExactly(1);
-    assertThat(moved.spareCpus()).isEqualTo(layout.spareCpus());
+    assertThat(moved.sequencerCpus()).containsExactly(List.of(5, 4, 1));
+    assertThat(moved.guardCpus()).containsExactly(2);
+    assertThat(moved.spareCpus()).containsExactly(3, 6, 7);
     assertThat(layout.moveRespondersOff(Set.copyOf(CpuList.parse("0-7")))).isEqualTo(layout);
   }
 
