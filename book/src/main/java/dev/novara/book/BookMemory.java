@@ -62,7 +62,7 @@ final class BookMemory implements AutoCloseable {
   static final int TOP_PAGE = PAGE_CACHE + PageCache.ENTRY_COUNT * PageCache.ENTRY_BYTES;
   static final int STEP_RECORDS = TOP_PAGE + PriceTree.TOP_ENTRY_COUNT * PriceTree.ENTRY_BYTES;
   static final int FIRM_RECORDS = STEP_RECORDS + StepRecords.REGION_BYTES;
-  static final int PREFETCH_LIST = FIRM_RECORDS + FirmTable.REGION_BYTES;
+  static final int PREFETCH_LIST = FIRM_RECORDS + FirmTable.REGION_BYTES + 2048;
   static final int ADDITIONS = PREFETCH_LIST + Prefetcher.LIST_BYTES;
   static final int RESHAPES = ADDITIONS + RoundChanges.INT_LIST_BYTES;
 

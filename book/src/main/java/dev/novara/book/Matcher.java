@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import dev.novara.protocol.runtime.T;
 import static dev.novara.book.BookMemory.NULL;
 
 import dev.novara.protocol.EventBatch;
@@ -83,7 +84,7 @@ final class Matcher {
           ? ResultCode.BOOK_FULL
           : finishOrder();
     }
-    if (type == OrderType.POST_ONLY) {
+if (T.ON) T.cur[17]+=100;    if (type == OrderType.POST_ONLY) {
       return ResultCode.WOULD_CROSS;
     }
     if (type == OrderType.FOK) {
@@ -224,7 +225,7 @@ final class Matcher {
   }
 
   private void addMakerEvent(int kind, long maker, int quantity) {
-    workUnits++;
+if (T.ON) T.cur[16]+=100;    workUnits++;
     events.add(
         kind,
         step,

@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import dev.novara.protocol.runtime.T; import dev.novara.protocol.runtime.Spec;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.ResultCode;
@@ -238,10 +239,16 @@ public final class OrderBook implements AutoCloseable {
 
   /** Makes the steps since the last commit permanent. */
   public void commit() {
-    prefetcher.prepareCommit();
+    prefetcher.prepareCommit(); T.mark(10);
     commitChanges();
   }
 
+  public void skipNextStep() { StepRecords.rotate(StepRecords.getRecord(base, appliedCount), StepRecords.getRecord(base, stagedCount--)); }
+  public void loadDeferred() { if (deferred) prefetcher.loadListed(); }
+  public void prepareOnly() { prefetcher.prepareCommit(); } public void commitOnly() { commitChanges(); }
+  boolean deferred;
+  public void commitLater() { prefetcher.listOnly(); T.mark(10); deferred = true; controls.commit(); passiveLimits.refresh(); committedStep += appliedCount; appliedCount = 0; stagedCount = 0; }
+  public void finishCommit() { if (deferred) { deferred = false; state.commit(); T.mark(12); } }
   /** Reverts the steps since the last commit, and removes their events. */
   public void rollback() {
     stagedCount = 0;

@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import dev.novara.protocol.runtime.Spec;
 import static dev.novara.book.BookMemory.FIRST_LINK;
 import static dev.novara.book.BookMemory.FIRST_ORDER;
 import static dev.novara.book.BookMemory.NULL;
@@ -70,19 +71,19 @@ final class OrderIndex {
 
   /** A firm's orders must come by ascending id. */
   static void insertOrder(long base, long order) {
-    long bucket = getBucket(base, order);
+if (!Spec.on(128)) {    long bucket = getBucket(base, order);
     putReference(base, order + CHAIN, getReference(base, bucket));
-    putReference(base, bucket, order);
-    appendToFirm(base, order);
+    putReference(base, bucket, order);}
+  if (!Spec.on(256))  appendToFirm(base, order);
   }
 
   static void removeOrder(long base, long order) {
-    long link = getBucket(base, order);
+if (!Spec.on(128)) {    long link = getBucket(base, order);
     while (getReference(base, link) != order) {
       link = getReference(base, link) + CHAIN;
     }
-    putReference(base, link, OrderStore.getNextInChain(base, order));
-    unlinkFromFirm(base, order);
+    putReference(base, link, OrderStore.getNextInChain(base, order));}
+   if (!Spec.on(256)) unlinkFromFirm(base, order);
   }
 
   static void moveToEndOfFirm(long base, long order) {

@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import dev.novara.protocol.runtime.T; import dev.novara.protocol.runtime.Spec;
 import static dev.novara.book.BookMemory.ADDITIONS;
 import static dev.novara.book.BookMemory.ADDITION_END;
 import static dev.novara.book.BookMemory.PREFETCH_LIST;
@@ -29,7 +30,7 @@ final class Prefetcher {
   /** Above one order for this many buckets, a target is often not the first of its chain. */
   private static final int CROWDED_BUCKETS_PER_ORDER = 4;
 
-  private final long base;
+  private final long base; final Spec spec = new Spec();
   private final long crowdedOrderCount;
 
   /** Keeps the compiler from removing the loads. An overwritten sum would not. */
@@ -43,12 +44,12 @@ final class Prefetcher {
 
   /** Loads each step's probable target. */
   void prepareTargets(long first, long end) {
-    checksum += loadTargets(base, first, end);
+    if (Spec.on(16)) spec.fetch32(base, first + StepRecords.TARGET, end + StepRecords.TARGET); else checksum += loadTargets(base, first, end);
   }
 
   /** Looks up, in one batch, the targets of the steps that have no correct handle. */
   void findTargets(long first, long end) {
-    long listEnd = listMissingTargets(base, first, end);
+if (T.ON) T.cur[18]+=100;    long listEnd = listMissingTargets(base, first, end);
     listBuckets(base, listEnd);
     checksum += loadChainHeads(base, listEnd);
     if (OrderStore.getOrderCount(base) > crowdedOrderCount) {
@@ -63,9 +64,10 @@ final class Prefetcher {
 
   /** Loads the lines of the {@link OrderIndex} that the commit will change. */
   void prepareCommit() {
-    checksum += loadLines(base, listIndexLines(base));
+if (Spec.on(128) && Spec.on(256)) return; long end = listIndexLines(base); if (Spec.on(4)) spec.fetch4(base, base + PREFETCH_LIST, end); else checksum += loadLines(base, end);
   }
 
+  long listed; void listOnly() { listed = listIndexLines(base); } void loadListed() { checksum += loadLines(base, listed); }
   private static long loadTargets(long base, long first, long end) {
     long sum = 0;
     for (long record = first; record != end; record += RECORD_BYTES) {
@@ -133,7 +135,7 @@ final class Prefetcher {
     long end = Math.min(getReference(base, REMOVAL_END), REMOVALS + maxCount * Long.BYTES);
     for (long item = REMOVALS; item != end; item += Long.BYTES, entry += ENTRY_BYTES) {
       long order = getReference(base, item) & ~RoundChanges.ORDER_STAYS;
-      putEntry(entry, OrderIndex.getLinks(base, order), OrderIndex.getBucket(base, order));
+      putEntry(entry, Spec.on(256) ? 0 : OrderIndex.getLinks(base, order), Spec.on(128) ? 0 : OrderIndex.getBucket(base, order));
     }
     end = Math.min(getReference(base, ADDITION_END), ADDITIONS + maxCount * Integer.BYTES);
     for (long item = ADDITIONS; item != end; item += Integer.BYTES, entry += ENTRY_BYTES) {
@@ -141,8 +143,8 @@ final class Prefetcher {
       long sentinel = FirmTable.getLinks(OrderStore.getOwner(base, order));
       putEntry(
           entry,
-          getReference(base, sentinel + PriceTree.PREVIOUS),
-          OrderIndex.getBucket(base, order));
+          Spec.on(256) ? 0 : getReference(base, sentinel + PriceTree.PREVIOUS),
+          Spec.on(128) ? 0 : OrderIndex.getBucket(base, order));
     }
     return entry;
   }

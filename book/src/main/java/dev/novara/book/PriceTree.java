@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import dev.novara.protocol.runtime.T;
 import static dev.novara.book.BookMemory.NULL;
 import static dev.novara.book.BookMemory.TOP_PAGE;
 import static dev.novara.book.BookMemory.getReference;
@@ -54,7 +55,7 @@ final class PriceTree {
 
   /** Returns the oldest order of the first price from {@code startPrice} on, or NULL. */
   static long findOrder(long base, long startPrice, boolean isAscending) {
-    long direction = isAscending ? 1 : -1;
+if (T.ON) T.cur[19]+=100;    long direction = isAscending ? 1 : -1;
     long price = startPrice;
     while (price > 0 && price <= Integer.MAX_VALUE) {
       int shift = TOP_SHIFT;
@@ -76,7 +77,7 @@ final class PriceTree {
       long digitMask = shift == TOP_SHIFT ? TOP_ENTRY_COUNT - 1 : DIGIT_MASK;
       long endKey = (isAscending ? key | digitMask : key & ~digitMask) + direction;
       do {
-        key += direction;
+if (T.ON) T.cur[20]+=100;        key += direction;
         entry += direction * ENTRY_BYTES;
       } while (key != endKey && getQuantity(base, entry) == 0);
       price = isAscending ? key << shift : ((key + 1) << shift) - 1;

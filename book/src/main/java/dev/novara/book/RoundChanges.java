@@ -1,5 +1,6 @@
 package dev.novara.book;
 
+import dev.novara.protocol.runtime.T; import dev.novara.protocol.runtime.Spec;
 import static dev.novara.book.BookMemory.ADDITIONS;
 import static dev.novara.book.BookMemory.ADDITION_END;
 import static dev.novara.book.BookMemory.INDEXED_END;
@@ -63,7 +64,7 @@ final class RoundChanges {
 
   static void commit(long base, PricePages pages) {
     indexAdditions(base);
-    freeRemovedOrders(base);
+T.mark(11);    freeRemovedOrders(base);
     long end = getReference(base, RESHAPE_END);
     for (long item = RESHAPES; item != end; item += Integer.BYTES) {
       pages.reshapeLeaf(getInt(base + item));

@@ -40,7 +40,7 @@ public final class StepRecords {
   private static final int DETAIL = OUTPUT;
   private static final int EARLIER_ID = OUTPUT + 8;
   private static final int RESULT_CODE = OUTPUT + 16;
-  private static final int TARGET = OUTPUT + 20;
+  static final int TARGET = OUTPUT + 20;
   private static final int ATTACHMENT = OUTPUT + 24;
 
   private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
@@ -97,6 +97,15 @@ public final class StepRecords {
         (long) count * RECORD_BYTES);
   }
 
+  static void rotate(long record, long end) {
+    long header = getHeader(record), attachment = getAttachment(record);
+    for (end -= RECORD_BYTES; record != end; record += RECORD_BYTES) {
+      long next = record + RECORD_BYTES;
+      setInput(record, getHeader(next), getOrderId(next), getTargetId(next), getPriceQuantity(next));
+      setTarget(record, getTarget(next)); setAttachment(record, getAttachment(next));
+    }
+    putLong(end, header); setAttachment(end, attachment);
+  }
   public static long getHeader(long record) {
     return getLong(record);
   }

@@ -1,5 +1,6 @@
 package dev.novara.bench.load;
 
+import dev.novara.protocol.runtime.T; import dev.novara.protocol.runtime.Spec;
 import dev.novara.bench.command.WorkloadFile;
 import dev.novara.bench.workload.Workload;
 import dev.novara.bench.workload.Workload.Arrivals;
@@ -74,7 +75,7 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
   private final LaneClient[] clients;
   private final RecordingRing[] recordings;
   private final long[] drainedCount = new long[1];
-  private volatile long stoppedTurnNanos;
+int turns;  private volatile long stoppedTurnNanos;
 
   /** {@code directory} gets the recordings, which nothing analyzes. */
   public RoundRig(Path workloadFile, int boundNanos, List<Integer> generatorCpus, Path directory) {
@@ -139,7 +140,8 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
     long[] totals = new long[4];
     if (threadIndex == 0) {
       runAgent(engine, turn[1]);
-      totals[0] = book.getLastStep();
+if (++turns % 20 == 0) T.print("tails open list slots copy targets apply resp cas queue lines add free rest general nGeneral nFills nCross nLookup nFind nScan".split(" "));
+if (turns % 20 == 0) T.printC(); T.lastSweep=0;if (Boolean.getBoolean("d") && turns % 20 == 0) System.out.println(book.getDepth(0, 24).toString().replaceAll("[A-Za-z=]",""));      totals[0] = book.getLastStep();
       totals[1] = counters.getCounter(RoundCounters.ROUNDS).get();
       totals[2] = counters.getCounter(RoundCounters.LOST_ROUNDS).get();
     } else if (threadIndex == 1) {

@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.protocol.runtime.Spec;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
@@ -91,7 +92,7 @@ final class DecisionWriter {
     control.updateBaseNanos(cutoffNanos);
     control.writeNotification(word);
 
-    if (trace != null) {
+    if (trace != null && !Spec.on(1024) && !Spec.w(16)) {
       trace.append(cutoffNanos, commitNanos, step, epoch);
     }
     // The first decision follows the start-up, during which clients refused their requests.

@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.protocol.runtime.T; import dev.novara.protocol.runtime.Spec;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
@@ -49,7 +50,7 @@ final class LaneSweeper {
   private final long[] countedTails;
 
   /** The list. Entries are written and loaded several at a time, also beyond its end. */
-  private final long[] requests = new long[OrderBook.MAX_STEPS_PER_ROUND + 2 * HEAVY_COUNT];
+  private final long requests = java.lang.foreign.Arena.global().allocate(16384, 64).address() + 4096; { for (int i=8;i<=4096;i+=8) org.agrona.UnsafeApi.putLong(requests-i, 4032); } final Spec spec = new Spec();
 
   private long[] tailWords;
   private long[] previousTailWords;
@@ -96,7 +97,7 @@ final class LaneSweeper {
   }
 
   /** Returns the list of {@link #selectRequests}. */
-  long[] getRequests() {
+  long getRequests() {
     return requests;
   }
 
@@ -140,8 +141,8 @@ final class LaneSweeper {
   int selectRequests(int maxCount) {
     int count = listRequests(maxCount);
     // The entries after the list could name slots that a client is about to write.
-    listThree(requests, count, requests[0], 0, 0);
-    loadSlots(count);
+    listThree(requests, count, org.agrona.UnsafeApi.getLong(requests), 0, 0);
+T.mark(2);    if (Spec.on(2) && count > 8) spec.fetch8(lanesAddress, requests, requests + count * 8L); else loadSlots(count); T.mark(3);
     return count;
   }
 
@@ -168,7 +169,7 @@ final class LaneSweeper {
     prefetchSink = memory.getLong(lanesAddress + (int) (ringWords[lane] + position));
     openLanes = 1L << lane;
     selectRequests(0);
-    requests[0] = RequestWord.packRing(lane, 0) | flags;
+    org.agrona.UnsafeApi.putLong(requests, RequestWord.packRing(lane, 0) | flags);
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */
@@ -182,7 +183,7 @@ final class LaneSweeper {
     long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
     long[] rings = requireNonNull(ringWords);
-    long[] list = requireNonNull(requests);
+    long list = requests;
     // The first lane rotates, so that no lane index is favoured in a round that ends early.
     rotation += GOLDEN_RATIO_INCREMENT;
     int firstLane = scaleFraction(rotation, words.length);
@@ -215,7 +216,7 @@ final class LaneSweeper {
       int lightCount, int maxCount, long heavyLanes, int heavyPendingCount, int firstLane) {
     long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
-    long[] list = requireNonNull(requests);
+    long list = requests;
     long mask = positionMask;
     int capacity = ringCapacity;
     int heavyCount = Long.bitCount(heavyLanes);
@@ -253,17 +254,17 @@ final class LaneSweeper {
   }
 
   /** The loop has so few instructions that all its misses overlap. */
-  private void loadSlots(int count) {
+  void loadSlots(int count) {
     SharedMemory lanes = requireNonNull(memory);
-    long[] list = requireNonNull(requests);
+    long list = requests;
     long address = lanesAddress;
     long sum = 0;
     for (long index = 0; index < count; index += 4) {
       sum +=
-          lanes.getLong(address + (int) getLong(list, index))
-              + lanes.getLong(address + (int) getLong(list, index + 1))
-              + lanes.getLong(address + (int) getLong(list, index + 2))
-              + lanes.getLong(address + (int) getLong(list, index + 3));
+          lanes.getLong(address + (int) org.agrona.UnsafeApi.getLong(list + (index) * 8))
+              + lanes.getLong(address + (int) org.agrona.UnsafeApi.getLong(list + (index + 1) * 8))
+              + lanes.getLong(address + (int) org.agrona.UnsafeApi.getLong(list + (index + 2) * 8))
+              + lanes.getLong(address + (int) org.agrona.UnsafeApi.getLong(list + (index + 3) * 8));
     }
     prefetchSink = sum;
   }
@@ -283,10 +284,10 @@ final class LaneSweeper {
     return Math.min((int) (word - previousWord) & TAG_MASK, ringCapacity);
   }
 
-  private static void listThree(long[] list, long index, long ring, long position, long mask) {
-    putLong(list, index, ring + (position & mask));
-    putLong(list, index + 1, ring + ((position + POSITION_INCREMENT) & mask));
-    putLong(list, index + 2, ring + ((position + 2 * POSITION_INCREMENT) & mask));
+  private static void listThree(long list, long index, long ring, long position, long mask) {
+    org.agrona.UnsafeApi.putLong(list + (index) * 8, ring + (position & mask));
+    org.agrona.UnsafeApi.putLong(list + (index + 1) * 8, ring + ((position + POSITION_INCREMENT) & mask));
+    org.agrona.UnsafeApi.putLong(list + (index + 2) * 8, ring + ((position + 2 * POSITION_INCREMENT) & mask));
   }
 
   /** Is exact for a dividend below 2^18. */

@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.protocol.runtime.T; import dev.novara.protocol.runtime.Spec;
 import static dev.novara.protocol.lane.LaneLayout.CLIENT_ORDER_ID_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.HANDLE_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.HEADER_OFFSET;
@@ -29,7 +30,7 @@ final class RoundBuffer {
   private final SharedMemory memory;
   private final FirmGate firmGate;
   private final long firstRecord;
-  private final long[] requests;
+  private final long requests;
   private final long[] appliedCounts = new long[Limits.MAX_LANES];
 
   private long lanesAddress;
@@ -65,9 +66,9 @@ final class RoundBuffer {
     for (int index = 0;
         (index = copyRequests(index, count, cutoffNanos, timeBits)) != count;
         index++) {
-      checkRequest(requests[index], cutoffNanos, nowNanos, commitNanos);
+      checkRequest(org.agrona.UnsafeApi.getLong(requests + index * 8L), cutoffNanos, nowNanos, commitNanos);
     }
-    claimSlots();
+    if (!Spec.on(32) && !Spec.w(8)) claimSlots();
     return (int) (admittedEnd - firstRecord) >> StepRecords.RECORD_SHIFT;
   }
 
@@ -144,10 +145,10 @@ final class RoundBuffer {
     long address = lanesAddress;
     long start = firstRecord;
     long record = admittedEnd;
-    long[] list = requireNonNull(requests);
+    long list = requests;
     long offset = (long) firstIndex * Long.BYTES;
     for (long end = (long) endIndex * Long.BYTES; offset != end; offset += Long.BYTES) {
-      long request = UncheckedArrays.getLong(list, offset >> 3);
+      long request = org.agrona.UnsafeApi.getLong(list + offset);
       long slot = address + (int) request;
       if (slots.getLongAcquire(slot + TIMESTAMP_OFFSET) <= cutoffNanos) {
         continue;

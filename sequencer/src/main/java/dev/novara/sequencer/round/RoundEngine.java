@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.protocol.runtime.T; import dev.novara.protocol.runtime.Spec;
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepRecords;
 import dev.novara.protocol.OrderType;
@@ -29,7 +30,7 @@ public final class RoundEngine implements Agent {
   }
 
   /** A step that may trade takes half of this on average, and none starts with less time left. */
-  private static final int GENERAL_STEP_NANOS = 400;
+  private static final int GENERAL_STEP_NANOS = Integer.getInteger("gen", 400), DEFER = Integer.getInteger("defer", 0), AMPLE = Integer.getInteger("ample", 100000);  long earlyNanos, reuseNanos;
 
   /** Writing a response takes this part of a step's time. */
   private static final int RESPONSE_COST_DIVISOR = 6;
@@ -57,7 +58,7 @@ public final class RoundEngine implements Agent {
 
   private State state = State.INACTIVE;
 
-  private long nextCounterNanos;
+  private long nextCounterNanos; boolean lostLast;
 
   /** The committed steps that wait in the book's records until their last, a long order, ends. */
   private int unqueuedStepCount;
@@ -154,22 +155,25 @@ public final class RoundEngine implements Agent {
   }
 
   private int serveLanes() {
-    long startNanos = clock.nanoTime();
+    long startNanos = reuseNanos != 0 ? reuseNanos : clock.nanoTime(); reuseNanos = 0;
+    long before = decision.getCutoffNanos(); int kind = 0; long rawStart = startNanos;
     if (planner.isStalled(startNanos - decision.getCutoffNanos())) {
-      recoverFromStall();
+      recoverFromStall(); kind = 1;
       if (state != State.SERVING) {
         return 1;
       }
       startNanos = clock.nanoTime();
     }
+    if (T.C) { long gap = decision.getCutoffNanos() - (T.lastSweep - 200); if (T.lastSweep != 0 && gap > 0) { T.c[rawStart - T.lastSweep > 8000 ? 3 : lostLast || rawStart - before > 4500 ? 2 : kind] += gap; if (kind==1) T.c[9]++; } T.lastSweep = startNanos; lostLast = false; }
     long[] stepWords = venueStep.get();
     if (stepWords != null && getStepAllowance() > 0) {
       runVenueRound(stepWords, startNanos);
       return 1;
     }
-    sweeper.readTails();
+    T.drop(); T.start(); book.loadDeferred(); sweeper.readTails(); T.mark(0);
     boolean hasRequests = sweeper.findOpenLanes(decision.getCutoffNanos());
     boolean isRefreshDue = startNanos - decision.getCutoffNanos() > timing.refreshAgeNanos();
+if (!hasRequests) book.finishCommit();
     // A dry run shares this call, so that it warms the same compiled code.
     if (hasRequests || (isRefreshDue && warmer.isDue(startNanos))) {
       runRound(startNanos, stepWords == null ? getStepAllowance() : 0, !hasRequests);
@@ -179,26 +183,27 @@ public final class RoundEngine implements Agent {
     }
 
     if (startNanos >= nextCounterNanos) {
-      nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
+Spec.tick(startNanos, book.getLastStep());      nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       counters.publishNext(sweeper, buffer.getAppliedCounts());
     }
     return hasRequests ? 1 : 0;
   }
 
   private void runRound(long startNanos, int allowance, boolean isDryRun) {
-    long deadlineNanos = decision.getCutoffNanos() + timing.commitAgeNanos();
+T.mark(1);    long deadlineNanos = decision.getCutoffNanos() + timing.commitAgeNanos();
     int capacity = planner.getRequestCapacity(deadlineNanos - startNanos);
     int maxCount = Math.min(capacity, allowance);
     long lanesAddress = isDryRun ? warmer.selectRequest(startNanos) : sweeper.getLanesAddress();
     int selectedCount = isDryRun ? Math.min(maxCount, 1) : sweeper.selectRequests(maxCount);
+    if (!Spec.on(64)) book.finishCommit(); if (Spec.on(8)) { sweeper.loadSlots(selectedCount); T.mark(3); }
     int stagedCount = stageRequests(lanesAddress, selectedCount, startNanos);
-    long stagedNanos = clock.nanoTime();
+    long stagedNanos = Spec.on(4096) ? earlyNanos + 100 : clock.nanoTime();
     int stepCount = applyRequests(stagedCount, stagedNanos, deadlineNanos);
 
-    int shedCount = sweeper.getLimitedCount() + stagedCount - stepCount;
+T.mark(7);    int shedCount = sweeper.getLimitedCount() + stagedCount - stepCount;
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
     long commitNanos = Math.min(stagedNanos + planner.predictApplyNanos(stepCount), deadlineNanos);
-    long cutoffNanos = planner.chooseCutoff(startNanos, commitNanos, stepCount);
+    long cutoffNanos = planner.chooseCutoff(startNanos, commitNanos, stepCount, stepCount <= DEFER);
     int cause = isGated ? SheddingCause.FINALITY : SheddingCause.OVERLOAD;
     if (isDryRun) {
       buffer.clearResponses();
@@ -211,13 +216,15 @@ public final class RoundEngine implements Agent {
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
     }
+    if (T.C && !isDryRun) { lostLast = !isWon; T.c[4] += sweeper.getLimitedCount(); T.c[5] += stagedCount - stepCount; T.c[6] += isWon ? 0 : stepCount; T.c[7] += selectedCount - stagedCount; T.c[8] += stepCount; }
+    if (T.L && !isDryRun) T.log(startNanos, startNanos - (deadlineNanos - timing.commitAgeNanos()), planner.getWindowNanos(), capacity, selectedCount, sweeper.getLimitedCount(), stagedCount, isWon ? stepCount : -1, stagedNanos - startNanos, decision.getCommitNanos() - stagedNanos, 0);
     buffer.endRound();
     if (!isDryRun) {
       counters.recordRound(isWon, stepCount);
       counters.addBusy(isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD, shedCount);
       long applyNanos = decision.getCommitNanos() - stagedNanos;
       planner.recordRound(stagedNanos - startNanos, applyNanos, stepCount, sweeper.getDemand());
-    }
+    } T.mark(13); T.end(selectedCount, stagedCount, isDryRun||!isWon?0:stepCount);
   }
 
   /** Stages the listed requests that are admitted, and returns their count. */
@@ -226,7 +233,7 @@ public final class RoundEngine implements Agent {
     int admittedCount =
         buffer.admitRequests(
             lanesAddress, count, decision.getCutoffNanos(), startNanos, commitNanos);
-    book.stageWithHandles(admittedCount);
+if (Spec.on(4096)) earlyNanos = clock.nanoTime(); T.mark(4); book.stageWithHandles(admittedCount); T.mark(5); book.finishCommit();
     return admittedCount;
   }
 
@@ -245,17 +252,18 @@ public final class RoundEngine implements Agent {
       if (count == stagedCount) {
         break;
       }
-      nowNanos = clock.nanoTime();
+      if (endNanos - nowNanos - planner.predictApplyNanos(count) < AMPLE) nowNanos = clock.nanoTime();
       if (count < endIndex) {
         if (count > 0 && endNanos - nowNanos < GENERAL_STEP_NANOS) {
-          break;
+          if (!Spec.on(2048) && !Spec.w(32)) break;
+          book.skipNextStep(); stagedCount--; continue;
         }
-        book.applyNextStep();
+T.mark(6);        book.applyNextStep(); T.mark(14); if (T.ON) T.cur[15]+=100; 
         count++;
         nowNanos += GENERAL_STEP_NANOS / 2;
       }
     } while (nowNanos < endNanos && !book.isPending());
-    buffer.writeResponses(count, seatWriter.getEpoch(), firstStep);
+T.mark(6);    buffer.writeResponses(count, seatWriter.getEpoch(), firstStep);
     return count;
   }
 
@@ -288,7 +296,12 @@ public final class RoundEngine implements Agent {
   }
 
   private void finishRound(int stepCount) {
-    queue.writeEvents(book.getEvents());
+if (Spec.w(3) && !book.isPending()) { queueFreeCount -= stepCount; book.prepareOnly(); if (Spec.w(4)) queue.touch(stepCount);
+      if (Spec.w(1)) book.commitOnly();
+      queue.writeEvents(book.getEvents()); queue.writeSteps(book.getRecords(), stepCount);
+      if (Spec.w(2)) book.commitOnly(); 
+      return; }
+T.mark(8);    queue.writeEvents(book.getEvents());
     queueFreeCount -= stepCount;
     if (book.isPending()) {
       unqueuedStepCount = stepCount;
@@ -298,7 +311,7 @@ public final class RoundEngine implements Agent {
       queue.writeSteps(book.getRecords(), stepCount);
     }
     // It comes last, so that its loads overlap the misses of the notification and of the queue.
-    book.commit();
+T.mark(9);    if (stepCount <= DEFER && !book.isPending()) { book.commitLater(); if (Spec.on(8192)) reuseNanos = decision.getCommitNanos() + 40; } else { book.commit(); T.mark(12); }
   }
 
   /** Makes time for a round, by adopting a guard's decision or by shedding the oldest requests. */
@@ -339,7 +352,7 @@ public final class RoundEngine implements Agent {
   }
 
   private void runVenueRound(long[] words, long startNanos) {
-    book.apply(words[0] | StepBatch.packTimestamp(startNanos), words[1], words[2], words[3]);
+book.finishCommit();    book.apply(words[0] | StepBatch.packTimestamp(startNanos), words[1], words[2], words[3]);
     if (commit(Long.MIN_VALUE, 1)) {
       firmGate.revokePermits();
       venueStep.set(null);

@@ -23,7 +23,7 @@ final class RoundPlanner {
   private static final int MIN_CAPACITY = 8;
 
   /** The notification's cache miss, which follows every commit. */
-  private static final int NOTIFICATION_NANOS = 300;
+  private static final int NOTIFICATION_NANOS = Integer.getInteger("nn", 300), CAP = Integer.getInteger("cap", 7), POST = Integer.getInteger("post", 7);
 
   private final int visibilityNanos;
   private final int idleAgeNanos;
@@ -41,10 +41,10 @@ final class RoundPlanner {
   private long windowNanos;
 
   RoundPlanner(RoundTiming timing) {
-    visibilityNanos = timing.visibilityNanos();
+    visibilityNanos = Integer.getInteger("vis", timing.visibilityNanos());
     idleAgeNanos = timing.idleAgeNanos();
     commitAgeNanos = timing.commitAgeNanos();
-    reserveNanos = commitAgeNanos / 11;
+    reserveNanos = commitAgeNanos / Integer.getInteger("res", 11);
     windowNanos = commitAgeNanos / 2;
   }
 
@@ -61,7 +61,7 @@ final class RoundPlanner {
    * Returns how many requests to read in {@code availableNanos}. One that is left over is waste.
    */
   int getRequestCapacity(long availableNanos) {
-    return Math.max(MIN_CAPACITY, getStepCapacity(availableNanos - fixedNanos) * 7 / 8);
+    return Math.max(MIN_CAPACITY, getStepCapacity(availableNanos - fixedNanos) * CAP / 8);
   }
 
   /** Returns how many requests that are already read can be applied in {@code availableNanos}. */
@@ -83,8 +83,8 @@ final class RoundPlanner {
    * missed, unless the next sweep's window starts later. A step takes about as long after its
    * commit as before it.
    */
-  long chooseCutoff(long sweepNanos, long commitNanos, int stepCount) {
-    long nextSweepNanos = commitNanos + NOTIFICATION_NANOS + predictApplyNanos(stepCount) * 7 / 8;
+  long chooseCutoff(long sweepNanos, long commitNanos, int stepCount, boolean d) {
+    long nextSweepNanos = d ? commitNanos + 100 : commitNanos + NOTIFICATION_NANOS + predictApplyNanos(stepCount) * POST / 8;
     long losslessNanos = Math.min(sweepNanos - visibilityNanos, commitNanos - idleAgeNanos);
     return Math.max(losslessNanos, nextSweepNanos - windowNanos);
   }
