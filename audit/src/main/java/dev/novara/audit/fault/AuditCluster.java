@@ -6,6 +6,7 @@ import dev.novara.audit.check.ClusterCheck;
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.fault.ProxyNetwork.Route;
 import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.ProcessSupervisor;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
@@ -45,6 +46,8 @@ final class AuditCluster implements AutoCloseable {
       boolean isSpinning,
       boolean hasTruncatedLane,
       boolean hasGateway) {}
+
+  private static final int MAX_SPINNING_RECORDER_COUNT = 16;
 
   static final Path INSTALLATION_DIRECTORY = Path.of(System.getProperty("novara.home"));
 
@@ -177,12 +180,14 @@ final class AuditCluster implements AutoCloseable {
     for (int index = 0; index < settings.recorderCount(); index++) {
       startRecorder(
           index,
-          getClientCpu(index),
+          settings.isSpinning() ? listClientCpus().get(index) : 0,
           seed,
           load,
           "--processes=" + settings.recorderCount(),
           "--skip-lane=" + getUncheckedLane(),
-          "--spin=" + settings.isSpinning());
+          "--spin="
+              + (settings.isSpinning()
+                  && index < CpuLayout.chooseForLocalCluster().spareCpus().size()));
     }
     if (settings.hasTruncatedLane()) {
       // It sleeps, so it can share a CPU with the replicas.
@@ -218,9 +223,15 @@ final class AuditCluster implements AutoCloseable {
     addProcess(name, command, recorders).start();
   }
 
-  /** In the documented layout, the lane clients have the highest CPUs. */
-  private static int getClientCpu(int index) {
-    return Runtime.getRuntime().availableProcessors() - 1 - index;
+  /**
+   * Returns a CPU for each recorder of a spinning cluster: the spare ones, and then those of the
+   * replicas, on which a recorder sleeps while it is idle. Each offers about 3M requests/s.
+   */
+  static List<Integer> listClientCpus() {
+    CpuLayout layout = CpuLayout.chooseForLocalCluster();
+    return Stream.concat(layout.spareCpus().reversed().stream(), layout.replicaCpus().stream())
+        .limit(MAX_SPINNING_RECORDER_COUNT)
+        .toList();
   }
 
   /** Returns whether {@code novara status} reported a healthy cluster within {@code timeout}. */

@@ -157,16 +157,13 @@ public final class RunCommand implements Callable<Integer> {
                 ? !Collections.disjoint(faultKinds, LANE_DAMAGE_KINDS)
                 : !isShort && seed % 5 == 0);
     if (isSpinning) {
-      // The replicas take a quarter of the CPUs, and the sequencers and guards eight or nine.
-      int cpuCount = Runtime.getRuntime().availableProcessors();
-      int clientCpuCount = Math.clamp(cpuCount - cpuCount / 4 - 9, 4, 16);
       return new AuditCluster.Settings(
           49,
           300,
           1_000_000,
           0,
           2_000_000,
-          clientCpuCount,
+          AuditCluster.listClientCpus().size(),
           false,
           true,
           hasTruncatedLane,
