@@ -94,7 +94,9 @@ final class FinalCheck {
     cluster.moveClientsToActiveHost();
     // A replica that misses a forced election refuses it if it has later steps, even unfinalized.
     cluster.replicas.stream()
-        .filter(replica -> replica.isRefused() && (replica.hasOldDisk() || hasOverridden))
+        .filter(ReplicaService::isRefused)
+        .filter(
+            replica -> replica.hasOldDisk() || (hasOverridden && replica.hasStepOutsideFinalLog()))
         .forEach(ReplicaService::wipeDisk);
     boolean isWaiting =
         cluster.findActiveSequencer().isEmpty()

@@ -197,6 +197,7 @@ final class ReplicaService extends Service {
           block != null;
           block = reader.readFinalBlock()) {
         if (finalIndex == oldFinalBlockIndex
+            && block.getStepCount() == 0
             && block.getBlockIndex() > finalLog.getLastBlockIndex()) {
           return;
         }
@@ -278,6 +279,15 @@ final class ReplicaService extends Service {
   /** Returns whether the running process has refused a sequencer of another incarnation. */
   boolean isRefused() {
     return isRefused && instance != null;
+  }
+
+  /** Returns whether the running replica's last step is missing from the final log. */
+  boolean hasStepOutsideFinalLog() {
+    long lastStep = getLog().getFlushedPosition().lastStep();
+    return getLog().getEpochHistory().entries().reversed().stream()
+        .filter(entry -> entry.firstStep() <= lastStep)
+        .limit(1)
+        .anyMatch(entry -> !finalLog.containsStep(entry.epoch(), lastStep));
   }
 
   /** Returns whether the directory is as a format or a restore left it. */

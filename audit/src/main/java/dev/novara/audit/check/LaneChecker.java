@@ -319,7 +319,7 @@ final class LaneChecker {
       return null;
     }
     Entry offer = unansweredOffers.removeFirst();
-    timings.addOffers(offer.timeNanos(), 1);
+    timings.addEnqueuedOffer(offer.timeNanos());
     timings.response.add(response.timeNanos() - offer.timeNanos());
     if (offer.timeNanos() >= openNanos) {
       timings.uninterruptedResponse.add(response.timeNanos() - offer.timeNanos());

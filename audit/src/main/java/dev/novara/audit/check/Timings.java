@@ -41,6 +41,7 @@ final class Timings {
   final Latency uninterruptedResponse;
   final Latency finality;
   private final Long2LongCounterMap offerCountByWindow = new Long2LongCounterMap(0);
+  private final Long2LongCounterMap enqueueCountByWindow = new Long2LongCounterMap(0);
 
   Timings(Venue venue) {
     response = new Latency(venue.boundNanos());
@@ -52,20 +53,31 @@ final class Timings {
     offerCountByWindow.addAndGet(timeNanos / RATE_WINDOW_NANOS, count);
   }
 
+  void addEnqueuedOffer(long timeNanos) {
+    addOffers(timeNanos, 1);
+    enqueueCountByWindow.incrementAndGet(timeNanos / RATE_WINDOW_NANOS);
+  }
+
   void addAll(Timings other) {
     response.addAll(other.response);
     uninterruptedResponse.addAll(other.uninterruptedResponse);
     finality.addAll(other.finality);
     other.offerCountByWindow.forEach(offerCountByWindow::addAndGet);
+    other.enqueueCountByWindow.forEach(enqueueCountByWindow::addAndGet);
   }
 
   void report(Findings findings) {
-    long peakCount = offerCountByWindow.isEmpty() ? 0 : offerCountByWindow.maxValue();
     findings.addMeasurement(
-        "peak offered rate over 50 ms: " + peakCount * (1_000_000_000 / RATE_WINDOW_NANOS) + "/s");
+        "peak rates over 50 ms: %d/s offered, %d/s enqueued"
+            .formatted(computePeakRate(offerCountByWindow), computePeakRate(enqueueCountByWindow)));
     findings.addMeasurement("first responses: " + response);
     findings.addMeasurement(
         "first responses without a client restart or move: " + uninterruptedResponse);
     findings.addMeasurement("finality notices: " + finality);
+  }
+
+  private static long computePeakRate(Long2LongCounterMap countByWindow) {
+    long peakCount = countByWindow.isEmpty() ? 0 : countByWindow.maxValue();
+    return peakCount * (1_000_000_000 / RATE_WINDOW_NANOS);
   }
 }
