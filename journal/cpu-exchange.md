@@ -27,7 +27,7 @@ So a whole core is worth 48%, and 0.3 µs of measuring tells whether a thread ha
 | Take the best of the sequencer's three CPUs, always. The faster secondary thread makes the exchange. | The open: 7.81M/s against 6.34M/s. But BUSY at 1M/s was 3.0% against 2.1%, and 2 of 80 exchanges took 1.6-2.5 ms. |
 | **The same only under load, and made by the third thread** | The table below. |
 | **The round thread returns to its own CPU after the load** | Added for the next section: the other two CPUs may serve interrupts. Not measured apart. |
-| Take the best CPU of all sequencers and guards | Not built. Nine CPUs would give a whole core about 80% of the time instead of 45%, or 14% more. But a pause or a crash during an exchange could leave two spinning threads of different processes on one CPU. |
+| Take the best CPU of all sequencers and guards | Not built. By an estimate, nine CPUs would give a whole core about 80% of the time instead of 45%, or 14% more. But a pause or a crash during an exchange could leave two spinning threads of different processes on one CPU. |
 
 Medians of nine runs each in turn, with five flushing replicas. All had `history_ok`. The new build also lacks one store a request, which is worth 1%.
 
@@ -60,4 +60,12 @@ that they wake ran there too: the round thread waited 0.2-0.55 s of 24 s for its
 Moving an interrupt needs a privilege, and `doctor` already asks for it. Choosing other CPUs needs none, so the default layout now does that. The priority
 was not kept: it needs a privilege too, and would delay the kernel's own threads on that CPU.
 
-LAYOUT_RESULT
+Medians of runs in turn with the earlier layout, at 1M/s:
+
+| A responder's CPU is exchanged with | Pairs | Goodput, BUSY and refusals, late, maximum | The earlier layout |
+|---|---|---|---|
+| That of the encoder or replication thread | 6 | 0.93M/s, 4.7%, 50, 55 µs | 0.85M/s, 14.3%, 2,602, 88 µs |
+| **A spare CPU first** | 4 | 0.95M/s, 3.9% (1.7-11.7), 60, 54 µs | 0.86M/s, 11.5% (11.1-15.8), 3,242, 95 µs |
+
+The second leaves the replication thread on a CPU without interrupts. Late notices were 0-8% with any layout, and the five replicas shared one machine.
+The target of 2% is still missed. Tasks still preempted the round thread, for 0.08-0.43 s of a run, and the host freezes for 2% of the time.

@@ -141,11 +141,12 @@ The last two columns include the idle time between turns, under "tails". The thr
 `60d0d57` had maxima of 1-6 ms in some runs. Here it had 2.1 ms once, on `wide_prices`, and the product 2.3 ms in a run whose virtual CPUs
 waited 316 s for the host, and 3.3 ms in an ordinary one. A client refuses requests while no responder runs, so such a response
 needs a pause of the whole machine, or a sender that loses its CPU between its clock read and its publish. That interval held all of the
-staging, and now holds a few stores. This is an inference, not a finding.
+staging, and now holds a few stores. In 11 later runs of `60d0d57` that printed every response over 250 µs, there was one batch of them: it took 265 µs, all
+between the sender's clock read and its publish. No millisecond maximum recurred, so that confirms the mechanism, and not those maxima.
 
 ## Not tried
 
 - Two commits in a round, the oldest requests first. By the figures above it gains about 10%, and needs a partial rollback.
-- Decoding on the standby's idle encoder thread. Decoding is a quarter of the standby's work, and the standby was 84% busy beside a sequencer
-  at full load, so it applies only about 1.2 times as fast as the sequencer admits.
+- Decoding on the standby's idle encoder thread, which [came later](standby-lag.md). Decoding is a quarter of the standby's work, and the standby
+  was 84% busy beside a sequencer at full load.
 - The firm's links next to the order record, which would halve the lines of young orders.

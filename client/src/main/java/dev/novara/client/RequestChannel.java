@@ -10,7 +10,6 @@ import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
-import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.ControlBlock;
@@ -54,6 +53,7 @@ final class RequestChannel {
   private final SharedMemory memory;
   private final ControlBlock control;
   private final DecisionReader decision;
+  private final SlotChecker checker;
 
   private final int indexMask;
   private final int boundNanos;
@@ -73,10 +73,6 @@ final class RequestChannel {
   private long stagedEnd;
   private long publishedEnd;
   private long deliveredEnd;
-
-  // Those of the last applied request that was delivered.
-  private int deliveredEpoch = 1;
-  private long deliveredStep;
 
   /** Requests below it precede a committed response of this lane, so they are decided. */
   private long decidedEnd;
@@ -102,6 +98,7 @@ final class RequestChannel {
     memory = control.getMemory();
     decision = new DecisionReader(control);
     LaneSettings settings = control.getSettings();
+    checker = new SlotChecker(memory, decision, settings.ringCapacity());
     indexMask = settings.ringCapacity() - 1;
     boundNanos = settings.boundNanos();
     stampShift = TailWord.getStampShift(boundNanos);
@@ -277,7 +274,7 @@ final class RequestChannel {
     long slot = getSlotAddress(sequence);
     long response = memory.getLong(slot + RESPONSE_OFFSET);
     boolean hasResponse = response != 0 && LaneLayout.getTag(response) == (sequence & TAG_MASK);
-    return isIntact(sequence)
+    return SlotChecker.isIntact(memory, slot, timestamps[(int) sequence & indexMask])
         && memory.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET) == clientOrderId
         && (sequence < publishedEnd || !hasResponse);
   }
@@ -408,7 +405,9 @@ final class RequestChannel {
     long slot = getSlotAddress(sequence);
     long response = readResponse(sequence, slot);
     long step = memory.getLongAcquire(slot + STEP_OFFSET);
-    if (response == 0 ? !isUnanswered(sequence, slot) : !isNextResponse(response, step)) {
+    if (response == 0
+        ? !checker.isUnanswered(sequence, slot, timestamps[(int) sequence & indexMask])
+        : !checker.isNextResponse(response, step)) {
       // The next client then finds the damage when it opens the lane.
       memory.putLong(slot + STEP_OFFSET, 0);
       throw new NovaraException(
@@ -424,44 +423,9 @@ final class RequestChannel {
       long detail = memory.getLong(slot + DETAIL_OFFSET);
       updateHandles(slot, epoch, ResultDetail.getHandle(code, detail));
       handler.onResponse(sequence, code, epoch, step, ResultDetail.removeHandle(code, detail));
-      deliveredEpoch = epoch;
-      deliveredStep = step;
+      checker.recordDelivery(epoch, step);
     }
     deliveredEnd = end;
-  }
-
-  /** A lane's applied requests keep their order, so a response that does not is damaged. */
-  private boolean isNextResponse(long response, long step) {
-    int epoch = LaneLayout.getResponseEpoch(response);
-    return epoch >= deliveredEpoch
-        && step > (epoch == deliveredEpoch ? deliveredStep : 0)
-        && ResultCode.isValid(LaneLayout.getResponseCode(response));
-  }
-
-  /** Returns true if the slot is intact, and holds no response or one that a lost round wrote. */
-  private boolean isUnanswered(long sequence, long slot) {
-    long response = memory.getLongAcquire(slot + RESPONSE_OFFSET);
-    long tagDifference = (LaneLayout.getTag(response) - sequence) & TAG_MASK;
-    // A stalled round can also write to the slot of a later lap.
-    boolean isOfLostRound =
-        (tagDifference & indexMask) == 0
-            && ResultCode.isValid(LaneLayout.getResponseCode(response))
-            && LaneLayout.getResponseEpoch(response) <= decision.getEpoch()
-            && (tagDifference != 0
-                || memory.getLong(slot + STEP_OFFSET) - decision.getCommittedStep()
-                    < DecisionWord.STEP_RANGE);
-    return (response == 0 || isOfLostRound) && isIntact(sequence);
-  }
-
-  /** Returns false if the slot of an undelivered request was erased or overwritten. */
-  private boolean isIntact(long sequence) {
-    return isIntact(memory, getSlotAddress(sequence), timestamps[(int) sequence & indexMask]);
-  }
-
-  /** Checks a word on each side of the response, because damage can start or end in a slot. */
-  private static boolean isIntact(SharedMemory slots, long slot, long timestamp) {
-    return slots.getLong(slot + TIMESTAMP_OFFSET) == timestamp
-        && slots.getLong(slot + STEP_OFFSET) != 0;
   }
 
   private void updateHandles(long slot, int epoch, int handle) {
@@ -491,7 +455,7 @@ final class RequestChannel {
       if ((slotTimestamps[index] > cutoffNanos && sequence >= knownEnd)
           || slotSeats[index] != seat
           || slots.getLongAcquire(slot + RESPONSE_OFFSET) != 0
-          || !isIntact(slots, slot, slotTimestamps[index])) {
+          || !SlotChecker.isIntact(slots, slot, slotTimestamps[index])) {
         break;
       }
     }

@@ -55,7 +55,7 @@ enum PlantedBug {
   KEEP_ROLLED_BACK_RESPONSES(
       new Edit(
           "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
-      new Edit("client.RequestChannel", "isNextResponse", replaceResult(1))),
+      new Edit("client.SlotChecker", "isNextResponse", replaceResult(1))),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
   CONTROL_ANSWERED_BEFORE_FINAL(
       "sequencer.control.OperatorRequests",
