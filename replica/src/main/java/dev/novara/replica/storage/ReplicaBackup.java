@@ -130,10 +130,15 @@ public final class ReplicaBackup {
       Disk disk, long finalBlockIndex, StorageSettings settings, NanoClock clock) {
     var log = new BlockLog(disk, findIntactLog(disk), settings, clock);
     try {
+      boolean hasOmittedBlocks = log.getFlushedBlockIndex() > finalBlockIndex;
       log.truncate(finalBlockIndex);
       log.advanceFinalBlockIndex(finalBlockIndex);
       log.sealTail();
       log.getMaintenance().completeCleanup();
+      if (hasOmittedBlocks) {
+        // Otherwise they would return with any damage to the start of the new segment.
+        log.getMaintenance().eraseTruncatedBlocks();
+      }
     } finally {
       log.closeFiles();
     }

@@ -1,6 +1,7 @@
 package dev.novara.replica.storage;
 
 import static dev.novara.replica.storage.Disk.PAGE_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
@@ -65,6 +66,22 @@ final class SegmentCompactor {
       throw exception;
     }
     return true;
+  }
+
+  /** Rewrites the last closed segment, which must be final, without its truncated blocks. */
+  void compactLastClosedSegment() {
+    List<Segment> segments = view.getState().segments();
+    if (segments.size() < 2) {
+      return;
+    }
+    Segment segment = segments.get(segments.size() - 2);
+    try (var reader = new SegmentReader(disk, null)) {
+      LogPrefix start = requireNonNull(reader.readHead(segment.sequence())).prefix();
+      copy = new Copy(segment, start, segments.getLast().base());
+    }
+    while (copy != null) {
+      compactPart();
+    }
   }
 
   /** Writes nothing. The next start deletes an incomplete copy. */

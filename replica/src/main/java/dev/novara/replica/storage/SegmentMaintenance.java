@@ -129,6 +129,11 @@ final class SegmentMaintenance implements Agent {
     }
   }
 
+  /** Removes the blocks of the last truncation from their file. No other thread may run yet. */
+  void eraseTruncatedBlocks() {
+    compactor.compactLastClosedSegment();
+  }
+
   void closeFiles() {
     compactor.close();
     Spare taken = spare.getAndSet(null);

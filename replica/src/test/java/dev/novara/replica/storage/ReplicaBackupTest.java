@@ -55,6 +55,32 @@ class ReplicaBackupTest {
     }
   }
 
+  /** A forced election could adopt such a log, although an omitted step may have been revoked. */
+  @Test
+  void lossOfTheLastRestoredSegmentBringsNoOmittedBlockBack() throws Exception {
+    for (int finalGroupCount = 0; finalGroupCount < 30; finalGroupCount++) {
+      var blocks = new BlockChain(finalGroupCount);
+      SimulatedDisk replica = BlockChain.createFormattedDisk(1);
+      long lastFinalIndex;
+      try (ReplicaDirectory directory = BlockChain.openDirectory(replica)) {
+        blocks.appendGroups(directory, finalGroupCount);
+        lastFinalIndex = blocks.getBlockCount();
+        directory.getLog().advanceFinalBlockIndex(lastFinalIndex);
+        blocks.appendGroups(directory, 3);
+        directory.getLog().sealTail();
+      }
+      var restored = new SimulatedDisk(4);
+      ReplicaBackup.restoreBackup(
+          replica, restored, BlockChain.IDENTITY, BlockChain.SETTINGS, () -> 0);
+      SortedMap<String, byte[]> files = StoredBytes.readFiles(restored);
+      files.remove(findLastSegment(files));
+
+      try (ReplicaDirectory directory = BlockChain.openDirectory(StoredBytes.createDisk(files))) {
+        assertThat(directory.getLog().getFlushedBlockIndex()).isLessThanOrEqualTo(lastFinalIndex);
+      }
+    }
+  }
+
   @Test
   void refusesABackupWhoseLastSegmentIsShortAtAnyLength() {
     SortedMap<String, byte[]> files = StoredBytes.readFiles(backup);
