@@ -107,6 +107,40 @@ Alternating runs were useless on the busy host: the p50 of one version ranged fr
 
 The cluster that starts second may be at a disadvantage, which in the first pair was 0.3.0. The rest is not explained. The replicas still send a position to each of the 49 feeds for each step, on the same CPUs.
 
+## Rate and isolation on reserved CPUs
+
+Commit 4ac36e3 ran on 24 CPUs that nothing else used, with the methods of `docs/fix.md`. The disk and the other 8 CPUs were shared.
+The rate runs alternated with release 0.2.0 (60d0d57): old, new, new, old, old, new. Times are in ms, for each of the three runs. No request got `busy`.
+
+| Requests/s | p50, new | p50, 0.2.0 | p99, new | p99, 0.2.0 | Maximum, new | Maximum, 0.2.0 |
+|---|---|---|---|---|---|---|
+| 3,000, warm-up | 8.4, 10.0, 8.6 | 11.0, 10.1, 10.3 | 338, 531, 489 | 407, 494, 512 | 461, 716, 656 | 464, 571, 577 |
+| 200 | 5.0, 4.9, 4.8 | 5.0, 5.1, 4.7 | 8.8, 8.4, 7.3 | 7.2, 7.9, 7.6 | 11, 10, 9 | 12, 12, 10 |
+| 2,000 | 7.2, 6.7, 6.8 | 6.6, 6.8, 6.9 | 15, 12, 14 | 523, 16, 15 | 24, 22, 28 | 587, 28, 25 |
+| 5,000 | 10.5, 9.7, 9.2 | 12.2, 12.8, 13.4 | 26, 23, 22 | 40, 41, 36 | 34, 33, 37 | 49, 55, 47 |
+| 12,000 | 45, 65, 46 | 103, 602, 625 | 84, 144, 87 | 212, 1,330, 1,777 | 127, 217, 118 | 235, 1,664, 2,226 |
+
+Of 12,000 requests/s, the new version answered 11,791-11,909 and 0.2.0 answered 9,653-11,676. At 200 requests/s the p50 no longer differs,
+but the p99 was higher in two of three pairs.
+
+The isolation target is a wait within 50 ms of the usual latency, which was a p50 of 4-5 ms. These are the maxima in ms on a spinning cluster:
+
+| Run | Lanes of the step | Other lanes | Idle, all lanes | Target |
+|---|---|---|---|---|
+| Mass cancel 1 | 52 | 55, 55 | Cut off by a timeout of the run | At the limit |
+| Mass cancel 2 | No result | | | |
+| Mass cancel 3 | 51 | 48, 49 | 9-10 | Met |
+| Sweep 1 | 60, 38 | 40 | 9-10 | Missed |
+| Sweep 2 | 40, 51 | 31 | 14-15 | Met |
+| `firm suspend` 1 | 80 | 25, 23 | 8-10 | Missed |
+| `firm suspend` 2 | 60 | 23, 21 | 10-18 | Missed |
+
+The guess that the sequencer's warm-up would meet the target was wrong for a suspension. Two earlier `--sleep` runs each, on 12 shared CPUs, gave 53-58 ms on the step's
+lane for a mass cancel, 55-73 for a sweep and 80-83 for a suspension.
+
+Mass cancel 2 still waited for its reports at a timeout of 58 s, where a whole run takes about 38 s. Its logs were not kept. The tool waits for 100,001 messages
+whatever the first says, so a `busy` answer would look like this. So would a lost report, or slow entry of the orders.
+
 ## An old copy of the store
 
 The steps do not tell which fills were reported. The first marker was beside the counters, since one in the gateway's directory is restored with it.
