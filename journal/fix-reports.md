@@ -130,16 +130,19 @@ The isolation target is a wait within 50 ms of the usual latency, which was a p5
 | Mass cancel 1 | 52 | 55, 55 | Cut off by a timeout of the run | At the limit |
 | Mass cancel 2 | No result | | | |
 | Mass cancel 3 | 51 | 48, 49 | 9-10 | Met |
+| Mass cancel 4 | No result: the mass cancel got `busy` | | | |
 | Sweep 1 | 60, 38 | 40 | 9-10 | Missed |
 | Sweep 2 | 40, 51 | 31 | 14-15 | Met |
 | `firm suspend` 1 | 80 | 25, 23 | 8-10 | Missed |
 | `firm suspend` 2 | 60 | 23, 21 | 10-18 | Missed |
+| `firm suspend` 3, on a later commit | 61 | 24, 19 | 17-18 | Missed |
 
 The guess that the sequencer's warm-up would meet the target was wrong for a suspension. Two earlier `--sleep` runs each, on 12 shared CPUs, gave 53-58 ms on the step's
 lane for a mass cancel, 55-73 for a sweep and 80-83 for a suspension.
 
 Mass cancel 2 still waited for its reports at a timeout of 58 s, where a whole run takes about 38 s. Its logs were not kept. The tool waits for 100,001 messages
-whatever the first says, so a `busy` answer would look like this. So would a lost report, or slow entry of the orders.
+whatever the first says, so a `busy` answer would look like this. Mass cancel 4 printed its last message, and that was an OrderMassCancelReport with `busy`.
+Why it got `busy` is open. One untested guess is a revocation under the finality bound of 10 ms. A third sweep was cut off by a timeout of the run 2 s after its order.
 
 ## An old copy of the store
 
