@@ -2,6 +2,7 @@ package dev.novara.client;
 
 import dev.novara.book.OrderBook;
 import dev.novara.client.LaneFixture.Answer;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
@@ -42,16 +43,18 @@ final class StressLane {
     }
   }
 
+  private final OrderBook book = new OrderBook(VENUE);
   private final Pool pool;
   private final LaneFixture lanes;
   private final LaneFixture.Client client;
   private final LaneFixture.Sequencer sequencer;
   private long loggedStep;
+  private boolean isDamaged;
 
   private StressLane(Pool pool) {
     this.pool = pool;
     lanes = new LaneFixture(pool.memory, SETTINGS);
-    sequencer = lanes.new Sequencer(0, new OrderBook(VENUE), 64);
+    sequencer = lanes.new Sequencer(0, book, 64);
     sequencer.engine.activate(1);
     client = lanes.new Client(0, -1);
   }
@@ -70,7 +73,16 @@ final class StressLane {
 
   /** Returns whether the client has its response. */
   boolean pollResponse() {
-    return !client.poll().isEmpty();
+    return !pollAnswers().isEmpty();
+  }
+
+  private List<Answer> pollAnswers() {
+    try {
+      return client.poll();
+    } catch (NovaraException _) {
+      isDamaged = true;
+      return List.of();
+    }
   }
 
   /**
@@ -80,7 +92,12 @@ final class StressLane {
   String finishSample() {
     runGuard();
     runSequencer();
-    List<Answer> answers = client.poll();
+    List<Answer> answers = pollAnswers();
+    if (isDamaged) {
+      // The client would throw in every later sample, so the lane is not reused.
+      book.close();
+      return "the client found an impossible response";
+    }
     List<Long> loggedIds = sequencer.drainOrderIds();
     loggedStep += loggedIds.size();
     String outcome = describeResponse(answers) + ", " + describeLog(loggedIds);
