@@ -27,6 +27,11 @@ public final class SequencerMessageFuzzer implements Network.Handler {
     return ReplicationMessageFuzzer.createSeeds();
   }
 
+  /** Jazzer instruments each class as it loads, which must not count towards an input's timeout. */
+  public static void fuzzerInitialize() {
+    fuzzerTestOneInput(createSeeds().getFirst());
+  }
+
   public static void fuzzerTestOneInput(byte[] input) {
     if (input.length == 0) {
       return;
