@@ -219,3 +219,57 @@ and so missed the one in the permits above. These points carry the argument:
 | `BookSnapshotTest`: a flipped bit need not change the hash in the version, or in a firm's origin step | Slightly looser. The origin must still survive a round trip. |
 | `FixMessageFuzzer` no longer requires a positive HeartBtInt from the parser | The check moved to the session, where `FixSessionTest` covers it. |
 | `FixOrderTest`: garbled input no longer disconnects | The specified behaviour; `FixSessionTest` has those inputs. |
+
+## Fifth audit: the scenarios at 40M/s and on separate machines
+
+The fourth audit ran its scenarios only with sleeping threads on one host.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Scenarios on other machines | `record-fix`, `record-restore` and two options of `check` | A remote mode of the fault injector | Power loss and the destruction of a host depend on the infrastructure, and the checkers needed only the history. |
+| 40M/s from 24 CPUs | 15 recorders, six of them on the replicas' CPUs and asleep when idle: 47-50M/s | Eight or nine on the spare CPUs: 19-27M/s | The profile of a recorder is flat, at about 330 ns a request. Batches of 64 and a ninth recorder together gave 20-27M/s, against 25M/s. With all 15 spinning the peak was 53M/s, but a restart of everything took 49 s instead of 17 s. |
+| The peak | Offered and enqueued | Offered alone | During an outage every offer is refused, which is cheap: 58M/s. |
+| The check's time | Lanes in parallel | One after another | A serial check of 12 GB of records had not ended after 94 s. |
+
+### Product faults
+
+| Found by | Fault | Fix |
+|---|---|---|
+| `--spin --fix --prune --seed 9001` | 29 FIX requests got no answer, and the gateway repeated one cancel 300 times a second without end. The log holds a `rate_limit` rejection without its firm, so the feed never supplies it. The gateway waited for the feed whenever that firm had a fill pending. | It reports such a rejection from the lane's own result. A test with 20 orders passed without the fix; one with 500 fails. |
+| Reading the earlier admission | A winner could apply requests before any epoch of its incarnation was final. A client learns an epoch's id only once it is final, so after a second restore of the same backup it could take another step for its own. The selection of an incarnation also takes a step as proof of a final first epoch. It was not reproduced with a client. | The first epoch admits only once it is final. The simulator now checks that, and fails within 1,000 seeds without the fix. |
+| Simulator seed 24208, in a build with an unrelated planted bug | `restore` left the omitted steps in the previous segment. A flipped bit in the new segment brought them back, and a forced election adopted that log as the longest. Seed 6592 of that build failed with the same kind of message. | `restore` rewrites that segment. |
+
+`SequencerMessageFuzzer` spent the 10 s of its first input on instrumentation and garbage collection, on a loaded host. It now loads its classes
+first, as `LaneFuzzer` does. That input and 55,362 others then passed.
+
+### Planted bugs
+
+| Bug | Run | Result |
+|---|---|---|
+| The gateway's store is not flushed | Separate machines, with a power loss of its host | 2,181 violations of FIX, and `record-fix` failed |
+| A restarted client skips the delay notice of its oldest result | `record` and `check`; three replicas paused, and the recorder killed 100 ms later | 6 violations of P3. Two random runs with only such faults missed it, so the schedule seldom reaches that case. A first version of the bug had no effect. |
+| A replica with any step refuses another incarnation | Simulator | NO_PROGRESS in seed 3784. The first 1,000 seeds miss it, so it is not in `PlantedBugTest`. |
+| None, but the restores are not recorded | Separate machines | Over 4M violations of P4, P5, callbacks, positions and restore |
+
+No bug was planted for `--pruned` and `--last-legacy-epoch`, which select existing checks, or for the narrower rule on another restore's disk.
+
+### Review of changed checks and tests
+
+| Change | Verdict |
+|---|---|
+| No delay notice for the oldest open result after any restart | Looser than its reason, which needs a kill inside a poll. The record now shows that, and the exemption is limited to it. |
+| The simulated operator empties every replica that refuses after a forced election | Looser than its reason. It now needs a step outside the final log. |
+| It also forces an election for old and unused disks | Sound: the simulator knows both from the disks, and the election rule counts them as empty. The fault model did not say that a replica that misses the first election is one of them, and now does. |
+| The progress check reads only synced replicas | Sound. It still needs a final result, after the wait began, for a step that no synced replica had. It also needs three synced replicas, which is stricter. |
+| `WIPED_REPLICA_VOTES` and `COUNT_EMPTY_GRANTS` in a new scenario | As strict: both are still caught, and the old scenario still runs. |
+| The final blocks of another restore's disk count only once the cluster extends them | Looser than its reason, which names empty blocks. It is now limited to blocks without steps. |
+| `KEEP_ROLLED_BACK_RESPONSES` also disables the client's check | As strict: the simulator's own check must still report DIVERGENCE. |
+| `MappedLaneTest` counts duty cycles instead of racing a thread | Stricter: the same assertions, and two more cases. |
+| `ClientProgramsTest` repeats a BUSY order in up to 20 pauses | As strict: only the set-up repeats, and it still requires exactly one revocation and the position. |
+| `BookSnapshotTest`, `DamagedRequestsTest`, `StoreTest`, `UpgradeTest` | Stricter |
+| `StressLane` counts the client's error as an outcome | As strict: only the planted bug's test accepts that outcome. |
+
+### Other runs
+
+These passed on commits before `3c9278c`: `--spin` with the seeds 9001 (after the gateway's fix), 9002-9004, 9006 and 9007; the sleeping seeds 9010-9012 and 9021; and both
+runs on separate machines. The upgrade from 0.2.0 reached 51M/s offered in seed 9006, and that from 0.1.0 28M/s in seed 9007.

@@ -141,7 +141,7 @@ the first write.
 |---|---|---|
 | `-XX:-UseTypeSpeculation` | The trap limits of 0 do not cover speculation: four deoptimizations in a standby's takeover, and one in a replica's. With the flag and without a queue for the encoder's start, the 3.3 ms were 1.6-1.8 ms. The whole failover showed no gain from it alone. | Yes |
 | The early append goes to late granters too | Only the first three granters got it, so the slowest of those three decided. Not timed alone. | Yes |
-| Admit once the epoch start is appended | It hides the last round trip and flush, and the first cold rounds overlap them. Those steps are revoked if the epoch fails, like any unfinalized step. A new cluster still waits, because no replica is synced. | Yes |
+| Admit once the epoch start is appended | It hides the last round trip and flush, and the first cold rounds overlap them. Those steps are revoked if the epoch fails, like any unfinalized step. An incarnation's first epoch [must still wait](audit.md#fifth-audit-the-scenarios-at-40ms-and-on-separate-machines). | Yes |
 | Format log messages 30 ms later | 18.8 and 19.9 ms, against 13.2, 18.1 and 20.4 ms | No |
 | A standing election request, which a replica grants when its sequencer exits | It would save one more round trip, but moves the order of the standbys into the replicas. | Not built |
 
