@@ -69,3 +69,29 @@ Medians of runs in turn with the earlier layout, at 1M/s:
 
 The second leaves the replication thread on a CPU without interrupts. Late notices were 0-8% with any layout, and the five replicas shared one machine.
 The target of 2% is still missed. Tasks still preempted the round thread, for 0.08-0.43 s of a run, and the host freezes for 2% of the time.
+
+### Not for a whole cluster on one host
+
+That layout was first used for local clusters too, where it gave two interrupt CPUs to the busiest generator threads. Seven runs each in turn, on a
+contended host, gave these medians at 40M/s:
+
+| | Goodput, BUSY and refusals, late | Maximum | Late notices |
+|---|---|---|---|
+| `0059be5` | 7.28M/s (5.58-12.5), 80.9%, 6,478 | 214 µs (59-2,205) | 388,016 |
+| `852a6b0` | 7.54M/s (5.66-9.07), 81.0%, 6,516 | 87 µs (65-134) | 363,520 |
+
+In one run the slowest response exceeded every responder's greatest cutoff age, so its sender had stalled. I suspect the layout, but did not separate it
+from the exchange or from the host. It has no measured gain without network traffic, so a local cluster keeps the positional layout. These runs also show
+no gain from the exchange at 40M/s; at 10M/s they gave 6.77M/s with 32% BUSY, 491 late and 47 µs, against 5.34M/s with 45%, 545 and 50 µs.
+
+## Beside earlier releases
+
+Medians of runs in turn: goodput, BUSY and refusals, late, maximum.
+
+| Case | Pairs | Now | Release |
+|---|---|---|---|
+| The open | 7 | 7.37M/s, 81.2%, 3,041, 50 µs | `60d0d57`: 4.82M/s, 88.0%, 5,655, 60 µs; three of its runs and one of the others were contended |
+| 10M/s | 7 | 6.35M/s, 36.5%, 408, 30 µs | `60d0d57`: 4.95M/s, 50.5%, 639, 54 µs |
+| 5M/s | 7 | 4.47M/s, 10.6%, 283, 38 µs | `60d0d57`: 3.86M/s, 22.9%, 321, 49 µs |
+| The open, on a contended host | 5 | 6.92M/s, 82.3%, 4,178, 52 µs | `852a6b0`: 6.47M/s, 83.8%, 2,718, 55 µs |
+| A bound of 20 µs | 7 | 8.81M/s, 77.9%, 2,056, 60 µs | `644154a`: 12.2M/s, 69.4%, 2,624, 61 µs |

@@ -89,8 +89,7 @@ final class DoctorCommand implements Callable<Integer> {
             HostReport.computeBoundMicros(stalls.freezes()),
             coreLatency,
             flush,
-            CpuLayout.chooseForLocalCluster(allowedCpus)
-                .moveRespondersOff(InterruptCpus.findCpus()),
+            CpuLayout.chooseForLocalCluster(allowedCpus),
             hostLayout,
             HOST_SETTINGS.checkAll(pinnedCpus));
     if (printsJson) {

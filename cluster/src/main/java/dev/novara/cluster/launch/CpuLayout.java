@@ -48,8 +48,7 @@ public record CpuLayout(
 
   /** Returns the layout of a whole cluster on the CPUs that the calling thread may use. */
   public static CpuLayout chooseForLocalCluster() {
-    return chooseForLocalCluster(CpuAffinity.getAllowedCpus())
-        .moveRespondersOff(InterruptCpus.findCpus());
+    return chooseForLocalCluster(CpuAffinity.getAllowedCpus());
   }
 
   /** Returns a layout of five replicas, two or three sequencers and two guards. */
