@@ -95,3 +95,6 @@ Medians of runs in turn: goodput, BUSY and refusals, late, maximum.
 | 5M/s | 7 | 4.47M/s, 10.6%, 283, 38 µs | `60d0d57`: 3.86M/s, 22.9%, 321, 49 µs |
 | The open, on a contended host | 5 | 6.92M/s, 82.3%, 4,178, 52 µs | `852a6b0`: 6.47M/s, 83.8%, 2,718, 55 µs |
 | A bound of 20 µs | 7 | 8.81M/s, 77.9%, 2,056, 60 µs | `644154a`: 12.2M/s, 69.4%, 2,624, 61 µs |
+| The open, `8752f1d`, with the positional layout | 4 | 8.42M/s (7.05-10.4), 78.8%, 6,637, 57 µs (37-150) | `852a6b0`: 7.62M/s (6.65-7.81), 80.9%, 3,791, 96 µs |
+| `wide_prices`, `0059be5` | 5 | 3.14M/s, 92.1%, 2,647, 89 µs (53-8,728) | `852a6b0`: 2.91M/s, 92.7%, 2,777, 110 µs (63-943) |
+| 49 client processes, `0059be5` | 5 | 8.82M/s, 73.5%, 4,125, 60 µs | `852a6b0`: 6.39M/s, 81.4%, 1,662, 64 µs |
