@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="4" byteOrder="littleEndian">
+                   id="1" version="5" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -13,6 +13,8 @@
       <type name="length" primitiveType="uint32" maxValue="1048576"/>
       <type name="varData" primitiveType="uint8" length="0"/>
     </composite>
+    <!-- Bit (firm mod 64) of word (firm / 64) -->
+    <type name="firmMask" primitiveType="int64" length="64"/>
     <enum name="Flag" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
@@ -139,6 +141,13 @@
   <!-- Monitor to replica -->
   <sbe:message name="ExitReport" id="17">
     <field name="epoch" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Sequencer or monitor to replica, which relays it to the other sequencers -->
+  <sbe:message name="PollReport" id="18">
+    <field name="laneDirectoryId" id="1" type="int64"/>
+    <field name="firms" id="2" type="firmMask"/>
+    <field name="intervalNanos" id="3" type="int32"/>
   </sbe:message>
 
   <!-- Log transfer from a replica to a sequencer or a peer -->

@@ -41,6 +41,11 @@ public final class ExitReportSender implements Network.Handler {
     ReplicaSession.sendToAll(sessions, writer);
   }
 
+  public void sendPollReport(PollReport report) {
+    report.write(writer);
+    ReplicaSession.sendToAll(sessions, writer);
+  }
+
   @Override
   public void onConnected(Connection connection) {
     // No sequencer has epoch 0. This loads the code of a report on both sides.

@@ -18,6 +18,7 @@ import dev.novara.consensus.codec.HeartbeatEncoder;
 import dev.novara.consensus.codec.HistoryUpdateEncoder;
 import dev.novara.consensus.codec.JoinEncoder;
 import dev.novara.consensus.codec.MessageHeaderEncoder;
+import dev.novara.consensus.codec.PollReportEncoder;
 import dev.novara.consensus.codec.ReplicaStatusEncoder;
 import dev.novara.consensus.codec.ReportEncoder;
 import dev.novara.consensus.codec.ReportsEndEncoder;
@@ -61,6 +62,7 @@ public final class MessageWriter {
   private final SnapshotChunkEncoder snapshotChunk = new SnapshotChunkEncoder();
   private final HandoverRequestEncoder handoverRequest = new HandoverRequestEncoder();
   private final ReportEncoder report = new ReportEncoder();
+  private final PollReportEncoder pollReport = new PollReportEncoder();
   private final ReportsRequestEncoder reportsRequest = new ReportsRequestEncoder();
   private final ReportsEndEncoder reportsEnd = new ReportsEndEncoder();
   private final ControlRequestEncoder controlRequest = new ControlRequestEncoder();
@@ -127,6 +129,10 @@ public final class MessageWriter {
 
   ReportEncoder beginReport() {
     return begin(report);
+  }
+
+  PollReportEncoder beginPollReport() {
+    return begin(pollReport);
   }
 
   void writeReportsRequest() {

@@ -6,6 +6,7 @@ import dev.novara.consensus.codec.ElectionResponseDecoder;
 import dev.novara.consensus.codec.FetchResponseDecoder;
 import dev.novara.consensus.codec.HandoverRequestDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
+import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
@@ -16,6 +17,7 @@ import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
@@ -35,7 +37,10 @@ public final class ProposerEndpoint implements Network.Handler {
   private final HandoverRequestDecoder handoverRequest = new HandoverRequestDecoder();
   private final ControlRequestDecoder controlRequest = new ControlRequestDecoder();
   private final MessageWriter controlWriter = new MessageWriter();
+  private final PollReportDecoder pollReportDecoder = new PollReportDecoder();
+  private final PollReport pollReport = new PollReport();
   private ControlHandler controlHandler = (_, _, _) -> {};
+  private Consumer<PollReport> pollReportHandler = _ -> {};
 
   public ProposerEndpoint(
       ConsensusSettings settings,
@@ -58,6 +63,16 @@ public final class ProposerEndpoint implements Network.Handler {
   /** Call it before the first poll of the network. */
   public void setControlHandler(ControlHandler handler) {
     controlHandler = handler;
+  }
+
+  /** The handler gets a reused object, once for each replica that relays the report. */
+  public void setPollReportHandler(Consumer<PollReport> handler) {
+    pollReportHandler = handler;
+  }
+
+  public void sendPollReport(PollReport report) {
+    report.write(controlWriter);
+    ReplicaSession.sendToAll(sessions, controlWriter);
   }
 
   /** Tells the operator that its request is the final step {@code step}. */
@@ -138,6 +153,10 @@ public final class ProposerEndpoint implements Network.Handler {
         proposer.onStatus();
       }
       case ReportDecoder.TEMPLATE_ID -> proposer.getReports().onReport(reader, nowNanos);
+      case PollReportDecoder.TEMPLATE_ID -> {
+        pollReport.read(reader.readFields(pollReportDecoder));
+        pollReportHandler.accept(pollReport);
+      }
       case HistoryUpdateDecoder.TEMPLATE_ID -> session.onHistoryUpdate(reader);
       case ElectionResponseDecoder.TEMPLATE_ID ->
           proposer.onElectionResponse(session, reader.readFields(electionResponse));

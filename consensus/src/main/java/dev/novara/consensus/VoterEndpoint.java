@@ -14,6 +14,7 @@ import dev.novara.consensus.codec.HandoverRequestDecoder;
 import dev.novara.consensus.codec.HeartbeatDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.JoinDecoder;
+import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.ReportsRequestDecoder;
 import dev.novara.consensus.codec.ResignDecoder;
@@ -54,6 +55,7 @@ public final class VoterEndpoint implements Network.Handler {
   private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
   private final ResignDecoder resign = new ResignDecoder();
   private final ExitReportDecoder exitReport = new ExitReportDecoder();
+  private final PollReportDecoder pollReport = new PollReportDecoder();
   private final FetchRequestDecoder fetchRequest = new FetchRequestDecoder();
   private final SnapshotRequestDecoder snapshotRequest = new SnapshotRequestDecoder();
   private final HandoverRequestDecoder handoverRequest = new HandoverRequestDecoder();
@@ -142,7 +144,7 @@ public final class VoterEndpoint implements Network.Handler {
       switch (connection.getPeer().role()) {
         case SEQUENCER -> onSequencerMessage(connection, templateId);
         case REPLICA -> onPeerMessage(connection, templateId);
-        case MONITOR -> onMonitorMessage(templateId);
+        case MONITOR -> onMonitorMessage(connection, templateId);
         default -> onOperatorMessage(connection, templateId);
       }
     } catch (MalformedDataException | UnsupportedVersionException exception) {
@@ -197,6 +199,7 @@ public final class VoterEndpoint implements Network.Handler {
         voter.doWork(clock.nanoTime());
       }
       case ReportDecoder.TEMPLATE_ID -> relayReport(reports.onReport(reader, clock.nanoTime()));
+      case PollReportDecoder.TEMPLATE_ID -> relayPollReport(connection);
       case ControlResponseDecoder.TEMPLATE_ID -> {
         reader.readFields(controlResponse);
         controlClients.forEach(reader::tryForward);
@@ -219,11 +222,21 @@ public final class VoterEndpoint implements Network.Handler {
     return sequencerHistories.computeIfAbsent(connection, _ -> new HistoryReceiver());
   }
 
-  /** Does now what the kernel does once it has freed the memory of the sequencer that exited. */
-  private void onMonitorMessage(int templateId) {
-    if (templateId != ExitReportDecoder.TEMPLATE_ID) {
-      throw reader.createUnexpectedMessageException();
+  private void relayPollReport(Connection source) {
+    reader.readFields(pollReport);
+    forwardToSequencers(source);
+  }
+
+  private void onMonitorMessage(Connection connection, int templateId) {
+    switch (templateId) {
+      case ExitReportDecoder.TEMPLATE_ID -> onExitReport();
+      case PollReportDecoder.TEMPLATE_ID -> relayPollReport(connection);
+      default -> throw reader.createUnexpectedMessageException();
     }
+  }
+
+  /** Does now what the kernel does once it has freed the memory of the sequencer that exited. */
+  private void onExitReport() {
     Connection sequencer = voter.getSequencerConnection();
     if (reader.readFields(exitReport).epoch() == voter.getPromisedEpoch() && sequencer != null) {
       eventLog.log("a monitor reports the exit of the sequencer of epoch %d", exitReport.epoch());
@@ -279,16 +292,17 @@ public final class VoterEndpoint implements Network.Handler {
         if (!controlClients.contains(connection)) {
           controlClients.add(connection);
         }
-        forwardToSequencers();
+        forwardToSequencers(connection);
       }
       default -> throw reader.createUnexpectedMessageException();
     }
   }
 
-  /** The operator resends its request until it has the response, so either may be lost. */
-  private void forwardToSequencers() {
-    for (Connection connection : connections) {
-      if (connection.getPeer().role() == Role.SEQUENCER) {
+  /** The source repeats its message, so a copy may be lost. */
+  private void forwardToSequencers(Connection source) {
+    for (int index = 0; index < connections.size(); index++) {
+      Connection connection = connections.get(index);
+      if (connection != source && connection.getPeer().role() == Role.SEQUENCER) {
         reader.tryForward(connection);
       }
     }

@@ -3,6 +3,7 @@ package dev.novara.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.EpochHistory;
@@ -19,9 +20,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class MessageTest {
-  // Frames of version 4. They never change.
+  // Frames of version 5. They never change.
   private static final String VOTE_FRAME =
-      "2500050001000400"
+      "2500050001000500"
           + "0700000000000000"
           + "6400000000000000"
           + "feffffffffffffff"
@@ -29,7 +30,7 @@ class MessageTest {
           + "03000000"
           + "02";
   private static final String HISTORY_FRAME =
-      "0500010001000400"
+      "0500010001000500"
           + "00000000"
           + "01"
           + "18000000"
@@ -67,6 +68,21 @@ class MessageTest {
   }
 
   @Test
+  void aPollReportCarriesEveryFirmNumber() {
+    var sent = new PollReport();
+    sent.reset(7, 10);
+    List.of(0, 63, 64, 1000, 4095).forEach(sent.getFirms()::set);
+    sent.write(writer);
+    var received = new PollReport();
+    received.getFirms().set(5);
+
+    assertThat(wrapFrame(captureFrame())).isEqualTo(PollReportDecoder.TEMPLATE_ID);
+    received.read(reader.readFields(new PollReportDecoder()));
+
+    assertThat(received).usingRecursiveComparison().isEqualTo(sent);
+  }
+
+  @Test
   void everyTruncationOfAFrameIsRefused() {
     for (int length = 0; length < HISTORY_FRAME.length(); length += 2) {
       String frame = HISTORY_FRAME.substring(0, length);
@@ -100,7 +116,7 @@ class MessageTest {
   void anotherVersionIsRefusedByName() {
     assertThatThrownBy(() -> wrapFrame("04000c0001000100"))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll("version 4", "version 1");
+        .hasMessageContainingAll("version 5", "version 1");
   }
 
   private EpochHistory readHistory(String frame) {

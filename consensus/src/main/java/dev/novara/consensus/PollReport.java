@@ -1,0 +1,58 @@
+package dev.novara.consensus;
+
+import dev.novara.consensus.codec.PollReportDecoder;
+import dev.novara.consensus.codec.PollReportEncoder;
+import dev.novara.protocol.Limits;
+import java.util.BitSet;
+
+/**
+ * The firms with cancel on disconnect whose client has polled on one lane directory since the
+ * sender's previous report. The replicas relay it to the sequencers.
+ */
+public final class PollReport {
+  private final BitSet firms = new BitSet(Limits.MAX_FIRMS);
+  private long laneDirectoryId;
+  private int intervalNanos;
+
+  /** Removes all firms, and sets the source and the time between its reports. */
+  public void reset(long newLaneDirectoryId, int newIntervalNanos) {
+    firms.clear();
+    laneDirectoryId = newLaneDirectoryId;
+    intervalNanos = newIntervalNanos;
+  }
+
+  /** Returns the modifiable set of firm numbers. */
+  public BitSet getFirms() {
+    return firms;
+  }
+
+  public long getLaneDirectoryId() {
+    return laneDirectoryId;
+  }
+
+  public int getIntervalNanos() {
+    return intervalNanos;
+  }
+
+  void read(PollReportDecoder decoder) {
+    reset(decoder.laneDirectoryId(), decoder.intervalNanos());
+    for (int index = 0; index < PollReportDecoder.firmsLength(); index++) {
+      for (long word = decoder.firms(index); word != 0; word &= word - 1) {
+        firms.set(index * Long.SIZE + Long.numberOfTrailingZeros(word));
+      }
+    }
+  }
+
+  void write(MessageWriter writer) {
+    PollReportEncoder encoder =
+        writer.beginPollReport().laneDirectoryId(laneDirectoryId).intervalNanos(intervalNanos);
+    int firm = firms.nextSetBit(0);
+    for (int index = 0; index < PollReportEncoder.firmsLength(); index++) {
+      long word = 0;
+      for (; firm >= 0 && firm / Long.SIZE == index; firm = firms.nextSetBit(firm + 1)) {
+        word |= 1L << firm;
+      }
+      encoder.firms(index, word);
+    }
+  }
+}
