@@ -20,12 +20,12 @@ public final class DecisionWord {
   /** The count of steps after which the step field wraps. */
   public static final int STEP_RANGE = 1 << 20;
 
+  /** No writer lets a cutoff lead its clock by more than this, and responders rely on that. */
+  public static final int MAX_LEAD_NANOS = 1 << 20;
+
   private static final int TICK_SHIFT = 5;
   private static final int CUTOFF_SHIFT = 22;
   private static final long TICK_MASK = -1L >>> CUTOFF_SHIFT;
-
-  /** A cutoff leads the clock by at most the ticks that back-to-back decisions add. */
-  private static final int MAX_LEAD_NANOS = 1 << 20;
 
   private static final int STEP_SHIFT = 2;
   private static final long STEP_MASK = STEP_RANGE - 1;

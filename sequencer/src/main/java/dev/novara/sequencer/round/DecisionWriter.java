@@ -8,12 +8,20 @@ import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
 
-/** A responder's last known decision word, and its attempts to replace it. */
+/**
+ * A responder's last known decision word, and its attempts to replace it. Whatever a caller
+ * proposes, the cutoff increases, and leads the clock by at most {@link
+ * DecisionWord#MAX_LEAD_NANOS}.
+ */
 final class DecisionWriter {
   private final ControlBlock control;
   private final NanoClock clock;
   private final @Nullable CommitTrace trace;
   private final int boundNanos;
+
+  /** The rest of the maximum lead is for the ticks that back-to-back decisions add. */
+  private final int maxProposedLeadNanos;
+
   private final AtomicCounter lateCounter;
   private final AtomicCounter maxAgeCounter;
   private long word;
@@ -29,6 +37,7 @@ final class DecisionWriter {
     this.clock = clock;
     this.trace = trace;
     boundNanos = control.getSettings().boundNanos();
+    maxProposedLeadNanos = Math.min(boundNanos, DecisionWord.MAX_LEAD_NANOS / 2);
     lateCounter = counters.getCounter(RoundCounters.LATE_DECISIONS);
     maxAgeCounter = counters.getCounter(RoundCounters.DECISION_AGE_MAX);
     reload();
@@ -68,14 +77,21 @@ final class DecisionWriter {
   }
 
   /**
-   * Returns {@code proposedNanos}, or later if a decision on {@code stepCount} steps needs that.
+   * Returns whether a decision on {@code stepCount} new steps won. If it lost, the winner is the
+   * known word.
+   *
+   * @param stepAndSeat a decision word, whose cutoff is ignored
+   * @param proposedNanos the cutoff, unless it is too early or too late
+   * @param pastNanos a recent clock read
    */
-  long getNextCutoff(long proposedNanos, int stepCount) {
-    return Math.max(proposedNanos, cutoffNanos + stepCount + DecisionWord.TICK_NANOS);
-  }
-
-  /** Returns whether {@code proposal} won. If it lost, the winner is the known word. */
-  boolean tryCommit(long proposal) {
+  boolean tryCommit(long stepAndSeat, int stepCount, long proposedNanos, long pastNanos) {
+    long minCutoffNanos = cutoffNanos + stepCount + DecisionWord.TICK_NANOS;
+    if (minCutoffNanos - pastNanos > DecisionWord.MAX_LEAD_NANOS) {
+      return false;
+    }
+    long newCutoffNanos =
+        Math.max(minCutoffNanos, Math.min(proposedNanos, pastNanos + maxProposedLeadNanos));
+    long proposal = DecisionWord.replaceCutoff(stepAndSeat, newCutoffNanos);
     long found = control.exchangeDecision(word, proposal);
     commitNanos = clock.nanoTime();
     ageNanos = commitNanos - cutoffNanos;

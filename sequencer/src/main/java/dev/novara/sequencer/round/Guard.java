@@ -2,7 +2,6 @@ package dev.novara.sequencer.round;
 
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.runtime.Counters;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -49,7 +48,7 @@ public final class Guard implements Agent {
     boolean isDue = nowNanos - decision.getCutoffNanos() >= ageNanos;
     if (!isDue) {
       decision.pollNotification(nowNanos);
-    } else if (decision.tryCommit(DecisionWord.replaceCutoff(decision.getWord(), nowNanos))) {
+    } else if (decision.tryCommit(decision.getWord(), 0, nowNanos, nowNanos)) {
       decision.announce(0, 0);
       commitCounter.incrementRelease();
     }

@@ -175,7 +175,7 @@ public final class RoundEngine implements Agent {
       runRound(startNanos, stepWords == null ? getStepAllowance() : 0, !hasRequests);
       warmer.recordUse(startNanos);
     } else if (isRefreshDue) {
-      commit(startNanos - timing.idleAgeNanos(), 0);
+      commit(startNanos - timing.idleAgeNanos(), startNanos, 0);
     }
 
     if (startNanos >= nextCounterNanos) {
@@ -206,7 +206,7 @@ public final class RoundEngine implements Agent {
     } else {
       seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause.getHint());
     }
-    boolean isWon = commit(cutoffNanos, isDryRun ? 0 : stepCount);
+    boolean isWon = commit(cutoffNanos, stagedNanos, isDryRun ? 0 : stepCount);
 
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
@@ -272,8 +272,8 @@ public final class RoundEngine implements Agent {
   }
 
   /** Commits the last {@code stepCount} steps of the book, or rolls them back. */
-  private boolean commit(long proposedCutoffNanos, int stepCount) {
-    if (!seatWriter.tryCommit(proposedCutoffNanos, book.getLastStep(), stepCount)) {
+  private boolean commit(long proposedCutoffNanos, long pastNanos, int stepCount) {
+    if (!seatWriter.tryCommit(proposedCutoffNanos, pastNanos, book.getLastStep(), stepCount)) {
       if (stepCount > 0) {
         buffer.clearResponses();
         book.rollback();
@@ -307,7 +307,7 @@ public final class RoundEngine implements Agent {
     checkOwnership();
     long nowNanos = clock.nanoTime();
     if (seatWriter.isOwner() && planner.isStalled(nowNanos - decision.getCutoffNanos())) {
-      seatWriter.tryCommit(nowNanos - planner.getWindowNanos(), book.getLastStep(), 0);
+      seatWriter.tryCommit(nowNanos - planner.getWindowNanos(), nowNanos, book.getLastStep(), 0);
       checkOwnership();
     }
   }
@@ -338,7 +338,7 @@ public final class RoundEngine implements Agent {
 
   private void runVenueRound(long[] words, long startNanos) {
     book.apply(words[0] | StepBatch.packTimestamp(startNanos), words[1], words[2], words[3]);
-    if (commit(Long.MIN_VALUE, 1)) {
+    if (commit(Long.MIN_VALUE, startNanos, 1)) {
       firmGate.revokePermits();
       venueStep.set(null);
     }

@@ -4,7 +4,6 @@ import dev.novara.book.OrderBook;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.Counters;
 import java.lang.management.ManagementFactory;
@@ -113,8 +112,7 @@ public final class RoundWarmUp {
               }
               if (round % 50 == 0) {
                 rival.reload();
-                rival.tryCommit(
-                    DecisionWord.replaceCutoff(rival.getWord(), rival.getNextCutoff(0, 0)));
+                rival.tryCommit(rival.getWord(), 0, Long.MIN_VALUE, clock.nanoTime());
               }
               do {
                 engine.doWork();

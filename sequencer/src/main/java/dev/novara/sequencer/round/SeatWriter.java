@@ -69,10 +69,14 @@ final class SeatWriter {
     sheddingCause = newSheddingCause;
   }
 
-  /** Commits the {@code stepCount} steps that end at {@code step}, and returns whether that won. */
-  boolean tryCommit(long proposedCutoffNanos, long step, int stepCount) {
-    long cutoffNanos = decision.getNextCutoff(proposedCutoffNanos, stepCount);
-    if (!decision.tryCommit(DecisionWord.pack(cutoffNanos, step, seat))) {
+  /**
+   * Commits the {@code stepCount} steps that end at {@code step}, and returns whether that won.
+   *
+   * @param pastNanos a recent clock read
+   */
+  boolean tryCommit(long proposedCutoffNanos, long pastNanos, long step, int stepCount) {
+    long stepAndSeat = DecisionWord.pack(0, step, seat);
+    if (!decision.tryCommit(stepAndSeat, stepCount, proposedCutoffNanos, pastNanos)) {
       return false;
     }
     control.writeHints(sweepNanos, sheddingCause);
@@ -94,8 +98,9 @@ final class SeatWriter {
   }
 
   private boolean tryChangeSeat(int newSeat) {
-    long cutoffNanos = decision.getNextCutoff(clock.nanoTime(), 0);
-    boolean isWon = decision.tryCommit(DecisionWord.pack(cutoffNanos, baseStep, newSeat));
+    long nowNanos = clock.nanoTime();
+    boolean isWon =
+        decision.tryCommit(DecisionWord.pack(0, baseStep, newSeat), 0, nowNanos, nowNanos);
     if (isWon) {
       decision.announce(0, 0);
     }
