@@ -78,6 +78,18 @@ class FirmGateTest {
   }
 
   @Test
+  void venueStepsOfAnotherFirmUseNoneOfAFirmsRate() {
+    activateWithRate(2000);
+
+    for (int count = 0; count < 2000; count++) {
+      assertThat(sendOrders(client, 1)).containsExactly(ResultCode.ACCEPTED);
+      requestRate(1, 100 + count);
+    }
+    // The 2,000 orders took 1.2 ms, in which the bucket has gained two tokens.
+    assertThat(sendOrders(client, 5)).endsWith(ResultCode.RATE_LIMIT, ResultCode.RATE_LIMIT);
+  }
+
+  @Test
   void repeatedLongOrdersOfOneFirmCostTheOthersUnderFivePercent() {
     client.lastOrderId = restOrders(0, 5_000);
     sequencer.engine.activate(1);
@@ -149,8 +161,12 @@ class FirmGateTest {
 
   private void activateWithRate(int requestsPerSecond) {
     sequencer.engine.activate(1);
+    requestRate(0, requestsPerSecond);
+  }
+
+  private void requestRate(int firm, int requestsPerSecond) {
     sequencer.engine.requestVenueStep(
-        StepBatch.packHeader(0, OrderType.CONTROL, 0),
+        StepBatch.packHeader(firm, OrderType.CONTROL, 0),
         0,
         requestsPerSecond,
         StepBatch.packPriceQuantity(

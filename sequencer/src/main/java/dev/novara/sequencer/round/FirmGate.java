@@ -14,6 +14,7 @@ import dev.novara.protocol.lane.LaneLayout;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Decides whether a request reaches the book: it must be well formed, of a firm of its lane, within
@@ -61,11 +62,14 @@ final class FirmGate {
   /** For each firm, the time up to which it has taken the tokens of its bucket. */
   private final long[] refillNanos = new long[Limits.MAX_FIRMS];
 
+  /** The firms that can have permits. */
+  private final BitSet grantedFirms = new BitSet(Limits.MAX_FIRMS);
+
   FirmGate(VenueControls controls, int boundNanos) {
     this.controls = controls;
     penalties = new LongOrderPenalties(boundNanos);
     Arrays.fill(refillNanos, Long.MIN_VALUE);
-    revokePermits();
+    entries.fill((byte) NO_PERMITS);
   }
 
   /** Returns the first argument of {@link #tryUsePermit}, which a loop keeps in a register. */
@@ -99,13 +103,11 @@ final class FirmGate {
     int firm = StepBatch.unpackFirm(header);
     long address = getEntryAddress(permitsAddress, firm);
     int entry = getInt(address) + ONE_PERMIT;
-    long permitCount = entry / ONE_PERMIT + 1L;
-    long rate = controls.getMaxRequestRate(firm);
-    if (rate != Integer.MAX_VALUE && permitCount > rate / GRANTS_PER_SECOND) {
-      refillNanos[firm] -= permitCount * NANOS_PER_SECOND / rate;
-      entry = NO_PERMITS;
-    }
     putInt(address, entry);
+    long rate = controls.getMaxRequestRate(firm);
+    if (rate != Integer.MAX_VALUE && countPermits(entry) > rate / GRANTS_PER_SECOND) {
+      revokeFirmPermits(firm);
+    }
   }
 
   /** Returns {@link #PERMITTED}, {@link #EXEMPT}, {@link #SHED}, or the code of a rejection. */
@@ -136,6 +138,7 @@ final class FirmGate {
         return LaneLayout.isCancel(type) ? EXEMPT : hasPenalty ? SHED : ResultCode.RATE_LIMIT;
       }
       putInt(address, (permitCount - 1) * ONE_PERMIT + lane);
+      grantedFirms.set(firm);
     }
     putInt(address, getInt(address) - ONE_PERMIT);
     return PERMITTED;
@@ -145,13 +148,30 @@ final class FirmGate {
   void chargeLongOrder(int firm, int workUnits, long nowNanos) {
     penalties.chargeFirm(firm, workUnits, nowNanos);
     if (penalties.hasPenalty(firm, nowNanos)) {
-      putInt(getEntryAddress(permitsAddress, firm), NO_PERMITS);
+      revokeFirmPermits(firm);
     }
   }
 
   /** Makes each firm's next request read the controls again. */
   void revokePermits() {
-    entries.fill((byte) NO_PERMITS);
+    for (int firm = -1; (firm = grantedFirms.nextSetBit(firm + 1)) >= 0; ) {
+      revokeFirmPermits(firm);
+    }
+    grantedFirms.clear();
+  }
+
+  /** Makes the unused permits of {@code firm} tokens of its bucket again. */
+  private void revokeFirmPermits(int firm) {
+    long address = getEntryAddress(permitsAddress, firm);
+    long rate = controls.getMaxRequestRate(firm);
+    // The permits of an unlimited firm took no tokens, so the difference could overflow.
+    long returnedNanos = countPermits(getInt(address)) * NANOS_PER_SECOND / rate;
+    refillNanos[firm] = Math.max(refillNanos[firm], Long.MIN_VALUE + returnedNanos) - returnedNanos;
+    putInt(address, NO_PERMITS);
+  }
+
+  private static long countPermits(int entry) {
+    return Math.floorDiv(entry, ONE_PERMIT) + 1L;
   }
 
   private static long getEntryAddress(long permitsAddress, long header) {
