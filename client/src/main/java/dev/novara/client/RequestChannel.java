@@ -18,6 +18,7 @@ import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.SlotChecksum;
 import dev.novara.protocol.lane.TailWord;
 import java.lang.invoke.VarHandle;
 import org.agrona.concurrent.NanoClock;
@@ -98,7 +99,7 @@ final class RequestChannel {
     memory = control.getMemory();
     decision = new DecisionReader(control);
     LaneSettings settings = control.getSettings();
-    checker = new SlotChecker(memory, decision, settings.ringCapacity());
+    checker = new SlotChecker(control, decision);
     indexMask = settings.ringCapacity() - 1;
     boundNanos = settings.boundNanos();
     stampShift = TailWord.getStampShift(boundNanos);
@@ -149,7 +150,8 @@ final class RequestChannel {
         clientOrderId,
         targetOrderId,
         priceQuantity,
-        handles.findHandle(StepBatch.unpackFirm(header), targetOrderId));
+        handles.findHandle(StepBatch.unpackFirm(header), targetOrderId)
+            | LaneLayout.packSlackScale(slackNanos));
     tailWord = TailWord.advance(tailWord, header, nowNanos, stampShift);
     stagedEnd = sequence + 1;
     return sequence;
@@ -211,8 +213,7 @@ final class RequestChannel {
       VarHandle.fullFence();
       long nowNanos = clock.nanoTime();
       for (long sequence = publishedEnd; sequence != stagedEnd; sequence++) {
-        timestamps[(int) sequence & indexMask] = nowNanos;
-        memory.putLongRelease(getSlotAddress(sequence) + TIMESTAMP_OFFSET, nowNanos);
+        replaceTimestamp(sequence, nowNanos);
       }
       tailWord = TailWord.replaceStamps(tailWord, count, nowNanos, stampShift);
       lastPublishNanos = nowNanos;
@@ -273,10 +274,9 @@ final class RequestChannel {
     recoverRequest(sequence, control.getSettings().seatCount());
     long slot = getSlotAddress(sequence);
     long response = memory.getLong(slot + RESPONSE_OFFSET);
-    boolean hasResponse = response != 0 && LaneLayout.getTag(response) == (sequence & TAG_MASK);
     return SlotChecker.isIntact(memory, slot, timestamps[(int) sequence & indexMask])
         && memory.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET) == clientOrderId
-        && (sequence < publishedEnd || !hasResponse);
+        && (sequence < publishedEnd || !isResponseTo(sequence, response));
   }
 
   /** Returns how many requests can be staged at {@code nowNanos}, or a negative refusal. */
@@ -286,6 +286,20 @@ final class RequestChannel {
       return RING_FULL;
     }
     return control.isClosed(nowNanos) || !hasResponder(nowNanos) ? CLOSED_INTERVAL : freeCount;
+  }
+
+  private void replaceTimestamp(long sequence, long nowNanos) {
+    int index = (int) sequence & indexMask;
+    long slot = getSlotAddress(sequence);
+    long handleWord = memory.getLong(slot + LaneLayout.HANDLE_OFFSET);
+    // A round that has stalled since the last lap can have stored its step here.
+    if (handleWord < 0) {
+      memory.putLong(
+          slot + LaneLayout.HANDLE_OFFSET,
+          SlotChecksum.replaceTimestamp(handleWord, timestamps[index], nowNanos));
+    }
+    timestamps[index] = nowNanos;
+    memory.putLongRelease(slot + TIMESTAMP_OFFSET, nowNanos);
   }
 
   /** Takes the lines of the next free slots now, so that no miss delays their publication. */
@@ -369,8 +383,10 @@ final class RequestChannel {
     }
     // A lane's applied requests keep their order, so a committed response decides all before it.
     for (long later = sequence; later < hintedEnd; later++) {
-      long response = readResponse(later, getSlotAddress(later));
-      if (response != 0 && LaneLayout.getResponseEpoch(response) == decision.getEpoch()) {
+      long slot = getSlotAddress(later);
+      long response = memory.getLongAcquire(slot + RESPONSE_OFFSET);
+      if (LaneLayout.getResponseEpoch(response) == decision.getEpoch()
+          && isCommitted(later, response, checker.readStep(slot, response))) {
         decidedEnd = later + 1;
         return true;
       }
@@ -380,20 +396,20 @@ final class RequestChannel {
   }
 
   /**
-   * Returns the slot's response word, or 0 if it has none that the decision commits. A response of
-   * an ended epoch counts: if it was not committed, it was not replicated, and ends as revoked.
+   * Returns whether the decision commits {@code response} as that of {@code sequence}. One of an
+   * ended epoch counts: if it was not committed, it was not replicated, and ends as revoked.
    */
-  private long readResponse(long sequence, long slot) {
-    long response = memory.getLongAcquire(slot + RESPONSE_OFFSET);
-    if (response == 0 || LaneLayout.getTag(response) != (sequence & TAG_MASK)) {
-      return 0;
-    }
+  private boolean isCommitted(long sequence, long response, long step) {
     int epoch = LaneLayout.getResponseEpoch(response);
-    boolean isCommitted =
-        epoch == decision.getEpoch()
-            ? memory.getLong(slot + STEP_OFFSET) <= decision.getCommittedStep()
-            : epoch < decision.getEpoch();
-    return isCommitted ? response : 0;
+    return isResponseTo(sequence, response)
+        && (epoch == decision.getEpoch()
+            ? step > 0 && step <= decision.getCommittedStep()
+            : epoch < decision.getEpoch());
+  }
+
+  private static boolean isResponseTo(long sequence, long response) {
+    return LaneLayout.getResponseCode(response) != BUSY
+        && LaneLayout.getTag(response) == (sequence & TAG_MASK);
   }
 
   /**
@@ -403,10 +419,13 @@ final class RequestChannel {
     long sequence = deliveredEnd;
     long end = sequence + 1;
     long slot = getSlotAddress(sequence);
-    long response = readResponse(sequence, slot);
-    long step = memory.getLongAcquire(slot + STEP_OFFSET);
-    if (response == 0
-        ? !checker.isUnanswered(sequence, slot, timestamps[(int) sequence & indexMask])
+    long response = memory.getLongAcquire(slot + RESPONSE_OFFSET);
+    long detail = memory.getLong(slot + DETAIL_OFFSET);
+    long step =
+        SlotChecksum.convertStep(memory.getLongAcquire(slot + STEP_OFFSET), response, detail);
+    boolean isBusy = !isCommitted(sequence, response, step);
+    if (isBusy
+        ? !checker.isUnanswered(sequence, slot, timestamps[(int) sequence & indexMask], response)
         : !checker.isNextResponse(response, step)) {
       // The next client then finds the damage when it opens the lane.
       memory.putLong(slot + STEP_OFFSET, 0);
@@ -414,13 +433,12 @@ final class RequestChannel {
           "the lane's request file was damaged, so the first responses are unknown: open the client"
               + " again with a feed, which reads them from the log");
     }
-    if (response == 0) {
+    if (isBusy) {
       end = skipBusyRequests(end, maxEnd);
       handler.onBusyResponses(sequence, end);
     } else {
       int code = LaneLayout.getResponseCode(response);
       int epoch = LaneLayout.getResponseEpoch(response);
-      long detail = memory.getLong(slot + DETAIL_OFFSET);
       updateHandles(slot, epoch, ResultDetail.getHandle(code, detail));
       handler.onResponse(sequence, code, epoch, step, ResultDetail.removeHandle(code, detail));
       checker.recordDelivery(epoch, step);
@@ -454,7 +472,7 @@ final class RequestChannel {
       long slot = ringAddress + (long) index * SLOT_BYTES;
       if ((slotTimestamps[index] > cutoffNanos && sequence >= knownEnd)
           || slotSeats[index] != seat
-          || slots.getLongAcquire(slot + RESPONSE_OFFSET) != 0
+          || slots.getLongAcquire(slot + RESPONSE_OFFSET) != LaneLayout.packNoResponse(sequence)
           || !SlotChecker.isIntact(slots, slot, slotTimestamps[index])) {
         break;
       }

@@ -6,13 +6,19 @@ import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.SlotChecksum;
 
 /** Tells a lane's damaged slots from those that a sequencer can have written. */
 final class SlotChecker {
+  /** Exceeds any unfinalized tail, and is far below what a wrong checksum adds to a step. */
+  private static final long MAX_REVOKED_STEPS = 1L << 36;
+
+  private final ControlBlock control;
   private final SharedMemory memory;
   private final DecisionReader decision;
   private final int indexMask;
@@ -21,10 +27,11 @@ final class SlotChecker {
   private int deliveredEpoch = 1;
   private long deliveredStep;
 
-  SlotChecker(SharedMemory memory, DecisionReader decision, int ringCapacity) {
-    this.memory = memory;
+  SlotChecker(ControlBlock control, DecisionReader decision) {
+    this.control = control;
+    memory = control.getMemory();
     this.decision = decision;
-    indexMask = ringCapacity - 1;
+    indexMask = control.getSettings().ringCapacity() - 1;
   }
 
   /** Checks a word on each side of the response, because damage can start or end in a slot. */
@@ -43,21 +50,54 @@ final class SlotChecker {
     int epoch = LaneLayout.getResponseEpoch(response);
     return epoch >= deliveredEpoch
         && step > (epoch == deliveredEpoch ? deliveredStep : 0)
+        && (epoch == decision.getEpoch() || isPossibleStep(step))
         && ResultCode.isValid(LaneLayout.getResponseCode(response));
   }
 
-  /** Returns true if the slot is intact, and holds no response or one that a lost round wrote. */
-  boolean isUnanswered(long sequence, long slot, long timestamp) {
-    long response = memory.getLongAcquire(slot + RESPONSE_OFFSET);
-    long tagDifference = (LaneLayout.getTag(response) - sequence) & TAG_MASK;
+  /** Returns the step of {@code response}, which was just read from {@code slot}. */
+  long readStep(long slot, long response) {
+    long detail = memory.getLongAcquire(slot + LaneLayout.DETAIL_OFFSET);
+    return SlotChecksum.convertStep(memory.getLongAcquire(slot + STEP_OFFSET), response, detail);
+  }
+
+  /**
+   * Returns true if the slot of a decided request is intact, and its uncommitted {@code response}
+   * is none or one that a lost round wrote.
+   */
+  boolean isUnanswered(long sequence, long slot, long timestamp, long response) {
+    // Only a round that has lost changes the response of a decided request.
+    return (isEmptyOrLost(sequence, slot, response)
+            || memory.getLongAcquire(slot + RESPONSE_OFFSET) != response)
+        && isIntact(memory, slot, timestamp);
+  }
+
+  private boolean isEmptyOrLost(long sequence, long slot, long response) {
+    if (response == 0) {
+      return !SlotChecksum.isCheckedStepWord(memory.getLongAcquire(slot + STEP_OFFSET));
+    }
     // A stalled round can also write to the slot of a later lap.
-    boolean isOfLostRound =
-        (tagDifference & indexMask) == 0
-            && ResultCode.isValid(LaneLayout.getResponseCode(response))
-            && LaneLayout.getResponseEpoch(response) <= decision.getEpoch()
-            && (tagDifference != 0
-                || memory.getLong(slot + STEP_OFFSET) - decision.getCommittedStep()
-                    < DecisionWord.STEP_RANGE);
-    return (response == 0 || isOfLostRound) && isIntact(memory, slot, timestamp);
+    int tag = LaneLayout.getTag(response);
+    long tagDifference = (tag - sequence) & TAG_MASK;
+    if ((tagDifference & indexMask) != 0) {
+      return false;
+    }
+    if (response == LaneLayout.packNoResponse(tag)) {
+      return true;
+    }
+    long step = readStep(slot, response);
+    return ResultCode.isValid(LaneLayout.getResponseCode(response))
+        && LaneLayout.getResponseEpoch(response) <= decision.getEpoch()
+        && (tagDifference == 0
+            ? step > 0 && step - decision.getCommittedStep() < DecisionWord.STEP_RANGE
+            : step < 0 || isPossibleStep(step));
+  }
+
+  private boolean isPossibleStep(long step) {
+    for (int seat = 0; seat < control.getSettings().seatCount(); seat++) {
+      if (step - control.readSeatBaseStep(seat) < MAX_REVOKED_STEPS) {
+        return true;
+      }
+    }
+    return false;
   }
 }

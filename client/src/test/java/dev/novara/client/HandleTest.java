@@ -14,6 +14,7 @@ import dev.novara.protocol.lane.SharedMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.agrona.UnsafeApi;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,8 +71,8 @@ class HandleTest {
         long[] handles = {
           ownHandle, recentHandle, ownHandle + random.nextInt(-64, 64), random.nextLong()
         };
-        SharedMemory.DIRECT.putLong(
-            slot + LaneLayout.HANDLE_OFFSET, handles[random.nextInt(handles.length)]);
+        UnsafeApi.putInt(
+            slot + LaneLayout.HANDLE_OFFSET, (int) handles[random.nextInt(handles.length)]);
         if (ownHandle != 0) {
           seenHandles.add(ownHandle);
         }

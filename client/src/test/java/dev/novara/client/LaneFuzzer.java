@@ -133,6 +133,11 @@ public final class LaneFuzzer {
     long tailWord = SharedMemory.DIRECT.getLong(getAddress(LaneLayout.getTailOffset(FAULTY_LANE)));
     long slotIndex = (index % 2 == 0 ? tailWord - 1 : index >> 8) & (SETTINGS.ringCapacity() - 1);
     int wordOffset = index / 2 * Long.BYTES % LaneLayout.SLOT_BYTES;
+    // A malicious client omits the checksum, without which a changed request reaches the book.
+    long handleOffset = ringOffset + slotIndex * LaneLayout.SLOT_BYTES + LaneLayout.HANDLE_OFFSET;
+    flipBits(
+        handleOffset,
+        (index & 0x60) == 0 ? 0 : SharedMemory.DIRECT.getLong(getAddress(handleOffset)) & 1L << 62);
     // A random mask would nearly always change the tag.
     flipBits(
         ringOffset + slotIndex * LaneLayout.SLOT_BYTES + wordOffset,

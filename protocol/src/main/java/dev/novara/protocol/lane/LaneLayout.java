@@ -14,8 +14,9 @@ import java.util.stream.LongStream;
  *      16  client order id
  *      24  target order id
  *      32  price and quantity
- *      40  response: bits 0-7 result code, 8-39 epoch, 40-63 tag; 0 if there is none
- *      48  request: bits 0-31 handle of the target or 0, bit 63 set; response: step
+ *      40  response: bits 0-6 result code or 0 for none, 7 checksum flag, 8-39 epoch, 40-63 tag
+ *      48  request: bits 0-31 handle of the target or 0, 32-35 scale of the slack, bit 63 set;
+ *          response: step. Both can have a {@link SlotChecksum}.
  *      56  response: a ResultDetail
  * </pre>
  *
@@ -40,8 +41,10 @@ public final class LaneLayout {
   public static final int STEP_HEADER_MASK = 0xFFFFFF;
 
   private static final int TAIL_PAGE_BYTES = 4096;
-  private static final int MAX_SLACK_TICKS = 0xFFFF;
-  public static final long SLACK_MASK = (long) MAX_SLACK_TICKS << 24;
+  private static final int SLACK_BITS = 16;
+  private static final int SLACK_SHIFT = 24;
+  public static final long SLACK_MASK = ((1L << SLACK_BITS) - 1) << SLACK_SHIFT;
+  static final long SLACK_SCALE_MASK = 0xFL << Integer.SIZE;
 
   private static final long CANCEL_TYPES =
       1 << OrderType.CANCEL | 1 << OrderType.REDUCE | 1 << OrderType.MASS_CANCEL;
@@ -69,7 +72,11 @@ public final class LaneLayout {
     return TAIL_PAGE_BYTES + (long) seat * settings.ringCapacity() * SLOT_BYTES;
   }
 
-  /** Fills a slot. The request is enqueued once the tail word counts it. */
+  /**
+   * Fills a slot. The request is enqueued once the tail word counts it.
+   *
+   * @param handleAndScale the target's handle or 0, OR the result of {@link #packSlackScale}
+   */
   public static void writeRequest(
       SharedMemory memory,
       long slot,
@@ -78,23 +85,35 @@ public final class LaneLayout {
       long clientOrderId,
       long targetOrderId,
       long priceQuantity,
-      int handle) {
+      long handleAndScale) {
     // A sequencer that reads the new timestamp must also read the new tag.
     memory.putLong(slot + HEADER_OFFSET, header);
     memory.putLongRelease(slot + TIMESTAMP_OFFSET, timestamp);
     memory.putLong(slot + CLIENT_ORDER_ID_OFFSET, clientOrderId);
     memory.putLong(slot + TARGET_ORDER_ID_OFFSET, targetOrderId);
     memory.putLong(slot + PRICE_QUANTITY_OFFSET, priceQuantity);
-    memory.putLong(slot + RESPONSE_OFFSET, 0);
-    memory.putLong(slot + HANDLE_OFFSET, handle | Long.MIN_VALUE);
+    memory.putLong(slot + RESPONSE_OFFSET, packNoResponse(getTag(header)));
+    memory.putLong(
+        slot + HANDLE_OFFSET,
+        SlotChecksum.addRequestChecksum(
+            handleAndScale | Long.MIN_VALUE,
+            header,
+            timestamp,
+            clientOrderId,
+            targetOrderId,
+            priceQuantity));
   }
 
-  /** A {@code slackNanos} of 0, or of more than 2 ms, asks for the venue's bound. */
+  /**
+   * A {@code slackNanos} of 0 asks for the venue's bound. Any other needs {@link #packSlackScale}.
+   */
   public static long packHeader(long stepHeader, int slackNanos, long sequence) {
-    long slackTicks = Math.ceilDiv((long) slackNanos, DecisionWord.TICK_NANOS);
-    return (stepHeader & STEP_HEADER_MASK)
-        | (slackTicks < 0 || slackTicks > MAX_SLACK_TICKS ? 0 : slackTicks) << 24
-        | sequence << TAG_SHIFT;
+    long slackUnits = toSlackTicks(slackNanos) >> getSlackScale(slackNanos);
+    return (stepHeader & STEP_HEADER_MASK) | slackUnits << SLACK_SHIFT | sequence << TAG_SHIFT;
+  }
+
+  public static long packSlackScale(int slackNanos) {
+    return (long) getSlackScale(slackNanos) << Integer.SIZE;
   }
 
   /** Returns whether a request of {@code type} can only remove quantity. */
@@ -106,8 +125,9 @@ public final class LaneLayout {
     return CANCEL_TYPES >>> type & 1;
   }
 
-  public static int getSlackNanos(long header) {
-    return ((int) (header >>> 24) & MAX_SLACK_TICKS) * DecisionWord.TICK_NANOS;
+  public static long getSlackNanos(long header, long handleWord) {
+    long scale = handleWord < 0 ? (handleWord & SLACK_SCALE_MASK) >> Integer.SIZE : 0;
+    return ((header & SLACK_MASK) >> SLACK_SHIFT << scale) * DecisionWord.TICK_NANOS;
   }
 
   /** Returns the tag of a header or a response. */
@@ -119,11 +139,27 @@ public final class LaneLayout {
     return (long) tag << TAG_SHIFT | (long) epoch << 8 | resultCode;
   }
 
+  /** Returns the response word of a request with a checksum and without a response. */
+  public static long packNoResponse(long sequence) {
+    return sequence << TAG_SHIFT | SlotChecksum.RESPONSE_FLAG;
+  }
+
   public static int getResponseCode(long response) {
-    return (int) response & 0xFF;
+    return (int) response & 0x7F;
   }
 
   public static int getResponseEpoch(long response) {
     return (int) (response >>> 8);
+  }
+
+  private static long toSlackTicks(int slackNanos) {
+    return Math.ceilDiv(Math.max(slackNanos, 0), DecisionWord.TICK_NANOS);
+  }
+
+  /**
+   * Returns the base 2 logarithm of the least unit, in ticks, in which the slack fits its field.
+   */
+  private static int getSlackScale(int slackNanos) {
+    return Long.SIZE - Long.numberOfLeadingZeros(toSlackTicks(slackNanos) >> SLACK_BITS);
   }
 }

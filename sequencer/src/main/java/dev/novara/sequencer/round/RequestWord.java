@@ -1,6 +1,7 @@
 package dev.novara.sequencer.round;
 
 import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.lane.SlotChecksum;
 
 /**
  * Names a request that a sweep has selected.
@@ -8,11 +9,14 @@ import dev.novara.protocol.lane.LaneLayout;
  * <pre>
  * bits  0-31  distance of its slot from the lowest lane address
  * bits 32-37  lane index
+ * bit  38     set, once it is admitted, if it has a checksum
  * bit  39     set if it uses no permit of the FirmGate
  * bits 40-63  tag, as in the slot's header and response
  * </pre>
  */
 final class RequestWord {
+  private static final int CHECKSUM_SHIFT = 38;
+
   static final long NO_PERMIT = 1L << 39;
   static final long TAG_BITS = -1L << LaneLayout.TAG_SHIFT;
 
@@ -39,6 +43,21 @@ final class RequestWord {
   /** Returns the lane, or a number that is no lane if the request uses no permit. */
   static int getPermitLane(long request) {
     return (int) (request >>> Integer.SIZE) & 0xFF;
+  }
+
+  /** Returns {@code request}, marked if {@code handleWord} has a checksum. */
+  static long markChecksum(long request, long handleWord) {
+    return request | SlotChecksum.getChecksumBit(handleWord) << CHECKSUM_SHIFT;
+  }
+
+  /** Returns the tag and the checksum flag of the request's response word. */
+  static long getResponseBits(long request) {
+    return (request & TAG_BITS) | (request >>> CHECKSUM_SHIFT & 1) * SlotChecksum.RESPONSE_FLAG;
+  }
+
+  /** Returns the response word that says that the request has no response. */
+  static long getNoResponse(long request) {
+    return (request >>> CHECKSUM_SHIFT & 1) == 0 ? 0 : getResponseBits(request);
   }
 
   static int getLane(long request) {

@@ -16,6 +16,7 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.SlotChecksum;
 import dev.novara.protocol.runtime.UncheckedArrays;
 
 /**
@@ -55,7 +56,8 @@ final class RoundBuffer {
   /**
    * Copies the first {@code count} requests of the sweeper's list to the records, and returns how
    * many it kept. It drops those that {@code cutoffNanos} has answered, those whose own slack ends
-   * before {@code commitNanos}, and those that the {@link FirmGate} sheds.
+   * before {@code commitNanos}, those that do not match their checksum, and those that the {@link
+   * FirmGate} sheds.
    *
    * @param address the address from which the list measures the slots
    */
@@ -83,11 +85,13 @@ final class RoundBuffer {
       long slot = address + (int) request;
       long lane = RequestWord.getLane(request);
       UncheckedArrays.putLong(counts, lane, UncheckedArrays.getLong(counts, lane) + 1);
-      slots.putLong(slot + LaneLayout.DETAIL_OFFSET, StepRecords.getDetail(record));
-      slots.putLong(slot + LaneLayout.STEP_OFFSET, step);
-      slots.putLongRelease(
-          slot + LaneLayout.RESPONSE_OFFSET,
-          (request & TAG_BITS) | epochBits | StepRecords.getResultCode(record));
+      long detail = StepRecords.getDetail(record);
+      long response =
+          RequestWord.getResponseBits(request) | epochBits | StepRecords.getResultCode(record);
+      slots.putLong(slot + LaneLayout.DETAIL_OFFSET, detail);
+      slots.putLong(
+          slot + LaneLayout.STEP_OFFSET, SlotChecksum.convertStep(step, response, detail));
+      slots.putLongRelease(slot + LaneLayout.RESPONSE_OFFSET, response);
     }
     answeredEnd = end;
   }
@@ -97,7 +101,9 @@ final class RoundBuffer {
     while (answeredEnd != firstRecord) {
       answeredEnd -= RECORD_BYTES;
       long request = StepRecords.getAttachment(answeredEnd);
-      memory.putLong(lanesAddress + (int) request + LaneLayout.RESPONSE_OFFSET, 0);
+      memory.putLong(
+          lanesAddress + (int) request + LaneLayout.RESPONSE_OFFSET,
+          RequestWord.getNoResponse(request));
       appliedCounts[RequestWord.getLane(request)]--;
     }
   }
@@ -137,17 +143,17 @@ final class RoundBuffer {
     for (long end = (long) endIndex * Long.BYTES; offset != end; offset += Long.BYTES) {
       long request = UncheckedArrays.getLong(list, offset >> 3);
       long slot = address + (int) request;
-      if (slots.getLongAcquire(slot + TIMESTAMP_OFFSET) <= cutoffNanos) {
+      long timestamp = slots.getLongAcquire(slot + TIMESTAMP_OFFSET);
+      if (timestamp <= cutoffNanos) {
         continue;
       }
       long header = slots.getLong(slot + HEADER_OFFSET);
       long orderId = slots.getLong(slot + CLIENT_ORDER_ID_OFFSET);
-      StepRecords.setAttachment(record, request);
-      if (((header ^ (request & TAG_BITS)) & (TAG_BITS | LaneLayout.SLACK_MASK)) != 0
+      if (!tryCopyRequest(slots, slot, request, header, timestamp, orderId, timeBits, start, record)
+          || ((header ^ (request & TAG_BITS)) & (TAG_BITS | LaneLayout.SLACK_MASK)) != 0
           || !FirmGate.tryUsePermit(permits, header, orderId, RequestWord.getPermitLane(request))) {
         break;
       }
-      copyRequest(slots, slot, (header & STEP_HEADER_MASK) | timeBits, orderId, start, record);
       record += RECORD_BYTES;
     }
     admittedEnd = record;
@@ -159,10 +165,14 @@ final class RoundBuffer {
     long timestamp = memory.getLongAcquire(slot + TIMESTAMP_OFFSET);
     long header = memory.getLong(slot + HEADER_OFFSET);
     long orderId = memory.getLong(slot + CLIENT_ORDER_ID_OFFSET);
-    int slackNanos = LaneLayout.getSlackNanos(header);
+    long slackNanos = LaneLayout.getSlackNanos(header, memory.getLong(slot + HANDLE_OFFSET));
+    long record = admittedEnd;
+    long timeBits = StepBatch.packTimestamp(nowNanos);
     if (timestamp <= cutoffNanos
         || ((header ^ request) & TAG_BITS) != 0
-        || (slackNanos != 0 && commitNanos - timestamp > slackNanos)) {
+        || (slackNanos != 0 && commitNanos - timestamp > slackNanos)
+        || !tryCopyRequest(
+            memory, slot, request, header, timestamp, orderId, timeBits, firstRecord, record)) {
       return;
     }
     int code =
@@ -172,26 +182,35 @@ final class RoundBuffer {
     if (code == FirmGate.SHED) {
       return;
     }
-    long record = admittedEnd;
-    long timeBits = StepBatch.packTimestamp(nowNanos);
-    copyRequest(memory, slot, (header & STEP_HEADER_MASK) | timeBits, orderId, firstRecord, record);
     if (code > 0) {
       long malformedHeader = StepBatch.packHeader(0, OrderType.MALFORMED, 0) | timeBits;
       StepRecords.setInput(record, malformedHeader, 0, 0, StepBatch.packPriceQuantity(0, code));
     }
-    StepRecords.setAttachment(
-        record, code == FirmGate.PERMITTED ? request : request | RequestWord.NO_PERMIT);
+    if (code != FirmGate.PERMITTED) {
+      StepRecords.setAttachment(record, StepRecords.getAttachment(record) | RequestWord.NO_PERMIT);
+    }
     admittedEnd += RECORD_BYTES;
   }
 
-  private static void copyRequest(
-      SharedMemory slots, long slot, long header, long orderId, long firstRecord, long record) {
+  /** Fills {@code record}, and returns false if the request does not match its checksum. */
+  private static boolean tryCopyRequest(
+      SharedMemory slots,
+      long slot,
+      long request,
+      long header,
+      long timestamp,
+      long orderId,
+      long timeBits,
+      long firstRecord,
+      long record) {
+    long targetId = slots.getLong(slot + TARGET_ORDER_ID_OFFSET);
+    long priceQuantity = slots.getLong(slot + PRICE_QUANTITY_OFFSET);
+    long handleWord = slots.getLong(slot + HANDLE_OFFSET);
     StepRecords.setInput(
-        record,
-        header,
-        orderId,
-        slots.getLong(slot + TARGET_ORDER_ID_OFFSET),
-        slots.getLong(slot + PRICE_QUANTITY_OFFSET));
-    StepRecords.setHandle(firstRecord, record, (int) slots.getLong(slot + HANDLE_OFFSET));
+        record, (header & STEP_HEADER_MASK) | timeBits, orderId, targetId, priceQuantity);
+    StepRecords.setHandle(firstRecord, record, (int) handleWord);
+    StepRecords.setAttachment(record, RequestWord.markChecksum(request, handleWord));
+    return SlotChecksum.isRequestIntact(
+        handleWord, header, timestamp, orderId, targetId, priceQuantity);
   }
 }
