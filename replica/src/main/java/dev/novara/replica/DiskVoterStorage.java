@@ -233,7 +233,7 @@ final class DiskVoterStorage implements VoterStorage {
         isStored = true;
         writer.close();
       }
-      return isStored && rewriteLock.tryRewrite(() -> log.restartAfter(prefix));
+      return isStored && rewriteLock.tryRewrite(() -> directory.restartLogAfter(prefix));
     }
   }
 }

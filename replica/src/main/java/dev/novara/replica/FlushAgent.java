@@ -8,6 +8,7 @@ import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.DiskFullException;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.ReplicaDirectory;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.status.AtomicCounter;
@@ -23,6 +24,9 @@ final class FlushAgent implements Agent {
     /** Does a bounded part, and returns true when the change is durable. */
     boolean runPart();
   }
+
+  /** Storing the log's end costs a flush, which can delay the next vote. */
+  private static final long LOG_END_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ConsensusSettings settings;
   private final ReplicaDirectory directory;
@@ -42,6 +46,7 @@ final class FlushAgent implements Agent {
   private volatile boolean isDiscarding;
   private volatile boolean isDiskFull;
   private long writeNanos;
+  private long logEndNanos;
   private boolean isTailSealed = true;
 
   FlushAgent(
@@ -57,6 +62,7 @@ final class FlushAgent implements Agent {
     this.progressListener = progressListener;
     this.eventLog = eventLog;
     log = directory.getLog();
+    logEndNanos = clock.nanoTime();
     flushCount = counters.getCounter("flushes_total");
     flushNanos = counters.getCounter("flush_nanos_total");
     maxFlushNanos = counters.getCounter("flush_max_nanos");
@@ -105,6 +111,10 @@ final class FlushAgent implements Agent {
     }
     try {
       int workCount = flushLog(nowNanos) + runTask();
+      if (directory.hasUnrecordedSegment() || nowNanos - logEndNanos >= LOG_END_INTERVAL_NANOS) {
+        directory.recordLogEnd();
+        logEndNanos = nowNanos;
+      }
       if (isDiskFull) {
         isDiskFull = false;
         diskFullTimer.isDue(false, nowNanos);
@@ -181,6 +191,7 @@ final class FlushAgent implements Agent {
   public void onClose() {
     try {
       log.sealTail();
+      directory.recordLogEnd();
     } catch (DiskFullException exception) {
       eventLog.log("stopping with unflushed blocks: %s", exception.getMessage());
     }

@@ -195,7 +195,7 @@ public final class BlockLog {
   }
 
   /** Durably replaces the whole log by one that continues after a stored snapshot's prefix. */
-  public void restartAfter(LogPrefix prefix) {
+  void restartAfter(LogPrefix prefix) {
     runWithAppendSuspended(
         () -> {
           scheduleRestart(prefix, 0, true);
@@ -233,7 +233,7 @@ public final class BlockLog {
 
   /**
    * Raises the final index to {@code blockIndex} or the last flushed block. Later groups store it
-   * for offline readers, but a start does not load it.
+   * for offline readers and the next start.
    */
   public void advanceFinalBlockIndex(long blockIndex) {
     synchronized (appendLock) {
@@ -251,6 +251,19 @@ public final class BlockLog {
 
   List<Segment> getSegments() {
     return view.getState().segments();
+  }
+
+  long getLastSequence() {
+    return getSegments().getLast().sequence();
+  }
+
+  /** Returns what is flushed now. */
+  LogBounds getBounds() {
+    LogState state = view.getState();
+    return new LogBounds(
+        state.getFirstBlockIndex(),
+        state.segments().getLast().sequence(),
+        state.flushed().blockIndex());
   }
 
   SegmentMaintenance getMaintenance() {

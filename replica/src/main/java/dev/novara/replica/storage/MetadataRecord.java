@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * 48  i32  promised epoch
  * 52  u8   empty flag
  * 53  u8   log flag: a segment was flushed, so a directory without one is damaged
+ * 56  i64  first block index, last segment sequence, last block index: the bounds, from version 3
  * </pre>
  */
 record MetadataRecord(
@@ -28,12 +29,34 @@ record MetadataRecord(
     int promisedEpoch,
     long promisedCandidateId,
     boolean isEmpty,
-    boolean hasLog) {
-  static final int BYTES = 54;
+    boolean hasLog,
+    LogBounds bounds) {
+  static final int BYTES = 80;
+
+  private static final int UNBOUNDED_BYTES = 54;
+  private static final int LAST_UNBOUNDED_VERSION = 2;
+
+  MetadataRecord(
+      long revision,
+      ReplicaIdentity identity,
+      int promisedEpoch,
+      long promisedCandidateId,
+      boolean isEmpty,
+      boolean hasLog) {
+    this(
+        revision, identity, promisedEpoch, promisedCandidateId, isEmpty, hasLog, LogBounds.UNKNOWN);
+  }
+
+  MetadataRecord withBounds(LogBounds newBounds) {
+    return new MetadataRecord(
+        revision, identity, promisedEpoch, promisedCandidateId, isEmpty, hasLog, newBounds);
+  }
 
   /** Returns null if the page at {@code offset} is invalid. */
   static @Nullable MetadataRecord decode(DirectBuffer buffer, int offset) {
-    if (!RecordFrame.isIntact(buffer, offset, RecordFrame.Type.METADATA, BYTES)) {
+    boolean hasBounds = RecordFrame.getVersion(buffer, offset) > LAST_UNBOUNDED_VERSION;
+    if (!RecordFrame.isIntact(
+        buffer, offset, RecordFrame.Type.METADATA, hasBounds ? BYTES : UNBOUNDED_BYTES)) {
       return null;
     }
     try {
@@ -53,7 +76,13 @@ record MetadataRecord(
           buffer.getInt(offset + 48, LITTLE_ENDIAN),
           buffer.getLong(offset + 40, LITTLE_ENDIAN),
           buffer.getByte(offset + 52) != 0,
-          buffer.getByte(offset + 53) != 0);
+          buffer.getByte(offset + 53) != 0,
+          hasBounds
+              ? new LogBounds(
+                  buffer.getLong(offset + 56, LITTLE_ENDIAN),
+                  buffer.getLong(offset + 64, LITTLE_ENDIAN),
+                  buffer.getLong(offset + 72, LITTLE_ENDIAN))
+              : LogBounds.UNKNOWN);
     } catch (NovaraException exception) {
       return null;
     }
@@ -70,6 +99,9 @@ record MetadataRecord(
     buffer.putInt(48, promisedEpoch, LITTLE_ENDIAN);
     buffer.putByte(52, (byte) (isEmpty ? 1 : 0));
     buffer.putByte(53, (byte) (hasLog ? 1 : 0));
+    buffer.putLong(56, bounds.firstBlockIndex(), LITTLE_ENDIAN);
+    buffer.putLong(64, bounds.lastSequence(), LITTLE_ENDIAN);
+    buffer.putLong(72, bounds.lastBlockIndex(), LITTLE_ENDIAN);
     RecordFrame.seal(buffer, RecordFrame.Type.METADATA, BYTES);
   }
 }

@@ -26,17 +26,19 @@ final class RecordFrame {
 
   /** The code is the stored type. */
   enum Type {
-    METADATA('M', "replica metadata"),
-    GROUP('G', "log segment"),
-    SNAPSHOT('S', "snapshot"),
-    MANIFEST('B', "backup manifest");
+    METADATA('M', "replica metadata", 3),
+    GROUP('G', "log segment", VERSION),
+    SNAPSHOT('S', "snapshot", VERSION),
+    MANIFEST('B', "backup manifest", VERSION);
 
     private final byte code;
     private final String description;
+    private final int version;
 
-    Type(char code, String description) {
+    Type(char code, String description, int version) {
       this.code = (byte) code;
       this.description = description;
+      this.version = version;
     }
   }
 
@@ -46,7 +48,7 @@ final class RecordFrame {
   static void seal(MutableDirectBuffer buffer, Type type, int length) {
     buffer.putShort(4, (short) length, LITTLE_ENDIAN);
     buffer.putByte(6, type.code);
-    buffer.putByte(7, (byte) VERSION);
+    buffer.putByte(7, (byte) type.version);
     buffer.putInt(0, computeChecksum(buffer, 4, length - 4), LITTLE_ENDIAN);
   }
 
@@ -61,8 +63,8 @@ final class RecordFrame {
       return false;
     }
     int version = getVersion(buffer, offset);
-    if (version < OLDEST_VERSION || version > VERSION) {
-      throw new UnsupportedVersionException(type.description, version, VERSION);
+    if (version < OLDEST_VERSION || version > type.version) {
+      throw new UnsupportedVersionException(type.description, version, type.version);
     }
     return length == expectedLength;
   }

@@ -53,7 +53,8 @@ public final class ReplicaDirectory implements AutoCloseable {
   /**
    * Locks and recovers the directory. An absent, wiped or damaged one opens with the durable empty
    * flag set, and its log is the intact prefix. Another identity or an unknown format version is
-   * refused before any write. The blocks that the log shares with the newest snapshot are final.
+   * refused before any write. The blocks that the log records as final, or shares with the newest
+   * snapshot, are final.
    */
   public static ReplicaDirectory open(
       Disk disk, ReplicaIdentity identity, StorageSettings settings, NanoClock clock) {
@@ -80,9 +81,15 @@ public final class ReplicaDirectory implements AutoCloseable {
       LogRecovery recovery =
           LogRecovery.findIntactPrefix(disk, snapshotBlockIndex, settings.minVerifiedBytes());
       report = report.combine(recovery.report().outcome(), recovery.report().description());
-      if (stored.newest().hasLog() && recovery.chain().segments().isEmpty()) {
-        report = report.combine(Outcome.DAMAGED, disk.getLocation() + " has no valid log segment");
+      List<Segment> segments = recovery.chain().segments();
+      String endDefect =
+          LogBounds.findEndDefect(
+              stored.newest(), segments, recovery.end().position().blockIndex());
+      if (endDefect != null) {
+        report = report.combine(Outcome.DAMAGED, endDefect);
       }
+      long recordedFinalIndex =
+          SegmentChain.findFinalBlockIndex(disk, segments.subList(0, recovery.intactCount()));
 
       snapshots.deleteInvalidFiles(snapshotBlockIndex);
       var metadata = new ReplicaMetadata(disk, stored);
@@ -94,14 +101,17 @@ public final class ReplicaDirectory implements AutoCloseable {
       var log = new BlockLog(disk, recovery, settings, clock);
       resources.push(log::closeFiles);
       log.flush();
+      log.advanceFinalBlockIndex(recordedFinalIndex);
       log.advanceFinalBlockIndex(
           log.getEpochHistory()
               .findLastCommonBlock(
                   log.getFlushedBlockIndex(), snapshot.history(), snapshotBlockIndex));
       snapshots.setFirstBlockIndexSupplier(log::getFirstBlockIndex);
-      if (!stored.newest().hasLog()) {
-        metadata.storeLogFlag();
-      }
+      LogBounds actual = log.getBounds();
+      metadata.updateBounds(
+          old ->
+              actual.withFirstBlockIndex(
+                  Math.min(old.firstBlockIndex(), actual.firstBlockIndex())));
       resources.clear();
       return new ReplicaDirectory(disk, lock, report, snapshot, metadata, log, snapshots);
     } finally {
@@ -175,7 +185,7 @@ public final class ReplicaDirectory implements AutoCloseable {
   public boolean discardDamagedBlocks() {
     if (isSnapshotLost) {
       metadata.storeEmptyFlag(true);
-      log.restartAfter(LogPrefix.EMPTY);
+      restartLogAfter(LogPrefix.EMPTY);
       isSnapshotLost = false;
       return true;
     }
@@ -192,7 +202,36 @@ public final class ReplicaDirectory implements AutoCloseable {
     disk.syncDirectory();
     log.getMaintenance().completeCompaction();
     long limit = Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex());
-    return archive.moveFiles(log.findSegmentBoundary(limit));
+    long boundary = log.findSegmentBoundary(limit);
+    if (boundary >= log.getFirstBlockIndex()) {
+      raiseFirstBlockIndex(boundary + 1);
+    }
+    return archive.moveFiles(boundary);
+  }
+
+  /** Durably replaces the whole log by one that continues after a stored snapshot's prefix. */
+  public void restartLogAfter(LogPrefix prefix) {
+    raiseFirstBlockIndex(prefix.position().blockIndex() + 1);
+    log.restartAfter(prefix);
+    metadata.updateBounds(_ -> log.getBounds());
+  }
+
+  /** Returns whether the metadata does not name the last segment yet. */
+  public boolean hasUnrecordedSegment() {
+    return log.getLastSequence() != metadata.getBounds().lastSequence();
+  }
+
+  /**
+   * Stores where the flushed log ends, so that a start and the offline commands detect the loss of
+   * that end. For the flushing thread.
+   */
+  public void recordLogEnd() {
+    metadata.updateBounds(old -> log.getBounds().withFirstBlockIndex(old.firstBlockIndex()));
+  }
+
+  private void raiseFirstBlockIndex(long blockIndex) {
+    metadata.updateBounds(
+        old -> old.withFirstBlockIndex(Math.max(old.firstBlockIndex(), blockIndex)));
   }
 
   /** Writes nothing. No other thread may still use the directory. */

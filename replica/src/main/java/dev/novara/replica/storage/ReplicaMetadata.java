@@ -2,12 +2,13 @@ package dev.novara.replica.storage;
 
 import static dev.novara.replica.storage.Disk.PAGE_BYTES;
 
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replica's identity, promise and empty flag. The file has two slots of two pages. An update
- * writes two copies into the older slot and flushes once. A torn write leaves the other slot
- * intact, and a flipped bit the other copy. Any thread may call any method.
+ * The replica's identity, promise, empty flag and log bounds. The file has two slots of two pages.
+ * An update writes two copies into the older slot and flushes once. A torn write leaves the other
+ * slot intact, and a flipped bit the other copy. Any thread may call any method.
  */
 public final class ReplicaMetadata {
   private static final int SLOT_BYTES = 2 * PAGE_BYTES;
@@ -87,16 +88,30 @@ public final class ReplicaMetadata {
       throw new IllegalArgumentException(
           "epoch " + epoch + " is below the promised epoch " + current.promisedEpoch());
     }
-    storeCopies(epoch, candidateId, current.isEmpty(), current.hasLog());
+    storeCopies(epoch, candidateId, current.isEmpty(), current.hasLog(), current.bounds());
   }
 
   /** Durable on return. May be repeated after a {@link DiskFullException}. */
   public synchronized void storeEmptyFlag(boolean isEmpty) {
-    storeCopies(current.promisedEpoch(), current.promisedCandidateId(), isEmpty, current.hasLog());
+    storeCopies(
+        current.promisedEpoch(),
+        current.promisedCandidateId(),
+        isEmpty,
+        current.hasLog(),
+        current.bounds());
   }
 
-  synchronized void storeLogFlag() {
-    storeCopies(current.promisedEpoch(), current.promisedCandidateId(), current.isEmpty(), true);
+  LogBounds getBounds() {
+    return current.bounds();
+  }
+
+  /** Also sets the log flag. It writes nothing if {@code update} changes nothing. */
+  synchronized void updateBounds(UnaryOperator<LogBounds> update) {
+    LogBounds bounds = update.apply(current.bounds());
+    if (!bounds.equals(current.bounds()) || !current.hasLog()) {
+      storeCopies(
+          current.promisedEpoch(), current.promisedCandidateId(), current.isEmpty(), true, bounds);
+    }
   }
 
   /** Makes durable what a killed process wrote and did not flush. */
@@ -113,12 +128,14 @@ public final class ReplicaMetadata {
     buffer.getBytes().putBytes(PAGE_BYTES, buffer.getBytes(), 0, MetadataRecord.BYTES);
   }
 
-  private void storeCopies(int epoch, long candidateId, boolean isEmpty, boolean hasLog) {
+  private void storeCopies(
+      int epoch, long candidateId, boolean isEmpty, boolean hasLog, LogBounds bounds) {
     if (failure != null) {
       throw failure;
     }
     var updated =
-        new MetadataRecord(++lastRevision, current.identity(), epoch, candidateId, isEmpty, hasLog);
+        new MetadataRecord(
+            ++lastRevision, current.identity(), epoch, candidateId, isEmpty, hasLog, bounds);
     encodeSlot(updated, buffer);
     try {
       buffer.write(file, (long) nextSlotIndex * SLOT_BYTES, SLOT_BYTES);

@@ -82,4 +82,26 @@ record SegmentChain(
         sequences.isEmpty() ? 0 : sequences.getLast(),
         report);
   }
+
+  /**
+   * Returns the last block that {@code segments} record as final. A segment's record counts only up
+   * to its successor's base: later blocks were truncated.
+   */
+  static long findFinalBlockIndex(Disk disk, List<Segment> segments) {
+    long blockIndex = 0;
+    long limit = Long.MAX_VALUE;
+    try (var reader = new SegmentReader(disk, null)) {
+      for (Segment segment : segments.reversed()) {
+        if (blockIndex >= limit) {
+          break;
+        }
+        reader.openSegment(segment);
+        GroupHeader group = reader.seekGroup(_ -> true);
+        blockIndex =
+            Math.max(blockIndex, group == null ? 0 : Math.min(limit, group.getFinalBlockIndex()));
+        limit = segment.base().blockIndex();
+      }
+    }
+    return blockIndex;
+  }
 }

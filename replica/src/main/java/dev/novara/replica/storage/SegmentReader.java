@@ -148,6 +148,15 @@ final class SegmentReader implements AutoCloseable {
     return findGroup(groupPosition + PAGE_BYTES, Long.MAX_VALUE);
   }
 
+  /** Moves to {@link #findLaterGroup}, and returns false if there is none. */
+  boolean skipToLaterGroup() {
+    GroupHeader group = findLaterGroup();
+    if (group != null) {
+      moveToGroup(group.position(), group.firstBlockIndex());
+    }
+    return group != null;
+  }
+
   /** Returns whether the file has only zeros from the current group on. */
   boolean isRemainderZero() {
     for (long position = groupPosition; ; position += PAGE_BYTES) {

@@ -102,7 +102,7 @@ class ApplierTest extends FeedFixture {
       log.book.writeSnapshot(writer);
       runUntil(writer::writeNextChunk);
     }
-    replica.directory.getLog().restartAfter(prefix);
+    replica.directory.restartLogAfter(prefix);
     replica.isPaused = false;
     log.addRandomBlocks(1);
     applyLog();

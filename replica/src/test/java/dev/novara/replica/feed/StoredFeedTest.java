@@ -1,6 +1,7 @@
 package dev.novara.replica.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedStep;
@@ -45,9 +46,10 @@ class StoredFeedTest extends FeedFixture {
     blockLog.sealTail();
     assertThat(new StoredLog(replica.disk).findFinalStep()).isEqualTo(finalStep);
 
-    blockLog.truncate(2);
+    assertThatIllegalArgumentException().isThrownBy(() -> blockLog.truncate(2));
+    blockLog.truncate(blockLog.getFinalBlockIndex());
     replica.flushBlocks(log);
-    assertThat(new StoredLog(replica.disk).findFinalStep()).isEqualTo(log.blockLastSteps.get(1));
+    assertThat(new StoredLog(replica.disk).findFinalStep()).isEqualTo(finalStep);
 
     finalizeLog();
     assertThat(blockLog.hasUnrecordedFinality()).isTrue();

@@ -91,7 +91,7 @@ class BlockLogTest {
     chain.addBlock();
     LogPrefix prefix = chain.getPrefix(chain.getBlockCount());
     BlockChain.writeSnapshot(directory.getSnapshots(), prefix);
-    directory.getLog().restartAfter(prefix);
+    directory.restartLogAfter(prefix);
     chain.appendGroups(directory, 2);
 
     assertThat(reader.readFlushedBlock()).isNull();

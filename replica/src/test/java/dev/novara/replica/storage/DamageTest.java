@@ -76,12 +76,14 @@ class DamageTest {
 
   @Test
   void missingSegmentSetsEmptyFlag() throws Exception {
-    chain.appendGroups(BlockChain.openDirectory(disk), 12);
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 12);
+    directory.recordLogEnd();
     SimulatedDisk.Image image = disk.copyImage();
     List<String> names = listSegments();
-    // The last two files are the active segment, whose loss is a rollback, and the spare.
+    // The last file is the spare.
     assertThat(names).hasSizeGreaterThan(3);
-    for (String name : names.subList(0, names.size() - 2)) {
+    for (String name : names.subList(0, names.size() - 1)) {
       disk.restoreImage(image);
       disk.delete(name);
       assertThat(BlockChain.openDirectory(disk).getMetadata().isEmpty()).as(name).isTrue();

@@ -103,13 +103,13 @@ class FormatFixtureTest {
   @ValueSource(
       strings = {"metadata", "0000000000000000001.segment", "0000000000000000014.snapshot"})
   void refusesUnknownVersionBeforeAnyWrite(String name) {
-    files.get(name)[7] = 3;
+    files.get(name)[7] = 9;
     StoredBytes.updateChecksums(files.get(name));
     SimulatedDisk disk = StoredBytes.createDisk(files);
     disk.crashAfter(0);
     assertThatThrownBy(() -> BlockChain.openDirectory(disk))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll("version 3", "version 2");
+        .hasMessageContainingAll("version 9", name.equals("metadata") ? "version 3" : "version 2");
   }
 
   /** Returns steps of every type, with values of many widths. */

@@ -102,7 +102,7 @@ class SnapshotStoreTest {
     var prefix =
         new LogPrefix(new LogPosition(epochCount, 0, epochCount, BlockHash.ZERO, 0), history);
     BlockChain.writeSnapshot(store, prefix);
-    directory.getLog().restartAfter(prefix);
+    directory.restartLogAfter(prefix);
     directory.close();
 
     try (ReplicaDirectory reopened = BlockChain.openDirectory(disk)) {

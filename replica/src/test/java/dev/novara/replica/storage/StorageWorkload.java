@@ -45,6 +45,7 @@ final class StorageWorkload {
         .as("%s", directory.getRecoveryReport())
         .isIn(Outcome.INTACT, Outcome.TORN_TAIL);
     assertThat(directory.getMetadata().isEmpty()).isFalse();
+    assertThat(LogBounds.findDefect(disk)).isNull();
     assertThat(directory.getMetadata().getPromisedEpoch()).isBetween(promisedEpoch, attemptedEpoch);
     assertThat(log.getFlushedBlockIndex())
         .isBetween(durableBlockIndex, (long) chain.getBlockCount());
@@ -59,7 +60,7 @@ final class StorageWorkload {
 
   void runOperations(int operationCount) throws Exception {
     for (int count = 0; count < operationCount; count++) {
-      switch (random.nextInt(21)) {
+      switch (random.nextInt(23)) {
         case 0, 1 -> truncateLog();
         case 2 -> storePromise();
         case 3, 4 -> writeSnapshot(random.nextLong(attemptedSnapshotIndex, durableBlockIndex + 1));
@@ -71,6 +72,7 @@ final class StorageWorkload {
           runUntilSpaceSuffices(directory.getLog()::rollIfRequested);
         }
         case 9, 10, 11, 12 -> directory.getMaintenanceAgent().doWork();
+        case 13, 14 -> runUntilSpaceSuffices(directory::recordLogEnd);
         default -> appendGroup();
       }
     }
@@ -161,7 +163,7 @@ final class StorageWorkload {
   private void installSnapshot(long blockIndex) {
     writeSnapshot(blockIndex);
     archivableBlockIndex = blockIndex;
-    runUntilSpaceSuffices(() -> directory.getLog().restartAfter(chain.getPrefix(blockIndex)));
+    runUntilSpaceSuffices(() -> directory.restartLogAfter(chain.getPrefix(blockIndex)));
     durableBlockIndex = blockIndex;
   }
 
