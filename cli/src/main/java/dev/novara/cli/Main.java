@@ -81,7 +81,13 @@ public final class Main {
   public static void main(String[] arguments) {
     System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     System.setProperty("java.util.logging.manager", PersistentLogManager.class.getName());
-    System.exit(createCommandLine(selectCommands(arguments)).execute(arguments));
+    int exitCode = createCommandLine(selectCommands(arguments)).execute(arguments);
+    // A PrintStream reports a full disk or a closed pipe only as an error flag.
+    if (exitCode != EXIT_USER_ERROR && System.out.checkError()) {
+      System.err.println("novara: cannot write to standard output, so the output is incomplete");
+      exitCode = EXIT_USER_ERROR;
+    }
+    System.exit(exitCode);
   }
 
   public static CommandLine createCommandLine() {

@@ -25,6 +25,11 @@ final class StepRange {
     return fromStep;
   }
 
+  /** Returns {@code --to}, or {@link Long#MAX_VALUE} if the range ends at the newest step. */
+  long getMaxStep() {
+    return toStep == null ? Long.MAX_VALUE : toStep;
+  }
+
   /** Returns the first step, and fails unless {@code log} can give its result. */
   long getFirstStoredStep(StoredLog log) {
     long firstStep = getFirstStep();

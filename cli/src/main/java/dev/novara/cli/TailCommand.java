@@ -3,6 +3,7 @@ package dev.novara.cli;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.feed.FeedFilter;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,7 +50,11 @@ final class TailCommand implements Callable<Integer> {
     FeedAccess access = options.loadAccess();
     long finalStep;
     try (FeedQueries queries = access.openQueries()) {
-      finalStep = queries.getFinalStep();
+      // Only a range with an end that depends on the final step needs a quorum.
+      boolean isRangeGiven = fromStep != null && (toStep != null || isFollowing);
+      finalStep =
+          queries.getFinalStep(
+              isRangeGiven ? 0 : Objects.requireNonNullElse(toStep, Long.MAX_VALUE));
     }
     long lastStep = toStep != null ? toStep : isFollowing ? Long.MAX_VALUE : finalStep;
     long firstStep =

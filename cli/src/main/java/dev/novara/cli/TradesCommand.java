@@ -62,7 +62,7 @@ final class TradesCommand implements Callable<Integer> {
     }
     long finalStep;
     try (FeedQueries queries = access.openQueries()) {
-      finalStep = queries.getFinalStep();
+      finalStep = queries.getFinalStep(range.getMaxStep());
     }
     var printer =
         new TradePrinter(range.getFirstStep(), range.getLastStep(finalStep, "final step"));

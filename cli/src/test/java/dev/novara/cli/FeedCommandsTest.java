@@ -14,6 +14,7 @@ import dev.novara.protocol.feed.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,12 @@ class FeedCommandsTest {
           .containsPattern("Z,100,5,buy,,,0,1,[0-9]+-1-[0-9a-z]{10,}\n$");
       runCommand("trades", "--key-of-firm=0", "--firm=1").assertUserError("does not cover firm 1");
       runCommand("trades", "--to=1000").assertUserError("step 1000", "the final step is");
+      for (String command : List.of("tail", "book", "controls", "status")) {
+        List<String> shell = new ArrayList<>(List.of("sh", "-c", "exec \"$@\" >/dev/full", "sh"));
+        shell.addAll(CommandResult.createCommand(command, "--config", configFile));
+        CommandResult.runProcess(new ProcessBuilder(shell))
+            .assertUserError("cannot write to standard output");
+      }
       assertThat(runCommand("prune").assertSuccess()).contains("replica4: archived segments: 0");
       Files.copy(
           cluster.getConfig().keyDirectory().resolve("public.keys"),

@@ -5,6 +5,7 @@ import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.Depth;
 import dev.novara.protocol.feed.FeedEvent;
@@ -22,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The total quantity at every price after a final step, without firms or order ids. It starts from
@@ -29,7 +31,10 @@ import org.agrona.collections.IntArrayList;
  * never shows a part of a step. One thread uses it. It allocates.
  */
 public final class DepthBook implements AutoCloseable {
-  /** Receives the changes of a step after the book holds them all. */
+  /**
+   * Receives the changes of a step after the book holds them all. A call that throws is repeated by
+   * the next poll.
+   */
   @FunctionalInterface
   public interface Listener {
     /** {@code quantity} is the level's new total, and 0 if it is gone. */
@@ -74,6 +79,9 @@ public final class DepthBook implements AutoCloseable {
 
   private static final int CHANGE_WORDS = 3;
 
+  /** Bounds a poll while steps arrive as fast as it applies them. */
+  private static final int MAX_READS_PER_POLL = 64;
+
   private final Levels bids = new Levels(Comparator.reverseOrder(), 1);
   private final Levels asks = new Levels(Comparator.naturalOrder(), Integer.MAX_VALUE);
 
@@ -82,6 +90,12 @@ public final class DepthBook implements AutoCloseable {
 
   private final FeedClient client;
   private Listener listener = (_, _, _, _) -> {};
+
+  /** The index of the next change to report, or -1 until the pending changes are applied. */
+  private int reportIndex = -1;
+
+  private @Nullable NovaraException failure;
+  private long finalStep = -1;
   private long pendingStep;
   private long snapshotStep;
   private long step = Long.MAX_VALUE;
@@ -142,7 +156,35 @@ public final class DepthBook implements AutoCloseable {
    * @throws HistoryDivergedException if the venue has lost final steps; open a new book
    */
   public int poll(long waitNanos) {
-    return client.poll(waitNanos);
+    if (failure != null) {
+      throw failure;
+    }
+    reportChanges();
+    try {
+      int totalCount = 0;
+      int workCount = client.poll(waitNanos);
+      for (int count = 1; workCount > 0 && count < MAX_READS_PER_POLL; count++) {
+        totalCount += workCount;
+        workCount = client.poll(0);
+      }
+      return totalCount + workCount;
+    } catch (NovaraException exception) {
+      failure = client.isSubscribed() ? null : exception;
+      throw exception;
+    }
+  }
+
+  /**
+   * Returns true if the book has every step that a replica with a sequencer has reported as final
+   * within the last second. It is false during an outage, and while the book catches up.
+   */
+  public boolean isCurrent() {
+    return isLoaded() && client.isCurrent();
+  }
+
+  /** Returns the replica and the cause of the feed's latest failure, or an empty string. */
+  public String getLastFailure() {
+    return client.getLastFailure();
   }
 
   /** Returns true once all pages of the snapshot have been brought to one step. */
@@ -173,7 +215,8 @@ public final class DepthBook implements AutoCloseable {
 
   private void waitUntilLoaded(Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!isLoaded()) {
+    // The feed client must know the history of the snapshot, to notice a restore that replaces it.
+    while (!isLoaded() || finalStep < snapshotStep) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new NovaraException(
             "the feed did not reach the snapshot's step %d: %s"
@@ -206,21 +249,23 @@ public final class DepthBook implements AutoCloseable {
             price, quantityDelta, (total, delta) -> total + delta == 0 ? null : total + delta);
       }
     }
-    int wordCount = pendingStep > snapshotStep ? pendingChanges.size() : 0;
-    try {
-      for (int index = 0; index < wordCount; index += CHANGE_WORDS) {
-        Side side = getSide(pendingChanges, index);
-        int price = pendingChanges.getInt(index + 1);
-        listener.onLevel(
-            pendingStep, side, price, selectLevels(side).quantities.getOrDefault(price, 0L));
-      }
-    } catch (RuntimeException exception) {
-      // The rest of the feed message is lost with the exception.
-      client.subscribe(step + 1, FeedFilter.ALL);
-      throw exception;
-    } finally {
-      pendingChanges.clear();
+    reportIndex = pendingStep > snapshotStep ? 0 : pendingChanges.size();
+    reportChanges();
+  }
+
+  /** Passes the applied changes that the listener has not accepted yet. */
+  private void reportChanges() {
+    if (reportIndex < 0) {
+      return;
     }
+    for (; reportIndex < pendingChanges.size(); reportIndex += CHANGE_WORDS) {
+      Side side = getSide(pendingChanges, reportIndex);
+      int price = pendingChanges.getInt(reportIndex + 1);
+      listener.onLevel(
+          pendingStep, side, price, selectLevels(side).quantities.getOrDefault(price, 0L));
+    }
+    pendingChanges.clear();
+    reportIndex = -1;
   }
 
   private final class Updater implements FeedListener, LevelListener {
@@ -239,6 +284,11 @@ public final class DepthBook implements AutoCloseable {
     @Override
     public void onProgress(long progressStep) {
       advanceTo(Math.max(step, progressStep));
+    }
+
+    @Override
+    public void onFinality(long replicaFinalStep, EpochHistory history) {
+      finalStep = replicaFinalStep;
     }
 
     @Override

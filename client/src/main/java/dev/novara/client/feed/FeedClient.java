@@ -22,35 +22,45 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A non-blocking subscription to the final steps. When its replica fails, falls silent, stops
- * delivering or is cut off from the sequencer, it continues on the next one with no gap and no
- * repeat. It holds a connection only while it is subscribed, and allocates nothing per record. One
- * thread uses it.
+ * A subscription to the final steps. When its replica fails, falls silent, delivers too slowly or
+ * is cut off from the sequencer, it continues on the next one with no gap and no repeat. It holds a
+ * connection only while it is subscribed, and allocates nothing per record. One thread uses it.
  */
 public final class FeedClient implements AutoCloseable {
   public static final long DEFAULT_TIMEOUT_NANOS = 1_000_000_000;
 
-  /** How many timeouts a replica may hold final steps and send none. Each expiry doubles it. */
-  private static final int INITIAL_REPLAY_TIMEOUTS = 10;
+  /** Of the time between two polls, a connection attempt counts at most this part of a timeout. */
+  private static final int MIN_POLLS_PER_HANDSHAKE = 4;
+
+  /** Bounds the wait for a connection also where the clock does not advance inside a poll. */
+  private static final int MAX_CONNECT_POLLS = 30;
 
   private final Network network;
   private final NanoClock clock;
   private final List<InetSocketAddress> feedAddresses;
   private final long timeoutNanos;
   private final SubscriptionDecoder decoder;
+  private final ReplicaFailures failures;
+  private final DeliveryMonitor monitor;
   private final Network.Handler handler = new ConnectionHandler();
   private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[FeedRequest.BYTES]);
   private @Nullable Connection connection;
   private boolean isConnected;
   private boolean isSubscribed;
+  private boolean isClosed;
+
+  /** Whether a FINALITY has arrived since the deadline was last extended. */
+  private boolean hasHeartbeat;
+
   private int replicaIndex;
-  private int failureCount;
-  private int permanentFailureCount;
-  private String lastFailure = "";
+  private @Nullable String fatalFailure;
   private long connectNanos;
   private long deadlineNanos;
-  private long replayTimeoutCount = INITIAL_REPLAY_TIMEOUTS;
-  private long replayWaitNanos;
+  private long lastPollNanos;
+  private long lastFinalityNanos;
+
+  /** The final step of this request's last FINALITY, or -1 if that came without a sequencer. */
+  private long liveFinalStep = -1;
 
   /**
    * Creates a client that owns {@code network}.
@@ -72,6 +82,8 @@ public final class FeedClient implements AutoCloseable {
     this.timeoutNanos = timeoutNanos;
     replicaIndex = firstReplicaIndex % feedAddresses.size();
     decoder = new SubscriptionDecoder(listener);
+    failures = new ReplicaFailures(feedAddresses.size(), timeoutNanos);
+    monitor = new DeliveryMonitor(timeoutNanos);
     connectNanos = clock.nanoTime();
   }
 
@@ -89,12 +101,17 @@ public final class FeedClient implements AutoCloseable {
 
   /** Replaces the subscription. {@code fromStep} is 1 or more, and need not be final yet. */
   public void subscribe(long fromStep, FeedFilter filter) {
+    checkOpen();
     if (fromStep < 1) {
       throw new IllegalArgumentException("fromStep must be 1 or more, but is " + fromStep);
     }
     decoder.setPosition(fromStep, filter);
+    if (!isSubscribed) {
+      lastPollNanos = clock.nanoTime();
+    }
     isSubscribed = true;
-    permanentFailureCount = 0;
+    failures.clearRefusals();
+    fatalFailure = null;
     if (isConnected) {
       sendRequest();
     }
@@ -115,48 +132,111 @@ public final class FeedClient implements AutoCloseable {
     return decoder.getCompleteStep();
   }
 
+  /**
+   * Returns true if the replica follows a sequencer, has answered within the timeout, and has no
+   * undelivered step that it has reported as final.
+   */
+  public boolean isCurrent() {
+    return liveFinalStep >= 0
+        && decoder.isCompleteThrough(liveFinalStep)
+        && clock.nanoTime() - deadlineNanos < 0;
+  }
+
   /** Returns the count of connections that failed since a replica last served this client. */
   public int getFailureCount() {
-    return failureCount;
+    return failures.getFailureCount();
   }
 
   /** Returns the replica and the cause of the latest failure, or an empty string. */
   public String getLastFailure() {
-    return lastFailure;
+    return failures.getLastFailure();
   }
 
   /**
-   * Delivers what has arrived, waiting up to {@code waitNanos}, and returns a work count.
+   * Delivers a bounded amount of what has arrived, waiting up to {@code waitNanos}, and returns a
+   * work count. An exception from a callback is passed on, and a later poll repeats that callback.
    *
-   * @throws FeedException if every replica refused with a permanent error, as for a pruned step
+   * <p>A handshake cannot span long pauses. So if the client has had neither a connection nor a
+   * poll for a timeout, this call waits up to one more timeout for a connection.
+   *
+   * @throws FeedException if the replicas refuse with a permanent error, as for a pruned step
    * @throws HistoryDivergedException if the venue has lost steps that this client knew to be final
    */
   public int poll(long waitNanos) {
-    if (isSubscribed && connection == null && clock.nanoTime() - connectNanos >= 0) {
+    checkOpen();
+    long pauseNanos = clock.nanoTime() - lastPollNanos;
+    try {
+      if (isSubscribed && !isConnected) {
+        if (pauseNanos > timeoutNanos) {
+          return waitForConnection();
+        }
+        deadlineNanos += Math.max(0, pauseNanos - timeoutNanos / MIN_POLLS_PER_HANDSHAKE);
+      }
+      return pollNetwork(waitNanos);
+    } finally {
+      lastPollNanos = clock.nanoTime();
+    }
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    unsubscribe();
+    network.close();
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the feed client is closed");
+    }
+  }
+
+  /** Starts a new attempt, because the replica may have timed out the one that the pause cut. */
+  private int waitForConnection() {
+    disconnect();
+    int workCount = pollNetwork(0);
+    long endNanos = clock.nanoTime() + timeoutNanos;
+    for (int count = 0; count < MAX_CONNECT_POLLS && isSubscribed && !isConnected; count++) {
+      // The attempt's deadline is checked by the last poll, so a silent replica is left.
+      boolean isLast = clock.nanoTime() - endNanos >= 0;
+      workCount += pollNetwork(isLast ? 0 : timeoutNanos);
+      if (isLast) {
+        break;
+      }
+    }
+    return workCount;
+  }
+
+  private int pollNetwork(long waitNanos) {
+    long startNanos = clock.nanoTime();
+    if (isSubscribed && connection == null && startNanos - connectNanos >= 0) {
       connection =
           network.connect(feedAddresses.get(replicaIndex), Principal.ofReplica(replicaIndex));
       extendDeadline();
     }
     int workCount = network.poll(handler, Math.min(waitNanos, timeoutNanos / 10));
-    if (workCount == 0 && connection != null && clock.nanoTime() - deadlineNanos >= 0) {
-      switchReplica("no response within the timeout", false);
+    // The time from before the callbacks, because their duration is not the replica's silence.
+    if (connection != null && startNanos - deadlineNanos >= 0) {
+      switchReplica(
+          hasHeartbeat ? "the replica has no sequencer" : "no response within the timeout", false);
     }
-    if (isSubscribed && permanentFailureCount >= feedAddresses.size()) {
+    if (isSubscribed && fatalFailure != null) {
       unsubscribe();
       throw new FeedException(
-          "no replica serves step " + (getCompleteStep() + 1) + ": " + lastFailure);
+          "no replica serves step " + (getCompleteStep() + 1) + ": " + fatalFailure);
     }
     return workCount;
   }
 
-  @Override
-  public void close() {
-    network.close();
-  }
-
   private void sendRequest() {
     decoder.startRequest().encode(requestBuffer);
-    replayWaitNanos = 0;
+    monitor.startRequest();
+    liveFinalStep = -1;
+    lastFinalityNanos = clock.nanoTime();
     extendDeadline();
     if (connection != null && !connection.send(requestBuffer, 0, FeedRequest.BYTES)) {
       switchReplica("the request queue is full", false);
@@ -165,6 +245,7 @@ public final class FeedClient implements AutoCloseable {
 
   private void extendDeadline() {
     deadlineNanos = clock.nanoTime() + timeoutNanos;
+    hasHeartbeat = false;
   }
 
   private void disconnect() {
@@ -174,16 +255,19 @@ public final class FeedClient implements AutoCloseable {
     }
     connection = null;
     isConnected = false;
+    liveFinalStep = -1;
   }
 
   private void switchReplica(String reason, boolean isPermanent) {
     disconnect();
-    lastFailure = "replica" + replicaIndex + ": " + reason;
-    failureCount++;
-    permanentFailureCount = isPermanent ? permanentFailureCount + 1 : 0;
+    long nowNanos = clock.nanoTime();
+    failures.addFailure(replicaIndex, reason, isPermanent, nowNanos);
+    if (failures.isUnrecoverable(nowNanos)) {
+      fatalFailure = failures.formatFailures();
+    }
     replicaIndex = (replicaIndex + 1) % feedAddresses.size();
-    boolean hasTriedAll = failureCount % feedAddresses.size() == 0;
-    connectNanos = clock.nanoTime() + (hasTriedAll ? timeoutNanos / 10 : 0);
+    boolean hasTriedAll = failures.getFailureCount() % feedAddresses.size() == 0;
+    connectNanos = nowNanos + (hasTriedAll ? timeoutNanos / 10 : 0);
   }
 
   private void receiveMessage(DirectBuffer buffer, int offset, int length) {
@@ -191,6 +275,8 @@ public final class FeedClient implements AutoCloseable {
     try {
       type = FeedMessages.decodeType(buffer, offset, length);
       if (FeedMessages.getRequestId(buffer, offset) != decoder.getRequestId()) {
+        // The answer to the current request is queued behind this message.
+        extendDeadline();
         return;
       }
       if (type == FeedMessages.ERROR) {
@@ -199,7 +285,7 @@ public final class FeedClient implements AutoCloseable {
         switchReplica(error.getDescription(), !error.isTemporary());
         if (error == FeedError.KEY_REVOKED) {
           // The revocation is a final step, so the other replicas need not be asked.
-          permanentFailureCount = feedAddresses.size();
+          fatalFailure = failures.getLastFailure();
         }
         return;
       }
@@ -211,38 +297,59 @@ public final class FeedClient implements AutoCloseable {
       switchReplica(String.valueOf(exception.getMessage()), true);
       return;
     }
-    if (type == FeedMessages.RECORDS) {
-      failureCount = 0;
-      permanentFailureCount = 0;
-      replayTimeoutCount = INITIAL_REPLAY_TIMEOUTS;
-      replayWaitNanos = 0;
-      extendDeadline();
-      decoder.deliverRecords(buffer, offset, length);
-    } else if (type == FeedMessages.FINALITY) {
+    try {
+      deliverMessage(type, buffer, offset, length);
+    } catch (Throwable failure) {
+      // The rest of the message is lost with the exception, so it is requested again.
+      if (isConnected) {
+        sendRequest();
+      }
+      throw failure;
+    }
+  }
+
+  private void deliverMessage(int type, DirectBuffer buffer, int offset, int length) {
+    if (type == FeedMessages.FINALITY) {
       receiveFinality(
           buffer.getLong(offset + FeedMessages.STEP_OFFSET, LITTLE_ENDIAN),
           FeedMessages.getOption(buffer, offset) != 0);
+      return;
+    }
+    extendDeadline();
+    if (type == FeedMessages.RECORDS) {
+      failures.recordSuccess();
+      monitor.recordDelivery();
+      decoder.deliverRecords(buffer, offset, length);
     }
   }
 
   private void receiveFinality(long finalStep, boolean hasSequencer) {
-    // A replica without a sequencer may be partitioned, so once it has nothing left to send, its
-    // heartbeats stop extending the deadline.
     boolean isComplete = decoder.isCompleteThrough(finalStep);
-    // The time since the last message counts for one timeout at most: this client may have paused.
-    long silenceNanos = timeoutNanos + Math.min(0, clock.nanoTime() - deadlineNanos);
-    replayWaitNanos = isComplete ? 0 : replayWaitNanos + silenceNanos;
-    if (replayWaitNanos > replayTimeoutCount * timeoutNanos) {
-      replayTimeoutCount *= 2;
+    long nowNanos = clock.nanoTime();
+    // The time since the last one counts for one timeout at most: this client may have paused.
+    long elapsedNanos = Math.min(timeoutNanos, nowNanos - lastFinalityNanos);
+    lastFinalityNanos = nowNanos;
+    if (monitor.isStalled(elapsedNanos, isComplete)) {
+      // This replica has not refused, and gets more time in the next round.
+      failures.clearRefusals();
       switchReplica("no records within the replay timeout", false);
       return;
     }
+    if (monitor.isSlow(elapsedNanos, isComplete ? finalStep : getCompleteStep(), finalStep)) {
+      switchReplica("the records arrive too slowly", false);
+      return;
+    }
+    // A replica without a sequencer may be partitioned, so once it has nothing left to send, its
+    // heartbeats stop extending the deadline.
     if (hasSequencer || !isComplete) {
       extendDeadline();
+    } else {
+      hasHeartbeat = true;
     }
-    if (isComplete) {
-      failureCount = 0;
+    if (hasSequencer && isComplete) {
+      failures.recordSuccess();
     }
+    liveFinalStep = hasSequencer ? finalStep : -1;
     decoder.deliverFinality(finalStep);
   }
 

@@ -6,7 +6,8 @@ import dev.novara.protocol.feed.FeedStep;
 
 /**
  * Receives a subscription's records once each, in order: a step, then its events. The flyweights
- * are valid only during the call. A callback may subscribe and unsubscribe.
+ * are valid only during the call. A callback may subscribe and unsubscribe. One that throws is
+ * repeated by a later poll; {@link #onProgress} and {@link #onFinality} possibly with a later step.
  */
 public interface FeedListener {
   default void onStep(FeedStep step) {}

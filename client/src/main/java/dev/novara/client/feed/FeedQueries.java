@@ -40,11 +40,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking queries of the replicas' final state. A method throws {@link FeedException} if no
- * replica can answer it. The methods allocate, so keep them off a trading thread. One thread uses
- * it.
+ * replica can answer it, or if no quorum confirms which step is the last final one. The methods
+ * allocate, so keep them off a trading thread. One thread uses it.
  */
 public final class FeedQueries implements AutoCloseable {
   private static final long RETRY_NANOS = 5_000_000;
+
+  /** A replica that has not answered within this part of the timeout gets a competitor. */
+  private static final int HEDGES_PER_TIMEOUT = 50;
+
+  private static final FeedRequest STATUS_REQUEST = new FeedRequest(FeedRequest.STATUS, 0, 0, 0, 0);
 
   private final Network network;
   private final NanoClock clock;
@@ -81,13 +86,22 @@ public final class FeedQueries implements AutoCloseable {
   /** Asks all replicas at once, and returns one result for each, by replica index. */
   public List<StatusResult> getStatuses() {
     startStatusQueries();
-    finishQueries(() -> false);
+    pollUntil(() -> channels.stream().noneMatch(QueryChannel::isPending), timeoutNanos);
+    abortQueries();
     return channels.stream().map(FeedQueries::decodeStatus).toList();
   }
 
-  /** Returns the highest final step among the first quorum of synced replicas to answer. */
+  /** Returns the venue's final step, which a quorum of synced replicas must confirm. */
   public long getFinalStep() {
-    return getStep(rankReplicas().getFirst());
+    return getFinalStep(Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #getFinalStep()}, but one synced replica suffices if it has {@code sufficientStep}.
+   * The result can then be behind the venue.
+   */
+  public long getFinalStep(long sufficientStep) {
+    return findMaxFinalStep(querySyncedReplicas(sufficientStep));
   }
 
   /** Returns up to {@code levelCount} levels a side, after {@code minStep} or a later step. */
@@ -212,76 +226,151 @@ public final class FeedQueries implements AutoCloseable {
   private void collectVotes(
       FeedRequest request, VoteCollector collector, BooleanSupplier isSufficient) {
     startQueries(request);
+    retryQueries(
+        request,
+        collector.getRemaining(),
+        () -> {
+          collector.acceptResults();
+          return isSufficient.getAsBoolean();
+        });
+  }
+
+  /** Only a replica that has the confirmed final step can answer. The furthest applier is first. */
+  private <T> T queryAny(FeedRequest request, Function<byte[], T> decoder) {
+    Map<QueryChannel, ReplicaStatus> statuses = querySyncedReplicas(Long.MAX_VALUE);
+    long minStep = Math.max(request.step(), findMaxFinalStep(statuses));
+    return queryInOrder(
+        statuses.entrySet().stream()
+            .sorted(Comparator.comparingLong(entry -> -entry.getValue().appliedStep()))
+            .map(Map.Entry::getKey)
+            .toList(),
+        new FeedRequest(request.type(), request.option(), 0, minStep, request.argument()),
+        decoder);
+  }
+
+  /**
+   * Returns the first result. The next candidate is asked when one fails or is slow. A temporary
+   * error is retried until the timeout, because replicas learn finality after lanes.
+   */
+  private <T> T queryInOrder(
+      List<QueryChannel> candidates, FeedRequest request, Function<byte[], T> decoder) {
+    List<QueryChannel> started = new ArrayList<>();
+    BooleanSupplier hasResult = () -> started.stream().anyMatch(QueryChannel::hasResult);
+    for (QueryChannel channel : candidates) {
+      if (!hasResult.getAsBoolean()) {
+        channel.startQuery(request);
+        started.add(channel);
+        pollUntil(
+            () -> !channel.isPending() || hasResult.getAsBoolean(),
+            timeoutNanos / HEDGES_PER_TIMEOUT);
+      }
+    }
+    retryQueries(request, started, hasResult);
+    return decoder.apply(
+        started.stream()
+            .filter(QueryChannel::hasResult)
+            .findFirst()
+            .orElseThrow(() -> createException("the query failed", candidates))
+            .getResult());
+  }
+
+  /**
+   * Repeats {@code request} after a temporary error, until {@code isSufficient}, the timeout or the
+   * end of all queries of {@code remaining}.
+   */
+  private void retryQueries(
+      FeedRequest request, List<QueryChannel> remaining, BooleanSupplier isSufficient) {
     long deadlineNanos = clock.nanoTime() + timeoutNanos;
-    while (collector.canReceiveVotes()
-        && !isSufficient.getAsBoolean()
+    while (!isSufficient.getAsBoolean()
+        && remaining.stream()
+            .anyMatch(channel -> channel.isPending() || channel.hasTemporaryError())
         && clock.nanoTime() - deadlineNanos < 0) {
       // Retries stop before the deadline, so that an exception names the replicas' own errors.
       if (network.poll(handler, RETRY_NANOS) == 0
           && deadlineNanos - clock.nanoTime() > timeoutNanos / 10) {
-        collector.getRemaining().stream()
+        remaining.stream()
             .filter(QueryChannel::hasTemporaryError)
             .forEach(channel -> channel.startQuery(request));
       }
-      collector.acceptResults();
     }
     abortQueries();
   }
 
-  private <T> T queryAny(FeedRequest request, Function<byte[], T> decoder) {
-    return queryInOrder(
-        rankReplicas().stream().map(result -> channels.get(result.replicaIndex)).toList(),
-        request,
-        decoder);
-  }
-
-  /** Repeats until the timeout while an error is temporary: replicas learn finality after lanes. */
-  private <T> T queryInOrder(
-      List<QueryChannel> candidates, FeedRequest request, Function<byte[], T> decoder) {
+  /**
+   * Returns the statuses of the synced replicas, once one has {@code sufficientStep} or a quorum
+   * confirms their highest final step. A paused replica thus costs no timeout.
+   */
+  private Map<QueryChannel, ReplicaStatus> querySyncedReplicas(long sufficientStep) {
+    BooleanSupplier isSufficient = () -> isFinalStepKnown(getSyncedStatuses(), sufficientStep);
+    BooleanSupplier isDecided =
+        () ->
+            isSufficient.getAsBoolean()
+                || (channels.stream().noneMatch(QueryChannel::isPending)
+                    && getSyncedStatuses().isEmpty());
     long deadlineNanos = clock.nanoTime() + timeoutNanos;
-    while (true) {
-      for (QueryChannel channel : candidates) {
-        channel.startQuery(request);
-        finishQueries(() -> false);
+    startStatusQueries();
+    pollUntil(isDecided, timeoutNanos / 10);
+    while (!isDecided.getAsBoolean() && clock.nanoTime() - deadlineNanos < 0) {
+      // An election or a restart may be about to end. Slow replicas keep their first request.
+      if (deadlineNanos - clock.nanoTime() > timeoutNanos / 2) {
+        channels.stream()
+            .filter(channel -> !channel.isPending())
+            .forEach(channel -> channel.startQuery(STATUS_REQUEST));
+      }
+      pollUntil(isDecided, timeoutNanos / 10);
+    }
+    abortQueries();
+    Map<QueryChannel, ReplicaStatus> statuses = getSyncedStatuses();
+    if (isSufficient.getAsBoolean()) {
+      return statuses;
+    }
+    long finalStep = findMaxFinalStep(statuses);
+    List<QueryChannel> failed = new ArrayList<>();
+    for (QueryChannel channel : channels) {
+      ReplicaStatus status = statuses.get(channel);
+      if (status == null || !confirmsFinalStep(status, finalStep)) {
+        failed.add(channel);
         if (channel.hasResult()) {
-          return decoder.apply(channel.getResult());
+          channel.rejectResult(
+              status == null
+                  ? FeedError.NOT_SYNCED.getDescription()
+                  : "the replica has no sequencer, and holds later steps that may be final");
         }
       }
-      if (candidates.stream().noneMatch(QueryChannel::hasTemporaryError)
-          || clock.nanoTime() - deadlineNanos >= 0) {
-        throw createException("the query failed", candidates);
+    }
+    throw createException(
+        statuses.isEmpty()
+            ? "no replica is available"
+            : "no quorum confirms that step " + finalStep + " is the last final one",
+        failed);
+  }
+
+  private static boolean isFinalStepKnown(
+      Map<QueryChannel, ReplicaStatus> statuses, long sufficientStep) {
+    long finalStep = findMaxFinalStep(statuses);
+    return (!statuses.isEmpty() && finalStep >= sufficientStep)
+        || statuses.values().stream().filter(status -> confirmsFinalStep(status, finalStep)).count()
+            >= Limits.QUORUM_SIZE;
+  }
+
+  /** Every final step was flushed by a quorum, so one replica of any quorum holds it. */
+  private static boolean confirmsFinalStep(ReplicaStatus status, long finalStep) {
+    return status.hasSequencer() || status.flushedStep() <= finalStep;
+  }
+
+  private Map<QueryChannel, ReplicaStatus> getSyncedStatuses() {
+    Map<QueryChannel, ReplicaStatus> statuses = new LinkedHashMap<>();
+    for (QueryChannel channel : channels) {
+      ReplicaStatus status = channel.hasResult() ? ReplicaStatus.decode(channel.getResult()) : null;
+      if (status != null && status.state() == ReplicaState.SYNCED) {
+        statuses.put(channel, status);
       }
-      network.poll(handler, RETRY_NANOS);
     }
+    return statuses;
   }
 
-  /**
-   * Returns the synced replicas that answered before a quorum had, with the highest final step
-   * first. A paused replica thus costs no timeout, and a partitioned one gives no stale answer.
-   */
-  private List<StatusResult> rankReplicas() {
-    startStatusQueries();
-    finishQueries(() -> listSyncedReplicas().size() >= Limits.QUORUM_SIZE);
-    List<StatusResult> results = listSyncedReplicas();
-    if (results.isEmpty()) {
-      channels.stream()
-          .filter(QueryChannel::hasResult)
-          .forEach(channel -> channel.rejectResult(FeedError.NOT_SYNCED.getDescription()));
-      throw createException("no replica is available", channels);
-    }
-    return results;
-  }
-
-  private List<StatusResult> listSyncedReplicas() {
-    return channels.stream()
-        .map(FeedQueries::decodeStatus)
-        .filter(result -> result.status != null && result.status.state() == ReplicaState.SYNCED)
-        .sorted(Comparator.comparingLong(FeedQueries::getStep).reversed())
-        .toList();
-  }
-
-  private static long getStep(StatusResult result) {
-    return result.status == null ? 0 : result.status.finalStep();
+  private static long findMaxFinalStep(Map<QueryChannel, ReplicaStatus> statuses) {
+    return statuses.values().stream().mapToLong(ReplicaStatus::finalStep).max().orElse(0);
   }
 
   private static StatusResult decodeStatus(QueryChannel channel) {
@@ -291,7 +380,7 @@ public final class FeedQueries implements AutoCloseable {
   }
 
   private void startStatusQueries() {
-    startQueries(new FeedRequest(FeedRequest.STATUS, 0, 0, 0, 0));
+    startQueries(STATUS_REQUEST);
   }
 
   private void startQueries(FeedRequest request) {
@@ -300,15 +389,11 @@ public final class FeedQueries implements AutoCloseable {
     channels.forEach(channel -> channel.startQuery(request));
   }
 
-  /** Polls until {@code isSufficient}, the timeout or the end of all queries. */
-  private void finishQueries(BooleanSupplier isSufficient) {
-    long deadlineNanos = clock.nanoTime() + timeoutNanos;
-    while (channels.stream().anyMatch(QueryChannel::isPending)
-        && !isSufficient.getAsBoolean()
-        && clock.nanoTime() - deadlineNanos < 0) {
+  private void pollUntil(BooleanSupplier condition, long waitNanos) {
+    long deadlineNanos = clock.nanoTime() + waitNanos;
+    while (!condition.getAsBoolean() && clock.nanoTime() - deadlineNanos < 0) {
       network.poll(handler, RETRY_NANOS);
     }
-    abortQueries();
   }
 
   private void abortQueries() {

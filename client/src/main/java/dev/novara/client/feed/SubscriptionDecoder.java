@@ -5,6 +5,7 @@ import static dev.novara.protocol.feed.FeedMessages.STEP_OFFSET;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedFilter;
@@ -29,6 +30,15 @@ final class SubscriptionDecoder {
   private EpochHistory history = EpochHistory.EMPTY;
   private long finalStep = -1;
   private long highestFinalStep;
+
+  /** The highest step of a delivered record or progress step. Its FINALITY may be outstanding. */
+  private long highestDeliveredStep;
+
+  /** The last common step of a reported divergence, or -1. */
+  private long lastCommonStep = -1;
+
+  private EpochHistory commonHistory = EpochHistory.EMPTY;
+
   private FeedFilter filter = FeedFilter.FINALITY_ONLY;
   private int requestId;
   private long nextStep = 1;
@@ -40,6 +50,13 @@ final class SubscriptionDecoder {
   }
 
   void setPosition(long fromStep, FeedFilter filter) {
+    if (fromStep - 1 <= lastCommonStep) {
+      // The caller has discarded the steps of the lost history.
+      history = commonHistory;
+      highestFinalStep = lastCommonStep;
+      highestDeliveredStep = lastCommonStep;
+      lastCommonStep = -1;
+    }
     this.filter = filter;
     nextStep = fromStep;
     nextRecordIndex = 0;
@@ -97,35 +114,57 @@ final class SubscriptionDecoder {
   /** Delivers a final position, unless a replica that was further ahead has delivered it. */
   void deliverFinality(long replicaFinalStep) {
     if (replicaFinalStep > finalStep && receivedEpochs.size() == history.entries().size()) {
-      finalStep = replicaFinalStep;
-      highestFinalStep = Math.max(highestFinalStep, finalStep);
-      listener.onFinality(finalStep, history);
+      int startRequestId = requestId;
+      highestFinalStep = Math.max(highestFinalStep, replicaFinalStep);
+      listener.onFinality(replicaFinalStep, history);
+      if (requestId == startRequestId) {
+        finalStep = replicaFinalStep;
+      }
     }
   }
 
+  /** The position passes a record only once its callback has returned. */
   void deliverRecords(DirectBuffer buffer, int offset, int length) {
     int startRequestId = requestId;
-    for (int position = RECORDS_OFFSET;
-        position < length && requestId == startRequestId;
-        position += FeedRecord.BYTES) {
+    for (int position = RECORDS_OFFSET; position < length; position += FeedRecord.BYTES) {
       step.wrap(buffer, offset + position);
-      nextStep = step.getStep();
-      nextRecordIndex = step.getRecordIndex() + 1;
+      long recordStep = step.getStep();
+      long recordIndex = step.getRecordIndex();
+      highestDeliveredStep = Math.max(highestDeliveredStep, recordStep);
       if (step.getKind() == FeedRecord.KIND_STEP) {
         listener.onStep(step);
       } else {
         event.wrap(buffer, offset + position);
         listener.onEvent(event);
       }
+      if (requestId != startRequestId) {
+        return;
+      }
+      nextStep = recordStep;
+      nextRecordIndex = recordIndex + 1;
     }
     long progressStep = buffer.getLong(offset + STEP_OFFSET, LITTLE_ENDIAN);
-    if (requestId == startRequestId && progressStep > completeStep) {
-      completeStep = progressStep;
-      if (progressStep >= nextStep) {
-        nextStep = progressStep + 1;
-        nextRecordIndex = 0;
-      }
+    if (progressStep > completeStep) {
+      deliverProgress(progressStep);
+    }
+  }
+
+  private void deliverProgress(long progressStep) {
+    int startRequestId = requestId;
+    long previousStep = completeStep;
+    completeStep = progressStep;
+    highestDeliveredStep = Math.max(highestDeliveredStep, progressStep);
+    try {
       listener.onProgress(progressStep);
+    } catch (Throwable failure) {
+      if (requestId == startRequestId) {
+        completeStep = previousStep;
+      }
+      throw failure;
+    }
+    if (requestId == startRequestId && progressStep >= nextStep) {
+      nextStep = progressStep + 1;
+      nextRecordIndex = 0;
     }
   }
 
@@ -143,13 +182,31 @@ final class SubscriptionDecoder {
     }
     int index = receivedEpochs.size();
     if (index < history.entries().size() && !entry.equals(history.entries().get(index))) {
-      long firstStep = Math.min(entry.firstStep(), history.entries().get(index).firstStep());
-      throw new HistoryDivergedException(firstStep - 1, highestFinalStep);
+      throw createDivergence(
+          Math.min(entry.firstStep(), history.entries().get(index).firstStep()) - 1);
     }
-    if (index >= history.entries().size() && entry.firstStep() <= highestFinalStep) {
-      throw new HistoryDivergedException(entry.firstStep() - 1, highestFinalStep);
+    // Only a new incarnation can replace steps. Within one, a replica before release 0.5.0 can send
+    // an epoch's records ahead of its entry.
+    int previousEpoch = index == 0 ? 0 : receivedEpochs.getLast().epoch();
+    boolean isNewIncarnation =
+        Incarnations.getGeneration(entry.epoch()) != Incarnations.getGeneration(previousEpoch);
+    long knownStep = isNewIncarnation ? getKnownFinalStep() : highestFinalStep;
+    if (index >= history.entries().size() && entry.firstStep() <= knownStep) {
+      throw createDivergence(entry.firstStep() - 1);
     }
     receivedEpochs.add(entry);
+  }
+
+  private long getKnownFinalStep() {
+    return Math.max(highestFinalStep, highestDeliveredStep);
+  }
+
+  private HistoryDivergedException createDivergence(long commonStep) {
+    lastCommonStep = commonStep;
+    commonHistory =
+        history.getFirstEntries(Math.min(receivedEpochs.size(), history.entries().size()));
+    var exception = new HistoryDivergedException(commonStep, getKnownFinalStep());
+    return filter == FeedFilter.FINALITY_ONLY ? exception : exception.limitTo(completeStep);
   }
 
   private void validateRecords(DirectBuffer buffer, int offset, int length) {

@@ -35,11 +35,6 @@ final class VoteCollector {
     return statements;
   }
 
-  boolean canReceiveVotes() {
-    return remaining.stream()
-        .anyMatch(channel -> channel.isPending() || channel.hasTemporaryError());
-  }
-
   void acceptResults() {
     remaining.removeIf(channel -> channel.hasResult() && addVote(channel));
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -46,6 +47,7 @@ final class FeedServer implements Agent, Network.Handler {
   private final Map<Connection, FeedSession> sessionsByConnection = new HashMap<>();
   private final List<FeedSession> sessions = new ArrayList<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private final IntSupplier finalEpochCount = this::countFinalEpochs;
   private volatile boolean hasSubscription;
 
   FeedServer(
@@ -233,6 +235,11 @@ final class FeedServer implements Agent, Network.Handler {
     }
   }
 
+  private int countFinalEpochs() {
+    long finalBlockIndex = log.getFinalBlockIndex();
+    return log.getEpochHistory().getPrefix(finalBlockIndex).entries().size();
+  }
+
   private int serveSubscriptions(long nowNanos) {
     // In this order, the history holds the epoch of every step up to the final step.
     long finalStep = voter.getFinalStep();
@@ -257,7 +264,7 @@ final class FeedServer implements Agent, Network.Handler {
       if (isConsistent) {
         workCount += subscription.sendFinality(finalStep, history, hasSequencer, nowNanos);
       }
-      workCount += subscription.sendRecords(nowNanos);
+      workCount += subscription.sendRecords(nowNanos, finalEpochCount);
     }
     return workCount;
   }

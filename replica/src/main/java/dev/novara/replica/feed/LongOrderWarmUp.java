@@ -53,7 +53,7 @@ public final class LongOrderWarmUp implements Connection {
         ring.publish(book.getLastStep());
         var subscription = new Subscription(sender, new FirmAccess(VENUE, LANE), request, 0, 0);
         subscription.tryAttach(ring, RING_CAPACITY, null);
-        while (subscription.sendRecords(0) > 0) {}
+        while (subscription.sendRecords(0, () -> 0) > 0) {}
       }
     }
     return connection.sentByteCount / PASS_COUNT;

@@ -13,6 +13,7 @@ import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedRequest;
+import java.util.function.IntSupplier;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,10 @@ final class Subscription {
   private long detachedNanos;
   private @Nullable FeedError error;
   private int sentEpochCount;
+
+  /** The count of epochs that a FINALITY has followed. */
+  private int announcedEpochCount;
+
   private long sentFinalStep = -1;
   private long sentProgressStep;
   private long finalitySentNanos;
@@ -172,13 +177,18 @@ final class Subscription {
         FeedMessages.FINALITY, hasSequencer ? 1 : 0, requestId, FeedMessages.FINALITY_BYTES)) {
       return 0;
     }
+    announcedEpochCount = sentEpochCount;
     sentFinalStep = finalStep;
     finalitySentNanos = nowNanos;
     return 1;
   }
 
-  /** Sends at most one message of records, and returns a work count. */
-  int sendRecords(long nowNanos) {
+  /**
+   * Sends at most one message of records, and returns a work count. It sends none while a final
+   * epoch is unannounced, so that the client can check every delivered step against a later
+   * history.
+   */
+  int sendRecords(long nowNanos, IntSupplier finalEpochCount) {
     FeedRecordRing source = ring;
     if (source == null || !sender.hasCapacity()) {
       return 0;
@@ -215,6 +225,10 @@ final class Subscription {
         progressStep > sentProgressStep
             && nowNanos - recordsSentNanos >= heartbeatIntervalNanos / NOTICES_PER_HEARTBEAT;
     if (length > RECORDS_OFFSET || isProgressDue) {
+      // The count is read after the ring, so it includes the epoch of every scanned record.
+      if (search == null && announcedEpochCount < finalEpochCount.getAsInt()) {
+        return 0;
+      }
       buffer.putLong(STEP_OFFSET, progressStep, LITTLE_ENDIAN);
       if (search != null) {
         search.scanRecords(buffer, length);

@@ -13,6 +13,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.Depth;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.feed.GeneratedLog.StepRow;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,32 @@ final class DepthBookTest extends FeedFixture {
     applyLog();
     assertThatThrownBy(() -> followLog(book)).hasMessage("call 20 fails");
     followLog(book);
+  }
+
+  @Test
+  void reportsEveryLevelOfAStepWhoseFirstCallbackThrew() {
+    applyLog();
+    DepthBook book = openBook();
+    for (int price = 101; price <= 103; price++) {
+      log.addStep(2, OrderType.LIMIT, OrderFlags.SELL, price, price, 1, 0);
+    }
+    log.sealBlock();
+    applyLog();
+    followLog(book);
+    List<Integer> prices = new ArrayList<>();
+    book.setListener(
+        (_, _, price, _) -> {
+          prices.add(price);
+          if (prices.size() == 1) {
+            throw new IllegalStateException("call 1 fails");
+          }
+        });
+    log.addStep(3, OrderType.IOC, OrderFlags.BUY, 1, 103, 3, 0);
+    log.sealBlock();
+    applyLog();
+    assertThatThrownBy(() -> followLog(book)).hasMessage("call 1 fails");
+    book.poll(0);
+    assertThat(prices).containsExactly(101, 101, 102, 103);
   }
 
   private DepthBook openBook() {

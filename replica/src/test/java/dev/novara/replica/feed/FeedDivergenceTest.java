@@ -8,6 +8,7 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.EpochHistory.Entry;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.net.Principal;
@@ -54,6 +55,47 @@ final class FeedDivergenceTest {
     assertDivergence(89, FIRST_EPOCH, SECOND_EPOCH, new Entry(3, 90, 20, 33));
   }
 
+  @Test
+  void lastCommonStepOfAReaderThatIsBehindIsItsCompleteStep() {
+    serveProgress(30);
+    assertThatThrownBy(() -> serveAfterProgress(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(81)))
+        .hasMessageContaining("resume from step 31");
+  }
+
+  @Test
+  void noticesARestoreOfStepsThatWereDeliveredAheadOfTheirFinalityAndCanResume() {
+    serveProgress(100);
+    assertThatThrownBy(() -> serveAfterProgress(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96)))
+        .hasMessageContaining("resume from step 96");
+    client.subscribe(96, FeedFilter.OWN_LANE);
+    client.poll(0);
+    serveAfterProgress(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96));
+    assertThat(client.isSubscribed()).isTrue();
+  }
+
+  @Test
+  void acceptsAFailoverWhoseEpochFollowsItsRecords() {
+    serveProgress(100);
+    serveAfterProgress(200, FIRST_EPOCH, SECOND_EPOCH, new Entry(3, 96, 20, 33));
+    assertThat(client.isSubscribed()).isTrue();
+  }
+
+  private static Entry createRestore(long firstStep) {
+    return new Entry(Incarnations.getInitialPromise(1) + 1, firstStep, 20, 33);
+  }
+
+  private void serveProgress(long step) {
+    client.subscribe(1, FeedFilter.OWN_LANE);
+    addMessage(FeedMessages.RECORDS, FeedMessages.RECORDS_OFFSET, step);
+    client.poll(0);
+    assertThat(client.getCompleteStep()).isEqualTo(step);
+  }
+
+  private void serveAfterProgress(long finalStep, Entry... entries) {
+    client.subscribe(client.getCompleteStep() + 1, FeedFilter.OWN_LANE);
+    sendHistory(finalStep, entries);
+  }
+
   private void assertDivergence(long expectedStep, Entry... entries) {
     assertThatThrownBy(() -> serveHistory(200, entries))
         .isInstanceOfSatisfying(
@@ -65,6 +107,10 @@ final class FeedDivergenceTest {
   private void serveHistory(long finalStep, Entry... entries) {
     client.subscribe(1, FeedFilter.FINALITY_ONLY);
     client.poll(0);
+    sendHistory(finalStep, entries);
+  }
+
+  private void sendHistory(long finalStep, Entry... entries) {
     for (Entry entry : entries) {
       UnsafeBuffer message =
           addMessage(FeedMessages.EPOCH, FeedMessages.EPOCH_BYTES, entry.firstStep());

@@ -7,6 +7,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Credentials;
+import dev.novara.protocol.net.ForwardingNetwork;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
@@ -36,8 +37,10 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class FeedFixture {
   static final long SNAPSHOT_INTERVAL_STEPS = 2000;
 
+  static final int TIMEOUT_CYCLES = 1000;
+
   private static final long CYCLE_NANOS = 100_000;
-  private static final Duration TIMEOUT = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofNanos(TIMEOUT_CYCLES * CYCLE_NANOS);
   private static final int MAX_CYCLE_COUNT = 20_000;
   private static final Map<Principal, Credentials> CREDENTIALS = new HashMap<>();
 
@@ -123,6 +126,24 @@ abstract class FeedFixture {
   /** Returns a client of replica 0 that the caller polls. */
   FeedClient openClient(Principal self, FeedListener listener) {
     return new FeedClient(createNetwork(self), clock, addresses, 0, TIMEOUT.toNanos(), listener);
+  }
+
+  /** Returns a client of replica 0 that runs the replicas whenever it waits. */
+  FeedClient openWaitingClient(Principal self, FeedListener listener) {
+    var network =
+        new ForwardingNetwork(createNetwork(self)) {
+          @Override
+          public int poll(Handler handler, long timeoutNanos) {
+            long endNanos = clock.nanoTime() + timeoutNanos;
+            int workCount = super.poll(handler, 0);
+            while (workCount == 0 && clock.nanoTime() < endNanos) {
+              runCycles(1);
+              workCount = super.poll(handler, 0);
+            }
+            return workCount;
+          }
+        };
+    return new FeedClient(network, clock, addresses, 0, TIMEOUT.toNanos(), listener);
   }
 
   FeedQueries openQueries(Principal self) {

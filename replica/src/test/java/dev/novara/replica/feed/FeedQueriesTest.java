@@ -67,6 +67,52 @@ class FeedQueriesTest extends FeedFixture {
   }
 
   @Test
+  void refusesTheStateOfAMinorityUnlessTheCallerNamesAStepThatItHas() {
+    applyLog();
+    replicas.stream().skip(2).forEach(ScriptedReplica::stop);
+    FeedQueries queries = openQueries(OPERATOR);
+    String summary = "no quorum confirms that step " + log.getLastStep();
+    assertThatThrownBy(queries::getFinalStep).hasMessageContainingAll(summary, "replica4");
+    assertThatThrownBy(() -> queries.getDepth(1, 0))
+        .hasMessageContaining(summary)
+        .matches(exception -> ((FeedException) exception).isOutage());
+    assertThat(queries.getFinalStep(log.getLastStep())).isEqualTo(log.getLastStep());
+  }
+
+  @Test
+  void withoutASequencerRefusesOnlyIfAQuorumMayHoldALaterStep() {
+    long finalStep = log.getLastStep();
+    replicas.forEach(replica -> replica.hasSequencer = false);
+    log.addRandomBlocks(1);
+    replicas.stream().limit(2).forEach(replica -> replica.flushBlocks(log));
+    FeedQueries queries = openQueries(OPERATOR);
+    assertThat(queries.getFinalStep()).isEqualTo(finalStep);
+    replicas.get(2).flushBlocks(log);
+    assertThatThrownBy(queries::getFinalStep).hasMessageContaining("steps that may be final");
+  }
+
+  @Test
+  void neitherWaitsForAStalledApplierNorAcceptsAStaleReplicaInstead() {
+    applyLog();
+    replicas.stream().skip(3).forEach(ScriptedReplica::stop);
+    replicas.get(0).isApplierBlocked = true;
+    replicas.get(1).hasSequencer = false;
+    replicas.get(2).isApplierBlocked = true;
+    log.addRandomBlocks(1);
+    replicas.get(0).finalizeBlocks(log);
+    replicas.get(2).finalizeBlocks(log);
+    long startNanos = clock.nanoTime();
+    Runnable waitAction =
+        () -> {
+          runCycles(1);
+          replicas.get(2).isApplierBlocked = clock.nanoTime() - startNanos < 10_000_000;
+        };
+    assertThat(openQueries(OPERATOR, waitAction).getDepth(1, 0).step())
+        .isEqualTo(log.getLastStep());
+    assertThat(clock.nanoTime() - startNanos).isLessThan(50_000_000);
+  }
+
+  @Test
   void aReplicaKeyPermitsOnlyTheStatus() {
     FeedQueries queries = openQueries(Principal.ofReplica(4));
     assertThat(queries.getStatuses().getFirst().status()).isNotNull();

@@ -306,6 +306,20 @@ class FeedSubscriptionTest extends FeedFixture {
     assertThat(replicas).noneMatch(replica -> replica.directory.discardDamagedBlocks());
   }
 
+  @Test
+  void prunedStepsFailAlsoWhileOneReplicaIsDown() {
+    addAndPruneBlocks();
+    for (ScriptedReplica replica : replicas) {
+      var archive = replica.disk.openArchive();
+      archive.listFiles().forEach(archive::delete);
+    }
+    replicas.get(2).stop();
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    assertThatThrownBy(() -> runUntilComplete(subscriber))
+        .isInstanceOf(FeedException.class)
+        .hasMessageContainingAll("step 1", "pruned", "replica2: ");
+  }
+
   /** Returns the last step. */
   private long addAndPruneBlocks() {
     log.addRandomBlocks(600);

@@ -35,6 +35,8 @@ final class ScriptedNetwork implements Network {
 
   @Override
   public Connection connect(InetSocketAddress address, Principal expectedPeer) {
+    isConnected &= !isClosing;
+    isClosing = false;
     return connection;
   }
 

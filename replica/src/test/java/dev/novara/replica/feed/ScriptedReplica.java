@@ -29,6 +29,7 @@ final class ScriptedReplica implements VoterView {
   boolean isLagging;
   boolean isPaused;
   boolean isReplayBlocked;
+  boolean isApplierBlocked;
   FeedSettings settings;
   VoteSigner signer;
   ReplicaDirectory directory;
@@ -110,7 +111,8 @@ final class ScriptedReplica implements VoterView {
         directory.getLog().rollIfRequested();
       }
       for (Agent agent : isPaused ? List.<Agent>of() : agents) {
-        if (!isReplayBlocked || !agent.roleName().equals("feed-replayer")) {
+        if (!(isReplayBlocked && agent.roleName().equals("feed-replayer"))
+            && !(isApplierBlocked && agent.roleName().equals("applier"))) {
           agent.doWork();
         }
       }

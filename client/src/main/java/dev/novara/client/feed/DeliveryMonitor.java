@@ -1,0 +1,66 @@
+package dev.novara.client.feed;
+
+/**
+ * Decides whether a replica that holds final steps delivers none of them, or too few. Each expiry
+ * doubles its time limit, so that a replay that is slow on every replica ends.
+ */
+final class DeliveryMonitor {
+  private static final int INITIAL_TIMEOUT_COUNT = 10;
+
+  private final long initialLimitNanos;
+  private long stallLimitNanos;
+  private long stallNanos;
+  private long intervalLimitNanos;
+  private long intervalNanos;
+  private long intervalStartStep;
+  private long intervalTargetStep;
+
+  DeliveryMonitor(long timeoutNanos) {
+    initialLimitNanos = INITIAL_TIMEOUT_COUNT * timeoutNanos;
+    stallLimitNanos = initialLimitNanos;
+    intervalLimitNanos = initialLimitNanos;
+  }
+
+  /** Starts to measure another replica or position. */
+  void startRequest() {
+    stallNanos = 0;
+    intervalTargetStep = 0;
+  }
+
+  void recordDelivery() {
+    stallLimitNanos = initialLimitNanos;
+    stallNanos = 0;
+  }
+
+  /** Adds {@code elapsedNanos}, and returns true if no records arrived within the limit. */
+  boolean isStalled(long elapsedNanos, boolean isComplete) {
+    stallNanos = isComplete ? 0 : stallNanos + elapsedNanos;
+    if (stallNanos <= stallLimitNanos) {
+      return false;
+    }
+    stallLimitNanos *= 2;
+    return true;
+  }
+
+  /**
+   * Adds {@code elapsedNanos}, and returns true if an interval has ended in which the replica
+   * delivered some, but less than half, of the steps that were outstanding at its start.
+   */
+  boolean isSlow(long elapsedNanos, long completeStep, long finalStep) {
+    intervalNanos += elapsedNanos;
+    if (completeStep - intervalStartStep >= intervalTargetStep - completeStep
+        || intervalTargetStep == 0) {
+      if (completeStep >= finalStep) {
+        intervalLimitNanos = initialLimitNanos;
+      }
+      intervalNanos = 0;
+      intervalStartStep = completeStep;
+      intervalTargetStep = finalStep;
+    }
+    if (intervalNanos <= intervalLimitNanos || completeStep == intervalStartStep) {
+      return false;
+    }
+    intervalLimitNanos *= 2;
+    return true;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.novara.client.feed;
+
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.net.Principal;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Why each replica failed a subscription, since one last served it. */
+final class ReplicaFailures {
+  /** How many timeouts the other replicas get, once a quorum has refused permanently. */
+  private static final int RECOVERY_TIMEOUTS = 10;
+
+  private final String[] failures;
+  private final BitSet refusingReplicas = new BitSet();
+  private final long timeoutNanos;
+  private int failureCount;
+  private String lastFailure = "";
+  private long firstRefusalNanos;
+  private int firstRefusalCount;
+
+  ReplicaFailures(int replicaCount, long timeoutNanos) {
+    failures = new String[replicaCount];
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  String getLastFailure() {
+    return lastFailure;
+  }
+
+  void addFailure(int replicaIndex, String reason, boolean isPermanent, long nowNanos) {
+    lastFailure = Principal.ofReplica(replicaIndex).getName() + ": " + reason;
+    failures[replicaIndex] = lastFailure;
+    if (refusingReplicas.isEmpty()) {
+      firstRefusalNanos = nowNanos;
+      firstRefusalCount = failureCount;
+    }
+    refusingReplicas.set(replicaIndex, isPermanent);
+    failureCount++;
+  }
+
+  /** Records that a replica has served the subscription. */
+  void recordSuccess() {
+    failureCount = 0;
+    clearRefusals();
+  }
+
+  void clearRefusals() {
+    refusingReplicas.clear();
+  }
+
+  /**
+   * Returns true if every replica has refused permanently, or if a quorum has, and the others have
+   * failed in two rounds and for {@link #RECOVERY_TIMEOUTS}. Call it directly after a failure.
+   */
+  boolean isUnrecoverable(long nowNanos) {
+    int refusalCount = refusingReplicas.cardinality();
+    return refusalCount == failures.length
+        || (refusalCount >= Limits.QUORUM_SIZE
+            && failureCount - firstRefusalCount >= 2 * failures.length
+            && nowNanos - firstRefusalNanos >= RECOVERY_TIMEOUTS * timeoutNanos);
+  }
+
+  /** Names the first permanent refusal, and the failure of each replica that has not refused. */
+  String formatFailures() {
+    return IntStream.range(0, failures.length)
+        .filter(index -> index == refusingReplicas.nextSetBit(0) || !refusingReplicas.get(index))
+        .mapToObj(index -> failures[index])
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining("; "));
+  }
+}

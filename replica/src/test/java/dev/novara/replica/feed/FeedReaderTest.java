@@ -1,0 +1,171 @@
+package dev.novara.replica.feed;
+
+import static dev.novara.protocol.feed.FeedFilter.ALL;
+import static dev.novara.protocol.feed.FeedFilter.OWN_LANE;
+import static dev.novara.protocol.net.Principal.OPERATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedListener;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.net.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Programs whose listeners throw, or that poll rarely. */
+final class FeedReaderTest extends FeedFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repeatsTheRecordWhoseCallbackThrew(boolean isOwnOnly) {
+    log.addRandomBlocks(10);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(Principal.ofLane(1), 1, isOwnOnly ? OWN_LANE : ALL);
+    subscriber.onRow =
+        () -> {
+          if (subscriber.rows.size() == 5) {
+            subscriber.onRow = () -> {};
+            subscriber.rows.removeLast();
+            throw new IllegalStateException("row 5 fails");
+          }
+        };
+    assertThatThrownBy(() -> runUntilComplete(subscriber)).hasMessage("row 5 fails");
+    runUntilComplete(subscriber);
+    assertThat(subscriber.rows).isEqualTo(log.getLaneRows(1, 1, isOwnOnly));
+  }
+
+  @Test
+  void repeatsProgressAndFinalityWhoseCallbacksThrew() {
+    log.addRandomBlocks(1);
+    applyLog();
+    List<String> calls = new ArrayList<>();
+    FeedClient client =
+        openClient(
+            OPERATOR,
+            new FeedListener() {
+              @Override
+              public void onProgress(long step) {
+                failOnce("progress", step);
+              }
+
+              @Override
+              public void onFinality(long step, EpochHistory history) {
+                failOnce("finality", step);
+              }
+
+              private void failOnce(String name, long step) {
+                if (step == log.getLastStep()) {
+                  calls.add(name);
+                  if (calls.indexOf(name) == calls.size() - 1) {
+                    throw new UnsupportedOperationException(name);
+                  }
+                }
+              }
+            });
+    client.subscribe(1, ALL);
+    runUntil(
+        () -> {
+          try {
+            client.poll(0);
+          } catch (UnsupportedOperationException _) {
+            assertThat(client.getCompleteStep()).isLessThan(log.getLastStep());
+          }
+          return calls.size() == 4;
+        });
+    assertThat(calls).containsExactlyInAnyOrder("progress", "progress", "finality", "finality");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {TIMEOUT_CYCLES / 4, TIMEOUT_CYCLES * 9 / 10, TIMEOUT_CYCLES * 2})
+  void connectsAndLeavesSilentAndPartitionedReplicasAtAnyPollInterval(int intervalCycles) {
+    log.addRandomBlocks(1);
+    applyLog();
+    var subscriber = new RecordingSubscriber();
+    FeedClient client = openWaitingClient(OPERATOR, subscriber);
+    client.subscribe(1, ALL);
+    pollUntilComplete(client, intervalCycles);
+    assertThat(client.isCurrent()).isTrue();
+    assertThat(client.getLastFailure()).isEmpty();
+
+    replicas.get(0).hasSequencer = false;
+    replicas.get(1).isPaused = true;
+    log.addRandomBlocks(1);
+    replicas.get(2).finalizeBlocks(log);
+    pollUntilComplete(client, intervalCycles);
+    assertThat(subscriber.rows).isEqualTo(log.rows);
+  }
+
+  @Test
+  void countsFailuresWhileOnlyAPartitionedReplicaIsReachable() {
+    log.addRandomBlocks(1);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntilComplete(subscriber);
+    replicas.stream().skip(1).forEach(ScriptedReplica::stop);
+    replicas.getFirst().hasSequencer = false;
+    runUntil(() -> subscriber.client.getFailureCount() > 2 * replicas.size());
+    assertThat(subscriber.client.isCurrent()).isFalse();
+  }
+
+  @Test
+  void leavesAReplicaThatDeliversSlowly() {
+    log.addRandomBlocks(600);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntil(() -> subscriber.progressStep > 0);
+    for (int count = 0; count < 15 && subscriber.progressStep < log.getLastStep(); count++) {
+      replicas.getFirst().isReplayBlocked = true;
+      runCycles(TIMEOUT_CYCLES);
+      replicas.getFirst().isReplayBlocked = false;
+      runCycles(1);
+    }
+    assertThat(subscriber.client.getLastFailure())
+        .isEqualTo("replica0: the records arrive too slowly");
+    assertThat(subscriber.rows).isEqualTo(log.rows);
+  }
+
+  @Test
+  void announcesAnEpochBeforeItsFirstRecord() {
+    FeedClient client =
+        openClient(
+            OPERATOR,
+            new FeedListener() {
+              private int lastEpoch;
+
+              @Override
+              public void onFinality(long step, EpochHistory history) {
+                lastEpoch = history.getLastEpoch();
+              }
+
+              @Override
+              public void onStep(FeedStep step) {
+                assertThat(step.getEpoch()).isLessThanOrEqualTo(lastEpoch);
+              }
+            });
+    // FINALITY is then at most every tenth duty cycle.
+    ScriptedReplica replica = replicas.getFirst();
+    replica.stop();
+    replica.settings =
+        new FeedSettings(2000, 60_000_000_000L, 100_000, 256, 3, 256, 1, 20_000_000, 99_000_000);
+    replica.start();
+    client.subscribe(1, ALL);
+    for (int count = 0; count < 10; count++) {
+      log.startEpoch();
+      log.addRestingOrders(1, 2);
+      finalizeLog();
+      runUntil(() -> client.poll(0) >= 0 && client.getCompleteStep() == log.getLastStep());
+    }
+  }
+
+  private void pollUntilComplete(FeedClient client, int intervalCycles) {
+    for (int count = 0; count < 25 && client.getCompleteStep() < log.getLastStep(); count++) {
+      runCycles(intervalCycles);
+      client.poll(0);
+    }
+    assertThat(client.getCompleteStep()).isEqualTo(log.getLastStep());
+  }
+}
