@@ -8,9 +8,12 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import dev.novara.protocol.NovaraException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.agrona.UnsafeApi;
 
@@ -18,16 +21,22 @@ import org.agrona.UnsafeApi;
  * Reports the system calls that modify some files: write, truncate, fallocate and MADV_REMOVE, but
  * no store to a mapping. Unlike {@link java.nio.file.WatchService}, it ignores changes of
  * permissions, and allocates nothing while it polls.
+ *
+ * <p>All files share one queue of the kernel. Each watch ends with its first event and is renewed
+ * when that is read, so no file's writer can fill the queue.
  */
 public final class ModificationWatcher implements AutoCloseable {
-  /** The watch id of the event that says that the kernel has dropped events. */
-  public static final int OVERFLOW = -1;
-
   private static final int IN_MODIFY = 2;
+  private static final int IN_Q_OVERFLOW = 0x4000;
+  private static final int IN_IGNORED = 0x8000;
+  private static final int IN_ONESHOT = 0x80000000;
+  private static final int O_PATH_CLOEXEC = 0x280000;
   private static final int IN_NONBLOCK_CLOEXEC = 0x80800;
   private static final short POLLIN = 1;
 
-  /** A struct inotify_event of a file, which has no name. It starts with the watch id. */
+  /**
+   * A struct inotify_event of a file, which has no name. It starts with the watch id and the mask.
+   */
   private static final int EVENT_BYTES = 16;
 
   private static final int MAX_EVENT_COUNT = 1024;
@@ -35,7 +44,12 @@ public final class ModificationWatcher implements AutoCloseable {
       Libc.findFunction("inotify_init1", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle ADD_WATCH =
       Libc.findFunction(
-          "inotify_add_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
+          "inotify_add_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle OPEN =
+      Libc.findFunction(
+          "open",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
+          Linker.Option.firstVariadicArg(2));
   private static final MethodHandle POLL =
       Libc.findFunction("poll", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle READ =
@@ -47,6 +61,21 @@ public final class ModificationWatcher implements AutoCloseable {
   private final MemorySegment events =
       Arena.ofAuto().allocate(JAVA_INT, MAX_EVENT_COUNT * EVENT_BYTES / Integer.BYTES);
   private final int descriptor;
+  private final List<WatchedFile> files = new ArrayList<>();
+
+  /** The descriptor's link in /proc names the file even after its deletion. */
+  private static final class WatchedFile {
+    final Path path;
+    final int descriptor;
+    final MemorySegment linkPath;
+    int watchId;
+
+    WatchedFile(Path path, int descriptor) {
+      this.path = path;
+      this.descriptor = descriptor;
+      linkPath = Arena.ofAuto().allocateFrom("/proc/self/fd/" + descriptor);
+    }
+  }
 
   public ModificationWatcher() {
     try {
@@ -62,24 +91,25 @@ public final class ModificationWatcher implements AutoCloseable {
     pollRequest.set(JAVA_SHORT, Integer.BYTES, POLLIN);
   }
 
-  /** Returns the watch id of the file that {@code path} names now. */
+  /** Watches the file that {@code path} names now, and returns its id. */
   public int watchFile(Path path) {
-    int watchId;
+    int fileDescriptor;
     try (Arena arena = Arena.ofConfined()) {
-      watchId =
-          (int) ADD_WATCH.invokeExact(descriptor, arena.allocateFrom(path.toString()), IN_MODIFY);
+      fileDescriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_PATH_CLOEXEC);
     } catch (Throwable throwable) {
-      throw new IllegalStateException("the downcall of inotify_add_watch failed", throwable);
+      throw new IllegalStateException("the downcall of open failed", throwable);
     }
-    if (watchId < 0) {
-      throw new NovaraException(
-          "cannot watch " + path + ": raise the sysctl fs.inotify.max_user_watches");
+    if (fileDescriptor < 0) {
+      throw new NovaraException("cannot open " + path + " to watch it");
     }
-    return watchId;
+    files.add(new WatchedFile(path, fileDescriptor));
+    renewWatch(files.getLast());
+    return files.size() - 1;
   }
 
   /**
-   * Waits up to {@code timeoutMillis} for events, reports their watch ids and returns the count.
+   * Waits up to {@code timeoutMillis} for events, and returns their count. It reports the id of
+   * each modified file. A modification that follows the start of that callback is reported again.
    */
   public int pollEvents(int timeoutMillis, IntConsumer listener) {
     long readBytes;
@@ -92,13 +122,41 @@ public final class ModificationWatcher implements AutoCloseable {
     }
     int count = (int) Math.max(readBytes, 0) / EVENT_BYTES;
     for (long index = 0; index < count; index++) {
-      listener.accept(UnsafeApi.getInt(events.address() + index * EVENT_BYTES));
+      long event = events.address() + index * EVENT_BYTES;
+      int mask = UnsafeApi.getInt(event + Integer.BYTES);
+      // Only IN_IGNORED, which follows IN_MODIFY, shows that the watch has ended.
+      for (int fileId = 0; fileId < files.size(); fileId++) {
+        WatchedFile file = files.get(fileId);
+        if (mask == IN_Q_OVERFLOW
+            || (mask == IN_IGNORED && file.watchId == UnsafeApi.getInt(event))) {
+          renewWatch(file);
+          listener.accept(fileId);
+        }
+      }
     }
     return count;
   }
 
   @Override
   public void close() {
+    closeDescriptor(descriptor);
+    files.forEach(file -> closeDescriptor(file.descriptor));
+  }
+
+  private void renewWatch(WatchedFile file) {
+    try {
+      file.watchId =
+          (int) ADD_WATCH.invokeExact(descriptor, file.linkPath.address(), IN_MODIFY | IN_ONESHOT);
+    } catch (Throwable throwable) {
+      throw new IllegalStateException("the downcall of inotify_add_watch failed", throwable);
+    }
+    if (file.watchId < 0) {
+      throw new NovaraException(
+          "cannot watch " + file.path + ": raise the sysctl fs.inotify.max_user_watches");
+    }
+  }
+
+  private static void closeDescriptor(int descriptor) {
     try {
       CLOSE.invokeExact(descriptor);
     } catch (Throwable throwable) {

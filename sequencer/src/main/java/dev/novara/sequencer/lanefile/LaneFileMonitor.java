@@ -85,13 +85,7 @@ final class LaneFileMonitor implements Agent {
   }
 
   private void onModification(int watchId) {
-    if (watchId != ModificationWatcher.OVERFLOW) {
-      recordDamage(lanesByWatchId.get(watchId));
-      return;
-    }
-    for (MappedLane lane : lanes) {
-      lane.markModified();
-    }
+    recordDamage(lanesByWatchId.get(watchId));
   }
 
   private void recordDamage(int laneIndex) {
