@@ -211,8 +211,7 @@ final class Matcher {
       } else if (++firm < Limits.MAX_FIRMS) {
         closeCursor = OrderIndex.findFirstOfFirm(base, firm);
       } else {
-        // The completion names the firm field of the step.
-        firm = 0;
+        firm = EventBatch.NO_FIRM;
         return ResultCode.ACCEPTED;
       }
     }

@@ -22,6 +22,9 @@ public final class EventBatch {
   /** A long order ended: {@code price} holds its traded and {@code quantity} its resting total. */
   public static final int COMPLETE = 3;
 
+  /** The taker firm in the completion of a step that belongs to no firm: a close. */
+  public static final int NO_FIRM = 0xFFFF;
+
   private final long[] words;
   private int count;
 

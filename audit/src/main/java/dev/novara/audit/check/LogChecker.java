@@ -14,6 +14,7 @@ import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.feed.FeedRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -189,10 +190,13 @@ final class LogChecker implements Consumer<LogStep> {
       // The work budget decides which orders are long, and how much of them the first response has.
       int traded = (int) expected.detail();
       List<Event> events = new ArrayList<>(expected.events());
+      boolean isClose =
+          request.type() == OrderType.CONTROL
+              && ReferenceControls.decodeControl(request).kind() == ControlKind.CLOSE;
       events.add(
           new Event(
               Event.COMPLETION,
-              request.firm(),
+              isClose ? FeedRecord.HIDDEN_FIRM : request.firm(),
               request.orderId(),
               0,
               0,
@@ -329,6 +333,9 @@ final class LogChecker implements Consumer<LogStep> {
   }
 
   private void checkLaneEvents(LogStep step, Event event) {
+    if (event.kind() == Event.COMPLETION && event.takerFirm() == FeedRecord.HIDDEN_FIRM) {
+      return;
+    }
     if (event.kind() == Event.COMPLETION) {
       checkLaneEvent(
           new LaneEvent(

@@ -2,6 +2,7 @@ package dev.novara.protocol.feed;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.novara.protocol.EventBatch;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -41,7 +42,7 @@ public abstract sealed class FeedRecord permits FeedStep, FeedEvent {
   public static final int KIND_STEP = 0;
 
   /** Represents a firm that the key does not cover. Its order ids are 0. */
-  public static final int HIDDEN_FIRM = 0xFFFF;
+  public static final int HIDDEN_FIRM = EventBatch.NO_FIRM;
 
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;

@@ -51,7 +51,7 @@ public final class EventWords {
       long header = packHeader(epoch, events.getMakerFirm(index), makerKind, side);
       consumer.onEvent(header, step, events.getMakerOrderId(index), priceQuantity);
     }
-    if (kind != EventBatch.CANCEL) {
+    if (kind != EventBatch.CANCEL && events.getTakerFirm(index) != EventBatch.NO_FIRM) {
       int firm = events.getTakerFirm(index);
       long header =
           kind == EventBatch.TRADE

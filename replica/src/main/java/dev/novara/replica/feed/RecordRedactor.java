@@ -85,7 +85,12 @@ final class RecordRedactor {
 
   private boolean copyEvent(FeedRecordRing ring, long position, long header, int offset) {
     boolean isCompletion = FeedRecord.unpackKind(header) == EventBatch.COMPLETE;
-    boolean ownsTaker = access.ownsFirm(StepBatch.unpackFirm(header));
+    int takerFirm = StepBatch.unpackFirm(header);
+    // The completion of a close is shown with its step, which is public.
+    boolean ownsTaker =
+        takerFirm == EventBatch.NO_FIRM
+            ? includesPublicSteps || access.isOperator()
+            : access.ownsFirm(takerFirm);
     boolean ownsMaker =
         isCompletion ? ownsTaker : access.ownsFirm(FeedRecord.unpackMakerFirm(header));
     // A completion is the last record of its step, so omitting it leaves no gap in the indexes.

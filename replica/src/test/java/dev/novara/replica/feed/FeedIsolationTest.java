@@ -92,6 +92,25 @@ class FeedIsolationTest extends FeedFixture {
   }
 
   @Test
+  void completionOfACloseIsShownWithItsStepAndNamesNoFirm() {
+    log.addControlStep(ControlKind.CLOSE, 0, 0);
+    applyLog();
+    var completion =
+        new EventRow(1, 2, EventBatch.COMPLETE, FeedRecord.HIDDEN_FIRM, 0, 0, 0, 0, 0, 0);
+
+    // Firm 65535 would belong to lane 0.
+    for (Principal key :
+        List.of(Principal.ofFirm(0), FIRM, Principal.ofLane(0), Principal.ofLane(1))) {
+      RecordingSubscriber all = subscribe(key, 1, ALL);
+      RecordingSubscriber own = subscribe(key, 1, OWN_LANE);
+      List.of(all, own).forEach(this::runUntilComplete);
+
+      assertThat(all.rows).containsExactly(log.rows.getFirst(), completion);
+      assertThat(own.rows).isEmpty();
+    }
+  }
+
+  @Test
   void levelChangesGiveTheBookUnderEveryKey() {
     List<RecordingSubscriber> subscribers =
         List.of(

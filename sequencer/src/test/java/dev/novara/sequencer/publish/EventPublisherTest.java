@@ -2,8 +2,13 @@ package dev.novara.sequencer.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.book.OrderBook;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventRing;
 import dev.novara.protocol.lane.EventSettings;
@@ -42,6 +47,23 @@ final class EventPublisherTest {
             "300020005 a 51 700000064",
             "300130005 a 50 100000065",
             "300040005 a 51 200000007");
+  }
+
+  @Test
+  void publishesTheCompletionOfACloseToNoLane() {
+    var publisher = new EventPublisher(files, 0);
+    publisher.startEpoch(1, 1);
+    try (var book = new OrderBook(new VenueSettings(2, 2, 10))) {
+      long header = StepBatch.packHeader(0, OrderType.CONTROL, 0);
+      book.apply(header, 0, 0, StepBatch.packPriceQuantity(ControlKind.CLOSE.getCode(), 0));
+      book.commit();
+      while (!book.resume()) {}
+      assertThat(book.getEvents().getCount()).isOne();
+      publisher.publish(book.getEvents());
+    }
+
+    assertThat(formatEntries(files.getRing(0, 0))).containsExactly("100000000 0 0 0");
+    assertThat(formatEntries(files.getRing(1, 0))).containsExactly("100000000 0 0 0");
   }
 
   @Test
