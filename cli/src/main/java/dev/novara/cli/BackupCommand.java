@@ -1,12 +1,17 @@
 package dev.novara.cli;
 
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.command.ConfigOption;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
-import dev.novara.replica.storage.Disk;
+import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaBackup;
-import dev.novara.replica.storage.StoredLog;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,12 +21,15 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = {
       "Copies a replica's log and snapshots, and verifies the copy. It never overwrites.",
+      "It asks the running replicas, with this replica's key, and refuses if the copy would lack a final step.",
       "The archive, the keys and the cluster file are not copied."
     })
 final class BackupCommand implements Runnable {
-  private static final Duration FINALITY_RECORD_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  @Mixin private ConfigOption configOption = new ConfigOption();
   @Mixin private ReplicaDirectoryParameter directory = new ReplicaDirectoryParameter();
 
   @Option(
@@ -33,41 +41,55 @@ final class BackupCommand implements Runnable {
 
   @Override
   public void run() {
-    waitForFinalityRecord(directory.openDisk());
+    FileSystemDisk replica = directory.openDisk();
+    ReplicaBackup.Finality finality = queryFinality(replica);
     ReplicaBackup.Contents contents =
-        ReplicaBackup.createBackup(directory.openDisk(), new FileSystemDisk(outputDirectory));
+        ReplicaBackup.createBackup(replica, new FileSystemDisk(outputDirectory), finality);
     System.out.println(
-        "Copied the log up to step " + contents.lastStep() + " to " + outputDirectory + ".");
-    printUnfinalizedSteps(contents, outputDirectory);
-  }
-
-  /** An idle replica records only after a delay that its last steps are final. */
-  private static void waitForFinalityRecord(Disk disk) {
-    long deadlineNanos = System.nanoTime() + FINALITY_RECORD_TIMEOUT.toNanos();
-    try {
-      var log = new StoredLog(disk);
-      long lastStep = log.findLastStep();
-      while (log.recordsFinality()
-          && log.findFinalStep() < lastStep
-          && System.nanoTime() - deadlineNanos < 0) {
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-        log = new StoredLog(disk);
-      }
-    } catch (NovaraException _) {
-      // The verification of the copy names any damage.
-    }
-  }
-
-  /** Names the steps of {@code backupDirectory} that are not known to be final. */
-  static void printUnfinalizedSteps(ReplicaBackup.Contents contents, Path backupDirectory) {
-    if (!contents.recordsFinality()) {
+        "Copied the log up to step " + contents.finalStep() + " to " + outputDirectory + ".");
+    if (finality.maxFinalStep().isEmpty()) {
       System.out.println(
-          "Files of version 1 do not show whether their last steps are final. A restore keeps all.");
-    } else if (contents.lastStep() > contents.finalStep()) {
-      System.out.printf(
-          "Steps %d to %d are not known to be final, so a restore omits them."
-              + " 'novara export %s --from %d' prints them.%n",
-          contents.finalStep() + 1, contents.lastStep(), backupDirectory, contents.finalStep() + 1);
+          "No quorum runs. If this replica stopped before the others, they have later steps.");
     }
+  }
+
+  private ReplicaBackup.Finality queryFinality(FileSystemDisk replica) {
+    ReplicaBackup.Origin origin = ReplicaBackup.readOrigin(replica);
+    ClusterConfig config = configOption.readConfig();
+    FeedAccess access =
+        FeedAccess.load(
+            config, Principal.ofReplica(origin.identity().replicaIndex()), STATUS_TIMEOUT);
+    if (access.keys().getClusterId() != origin.identity().clusterId()) {
+      throw new NovaraException(
+          "%s belongs to another cluster than the keys of %s"
+              .formatted(replica.getLocation(), configOption.getFile()));
+    }
+    var evaluator = new BackupFinality(origin);
+    try (FeedQueries queries = access.openQueries()) {
+      if (!replica.isLocked()) {
+        return evaluator.evaluateStopped(queryStatuses(queries));
+      }
+      // An idle replica learns of finality from a heartbeat.
+      long deadlineNanos =
+          System.nanoTime() + CATCH_UP_TIMEOUT.toNanos() + config.electionTimeoutNanos();
+      do {
+        ReplicaBackup.Finality finality = evaluator.evaluateRunning(queryStatuses(queries));
+        if (finality != null) {
+          return finality;
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      } while (System.nanoTime() - deadlineNanos < 0);
+    }
+    throw new NovaraException("cannot back up: " + evaluator.getFailure());
+  }
+
+  private static Map<Integer, ReplicaStatus> queryStatuses(FeedQueries queries) {
+    var statuses = new HashMap<Integer, ReplicaStatus>();
+    for (FeedQueries.StatusResult result : queries.getStatuses()) {
+      if (result.status() != null) {
+        statuses.put(result.replicaIndex(), result.status());
+      }
+    }
+    return statuses;
   }
 }

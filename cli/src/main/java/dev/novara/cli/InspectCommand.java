@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "inspect",
     description = {
-      "Verifies a replica's directory and prints what it holds. It changes nothing.",
+      "Verifies a replica's directory with its archive, a backup or a copy of an archive, and prints what it holds. It changes nothing.",
       "Exit code: 0 if the directory is intact, 1 if it is damaged."
     })
 final class InspectCommand implements Callable<Integer> {

@@ -22,9 +22,8 @@ import picocli.CommandLine.Option;
     description = {
       "Moves old log segments to each running replica's archive directory. It deletes nothing.",
       "It archives only segments that the snapshots of three synced replicas cover.",
-      "Feeds and certificates are no longer available for their steps.",
-      "'trades --directory' and 'export' still read them.",
-      "Exits with 1 if a replica could not be pruned."
+      "Feeds, certificates, 'trades' and 'export' still read the archived steps.",
+      "Exits with 1 if a replica could not be pruned, or archived a damaged file."
     })
 final class PruneCommand implements Callable<Integer> {
   private static final int EXIT_INCOMPLETE = 1;

@@ -1,8 +1,6 @@
 package dev.novara.cli;
 
 import dev.novara.protocol.NovaraException;
-import dev.novara.replica.storage.ArchiveDisk;
-import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.StoredLog;
@@ -20,7 +18,7 @@ final class ReplicaDirectoryParameter {
       description = "A replica's directory. The replica may be running.")
   private Path directory = Path.of("");
 
-  Disk openDisk() {
+  FileSystemDisk openDisk() {
     return openDisk(directory);
   }
 
@@ -29,12 +27,10 @@ final class ReplicaDirectoryParameter {
   }
 
   static StoredLog openLogWithArchive(Path directory) {
-    Disk disk = openDisk(directory);
-    Disk archive = disk.openArchive();
-    return new StoredLog(archive == null ? disk : new ArchiveDisk(disk, archive));
+    return StoredLog.openWithArchive(openDisk(directory));
   }
 
-  static Disk openDisk(Path directory) {
+  static FileSystemDisk openDisk(Path directory) {
     if (!Files.isDirectory(directory)) {
       throw new NovaraException(directory + " is not a directory");
     }

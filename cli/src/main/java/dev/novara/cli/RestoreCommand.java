@@ -20,8 +20,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Creates replica directories from a backup of any one replica. It never overwrites.",
-      "Restore all five before you start any. Every step that the backup does not show as final is lost.",
+      "Restore all five before you start any. Every step after the backup is lost.",
       "To replace one replica, do not restore: start it on an empty directory."
     })
 final class RestoreCommand implements Runnable {
@@ -48,6 +50,14 @@ final class RestoreCommand implements Runnable {
       description = "Creates this replica's directory. Default: all five, on this host.")
   private List<Integer> replicaIndexes = new ArrayList<>();
 
+  @Option(
+      names = "--keep-through-step",
+      paramLabel = "STEP",
+      description =
+          "The last step to keep, if the files do not show whether their last steps became final."
+              + " Use the same on each host.")
+  private @Nullable Long keptStep;
+
   @Override
   public void run() {
     ClusterConfig config = configOption.readConfig();
@@ -62,23 +72,36 @@ final class RestoreCommand implements Runnable {
         FeedAccess.load(config, Principal.ofReplica(indexes.getFirst()), PEER_TIMEOUT);
     checkNoReplicaRuns(access);
     checkNoLaneDirectoryExists(config);
+    var targets = new ArrayList<ReplicaBackup.Target>();
     for (int index : indexes) {
-      Path directory = config.replicas().get(index).directory();
-      var identity = new ReplicaIdentity(access.keys().getClusterId(), index, config.venue());
-      ReplicaBackup.Contents contents =
-          ReplicaBackup.restoreBackup(
-              backup,
-              new FileSystemDisk(directory),
-              identity,
-              StorageSettings.DEFAULT,
-              SystemNanoClock.INSTANCE);
-      System.out.println("Restored " + directory + " up to step " + contents.finalStep() + ".");
-      if (index == indexes.getLast()) {
-        BackupCommand.printUnfinalizedSteps(contents, backupDirectory);
-        System.out.println(
-            "Run `novara key confirm` once the cluster serves; until then, firms get no feed.");
-      }
+      targets.add(
+          new ReplicaBackup.Target(
+              new FileSystemDisk(config.replicas().get(index).directory()),
+              new ReplicaIdentity(access.keys().getClusterId(), index, config.venue())));
     }
+    ReplicaBackup.Contents contents =
+        ReplicaBackup.restoreBackup(
+            backup,
+            targets,
+            keptStep == null ? OptionalLong.empty() : OptionalLong.of(keptStep),
+            StorageSettings.DEFAULT,
+            SystemNanoClock.INSTANCE);
+    for (int index : indexes) {
+      System.out.printf(
+          "Restored %s up to step %d.%n",
+          config.replicas().get(index).directory(), contents.finalStep());
+    }
+    if (contents.lastStep() > contents.finalStep()) {
+      System.out.printf(
+          "Steps %d to %d are omitted%s. 'novara export %s --from %d' prints them.%n",
+          contents.finalStep() + 1,
+          contents.lastStep(),
+          keptStep == null ? ": they were not final when the backup began" : "",
+          backupDirectory,
+          contents.finalStep() + 1);
+    }
+    System.out.println(
+        "Run `novara key confirm` once the cluster serves; until then, firms get no feed.");
   }
 
   private static void checkDirectories(ClusterConfig config, List<Integer> indexes) {
@@ -88,7 +111,12 @@ final class RestoreCommand implements Runnable {
       throw new NovaraException(
           "the replicas are on separate hosts: run 'restore --replica INDEX' on each");
     }
-    directories.forEach(ClusterFormatter::checkIsEmpty);
+    for (Path directory : directories) {
+      if (!Files.isDirectory(directory)
+          || !ReplicaBackup.isInterrupted(new FileSystemDisk(directory))) {
+        ClusterFormatter.checkIsEmpty(directory);
+      }
+    }
   }
 
   private static void checkNoLaneDirectoryExists(ClusterConfig config) {

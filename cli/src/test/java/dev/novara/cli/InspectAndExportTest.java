@@ -126,7 +126,8 @@ class InspectAndExportTest {
     Files.write(segment, content);
     Path backup = clusterDirectory.resolve("backup");
 
-    runNovara("backup", directory, "-o", backup).assertUserError("is not intact", "block 4");
+    runNovara("backup", directory, "-o", backup, "-c", clusterDirectory.resolve("cluster.toml"))
+        .assertUserError("is not intact", "block 4");
 
     assertThat(new FileSystemDisk(backup).listFiles()).isEmpty();
   }

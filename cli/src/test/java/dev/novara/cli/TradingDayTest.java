@@ -58,7 +58,9 @@ class TradingDayTest {
       assertThat(removeStepsTimesAndTradeIds(firstDay))
           .containsExactly("99,2,buy,1,1,2,1", "100,3,buy,1,2,0,1");
       archiveLog();
-      assertThat(findStep(runNovara("backup", replica, "-o", backup).assertSuccess()))
+      assertThat(
+              findStep(
+                  runNovara("backup", replica, "-o", backup, "-c", configFile).assertSuccess()))
           .isEqualTo(firstClose);
     }
 

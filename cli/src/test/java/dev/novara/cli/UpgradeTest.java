@@ -12,9 +12,14 @@ import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.replica.storage.FileSystemDisk;
+import dev.novara.replica.storage.ReplicaBackup;
+import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +27,8 @@ import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeTest {
   @Test
@@ -66,14 +73,39 @@ class UpgradeTest {
     }
   }
 
-  @Test
-  void directoryOfVersion1RestoresWhole(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryOfVersion1RestoresWholeOnceTheOperatorHasChosen(
+      boolean isOpened, @TempDir Path directory) throws IOException {
     Path config = StoredCluster.VERSION_1.unpackFiles(directory);
     Path replica = directory.resolve("data/replica0");
+    var disk = new FileSystemDisk(replica);
+    // Only a snapshot shows that steps of version 1 are final.
+    disk.listFiles().stream().filter(name -> name.endsWith(".snapshot")).forEach(disk::delete);
+    if (isOpened) {
+      try (var opened =
+          ReplicaDirectory.open(
+              disk, ReplicaBackup.readOrigin(disk).identity(), StorageSettings.SMALL, () -> 0)) {
+        opened.getLog().sealTail();
+      }
+    }
+    assertThat(runNovara("trades", "--directory", replica).assertSuccess())
+        .isEqualTo(InspectAndExportTest.TRADES);
+    runNovara("backup", replica, "-o", directory.resolve("copy"), "-c", config)
+        .assertUserError("to 20 became final or were revoked");
     Path backup = Files.move(replica, directory.resolve("backup"));
 
-    assertThat(runNovara("restore", backup, "-c", config, "--replica", 0).assertSuccess())
-        .contains("up to step 20.", "version 1 do not show");
+    runNovara("restore", backup, "-c", config, "--replica", 0)
+        .assertUserError("to 20 became final or were revoked", "--keep-through-step");
+    Files.createDirectory(
+        replica,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    // A failed restore leaves this file.
+    Files.createFile(replica.resolve("lock"));
+    assertThat(
+            runNovara("restore", backup, "-c", config, "--replica", 0, "--keep-through-step", 20)
+                .assertSuccess())
+        .contains("up to step 20.");
 
     assertThat(runNovara("trades", "--directory", replica).assertSuccess())
         .isEqualTo(InspectAndExportTest.TRADES);

@@ -2,6 +2,7 @@ package dev.novara.replica;
 
 import dev.novara.consensus.BookSnapshot;
 import dev.novara.consensus.MessageWriter;
+import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogPrefix;
@@ -23,7 +24,6 @@ final class DiskTransfer implements AutoCloseable {
   private @Nullable SnapshotFile snapshot;
   private UnsafeBuffer prefix = new UnsafeBuffer(new byte[0]);
   private int prefixPosition;
-  private long snapshotPosition;
   private UnsafeBuffer chunk = new UnsafeBuffer(new byte[0]);
 
   DiskTransfer(ReplicaDirectory directory, int batchBytes) {
@@ -45,7 +45,6 @@ final class DiskTransfer implements AutoCloseable {
     List<Long> blockIndexes = directory.getSnapshots().listSnapshots();
     if (!blockIndexes.isEmpty() && blockIndexes.getFirst() >= firstBlockIndex) {
       snapshot = directory.getSnapshots().openNewestFile();
-      snapshotPosition = 0;
     }
     if (snapshot != null && snapshot.getPrefix().position().blockIndex() < firstBlockIndex) {
       closeSnapshot();
@@ -76,9 +75,18 @@ final class DiskTransfer implements AutoCloseable {
     if (chunk.capacity() == 0) {
       chunk = new UnsafeBuffer(new byte[batchBytes]);
     }
-    int byteCount = snapshot.read(snapshotPosition, chunk, 0, batchBytes);
-    snapshotPosition += byteCount;
-    boolean isLast = snapshotPosition == snapshot.getSizeBytes();
+    int byteCount;
+    try {
+      byteCount = snapshot.read(chunk.byteArray(), 0, batchBytes);
+    } catch (MalformedDataException exception) {
+      System.getLogger(DiskTransfer.class.getName())
+          .log(System.Logger.Level.WARNING, "aborted a transfer: " + exception.getMessage());
+      // Without the last chunk, the requester discards the others.
+      closeSnapshot();
+      response.beginFetchResponse(requestId);
+      return;
+    }
+    boolean isLast = snapshot.isAtEnd();
     response.beginSnapshotChunk(requestId, isLast);
     response.addBytes(chunk, 0, byteCount);
     if (isLast) {

@@ -9,6 +9,7 @@ import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a simulated cluster: one backup, and images of the replicas' disks. */
@@ -65,7 +66,9 @@ final class BackupStore {
     source.restoreImage(replica.getDisk().copyImage());
     var copy = new SimulatedDisk(0);
     try {
-      ReplicaBackup.createBackup(source, copy);
+      // As for a running replica that has reported no block, so the files decide what is final.
+      ReplicaBackup.createBackup(
+          source, copy, new ReplicaBackup.Finality(0, 0, OptionalLong.of(Long.MAX_VALUE)));
       backup = copy;
     } catch (NovaraException exception) {
       if (!String.valueOf(exception.getMessage()).endsWith("has not caught up")) {

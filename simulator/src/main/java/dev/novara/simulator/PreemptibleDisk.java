@@ -44,9 +44,9 @@ final class PreemptibleDisk extends ForwardingDisk {
   }
 
   @Override
-  public void archive(String name) {
+  public void addToArchive(String name, String archivedName) {
     process.reachPreemptionPoint(WRITE_WEIGHT);
-    super.archive(name);
+    super.addToArchive(name, archivedName);
   }
 
   @Override

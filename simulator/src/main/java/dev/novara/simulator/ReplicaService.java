@@ -26,7 +26,9 @@ import dev.novara.replica.storage.StorageSettings;
 import dev.novara.simulator.Violation.Kind;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
@@ -260,7 +262,12 @@ final class ReplicaService extends Service {
   ReplicaBackup.Contents restoreBackup(Disk backup) {
     kill();
     disk.wipe();
-    return ReplicaBackup.restoreBackup(backup, disk, identity, StorageSettings.SMALL, () -> 0);
+    return ReplicaBackup.restoreBackup(
+        backup,
+        List.of(new ReplicaBackup.Target(disk, identity)),
+        OptionalLong.empty(),
+        StorageSettings.SMALL,
+        () -> 0);
   }
 
   /** Replaces the disk with one of an earlier incarnation. */

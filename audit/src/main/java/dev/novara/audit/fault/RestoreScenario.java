@@ -11,6 +11,7 @@ import dev.novara.audit.check.Promise;
 import dev.novara.audit.check.RunHistory;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.replica.storage.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import org.agrona.IoUtil;
 
 /** Backs a replica up under load, and restores the cluster twice. Old disks and clients return. */
 final class RestoreScenario {
+  private static final Pattern UNDECIDED_RANGE = Pattern.compile("keep-through-step, from (\\d+)");
   private static final Pattern RESTORED_STEP = Pattern.compile("Restored .* up to step (\\d+)");
   private static final int RESTORE_COUNT = 2;
 
@@ -101,7 +103,15 @@ final class RestoreScenario {
           cluster.runCommand(
               "backup", cluster.getReplicaDirectory(replica).toString(), "--output=" + directory);
       log("backup of " + replica.getName() + ": " + result.output().strip());
-      if (result.exitCode() == 0) {
+      // The stopped replica is intact, but lags. So it stands for the only disk that is left.
+      boolean isLastDisk =
+          hasRevokedTail
+              && replica.equals(replicas.getFirst())
+              && result.output().contains("has not caught up: it is final through");
+      if (isLastDisk) {
+        copyStateFiles(cluster.getReplicaDirectory(replica), directory);
+      }
+      if (result.exitCode() == 0 || isLastDisk) {
         if (hasRevokedTail) {
           replicas.getFirst().restart();
         }
@@ -111,6 +121,27 @@ final class RestoreScenario {
       }
     }
     throw new NovaraException("no replica could be backed up; see " + cluster.directory);
+  }
+
+  private static void copyStateFiles(Path source, Path target) throws IOException {
+    for (String name : new FileSystemDisk(source).listFiles()) {
+      Files.copy(source.resolve(name), target.resolve(name));
+    }
+  }
+
+  /** Keeps no undecided step, as the only ones are those of a revoked tail. */
+  private String runRestoreCommand(String backupDirectory)
+      throws IOException, InterruptedException {
+    AuditCluster.CommandResult result = cluster.runCommand("restore", backupDirectory);
+    if (result.exitCode() == 0) {
+      return result.output();
+    }
+    Matcher matcher = UNDECIDED_RANGE.matcher(result.output());
+    if (!matcher.find() || Files.exists(Path.of(backupDirectory, "manifest"))) {
+      throw new NovaraException("novara restore failed: " + result.output());
+    }
+    return cluster.runRequiredCommand(
+        "restore", backupDirectory, "--keep-through-step=" + matcher.group(1));
   }
 
   /** Lets only {@code replica} flush the last steps, and the {@code others} finalize new ones. */
@@ -139,7 +170,7 @@ final class RestoreScenario {
     for (ManagedProcess replica : cluster.replicas) {
       Files.move(cluster.getReplicaDirectory(replica), getOldDisk(replica, restoreCount));
     }
-    String output = cluster.runRequiredCommand("restore", backup.directory().toString());
+    String output = runRestoreCommand(backup.directory().toString());
     Matcher matcher = RESTORED_STEP.matcher(output);
     long lastStep = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
     log("restored " + backup + " up to step " + lastStep);

@@ -14,6 +14,7 @@ import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.feed.PruneResult;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.Credentials;
@@ -199,12 +200,27 @@ public final class FeedQueries implements AutoCloseable {
   /**
    * Makes one replica archive its segments up to {@code blockIndex}, and returns their count. Only
    * the operator may call it, and only with a block that a quorum's snapshots cover.
+   *
+   * @throws FeedException also if a file could not be archived, or was archived damaged
    */
   public int pruneSegments(int replicaIndex, long blockIndex) {
-    return queryInOrder(
-        List.of(channels.get(replicaIndex)),
-        new FeedRequest(FeedRequest.PRUNE, 0, 0, 0, blockIndex),
-        bytes -> FeedMessages.decodeFully("segment count", bytes, ByteBuffer::getInt));
+    var request = new FeedRequest(FeedRequest.PRUNE, 0, 0, 0, blockIndex);
+    var failures = new ArrayList<String>();
+    int segmentCount = 0;
+    PruneResult result;
+    do {
+      result = queryInOrder(List.of(channels.get(replicaIndex)), request, PruneResult::decode);
+      segmentCount += result.segmentCount();
+      if (!result.failure().isEmpty()) {
+        failures.add(result.failure());
+      }
+    } while (result.segmentCount() > 0);
+    if (!failures.isEmpty()) {
+      throw new FeedException(
+          "replica%d archived %d segments, but %s"
+              .formatted(replicaIndex, segmentCount, String.join("; ", failures)));
+    }
+    return segmentCount;
   }
 
   /**

@@ -74,13 +74,14 @@ public final class ClusterFormatter {
     }
   }
 
-  /** The root of a new ext4 file system counts as empty. */
+  /** The root of a new ext4 file system counts as empty, as does the lock of a failed command. */
   private static boolean isEmpty(Path directory) {
     if (Files.notExists(directory)) {
       return true;
     }
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.allMatch(entry -> entry.endsWith("lost+found"));
+      return entries.allMatch(
+          entry -> entry.endsWith("lost+found") || entry.endsWith(FileSystemDisk.LOCK_NAME));
     } catch (IOException exception) {
       throw IoErrors.createException("cannot list " + directory, exception);
     }

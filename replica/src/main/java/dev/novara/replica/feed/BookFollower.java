@@ -112,9 +112,6 @@ final class BookFollower implements AutoCloseable {
    */
   boolean readArchivedBlock() {
     BlockHeader nextBlock = archiveReader.readBlock(cursor.getBlockIndex() + 1);
-    if (nextBlock == null) {
-      return false;
-    }
     if (!cursor.isFollowedBy(nextBlock)) {
       throw new MalformedDataException(
           "archived block "

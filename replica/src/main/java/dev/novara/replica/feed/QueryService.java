@@ -18,12 +18,18 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.feed.PruneResult;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.runtime.WakeUpSignal;
+import dev.novara.replica.storage.ArchiveFailureException;
 import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.DiskFailureException;
+import dev.novara.replica.storage.DiskFullException;
+import dev.novara.replica.storage.LogArchive;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -41,6 +47,7 @@ final class QueryService implements Agent, AutoCloseable {
   private final QueryQueue diskQueries;
   private final BlockDecoder decoder = new BlockDecoder();
   private final WakeUpSignal signal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
+  private final LogArchive.Reader archiveReader;
   private @Nullable LogReader reader;
 
   QueryService(
@@ -53,6 +60,7 @@ final class QueryService implements Agent, AutoCloseable {
     this.voter = voter;
     this.applier = applier;
     this.signer = signer;
+    archiveReader = directory.getArchive().newReader();
     diskQueries = new QueryQueue(clock);
   }
 
@@ -71,6 +79,7 @@ final class QueryService implements Agent, AutoCloseable {
     if (reader != null) {
       reader.close();
     }
+    archiveReader.close();
   }
 
   /** Returns the idle strategy, which the server signals while a query is open. */
@@ -278,8 +287,8 @@ final class QueryService implements Agent, AutoCloseable {
       reader = directory.getLog().newReader();
     }
     if (!reader.seekStep(step)) {
-      boolean isFlushed = step <= directory.getLog().getFlushedPosition().lastStep();
-      throw new RequestRefusedException(isFlushed ? FeedError.PRUNED : FeedError.NOT_FINAL);
+      refuseUnless(step <= directory.getLog().getFlushedPosition().lastStep(), FeedError.NOT_FINAL);
+      return readArchivedBlock(step);
     }
     BlockHeader block = reader.readFinalBlock();
     if (block == null) {
@@ -288,9 +297,34 @@ final class QueryService implements Agent, AutoCloseable {
     return block;
   }
 
+  private BlockHeader readArchivedBlock(long step) {
+    try {
+      BlockHeader block = archiveReader.readBlockOfStep(step);
+      if (block != null) {
+        return block;
+      }
+    } catch (DiskFailureException _) {
+      // The replica needs nothing in its archive, so a failure there ends only the query.
+    }
+    throw new RequestRefusedException(FeedError.PRUNED);
+  }
+
   private byte[] pruneSegments(long blockIndex) {
-    byte[] result = new byte[Integer.BYTES];
-    FeedMessages.wrapBytes(result).putInt(directory.archiveSegments(blockIndex));
-    return result;
+    int segmentCount = 0;
+    var failures = new ArrayList<String>();
+    try {
+      segmentCount = directory.archiveSegments(blockIndex);
+    } catch (ArchiveFailureException | DiskFullException exception) {
+      failures.add(String.valueOf(exception.getMessage()));
+    }
+    LogArchive archive = directory.getArchive();
+    for (String defect = archive.pollDefect(); defect != null; defect = archive.pollDefect()) {
+      failures.add(defect);
+    }
+    failures.forEach(
+        failure ->
+            System.getLogger(QueryService.class.getName())
+                .log(System.Logger.Level.WARNING, "prune: " + failure));
+    return new PruneResult(segmentCount, failures.isEmpty() ? "" : failures.getFirst()).encode();
   }
 }

@@ -14,6 +14,7 @@ import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.StoredLog;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -48,14 +49,16 @@ public final class StoredFeed implements AutoCloseable {
     if (firstStep > lastStep) {
       return;
     }
-    LogPrefix prefix = log.openSnapshots().loadNewestAtOrBefore(firstStep - 1, book::readSnapshot);
+    LogPrefix prefix = log.loadNewestAtOrBefore(firstStep - 1, book::readSnapshot);
     if (prefix == null) {
       book.reset();
       prefix = LogPrefix.EMPTY;
     }
     cursor.setPosition(prefix.position());
     var pass = new Pass(firstStep, lastStep, listener, defectListener);
-    log.visitBlocks(cursor.getBlockIndex(), pass);
+    if (log.visitArchivedBlocks(cursor.getBlockIndex(), pass, this::reportMissingSteps)) {
+      log.visitBlocks(cursor.getBlockIndex(), pass);
+    }
     if (pass.hasResults && pass.isListening && cursor.getLastStep() < lastStep) {
       throw new NovaraException(
           "the readable blocks end at step %d, before step %d"
@@ -67,6 +70,16 @@ public final class StoredFeed implements AutoCloseable {
   public void close() {
     ring.close();
     book.close();
+  }
+
+  private void reportMissingSteps(long lastMissingStep) {
+    OptionalLong nextStep = log.findFirstReplayableStep(lastMissingStep);
+    throw new NovaraException(
+        "steps %d to %d are missing from the directory and its archive: put their files back, or add those of another replica%s"
+            .formatted(
+                cursor.getLastStep() + 1,
+                lastMissingStep,
+                nextStep.isPresent() ? ", or use --from " + nextStep.getAsLong() : ""));
   }
 
   private final class Pass implements StoredLog.Visitor, ResultSink {

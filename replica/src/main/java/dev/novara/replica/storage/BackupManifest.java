@@ -2,7 +2,7 @@ package dev.novara.replica.storage;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import dev.novara.protocol.NovaraException;
+import java.util.OptionalLong;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,27 +14,40 @@ import org.jspecify.annotations.Nullable;
  *  8  i64  sequence of the last segment
  * 16  i64  its size in bytes
  * 24  i64  last block index
+ * 32  i64  from version 3: the block through which a restore keeps the log
  * </pre>
  */
-record BackupManifest(long lastSequence, long lastSegmentBytes, long lastBlockIndex) {
-  private static final int BYTES = 32;
+record BackupManifest(
+    long lastSequence, long lastSegmentBytes, long lastBlockIndex, OptionalLong finalBlockIndex) {
+  /** A replica raises the revision of its metadata, so only a copy has this one with a log. */
+  static final long COPY_REVISION = 1;
+
+  private static final int BYTES = 40;
+  private static final int VERSION_2_BYTES = 32;
 
   /** Returns null for a replica's own directory, or a backup of release 0.2.0. */
   static @Nullable BackupManifest read(Disk disk) {
-    if (!disk.listFiles().contains(FileNames.MANIFEST)) {
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    // A replica that was started on a backup has left the manifest behind.
+    if (!disk.listFiles().contains(FileNames.MANIFEST)
+        || (stored != null && stored.newest().revision() != COPY_REVISION)) {
       return null;
     }
     try (Disk.File file = disk.open(FileNames.MANIFEST, Disk.Mode.READ);
         var buffer = new PageBuffer(disk, Disk.PAGE_BYTES)) {
+      buffer.getBytes().setMemory(0, Disk.PAGE_BYTES, (byte) 0);
       buffer.read(file, 0, Disk.PAGE_BYTES);
       MutableDirectBuffer bytes = buffer.getBytes();
-      if (!RecordFrame.isIntact(bytes, 0, RecordFrame.Type.MANIFEST, BYTES)) {
-        throw new NovaraException("the manifest of " + disk.getLocation() + " is damaged");
+      boolean hasFinalBlock = RecordFrame.getVersion(bytes, 0) > 2;
+      if (!RecordFrame.isIntact(
+          bytes, 0, RecordFrame.Type.MANIFEST, hasFinalBlock ? BYTES : VERSION_2_BYTES)) {
+        throw new LogDamageException("the manifest of " + disk.getLocation() + " is damaged");
       }
       return new BackupManifest(
           bytes.getLong(8, LITTLE_ENDIAN),
           bytes.getLong(16, LITTLE_ENDIAN),
-          bytes.getLong(24, LITTLE_ENDIAN));
+          bytes.getLong(24, LITTLE_ENDIAN),
+          hasFinalBlock ? OptionalLong.of(bytes.getLong(32, LITTLE_ENDIAN)) : OptionalLong.empty());
     }
   }
 
@@ -47,6 +60,7 @@ record BackupManifest(long lastSequence, long lastSegmentBytes, long lastBlockIn
       bytes.putLong(8, lastSequence, LITTLE_ENDIAN);
       bytes.putLong(16, lastSegmentBytes, LITTLE_ENDIAN);
       bytes.putLong(24, lastBlockIndex, LITTLE_ENDIAN);
+      bytes.putLong(32, finalBlockIndex.orElseThrow(), LITTLE_ENDIAN);
       RecordFrame.seal(bytes, RecordFrame.Type.MANIFEST, BYTES);
       buffer.write(file, 0, Disk.PAGE_BYTES);
       file.flush();

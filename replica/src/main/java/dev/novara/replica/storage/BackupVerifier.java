@@ -4,44 +4,51 @@ import dev.novara.protocol.NovaraException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a backup or a replica directory that is damaged, or whose log has lost its end. */
+/**
+ * Checks that a backup or a replica directory is complete. The inspection includes these checks.
+ */
 final class BackupVerifier {
   private BackupVerifier() {}
 
   /**
-   * Verifies every file, and returns where the log ends.
+   * Refuses a directory that {@code inspect} calls damaged. Its archive is not copied, and not
+   * read.
    *
-   * @param isCopy whether {@code backup} wrote the files, so that no crash can have cut one short
    * @param location names the files in an error
    */
-  static BackupManifest verifyFiles(Disk disk, boolean isCopy, String location) {
-    DirectoryInspection inspection = DirectoryInspection.inspect(disk);
-    List<Segment> segments = SegmentChain.read(disk).segments();
-    Segment last = segments.isEmpty() ? null : segments.getLast();
-    var end =
-        new BackupManifest(
-            last == null ? 0 : last.sequence(),
-            last == null ? 0 : getSize(disk, last.sequence()),
-            inspection.log().lastBlockIndex());
-    BackupManifest manifest = BackupManifest.read(disk);
-    String defect =
-        manifest == null ? findEndDefect(disk, last, isCopy) : compareEnds(disk, manifest, end);
-    if (defect == null && !inspection.defects().isEmpty()) {
-      defect = inspection.defects().getFirst();
+  static DirectoryInspection verifyFiles(Disk disk, String location) {
+    DirectoryInspection inspection = DirectoryInspector.inspectLog(disk);
+    if (!inspection.defects().isEmpty()) {
+      throw new NovaraException(location + " is not intact: " + inspection.defects().getFirst());
     }
-    if (defect == null
-        && inspection.snapshots().stream()
-            .anyMatch(snapshot -> snapshot.blockIndex() > end.lastBlockIndex())) {
-      defect = "its log ends at block " + end.lastBlockIndex() + ", before its newest snapshot";
+    return inspection;
+  }
+
+  /** Describes a damaged manifest, or a lost start or end of the log, or returns null. */
+  static @Nullable String findDefect(Disk disk, List<Segment> segments, long lastBlockIndex) {
+    BackupManifest manifest;
+    try {
+      manifest = BackupManifest.read(disk);
+    } catch (LogDamageException exception) {
+      return exception.getMessage();
     }
-    if (defect != null) {
-      throw new NovaraException(location + " is not intact: " + defect);
+    String defect = manifest == null ? null : compareEnds(disk, manifest, lastBlockIndex);
+    if (defect == null) {
+      defect = LogBounds.findDefect(disk);
     }
-    return end;
+    return defect == null && manifest == null && !segments.isEmpty()
+        ? findEndDefect(disk, segments.getLast())
+        : defect;
+  }
+
+  static long getSize(Disk disk, long sequence) {
+    try (Disk.File file = disk.open(FileNames.formatSegmentName(sequence), Disk.Mode.READ)) {
+      return file.getSize();
+    }
   }
 
   private static @Nullable String compareEnds(
-      Disk disk, BackupManifest expected, BackupManifest actual) {
+      Disk disk, BackupManifest expected, long lastBlockIndex) {
     String name = FileNames.formatSegmentName(expected.lastSequence());
     if (expected.lastSequence() > 0 && !disk.listFiles().contains(name)) {
       return "its last segment " + name + " is missing";
@@ -51,15 +58,20 @@ final class BackupVerifier {
       return "its last segment %s has %d bytes, expected %d"
           .formatted(name, sizeBytes, expected.lastSegmentBytes());
     }
-    return actual.lastBlockIndex() < expected.lastBlockIndex()
+    return lastBlockIndex < expected.lastBlockIndex()
         ? "its log ends at block %d, expected %d"
-            .formatted(actual.lastBlockIndex(), expected.lastBlockIndex())
+            .formatted(lastBlockIndex, expected.lastBlockIndex())
         : null;
   }
 
-  /** Without a manifest, only the empty spare file after the last segment shows where that was. */
-  private static @Nullable String findEndDefect(Disk disk, @Nullable Segment last, boolean isCopy) {
-    if (last == null) {
+  /** Without a manifest or bounds, only the empty spare file shows which segment was the last. */
+  private static @Nullable String findEndDefect(Disk disk, Segment last) {
+    long sizeBytes = getSize(disk, last.sequence());
+    if (sizeBytes % Disk.PAGE_BYTES != 0) {
+      return describeShortSegment(last.sequence());
+    }
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    if (stored == null || !stored.newest().bounds().equals(LogBounds.UNKNOWN)) {
       return null;
     }
     List<Long> laterSequences =
@@ -70,24 +82,23 @@ final class BackupVerifier {
       return "its last segment %s is missing"
           .formatted(FileNames.formatSegmentName(laterSequences.getFirst() - 1));
     }
-    if (isCopy && laterSequences.size() > 1) {
-      return "its last segment %s is too short"
-          .formatted(FileNames.formatSegmentName(laterSequences.getFirst()));
+    if (stored.newest().revision() != BackupManifest.COPY_REVISION) {
+      return null;
+    }
+    // No crash can have cut a file of a copy short.
+    if (laterSequences.size() > 1) {
+      return describeShortSegment(laterSequences.getFirst());
     }
     try (var reader = new SegmentReader(disk, null)) {
       reader.openSegment(last);
       GroupHeader group = reader.seekGroup(_ -> true);
-      long sizeBytes = getSize(disk, last.sequence());
-      return sizeBytes % Disk.PAGE_BYTES != 0
-              || (isCopy && group != null && group.getNextGroupPosition() > sizeBytes)
-          ? "its last segment " + last.getFileName() + " is too short"
+      return group != null && group.getNextGroupPosition() > sizeBytes
+          ? describeShortSegment(last.sequence())
           : null;
     }
   }
 
-  private static long getSize(Disk disk, long sequence) {
-    try (Disk.File file = disk.open(FileNames.formatSegmentName(sequence), Disk.Mode.READ)) {
-      return file.getSize();
-    }
+  private static String describeShortSegment(long sequence) {
+    return "its last segment " + FileNames.formatSegmentName(sequence) + " is too short";
   }
 }

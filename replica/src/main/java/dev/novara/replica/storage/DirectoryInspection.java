@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a replica directory holds, with every checksum, hash and payload verified.
  *
- * @param metadata null if no copy is valid
+ * @param metadata null if no copy is valid, or the directory is a copy of an archive
  * @param defects damage to flushed data; empty if the directory is intact
  * @param notes harmless findings, such as a torn last flush group
  */
@@ -43,8 +43,18 @@ public record DirectoryInspection(
 
   public record Snapshot(String name, long blockIndex, long lastStep, long contentBytes) {}
 
-  /** Writes nothing and takes no lock. */
+  /** Verifies the archive too. Writes nothing and takes no lock. */
   public static DirectoryInspection inspect(Disk disk) {
-    return new DirectoryInspector(disk).inspect();
+    while (true) {
+      List<String> names = disk.listFiles();
+      try {
+        return DirectoryInspector.inspectWithArchive(disk);
+      } catch (DiskFailureException exception) {
+        // Otherwise the running replica has pruned a file meanwhile.
+        if (disk.listFiles().containsAll(names)) {
+          throw exception;
+        }
+      }
+    }
   }
 }

@@ -11,10 +11,13 @@ import dev.novara.replica.storage.RecoveryReport.Outcome;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one {@link DirectoryInspection}. */
 final class DirectoryInspector implements StoredLog.Visitor {
+  static final String INTERRUPTION_DEFECT = "a backup or restore into it was interrupted";
+
   private final Disk disk;
   private final BlockValidator validator = new BlockValidator();
   private final BlockDecoder decoder = new BlockDecoder();
@@ -23,23 +26,60 @@ final class DirectoryInspector implements StoredLog.Visitor {
   private final List<EpochHistory.Entry> epochs = new ArrayList<>();
   private final List<String> defects = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
+  private long firstBlockIndex;
   private long blockCount;
   private long stepCount;
   private long blockBytes;
 
-  DirectoryInspector(Disk disk) {
+  private DirectoryInspector(Disk disk) {
     this.disk = disk;
   }
 
-  DirectoryInspection inspect() {
+  /** Verifies what a backup or a restore copies. */
+  static DirectoryInspection inspectLog(Disk disk) {
+    return new DirectoryInspector(disk).inspectDirectory();
+  }
+
+  static DirectoryInspection inspectWithArchive(Disk disk) {
+    var archive = new DirectoryInspector(disk);
+    boolean hasMetadata = ReplicaMetadata.readCopies(disk) != null;
+    if (!hasMetadata && isArchive(disk)) {
+      return archive.inspectArchiveCopy();
+    }
+    var directory = new DirectoryInspector(disk);
+    if (ReplicaBackup.isInterrupted(disk)) {
+      directory.defects.add(INTERRUPTION_DEFECT);
+    }
+    DirectoryInspection inspection = directory.inspectDirectory();
+    if (hasMetadata && !StoredFile.listArchivedFiles(disk).isEmpty()) {
+      archive.inspectArchive(StoredLog.openWithArchive(disk));
+      inspection.defects().addAll(archive.defects);
+      inspection.notes().addAll(archive.notes);
+    }
+    return inspection;
+  }
+
+  private static boolean isArchive(Disk disk) {
+    return disk.getLocation().endsWith("/" + FileSystemDisk.ARCHIVE_NAME)
+        || StoredFile.listFiles(disk).stream().anyMatch(file -> file.digest() != null);
+  }
+
+  private DirectoryInspection inspectDirectory() {
     ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    // The log of a running replica reaches only the snapshots that were listed before it.
+    List<Long> earlierSnapshots = FileNames.listNumbers(disk, FileNames.SNAPSHOT_SUFFIX);
     var storedLog = new StoredLog(disk);
     List<Segment> segments = storedLog.getChain().segments();
     inspectEnds(storedLog.getChain());
     long baseBlockIndex = cursor.getBlockIndex();
     storedLog.visitBlocks(0, this);
+    String endDefect = BackupVerifier.findDefect(disk, segments, cursor.getBlockIndex());
+    if (endDefect != null) {
+      defects.add(endDefect);
+    }
     List<DirectoryInspection.Snapshot> snapshots =
-        inspectSnapshots(stored == null ? null : stored.newest().identity().clusterId());
+        inspectSnapshots(
+            storedLog.openSnapshots().listCandidates().reverseOrder(), StoredFile::name);
     if (baseBlockIndex > 0
         && snapshots.stream().noneMatch(snapshot -> snapshot.blockIndex() >= baseBlockIndex)) {
       defects.add(
@@ -47,26 +87,59 @@ final class DirectoryInspector implements StoredLog.Visitor {
               + baseBlockIndex
               + ", and no intact snapshot covers that block");
     }
-    if (stored != null && stored.newest().hasLog() && segments.isEmpty()) {
-      defects.add("there is no valid log segment");
+    if (stored != null
+        && !stored.newest().isEmpty()
+        && earlierSnapshots.stream().anyMatch(index -> index > cursor.getBlockIndex())) {
+      defects.add(
+          "its log ends at block " + cursor.getBlockIndex() + ", before its newest snapshot");
     }
-    var log =
-        new DirectoryInspection.Log(
-            baseBlockIndex + 1,
-            cursor.getBlockIndex(),
-            cursor.getLastStep(),
-            cursor.getPosition().hash().toString(),
-            blockCount,
-            stepCount,
-            blockBytes);
     return new DirectoryInspection(
         inspectMetadata(stored),
-        log,
+        describeLog(baseBlockIndex + 1),
         epochs,
         segments.stream().map(this::describeSegment).toList(),
         snapshots,
         defects,
         notes);
+  }
+
+  private DirectoryInspection inspectArchiveCopy() {
+    StoredLog storedLog = StoredLog.openWithArchive(disk);
+    List<DirectoryInspection.Snapshot> snapshots = inspectArchive(storedLog);
+    storedLog.visitBlocks(0, this);
+    notes.addFirst("the directory is an archive, and has no metadata");
+    return new DirectoryInspection(
+        null, describeLog(firstBlockIndex), epochs, List.of(), snapshots, defects, notes);
+  }
+
+  /** A damaged segment that the replica had discarded is no defect if others hold its blocks. */
+  private List<DirectoryInspection.Snapshot> inspectArchive(StoredLog storedLog) {
+    storedLog.visitArchivedBlocks(
+        0,
+        this,
+        lastStep ->
+            notes.add(
+                "steps %d to %d are not in the archive"
+                    .formatted(cursor.getLastStep() + 1, lastStep)));
+    List<StoredFile> files = storedLog.listArchivedFiles();
+    for (StoredFile file : files) {
+      if (file.isSegment() && file.hasWrongDigest()) {
+        defects.add(file.getLocation() + " has changed since it was archived");
+      }
+    }
+    return inspectSnapshots(
+        SnapshotCandidates.sortNewestFirst(files, null).reverseOrder(), StoredFile::getLocation);
+  }
+
+  private DirectoryInspection.Log describeLog(long firstIndex) {
+    return new DirectoryInspection.Log(
+        firstIndex,
+        cursor.getBlockIndex(),
+        cursor.getLastStep(),
+        cursor.getPosition().hash().toString(),
+        blockCount,
+        stepCount,
+        blockBytes);
   }
 
   @Override
@@ -83,7 +156,9 @@ final class DirectoryInspector implements StoredLog.Visitor {
     if (block.isEpochStart()) {
       epochs.add(block.getEpochEntry());
     }
-    blockCount++;
+    if (blockCount++ == 0) {
+      firstBlockIndex = block.getBlockIndex();
+    }
     stepCount += block.getStepCount();
     blockBytes += block.getLength();
     return true;
@@ -133,24 +208,23 @@ final class DirectoryInspector implements StoredLog.Visitor {
     }
   }
 
-  private List<DirectoryInspection.Snapshot> inspectSnapshots(@Nullable Long clusterId) {
+  private List<DirectoryInspection.Snapshot> inspectSnapshots(
+      SnapshotCandidates candidates, Function<StoredFile, String> nameFormatter) {
     var snapshots = new ArrayList<DirectoryInspection.Snapshot>();
-    for (long blockIndex : FileNames.listNumbers(disk, FileNames.SNAPSHOT_SUFFIX)) {
-      String name = SnapshotStore.formatName(blockIndex);
-      try (var snapshot =
-          new SnapshotFile(disk, disk.open(name, Disk.Mode.READ), clusterId, blockIndex)) {
+    for (StoredFile file : candidates.files()) {
+      try (SnapshotFile snapshot = file.openSnapshot(candidates.clusterId())) {
         snapshot.verifyChecksum();
         snapshots.add(
             new DirectoryInspection.Snapshot(
-                name,
-                blockIndex,
+                file.name(),
+                file.number(),
                 snapshot.getPrefix().position().lastStep(),
                 snapshot.getSizeBytes()));
       } catch (MalformedDataException exception) {
-        defects.add(name + ": " + exception.getMessage());
+        defects.add(nameFormatter.apply(file) + ": " + exception.getMessage());
       } catch (DiskFailureException exception) {
         // A running replica deletes old snapshots.
-        if (disk.listFiles().contains(name)) {
+        if (file.exists()) {
           defects.add(String.valueOf(exception.getMessage()));
         }
       }

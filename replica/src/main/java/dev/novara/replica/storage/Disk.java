@@ -47,8 +47,19 @@ public interface Disk {
 
   void delete(String name);
 
-  /** Moves a file to the archive subdirectory, which only the feed reads. */
-  void archive(String name);
+  /** Moves a file to the archive subdirectory, under a name that identifies its content. */
+  default void archive(String name) {
+    addToArchive(name, StoredFile.computeArchivedName(this, name));
+    delete(name);
+  }
+
+  /**
+   * Durably adds a file, which must not change any more, to the archive subdirectory, and keeps the
+   * original.
+   *
+   * @throws ArchiveFailureException in place of a {@link DiskFailureException}
+   */
+  void addToArchive(String name, String archivedName);
 
   /** Returns the archive subdirectory, for reading, or null if it does not exist. */
   @Nullable Disk openArchive();

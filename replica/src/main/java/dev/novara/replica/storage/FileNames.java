@@ -12,6 +12,9 @@ final class FileNames {
   static final String SNAPSHOT_SUFFIX = ".snapshot";
   static final String TEMPORARY_SUFFIX = ".partial";
 
+  /** Marks a backup or restore in progress. */
+  static final String INCOMPLETE = "copy" + TEMPORARY_SUFFIX;
+
   private static final Pattern NUMBERED_NAME = Pattern.compile("0([0-9]{18})(\\.[a-z]+)");
 
   private FileNames() {}

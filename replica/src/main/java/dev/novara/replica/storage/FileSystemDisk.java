@@ -11,7 +11,9 @@ import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,7 +26,9 @@ public final class FileSystemDisk implements Disk {
   /** The subdirectory that receives archived files. */
   public static final String ARCHIVE_NAME = "archive";
 
-  private static final String LOCK_NAME = "lock";
+  /** The lock file, which stays after the lock is released. */
+  public static final String LOCK_NAME = "lock";
+
   private static final OpenOption DIRECT = loadDirectOption();
 
   private final Path directory;
@@ -69,6 +73,18 @@ public final class FileSystemDisk implements Disk {
     } catch (RuntimeException exception) {
       lock.close();
       throw exception;
+    }
+  }
+
+  /** Returns whether another process holds the lock. It needs only read access. */
+  public boolean isLocked() {
+    Path path = directory.resolve(LOCK_NAME);
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException exception) {
+      throw translateException("test", path, exception);
     }
   }
 
@@ -147,18 +163,37 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
-  public void archive(String name) {
+  public void addToArchive(String name, String archivedName) {
     Path archive = directory.resolve(ARCHIVE_NAME);
+    Path temporary = archive.resolve(name + FileNames.TEMPORARY_SUFFIX);
     try {
       createDirectoryDurably(archive);
-      Path target = archive.resolve(name);
-      for (int copyIndex = 1; Files.exists(target); copyIndex++) {
-        target = archive.resolve(name + "." + copyIndex);
+      Files.deleteIfExists(temporary);
+      try {
+        linkOrCopyFile(directory.resolve(name), temporary);
+        Files.move(temporary, archive.resolve(archivedName), StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        // Also after a success: rename(2) does nothing if both names link the same file.
+        Files.deleteIfExists(temporary);
       }
-      Files.move(directory.resolve(name), target, StandardCopyOption.ATOMIC_MOVE);
       syncDirectory(archive);
     } catch (IOException exception) {
-      throw translateException("archive", directory.resolve(name), exception);
+      NovaraException failure = translateException("add " + name + " to", archive, exception);
+      throw failure instanceof DiskFullException
+          ? failure
+          : new ArchiveFailureException(String.valueOf(failure.getMessage()), exception);
+    }
+  }
+
+  private static void linkOrCopyFile(Path source, Path target) throws IOException {
+    try {
+      Files.createLink(target, source);
+    } catch (FileSystemException _) {
+      // The target is on another file system, or on one without hard links.
+      Files.copy(source, target);
+      try (FileChannel channel = FileChannel.open(target, READ)) {
+        channel.force(true);
+      }
     }
   }
 

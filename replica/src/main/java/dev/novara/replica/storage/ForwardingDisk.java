@@ -60,8 +60,8 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
-  public void archive(String name) {
-    delegate.archive(name);
+  public void addToArchive(String name, String archivedName) {
+    delegate.addToArchive(name, archivedName);
   }
 
   @Override

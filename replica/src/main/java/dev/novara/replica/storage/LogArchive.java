@@ -1,12 +1,13 @@
 package dev.novara.replica.storage;
 
-import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.replica.storage.RecoveryReport.Outcome;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.agrona.CloseHelper;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  * epoch history, and a defect never counts as damage of the replica. Any thread may call it.
  */
 public final class LogArchive {
+  /** Bounds the duration of one {@link #moveFiles}, which reads each file. */
+  private static final long MAX_MOVE_BYTES = 512 << 20;
+
   private final Disk disk;
   private final BlockLog log;
   private final SnapshotStore snapshots;
-  private final AtomicInteger startedMoveCount = new AtomicInteger();
-  private final AtomicInteger endedMoveCount = new AtomicInteger();
+  private final Queue<String> defects = new ConcurrentLinkedQueue<>();
 
   LogArchive(Disk disk, BlockLog log, SnapshotStore snapshots) {
     this.disk = disk;
@@ -29,106 +32,137 @@ public final class LogArchive {
 
   /** As {@link SnapshotStore#loadNewestAtOrBefore}, among the archived snapshots too. */
   public @Nullable LogPrefix loadNewestAtOrBefore(long step, SnapshotStore.ContentReader reader) {
-    Disk archive = disk.openArchive();
-    var store =
-        new SnapshotStore(
-            archive == null ? disk : new ArchiveDisk(disk, archive, List.of(), 0),
-            snapshots.getClusterId(),
-            StorageSettings.DEFAULT);
-    LogPrefix prefix = store.loadNewestAtOrBefore(step, reader);
-    while (prefix != null && !isPrefixOfLog(prefix)) {
-      prefix = store.loadNewestAtOrBefore(prefix.position().lastStep() - 1, reader);
-    }
-    return prefix;
+    // In this order, a file that a prune moves meanwhile is listed at least once.
+    var files = new ArrayList<>(StoredFile.listFiles(disk));
+    files.addAll(StoredFile.listArchivedFiles(disk));
+    return SnapshotCandidates.sortNewestFirst(files, snapshots.getClusterId())
+        .loadFirst(
+            prefix ->
+                prefix.position().lastStep() <= step
+                    && ArchiveReader.isPrefixOf(
+                        prefix,
+                        log.getEpochHistory(),
+                        Math.max(log.getFinalBlockIndex(), log.getFirstBlockIndex() - 1)),
+            reader);
   }
 
   public Reader newReader() {
     return new Reader();
   }
 
+  /** Removes and returns the description of a damaged file that was pruned, or returns null. */
+  public @Nullable String pollDefect() {
+    return defects.poll();
+  }
+
   /**
-   * Archives the files up to the segment boundary {@code blockIndex}; returns the segment count.
+   * Archives the files up to the segment boundary {@code blockIndex}, or the oldest of them if they
+   * are many, and returns the segment count. A file leaves the directory only when the archive
+   * durably holds it. A damaged one is archived too: a snapshot covers it, so it needs no repair.
+   *
+   * @throws ArchiveFailureException if the archive cannot take a file; the log is then unchanged
    */
   int moveFiles(long blockIndex) {
-    startedMoveCount.incrementAndGet();
-    try {
-      snapshots.archiveSnapshots(log.getFirstBlockIndex() - 1, blockIndex);
-      return log.archiveSegments(blockIndex);
-    } finally {
-      endedMoveCount.incrementAndGet();
+    log.getMaintenance().completeCleanup();
+    var newDefects = new ArrayList<String>();
+    long boundary = addSegments(blockIndex, newDefects);
+    List<StoredFile> oldSnapshots =
+        snapshots.listCandidates().files().stream()
+            .filter(file -> file.number() < boundary)
+            .toList();
+    oldSnapshots.forEach(file -> addSnapshot(file, newDefects));
+    defects.addAll(newDefects);
+    int segmentCount = log.archiveSegments(boundary);
+    oldSnapshots.forEach(file -> disk.delete(file.name()));
+    return segmentCount;
+  }
+
+  /** Returns the last block of the segments that were added. */
+  private long addSegments(long blockIndex, List<String> newDefects) {
+    List<Segment> segments = log.getSegments();
+    long boundary = Math.min(blockIndex, segments.getFirst().base().blockIndex());
+    long addedBytes = 0;
+    for (int index = 0; index < segments.size() - 1; index++) {
+      LogPosition end = segments.get(index + 1).base();
+      if (end.blockIndex() > blockIndex
+          || (addedBytes >= MAX_MOVE_BYTES && end.blockIndex() > boundary)) {
+        break;
+      }
+      Segment segment = segments.get(index);
+      try (Disk.File file = disk.open(segment.getFileName(), Disk.Mode.READ)) {
+        addedBytes += file.getSize();
+        boolean isIntact = isSegmentIntact(segment, end);
+        String name = log.getMaintenance().addToArchive(segment.sequence());
+        if (!isIntact) {
+          newDefects.add(describeDefect(name));
+        }
+      } catch (DiskFailureException exception) {
+        throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
+      }
+      boundary = end.blockIndex();
+    }
+    return boundary;
+  }
+
+  private boolean isSegmentIntact(Segment segment, LogPosition end) {
+    try (var reader = new SegmentReader(disk, null)) {
+      SegmentReader.Head head = reader.readHead(segment.sequence());
+      return head != null
+          && SegmentScan.scanClosedSegment(reader, head, end).report().outcome() == Outcome.INTACT;
     }
   }
 
-  private boolean isPrefixOfLog(LogPrefix prefix) {
-    long blockIndex = prefix.position().blockIndex();
-    return log.getEpochHistory()
-            .findLastCommonBlock(log.getFinalBlockIndex(), prefix.history(), blockIndex)
-        == blockIndex;
+  private void addSnapshot(StoredFile file, List<String> newDefects) {
+    try {
+      String name = StoredFile.computeArchivedName(disk, file.name());
+      disk.addToArchive(file.name(), name);
+      try (SnapshotFile snapshot = file.openSnapshot(snapshots.getClusterId())) {
+        snapshot.verifyChecksum();
+      } catch (MalformedDataException _) {
+        newDefects.add(describeDefect(name));
+      }
+    } catch (DiskFailureException | ArchiveFailureException exception) {
+      // The applier deletes a snapshot that a newer one has made redundant.
+      if (file.exists()) {
+        throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
+      }
+    }
   }
 
-  private boolean isBlockOfLog(BlockHeader block) {
-    EpochHistory history = log.getEpochHistory();
-    return history.getEpochOfBlock(block.getBlockIndex()) == block.getEpoch()
-        && (!block.isEpochStart()
-            || history
-                .getPrefix(block.getBlockIndex())
-                .entries()
-                .getLast()
-                .equals(block.getEpochEntry()));
+  private String describeDefect(String archivedName) {
+    return "%s/%s/%s is damaged; keep the archive of another replica"
+        .formatted(disk.getLocation(), FileSystemDisk.ARCHIVE_NAME, archivedName);
   }
 
-  /**
-   * Reads archived blocks. It opens only the segments from the first block that it is asked for.
-   */
+  /** Reads the blocks before the log's first. A block is valid until the next call. */
   public final class Reader implements AutoCloseable {
-    private @Nullable LogReader reader;
+    private final ArchiveReader reader =
+        new ArchiveReader(() -> StoredFile.listArchivedFiles(disk), log::getEpochHistory);
 
     /**
-     * Returns a block before the log's first, or null while a prune may be moving it.
+     * Returns a block before the log's first.
      *
      * @throws MalformedDataException if the archive has no intact copy
      */
-    public @Nullable BlockHeader readBlock(long blockIndex) {
-      int moveCount = endedMoveCount.get();
-      BlockHeader block = reader == null ? null : readStoredBlock(reader, blockIndex);
+    public BlockHeader readBlock(long blockIndex) {
+      BlockHeader block = reader.readBlock(blockIndex);
       if (block == null) {
-        close();
-        reader = openSegments(blockIndex);
-        block = reader == null ? null : readStoredBlock(reader, blockIndex);
-      }
-      if (block == null && startedMoveCount.get() == moveCount) {
         throw new MalformedDataException(
             "the archive of %s has no intact block %d".formatted(disk.getLocation(), blockIndex));
       }
       return block;
     }
 
+    /** Returns the pruned block that holds {@code step}, or null if there is no intact copy. */
+    public @Nullable BlockHeader readBlockOfStep(long step) {
+      BlockHeader block = reader.readBlockOfStep(step);
+      return block != null && block.getBlockIndex() < log.getFirstBlockIndex() ? block : null;
+    }
+
     /** Closes the files. A later read opens them again. */
     @Override
     public void close() {
-      CloseHelper.close(reader);
-      reader = null;
-    }
-
-    private @Nullable BlockHeader readStoredBlock(LogReader source, long blockIndex) {
-      try {
-        BlockHeader block = source.seekBlock(blockIndex) ? source.readFlushedBlock() : null;
-        return block != null && isBlockOfLog(block) ? block : null;
-      } catch (LogDamageException _) {
-        return null;
-      }
-    }
-
-    private @Nullable LogReader openSegments(long blockIndex) {
-      Disk archive = disk.openArchive();
-      List<Segment> segments = log.getSegments();
-      if (archive == null || segments.isEmpty()) {
-        return null;
-      }
-      var files = new ArchiveDisk(disk, archive, segments, blockIndex);
-      LogPosition end = segments.getFirst().base();
-      return new LogReader(
-          files, new LogView(new LogState(files.getSegments(), end, Long.MAX_VALUE)), null);
+      reader.close();
     }
   }
 }

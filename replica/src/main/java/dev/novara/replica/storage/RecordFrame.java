@@ -29,7 +29,7 @@ final class RecordFrame {
     METADATA('M', "replica metadata", 3),
     GROUP('G', "log segment", VERSION),
     SNAPSHOT('S', "snapshot", VERSION),
-    MANIFEST('B', "backup manifest", VERSION);
+    MANIFEST('B', "backup manifest", 3);
 
     private final byte code;
     private final String description;

@@ -2,122 +2,279 @@ package dev.novara.replica.storage;
 
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.block.BlockHeader;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a replica's log and snapshots, without its archive, and verifies the copy. */
 public final class ReplicaBackup {
+  /** What a backup holds. A restore ends at the final block. */
+  public record Contents(long finalBlockIndex, long finalStep, long lastStep) {}
+
+  /** The replica that wrote a directory, and the epoch that it has promised. */
+  public record Origin(ReplicaIdentity identity, int promisedEpoch) {}
+
+  /** A directory to restore. */
+  public record Target(Disk disk, ReplicaIdentity identity) {}
+
   /**
-   * What a backup holds. A restore ends at the final block.
+   * What the running replicas reported when a backup began.
    *
-   * @param recordsFinality false for format version 1, whose blocks are all taken as final
+   * @param finalBlockIndex a block that the copied replica reported as final, or 0
+   * @param minFinalStep the copy must be final through this step
+   * @param maxFinalStep the copy must not be final beyond this step; empty if no quorum answered
    */
-  public record Contents(
-      long finalBlockIndex, long finalStep, long lastStep, boolean recordsFinality) {}
+  public record Finality(long finalBlockIndex, long minFinalStep, OptionalLong maxFinalStep) {
+    /** No replica answered. */
+    public static final Finality UNKNOWN = new Finality(0, 0, OptionalLong.empty());
+  }
 
   private static final int CHUNK_BYTES = 1 << 20;
 
-  /** A replica raises the revision of its metadata, so only a copy has this one with a log. */
-  private static final long FIRST_REVISION = 1;
-
   private ReplicaBackup() {}
 
-  /** Copies a directory whose replica may be running. */
-  public static Contents createBackup(Disk replica, Disk backup) {
+  /** Refuses a directory without valid metadata, or of a replica that has lost state. */
+  public static Origin readOrigin(Disk disk) {
+    MetadataRecord stored = readMetadata(disk);
+    return new Origin(stored.identity(), stored.promisedEpoch());
+  }
+
+  /** Returns whether a backup or restore into {@code disk} was killed, and may be repeated. */
+  public static boolean isInterrupted(Disk disk) {
+    return disk.listFiles().contains(FileNames.INCOMPLETE);
+  }
+
+  /** Copies a directory whose replica may be running. Refuses if a final step may be lacking. */
+  public static Contents createBackup(Disk replica, Disk backup, Finality finality) {
+    checkIsComplete(replica);
     ReplicaIdentity identity = readMetadata(replica).identity();
-    return writeDirectory(
-        backup,
+    return writeDirectories(
+        List.of(backup),
         () -> {
+          List<Segment> segments = SegmentChain.read(replica).segments();
+          String defect = BackupVerifier.findDefect(replica, segments, Long.MAX_VALUE);
+          if (defect != null) {
+            throw new NovaraException(replica.getLocation() + " is not intact: " + defect);
+          }
           copyFiles(replica, backup);
           // It is read after the log, so that the promise covers the log's epochs.
           MetadataRecord stored = readMetadata(replica);
           createMetadata(backup, identity, stored.promisedEpoch(), stored.hasLog());
-          BackupManifest manifest =
-              BackupVerifier.verifyFiles(backup, false, "the copy of " + replica.getLocation());
+          long lastBlockIndex =
+              BackupVerifier.verifyFiles(backup, "the copy of " + replica.getLocation())
+                  .log()
+                  .lastBlockIndex();
           SegmentChain.read(backup)
               .unusedSequences()
               .forEach(sequence -> backup.delete(FileNames.formatSegmentName(sequence)));
-          manifest.write(backup);
-          return readContents(backup);
+          Contents contents = readContents(backup, finality.finalBlockIndex);
+          checkFinality(contents, finality, replica.getLocation());
+          long lastSequence = LogBounds.measure(backup).lastSequence();
+          new BackupManifest(
+                  lastSequence,
+                  lastSequence == 0 ? 0 : BackupVerifier.getSize(backup, lastSequence),
+                  lastBlockIndex,
+                  OptionalLong.of(contents.finalBlockIndex))
+              .write(backup);
+          return contents;
         });
   }
 
   /**
-   * Makes the final steps of a backup of any replica the directory of {@code identity}, in the next
-   * generation of epochs. Returns the contents of the backup.
+   * Makes the final steps of a backup of any replica the directories of {@code targets}, in the
+   * next generation of epochs. It creates all or none, and returns what it kept.
+   *
+   * @param keptStep the operator's choice of the last step; needed if that is undecided
    */
   public static Contents restoreBackup(
       Disk backup,
-      Disk replica,
-      ReplicaIdentity identity,
+      List<Target> targets,
+      OptionalLong keptStep,
       StorageSettings settings,
       NanoClock clock) {
+    checkIsComplete(backup);
     MetadataRecord stored = readMetadata(backup);
-    if (stored.identity().clusterId() != identity.clusterId()
-        || !stored.identity().venue().equals(identity.venue())) {
-      throw new NovaraException(
-          "%s belongs to %s, but the keys and the configuration have %s"
-              .formatted(backup.getLocation(), stored.identity(), identity));
+    for (Target target : targets) {
+      if (stored.identity().clusterId() != target.identity.clusterId()
+          || !stored.identity().venue().equals(target.identity.venue())) {
+        throw new NovaraException(
+            "%s belongs to %s, but the keys and the configuration have %s"
+                .formatted(backup.getLocation(), stored.identity(), target.identity));
+      }
     }
     int promise =
         Incarnations.getInitialPromise(Incarnations.getGeneration(stored.promisedEpoch()) + 1);
-    BackupVerifier.verifyFiles(backup, stored.revision() == FIRST_REVISION, backup.getLocation());
-    return writeDirectory(
-        replica,
+    BackupVerifier.verifyFiles(backup, backup.getLocation());
+    Contents contents = chooseContents(backup, keptStep);
+    return writeDirectories(
+        targets.stream().map(Target::disk).toList(),
         () -> {
-          copyFiles(backup, replica);
-          Contents contents = readContents(backup);
-          truncateLog(replica, contents.finalBlockIndex, settings, clock);
-          createMetadata(replica, identity, promise, true);
-          String location = "the copy of " + backup.getLocation();
-          long lastBlockIndex =
-              BackupVerifier.verifyFiles(replica, true, location).lastBlockIndex();
-          if (lastBlockIndex != contents.finalBlockIndex) {
-            throw new NovaraException(
-                "%s ends at block %d, expected %d"
-                    .formatted(location, lastBlockIndex, contents.finalBlockIndex));
+          for (Target target : targets) {
+            copyFiles(backup, target.disk);
+            truncateLog(target.disk, contents.finalBlockIndex, settings, clock);
+            createMetadata(target.disk, target.identity, promise, true);
+            String location = "the copy of " + backup.getLocation();
+            long lastBlockIndex =
+                BackupVerifier.verifyFiles(target.disk, location).log().lastBlockIndex();
+            if (lastBlockIndex != contents.finalBlockIndex) {
+              throw new NovaraException(
+                  "%s ends at block %d, expected %d"
+                      .formatted(location, lastBlockIndex, contents.finalBlockIndex));
+            }
           }
           return contents;
         });
   }
 
-  private static Contents writeDirectory(Disk target, Supplier<Contents> writer) {
-    try (var _ = target.acquireLock()) {
-      if (ReplicaDirectory.hasReplicaState(target)) {
-        throw new NovaraException(target.getLocation() + " already holds a replica's files");
-      }
-      target.delete(FileNames.MANIFEST);
-      try {
-        return writer.get();
-      } catch (NovaraException exception) {
-        FileNames.listStateFiles(target).reversed().forEach(target::delete);
-        throw exception;
-      }
+  private static void checkIsComplete(Disk disk) {
+    if (isInterrupted(disk)) {
+      throw new NovaraException(
+          disk.getLocation() + " is not intact: " + DirectoryInspector.INTERRUPTION_DEFECT);
     }
   }
 
-  private static Contents readContents(Disk disk) {
+  private static void checkFinality(Contents contents, Finality finality, String location) {
+    if (contents.finalStep < finality.minFinalStep) {
+      throw new NovaraException(
+          "%s has not caught up: it is final through step %d, but the other replicas have step %d"
+              .formatted(location, contents.finalStep, finality.minFinalStep));
+    }
+    if (contents.finalStep > finality.maxFinalStep.orElse(Long.MAX_VALUE)) {
+      throw new NovaraException(
+          "%s is final through step %d, but the running replicas only through step %d"
+              .formatted(location, contents.finalStep, finality.maxFinalStep.getAsLong()));
+    }
+    if (finality.maxFinalStep.isEmpty() && contents.lastStep > contents.finalStep) {
+      throw new NovaraException(
+          describeUndecidedSteps(contents, location)
+              + "; start the cluster and repeat the backup, or copy the directory as it is");
+    }
+  }
+
+  /** One disk cannot show whether its last blocks reached a quorum, or were revoked. */
+  private static Contents chooseContents(Disk backup, OptionalLong keptStep) {
+    BackupManifest manifest = BackupManifest.read(backup);
+    OptionalLong confirmedIndex =
+        manifest == null ? OptionalLong.empty() : manifest.finalBlockIndex();
+    Contents contents = readContents(backup, confirmedIndex.orElse(0));
+    if (keptStep.isEmpty() && confirmedIndex.isEmpty() && contents.lastStep > contents.finalStep) {
+      throw new NovaraException(
+          "%s; 'novara export %s --from %d' prints them; choose with --keep-through-step, from %d to %d"
+              .formatted(
+                  describeUndecidedSteps(contents, backup.getLocation()),
+                  backup.getLocation(),
+                  contents.finalStep + 1,
+                  contents.finalStep,
+                  contents.lastStep));
+    }
+    long step = keptStep.orElse(contents.finalStep);
+    if (step < contents.finalStep || step > contents.lastStep) {
+      throw new NovaraException(
+          "--keep-through-step must be from %d, the last step known to be final, to %d, the last stored step, but is %d"
+              .formatted(contents.finalStep, contents.lastStep, step));
+    }
+    if (step == contents.finalStep) {
+      return contents;
+    }
+    try (LogReader reader = new StoredLog(backup).newReader()) {
+      BlockHeader block = reader.seekStep(step) ? reader.readFlushedBlock() : null;
+      if (block == null) {
+        throw new NovaraException(backup.getLocation() + " has no readable step " + step);
+      }
+      if (block.getLastStep() != step) {
+        throw new NovaraException(
+            "steps %d to %d are one block, which is final as a whole or not at all: --keep-through-step must be %d or %d"
+                .formatted(
+                    block.getFirstStep(),
+                    block.getLastStep(),
+                    block.getFirstStep() - 1,
+                    block.getLastStep()));
+      }
+      return new Contents(block.getBlockIndex(), step, contents.lastStep);
+    }
+  }
+
+  private static String describeUndecidedSteps(Contents contents, String location) {
+    return "%s does not show whether steps %d to %d became final or were revoked"
+        .formatted(location, contents.finalStep + 1, contents.lastStep);
+  }
+
+  /** A marker file stays in each target until all are complete, so that a kill leaves no doubt. */
+  private static Contents writeDirectories(List<Disk> targets, Supplier<Contents> writer) {
+    var locks = new ArrayDeque<Disk.Lock>();
+    try {
+      for (Disk target : targets) {
+        locks.push(target.acquireLock());
+        if (ReplicaDirectory.hasReplicaState(target) && !isInterrupted(target)) {
+          throw new NovaraException(target.getLocation() + " already holds a replica's files");
+        }
+      }
+      Contents contents;
+      try {
+        targets.forEach(ReplicaBackup::prepareTarget);
+        contents = writer.get();
+      } catch (NovaraException exception) {
+        try {
+          targets.forEach(ReplicaBackup::deleteCopiedFiles);
+          deleteMarkers(targets);
+        } catch (NovaraException cleanupFailure) {
+          exception.addSuppressed(cleanupFailure);
+        }
+        throw exception;
+      }
+      deleteMarkers(targets);
+      return contents;
+    } finally {
+      CloseHelper.closeAll(locks);
+    }
+  }
+
+  private static void prepareTarget(Disk target) {
+    deleteCopiedFiles(target);
+    if (!isInterrupted(target)) {
+      target.open(FileNames.INCOMPLETE, Disk.Mode.CREATE).close();
+    }
+    target.syncDirectory();
+  }
+
+  private static void deleteMarkers(List<Disk> targets) {
+    // Otherwise a power loss could keep a marker's deletion, and undo an earlier one.
+    targets.forEach(Disk::syncDirectory);
+    targets.forEach(target -> target.delete(FileNames.INCOMPLETE));
+    targets.forEach(Disk::syncDirectory);
+  }
+
+  private static void deleteCopiedFiles(Disk target) {
+    FileNames.listStateFiles(target).reversed().forEach(target::delete);
+    target.listFiles().stream()
+        .filter(
+            name ->
+                name.equals(FileNames.MANIFEST)
+                    || name.equals(FileNames.METADATA + FileNames.TEMPORARY_SUFFIX)
+                    || name.endsWith(FileNames.SEGMENT_SUFFIX + FileNames.TEMPORARY_SUFFIX))
+        .forEach(target::delete);
+  }
+
+  /** {@code confirmedIndex} is a block that is known to be final from another source. */
+  private static Contents readContents(Disk disk, long confirmedIndex) {
     var log = new StoredLog(disk);
     LogPrefix snapshot = log.openSnapshots().findNewestPrefix();
     LogPrefix end = findIntactLog(disk).end();
     long lastBlockIndex = end.position().blockIndex();
-    boolean recordsFinality = log.recordsFinality() || lastBlockIndex == 0;
     long finalBlockIndex =
-        recordsFinality
-            ? Math.max(
-                Math.min(log.findFinalBlockIndex(), lastBlockIndex),
-                end.history()
-                    .findLastCommonBlock(
-                        lastBlockIndex, snapshot.history(), snapshot.position().blockIndex()))
-            : lastBlockIndex;
+        Math.max(
+            Math.min(Math.max(log.findFinalBlockIndex(), confirmedIndex), lastBlockIndex),
+            end.history()
+                .findLastCommonBlock(
+                    lastBlockIndex, snapshot.history(), snapshot.position().blockIndex()));
     finalBlockIndex = Math.max(finalBlockIndex, log.getBase().blockIndex());
     return new Contents(
-        finalBlockIndex,
-        log.findLastStepOfBlock(finalBlockIndex),
-        end.position().lastStep(),
-        recordsFinality);
+        finalBlockIndex, log.findLastStepOfBlock(finalBlockIndex), end.position().lastStep());
   }
 
   /** Reads only the last segment: the caller has verified the others. */
@@ -160,7 +317,9 @@ public final class ReplicaBackup {
   private static void createMetadata(
       Disk disk, ReplicaIdentity identity, int promisedEpoch, boolean hasLog) {
     ReplicaMetadata.createFile(
-        disk, new MetadataRecord(FIRST_REVISION, identity, promisedEpoch, 0, false, hasLog));
+        disk,
+        new MetadataRecord(BackupManifest.COPY_REVISION, identity, promisedEpoch, 0, false, hasLog)
+            .withBounds(LogBounds.measure(disk)));
   }
 
   private static void copyFileIfPresent(Disk source, Disk target, String name) {

@@ -1,6 +1,8 @@
 package dev.novara.replica.storage;
 
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,6 +22,7 @@ final class SegmentMaintenance implements Agent {
 
   private static final long INTERVAL_NANOS = 10_000_000;
   private static final long DISK_FULL_INTERVAL_NANOS = 1_000_000_000;
+  private static final long ARCHIVE_FAILURE_INTERVAL_NANOS = 60_000_000_000L;
 
   /** Bounds the delay of a prune: about a gigabyte of sparse segments. */
   private static final int MAX_SYNCHRONOUS_PARTS = 1000;
@@ -31,7 +34,9 @@ final class SegmentMaintenance implements Agent {
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
   private final Queue<Runnable> cleanupTasks = new ConcurrentLinkedQueue<>();
   private final ReentrantLock cleanupLock = new ReentrantLock();
+  private final Set<Long> archivedSequences = ConcurrentHashMap.newKeySet();
   private long nextWorkNanos;
+  private long nextArchivalNanos;
 
   SegmentMaintenance(Disk disk, NanoClock clock, long lastSequence, SegmentCompactor compactor) {
     this.disk = disk;
@@ -40,6 +45,7 @@ final class SegmentMaintenance implements Agent {
     this.lastSequence = new AtomicLong(lastSequence);
 
     nextWorkNanos = clock.nanoTime();
+    nextArchivalNanos = nextWorkNanos;
   }
 
   @Override
@@ -51,7 +57,13 @@ final class SegmentMaintenance implements Agent {
     nextWorkNanos = nowNanos + INTERVAL_NANOS;
 
     try {
-      return tryCleanupTask() || prepareSpare() || tryCompactPart() ? 1 : 0;
+      boolean isCleanupDue = nowNanos - nextArchivalNanos >= 0;
+      return (isCleanupDue && tryCleanupTask()) || prepareSpare() || tryCompactPart() ? 1 : 0;
+    } catch (ArchiveFailureException exception) {
+      System.getLogger(SegmentMaintenance.class.getName())
+          .log(System.Logger.Level.WARNING, exception.getMessage() + "; it stays in the directory");
+      nextArchivalNanos = nowNanos + ARCHIVE_FAILURE_INTERVAL_NANOS;
+      return 0;
     } catch (DiskFullException exception) {
       // The log reports a full disk when it needs the space itself.
       nextWorkNanos = nowNanos + DISK_FULL_INTERVAL_NANOS;
@@ -90,6 +102,8 @@ final class SegmentMaintenance implements Agent {
         file.close();
         disk.delete(FileNames.formatSegmentName(sequence));
       }
+      // A gap before the spare would look like a lost last segment.
+      lastSequence.compareAndSet(sequence, sequence - 1);
       throw exception;
     }
   }
@@ -99,7 +113,25 @@ final class SegmentMaintenance implements Agent {
   }
 
   void scheduleArchival(long sequence) {
-    scheduleFileTask(sequence, disk::archive);
+    scheduleFileTask(sequence, archivedSequences.remove(sequence) ? disk::delete : disk::archive);
+  }
+
+  /**
+   * Adds a closed segment to the archive in the calling thread, so that {@link #scheduleArchival}
+   * only has to delete it. Returns its name there.
+   */
+  String addToArchive(long sequence) {
+    String name = FileNames.formatSegmentName(sequence);
+    // A compaction would replace the content that the name identifies.
+    cleanupLock.lock();
+    try {
+      String archivedName = StoredFile.computeArchivedName(disk, name);
+      disk.addToArchive(name, archivedName);
+      archivedSequences.add(sequence);
+      return archivedName;
+    } finally {
+      cleanupLock.unlock();
+    }
   }
 
   /** Runs all scheduled tasks in the calling thread. */

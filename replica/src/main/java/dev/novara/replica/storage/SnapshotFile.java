@@ -1,20 +1,26 @@
 package dev.novara.replica.storage;
 
 import dev.novara.protocol.MalformedDataException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32C;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** An open snapshot. One thread uses an instance. */
+/**
+ * An open snapshot, which is read in order. The checksum is computed over the bytes that are
+ * returned, because two reads of a file can differ. One thread uses an instance.
+ */
 public final class SnapshotFile implements AutoCloseable {
   private static final int MAX_READ_BYTES = 16 << 10;
 
   private final Disk.File file;
   private final FileWindow window;
   private final SnapshotHeader header;
+  private final byte[] prefixBytes;
   private final LogPrefix prefix;
+  private final CRC32C checksum = new CRC32C();
+  private long contentPosition;
 
   /** Owns {@code file}, also if it throws. A null {@code clusterId} accepts any cluster. */
   SnapshotFile(Disk disk, Disk.File file, @Nullable Long clusterId, long blockIndex) {
@@ -22,18 +28,19 @@ public final class SnapshotFile implements AutoCloseable {
     window =
         new FileWindow(disk, (buffer, position, length) -> buffer.read(file, position, length));
     try {
-      header = SnapshotHeader.decode(window.getBytes(), loadRange(0, SnapshotHeader.BYTES));
+      int headerOffset = loadRange(0, SnapshotHeader.BYTES);
+      header = SnapshotHeader.decode(window.getBytes(), headerOffset);
       if (header.prefixBytes() > file.getSize()) {
         throw new MalformedDataException(
             "snapshot ends before byte " + header.getContentPosition());
       }
+      prefixBytes = new byte[header.prefixBytes()];
+      int prefixOffset = loadRange(SnapshotHeader.BYTES, prefixBytes.length);
+      window.getBytes().getBytes(prefixOffset, prefixBytes);
       prefix =
-          LogPrefix.decode(
-              window.getBytes(),
-              loadRange(SnapshotHeader.BYTES, header.prefixBytes()),
-              header.prefixBytes(),
-              header.version());
+          LogPrefix.decode(new UnsafeBuffer(prefixBytes), 0, prefixBytes.length, header.version());
       checkIdentity(clusterId, blockIndex);
+      rewindContent();
     } catch (RuntimeException exception) {
       close();
       throw exception;
@@ -64,22 +71,27 @@ public final class SnapshotFile implements AutoCloseable {
     return header.contentBytes();
   }
 
+  /** Returns whether {@link #read} has returned the whole content. */
+  public boolean isAtEnd() {
+    return contentPosition == getSizeBytes();
+  }
+
   /**
-   * Copies up to {@code length} bytes of the content, and returns their count, which is 0 at the
-   * end.
+   * Copies the next bytes of the content, up to {@code length}, and returns their count.
+   *
+   * @throws MalformedDataException in place of the last bytes, if the checksum does not match
    */
-  public int read(long position, MutableDirectBuffer buffer, int offset, int length) {
-    if (position < 0) {
-      throw new IllegalArgumentException("position must not be negative, but is " + position);
-    }
-    int count = Math.clamp(getSizeBytes() - position, 0, length);
+  public int read(byte[] bytes, int offset, int length) {
+    int count = Math.clamp(getSizeBytes() - contentPosition, 0, length);
     for (int copied = 0; copied < count; copied += MAX_READ_BYTES) {
       int partBytes = Math.min(MAX_READ_BYTES, count - copied);
-      buffer.putBytes(
-          offset + copied,
-          window.getBytes(),
-          loadRange(header.getContentPosition() + position + copied, partBytes),
-          partBytes);
+      int windowOffset = loadRange(header.getContentPosition() + contentPosition, partBytes);
+      window.getBytes().getBytes(windowOffset, bytes, offset + copied, partBytes);
+      checksum.update(bytes, offset + copied, partBytes);
+      contentPosition += partBytes;
+    }
+    if (isAtEnd() && (int) checksum.getValue() != header.bodyChecksum()) {
+      throw new MalformedDataException("snapshot checksum does not match");
     }
     return count;
   }
@@ -90,25 +102,34 @@ public final class SnapshotFile implements AutoCloseable {
     file.close();
   }
 
+  /** Reads the content to its end, and then returns to its start. */
   void verifyChecksum() {
-    var crc = new CRC32C();
     byte[] part = new byte[MAX_READ_BYTES];
-    for (long position = SnapshotHeader.BYTES;
-        position < header.getFileBytes();
-        position += part.length) {
-      int length = (int) Math.min(part.length, header.getFileBytes() - position);
-      window.getBytes().getBytes(loadRange(position, length), part, 0, length);
-      crc.update(part, 0, length);
-    }
-    if ((int) crc.getValue() != header.bodyChecksum()) {
-      throw new MalformedDataException("snapshot checksum does not match");
-    }
+    do {
+      read(part, 0, part.length);
+    } while (!isAtEnd());
+    rewindContent();
   }
 
-  InputStream openContent() {
-    return new InputStream() {
-      private long position;
+  /** Throws MalformedDataException if {@code reader} got wrong bytes, even if it failed on them. */
+  void loadContent(SnapshotStore.ContentReader reader) throws IOException {
+    try {
+      reader.readContent(openContent());
+    } catch (IOException | RuntimeException exception) {
+      verifyChecksum();
+      throw exception;
+    }
+    verifyChecksum();
+  }
 
+  private void rewindContent() {
+    contentPosition = 0;
+    checksum.reset();
+    checksum.update(prefixBytes);
+  }
+
+  private InputStream openContent() {
+    return new InputStream() {
       @Override
       public int read() {
         byte[] single = new byte[1];
@@ -117,8 +138,7 @@ public final class SnapshotFile implements AutoCloseable {
 
       @Override
       public int read(byte[] bytes, int offset, int length) {
-        int count = SnapshotFile.this.read(position, new UnsafeBuffer(bytes), offset, length);
-        position += count;
+        int count = SnapshotFile.this.read(bytes, offset, length);
         return count == 0 && length > 0 ? -1 : count;
       }
     };

@@ -1,7 +1,5 @@
 package dev.novara.replica.storage;
 
-import dev.novara.protocol.MalformedDataException;
-import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -17,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotStore {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-  /** Reads the content of a snapshot whose checksums were verified. */
+  /**
+   * Reads the content of a snapshot. The checksum is known only afterwards, so a call replaces the
+   * effect of any earlier one, and the effect counts only if the load returns a prefix.
+   */
   public interface ContentReader {
     void readContent(InputStream content) throws IOException;
   }
@@ -54,50 +55,28 @@ public final class SnapshotStore {
    * and returns its prefix or null if there is none.
    */
   public @Nullable LogPrefix loadNewestAtOrBefore(long step, ContentReader reader) {
-    try (SnapshotFile snapshot = openNewestAtOrBefore(step)) {
-      if (snapshot == null) {
-        return null;
-      }
-      reader.readContent(snapshot.openContent());
-      return snapshot.getPrefix();
-    } catch (IOException exception) {
-      throw new NovaraException(
-          "cannot load a snapshot from " + disk.getLocation() + ": " + exception, exception);
-    }
+    return listCandidates().loadFirst(prefix -> prefix.position().lastStep() <= step, reader);
   }
 
   /** Opens the newest intact snapshot, or returns null. Verifying it reads the whole file. */
   public @Nullable SnapshotFile openNewestFile() {
-    return openNewestAtOrBefore(Long.MAX_VALUE);
+    return listCandidates().openFirst(_ -> true);
   }
 
   /** Returns the prefix of the newest intact snapshot, or the empty prefix. */
   LogPrefix findNewestPrefix() {
-    try (SnapshotFile snapshot = openNewestFile()) {
-      return snapshot == null ? LogPrefix.EMPTY : snapshot.getPrefix();
-    }
+    return Objects.requireNonNullElse(listCandidates().findFirstPrefix(_ -> true), LogPrefix.EMPTY);
   }
 
-  /**
-   * Returns null if the snapshot ends after {@code maxStep}. Throws MalformedDataException if it is
-   * damaged.
-   */
-  @Nullable SnapshotFile openSnapshot(long blockIndex, long maxStep) {
-    Disk.File file = disk.open(formatName(blockIndex), Disk.Mode.READ);
-    var snapshot = new SnapshotFile(disk, file, clusterId, blockIndex);
-    boolean isReturned = false;
-    try {
-      if (snapshot.getPrefix().position().lastStep() > maxStep) {
-        return null;
-      }
-      snapshot.verifyChecksum();
-      isReturned = true;
-      return snapshot;
-    } finally {
-      if (!isReturned) {
-        snapshot.close();
-      }
-    }
+  /** Returns the stored snapshots, newest first. */
+  SnapshotCandidates listCandidates() {
+    return SnapshotCandidates.sortNewestFirst(
+        listSnapshots().stream()
+            .map(
+                index ->
+                    new StoredFile(disk, formatName(index), index, FileNames.SNAPSHOT_SUFFIX, null))
+            .toList(),
+        clusterId);
   }
 
   /** Deletes interrupted files, and the damaged snapshots after {@code newestIntactIndex}. */
@@ -113,31 +92,21 @@ public final class SnapshotStore {
 
   /**
    * Keeps the newest two, the oldest that an archived log continues, and between them so few that
-   * the gaps grow with age. The count is logarithmic in the log's length.
+   * the gaps grow with age. The count is logarithmic in the log's length. Those before the log
+   * belong to archived segments, and stay until a prune archives them too.
    */
   void deleteRedundantSnapshots() {
     long baseBlockIndex = firstBlockIndexSupplier.getAsLong() - 1;
-    List<Long> indexes = listSnapshots();
+    List<Long> indexes = listSnapshots().stream().filter(index -> index >= baseBlockIndex).toList();
     for (int rank = 2, newerRank = 1; rank < indexes.size(); rank++) {
       long newer = indexes.get(newerRank);
       long older = rank + 1 < indexes.size() ? indexes.get(rank + 1) : 0;
-      if (indexes.get(rank) < baseBlockIndex
-          || (older >= baseBlockIndex && newer - older <= indexes.getFirst() - newer)) {
+      if (older >= baseBlockIndex && newer - older <= indexes.getFirst() - newer) {
         disk.delete(formatName(indexes.get(rank)));
       } else {
         newerRank = rank;
       }
     }
-  }
-
-  /**
-   * Archives the snapshots from {@code fromBlockIndex} and before {@code toBlockIndex}, so that a
-   * replay of an archived step starts as near to it as before.
-   */
-  void archiveSnapshots(long fromBlockIndex, long toBlockIndex) {
-    listSnapshots().reversed().stream()
-        .filter(index -> index >= fromBlockIndex && index < toBlockIndex)
-        .forEach(index -> disk.archive(formatName(index)));
   }
 
   void setFirstBlockIndexSupplier(LongSupplier supplier) {
@@ -154,44 +123,5 @@ public final class SnapshotStore {
 
   static String formatName(long blockIndex) {
     return FileNames.formatName(blockIndex, FileNames.SNAPSHOT_SUFFIX);
-  }
-
-  /** Opens the oldest intact snapshot that ends at or after {@code minBlockIndex}. */
-  @Nullable SnapshotFile openOldestFrom(long minBlockIndex) {
-    return openFirstIntact(
-        listSnapshots().reversed().stream().filter(index -> index >= minBlockIndex).toList(),
-        Long.MAX_VALUE);
-  }
-
-  private @Nullable SnapshotFile openNewestAtOrBefore(long step) {
-    return openFirstIntact(listSnapshots(), step);
-  }
-
-  private @Nullable SnapshotFile openFirstIntact(List<Long> blockIndexes, long step) {
-    for (long blockIndex : blockIndexes) {
-      try {
-        SnapshotFile snapshot = openSnapshot(blockIndex, step);
-        if (snapshot != null) {
-          return snapshot;
-        }
-      } catch (MalformedDataException exception) {
-        System.getLogger(SnapshotStore.class.getName())
-            .log(
-                System.Logger.Level.WARNING,
-                () ->
-                    "ignoring "
-                        + disk.getLocation()
-                        + "/"
-                        + formatName(blockIndex)
-                        + ": "
-                        + exception.getMessage());
-      } catch (DiskFailureException exception) {
-        // Another thread may have deleted the snapshot after it wrote a newer one.
-        if (listSnapshots().contains(blockIndex)) {
-          throw exception;
-        }
-      }
-    }
-    return null;
   }
 }

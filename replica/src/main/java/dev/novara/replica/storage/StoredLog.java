@@ -1,5 +1,6 @@
 package dev.novara.replica.storage;
 
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
@@ -7,7 +8,13 @@ import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A read-only view of a directory's log that tolerates damage. It takes no lock. */
 public final class StoredLog {
@@ -21,10 +28,58 @@ public final class StoredLog {
 
   private final Disk disk;
   private final SegmentChain chain;
+  private final Supplier<List<StoredFile>> archivedFiles;
 
+  /** Opens the log without its archive. */
   public StoredLog(Disk disk) {
+    this(disk, List::of);
+  }
+
+  private StoredLog(Disk disk, Supplier<List<StoredFile>> archivedFiles) {
     this.disk = disk;
+    this.archivedFiles = archivedFiles;
     chain = SegmentChain.read(disk);
+  }
+
+  /**
+   * Opens the log with its archive. A directory without metadata, such as a copy of an archive, is
+   * read as a set of archived files. Its history is that of the latest final step among them.
+   */
+  public static StoredLog openWithArchive(Disk disk) {
+    if (ReplicaMetadata.readCopies(disk) != null) {
+      return new StoredLog(disk, () -> StoredFile.listArchivedFiles(disk));
+    }
+    var files = new ArrayList<>(StoredFile.listFiles(disk));
+    files.addAll(StoredFile.listArchivedFiles(disk));
+    return new StoredLog(findNewestSegment(files, disk), () -> files);
+  }
+
+  /**
+   * Visits the archived blocks after {@code blockIndex}, and returns false if {@code visitor}
+   * stopped. {@code gapListener} gets the last step of each range that no file holds.
+   */
+  public boolean visitArchivedBlocks(long blockIndex, Visitor visitor, LongConsumer gapListener) {
+    try (ArchiveReader archive = openArchiveReader(readBaseHistory())) {
+      for (long index = blockIndex + 1; index <= getBase().blockIndex(); ) {
+        BlockHeader block = archive.readBlock(index);
+        if (block == null) {
+          ArchiveReader.Gap gap = archive.findGap(index, chain.segments().getFirst());
+          if (gap.damagedFile() == null) {
+            gapListener.accept(gap.lastStep());
+          } else {
+            visitor.onDefect(
+                "block %d in %s is damaged or missing"
+                    .formatted(index, gap.damagedFile().getLocation()));
+          }
+          index = gap.nextBlockIndex();
+        } else if (passBlock(block, visitor)) {
+          index++;
+        } else {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Visits the blocks after {@code blockIndex}, or all blocks if the next one was archived. */
@@ -37,16 +92,10 @@ public final class StoredLog {
       for (boolean hasMore = true; hasMore; ) {
         try {
           BlockHeader block = reader.readFlushedBlock();
-          hasMore = block != null && visitor.onBlock(block);
+          hasMore = block != null && passBlock(block, visitor);
         } catch (LogDamageException exception) {
           visitor.onDefect(String.valueOf(exception.getMessage()));
           reader.skipDamage();
-        } catch (MalformedDataException exception) {
-          visitor.onDefect(
-              "block "
-                  + (reader.getNextBlockIndex() - 1)
-                  + " is invalid: "
-                  + exception.getMessage());
         }
       }
     }
@@ -59,24 +108,18 @@ public final class StoredLog {
 
   /** Returns the last step of the last readable block. */
   public long findLastStep() {
-    if (chain.segments().isEmpty()) {
-      return 0;
-    }
-    Segment segment = chain.segments().getLast();
-    try (var reader = new SegmentReader(disk, null)) {
-      reader.openSegment(segment);
-      GroupHeader group = reader.seekGroup(_ -> true);
-      long lastStep = group == null ? segment.base().lastStep() : group.firstStep() - 1;
-      for (BlockHeader block = reader.readBlock(); block != null; block = reader.readBlock()) {
-        lastStep = block.getLastStep();
-      }
-      return lastStep;
-    }
+    return findEnd().lastStep();
   }
 
-  /** Returns false for a log of format version 1, which does not store what is final. */
+  /** Returns false if the last steps are in a file of version 1, which does not store finality. */
   public boolean recordsFinality() {
-    return !chain.segments().isEmpty() && !isVersion1(chain.segments().getLast());
+    long lastStep = findLastStep();
+    for (Segment segment : chain.segments().reversed()) {
+      if (segment.base().lastStep() < lastStep) {
+        return !isVersion1(segment) || findFinalStep() >= lastStep;
+      }
+    }
+    return !chain.segments().isEmpty();
   }
 
   /** Returns the last step that the replica had stored as final. */
@@ -85,69 +128,216 @@ public final class StoredLog {
   }
 
   long findLastStepOfBlock(long blockIndex) {
-    if (blockIndex <= getBase().blockIndex()) {
-      return getBase().lastStep();
-    }
-    try (LogReader reader = newReader()) {
-      reader.seekBlock(blockIndex);
-      BlockHeader block = reader.readFlushedBlock();
-      return block == null ? findLastStep() : block.getLastStep();
-    }
+    return findPosition(blockIndex).lastStep();
   }
 
-  /** Returns the settings in the metadata, or else those of the first block. */
+  /** Returns the settings in the metadata, or else those in the first block of an epoch. */
   public VenueSettings readVenueSettings() {
     ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
     if (stored != null) {
       return stored.newest().identity().venue();
     }
-    try (LogReader reader = newReader()) {
-      BlockHeader block = reader.readFlushedBlock();
-      if (block == null || !block.isEpochStart()) {
-        throw new NovaraException(disk.getLocation() + " has no valid metadata");
+    EpochHistory history = readBaseHistory();
+    try (LogReader reader = newReader();
+        ArchiveReader archive = openArchiveReader(history)) {
+      for (EpochHistory.Entry epoch : history.entries()) {
+        BlockHeader block = archive.readBlock(epoch.firstBlockIndex());
+        if (block != null) {
+          return BlockDecoder.decodeVenueSettings(block);
+        }
       }
-      return BlockDecoder.decodeVenueSettings(block);
+      for (BlockHeader block = reader.readFlushedBlock();
+          block != null;
+          block = reader.readFlushedBlock()) {
+        if (block.isEpochStart()) {
+          return BlockDecoder.decodeVenueSettings(block);
+        }
+      }
     }
+    throw new NovaraException(
+        disk.getLocation()
+            + " has no valid metadata, and no start of an epoch: add an older file, or put the"
+            + " files into a replica's archive");
   }
 
   /** Returns the snapshots, for reading only. */
   public SnapshotStore openSnapshots() {
-    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
-    return new SnapshotStore(
-        disk,
-        stored == null ? null : stored.newest().identity().clusterId(),
-        StorageSettings.DEFAULT);
+    return new SnapshotStore(disk, readClusterId(), StorageSettings.DEFAULT);
+  }
+
+  /**
+   * As {@link SnapshotStore#loadNewestAtOrBefore}, among the archived snapshots of this history.
+   */
+  public @Nullable LogPrefix loadNewestAtOrBefore(long step, SnapshotStore.ContentReader reader) {
+    LogPrefix prefix = openSnapshots().loadNewestAtOrBefore(step, reader);
+    if (prefix != null && prefix.position().blockIndex() >= getBase().blockIndex()) {
+      return prefix;
+    }
+    EpochHistory history = readBaseHistory();
+    return listAllSnapshots()
+        .loadFirst(
+            older ->
+                older.position().lastStep() <= step
+                    && ArchiveReader.isPrefixOf(older, history, getBase().blockIndex()),
+            reader);
   }
 
   /** Returns the first step whose result a snapshot and the stored blocks give, if there is one. */
   public OptionalLong findFirstReplayableStep() {
-    if (getBase().blockIndex() == 0) {
-      return OptionalLong.of(1);
-    }
-    try (SnapshotFile snapshot = openSnapshots().openOldestFrom(getBase().blockIndex())) {
-      return snapshot == null
-          ? OptionalLong.empty()
-          : OptionalLong.of(snapshot.getPrefix().position().lastStep() + 1);
+    try (ArchiveReader archive = openArchiveReader(readBaseHistory())) {
+      return getBase().blockIndex() == 0 || archive.hasFirstSegment()
+          ? OptionalLong.of(1)
+          : findFirstReplayableStep(0);
     }
   }
 
-  // A segment's record counts only up to its successor's base: later blocks were truncated.
-  long findFinalBlockIndex() {
-    long blockIndex = 0;
-    long limit = Long.MAX_VALUE;
-    try (var reader = new SegmentReader(disk, null)) {
-      for (Segment segment : chain.segments().reversed()) {
-        if (blockIndex >= limit) {
-          break;
-        }
-        reader.openSegment(segment);
-        GroupHeader group = reader.seekGroup(_ -> true);
-        blockIndex =
-            Math.max(blockIndex, group == null ? 0 : Math.min(limit, group.getFinalBlockIndex()));
-        limit = segment.base().blockIndex();
-      }
+  /** As {@link #findFirstReplayableStep()}, from a snapshot at or after {@code minStep}. */
+  public OptionalLong findFirstReplayableStep(long minStep) {
+    long baseIndex = getBase().blockIndex();
+    EpochHistory history = readBaseHistory();
+    LogPrefix prefix;
+    try (ArchiveReader archive = openArchiveReader(history)) {
+      prefix =
+          listAllSnapshots()
+              .reverseOrder()
+              .findFirstPrefix(
+                  older ->
+                      older.position().lastStep() >= minStep
+                          && ArchiveReader.isPrefixOf(older, history, baseIndex)
+                          && (older.position().blockIndex() == baseIndex
+                              || archive.readBlock(older.position().blockIndex() + 1) != null));
     }
-    return blockIndex;
+    if (prefix == null) {
+      prefix =
+          openSnapshots()
+              .listCandidates()
+              .reverseOrder()
+              .findFirstPrefix(newer -> newer.position().blockIndex() >= baseIndex);
+    }
+    return prefix == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(prefix.position().lastStep() + 1);
+  }
+
+  List<StoredFile> listArchivedFiles() {
+    return archivedFiles.get();
+  }
+
+  long findFinalBlockIndex() {
+    return SegmentChain.findFinalBlockIndex(disk, chain.segments());
+  }
+
+  /** Returns a directory with the segment that holds the latest final step, or {@code fallback}. */
+  private static Disk findNewestSegment(List<StoredFile> files, Disk fallback) {
+    record Ends(Disk disk, LogPosition finalEnd, LogPosition end) {}
+    // Epochs do not order the histories of two restores, but the times of their steps do.
+    Comparator<LogPosition> order =
+        Comparator.comparingLong(LogPosition::lastTimeMicros)
+            .thenComparingInt(LogPosition::epoch)
+            .thenComparingLong(LogPosition::blockIndex);
+    return files.stream()
+        .filter(StoredFile::isSegment)
+        .map(file -> new StoredLog(file.openAsDirectory()))
+        .filter(log -> !log.chain.segments().isEmpty())
+        .map(log -> new Ends(log.disk, log.findFinalEnd(), log.findEnd()))
+        .max(Comparator.comparing(Ends::finalEnd, order).thenComparing(Ends::end, order))
+        .map(Ends::disk)
+        .orElse(fallback);
+  }
+
+  /** Returns the start of the log if no group shows that the base is final. */
+  private LogPosition findFinalEnd() {
+    long blockIndex = findFinalBlockIndex();
+    try {
+      return blockIndex < getBase().blockIndex() ? LogPosition.START : findPosition(blockIndex);
+    } catch (LogDamageException _) {
+      return getBase();
+    }
+  }
+
+  private LogPosition findPosition(long blockIndex) {
+    if (blockIndex <= getBase().blockIndex()) {
+      return getBase();
+    }
+    try (LogReader reader = newReader()) {
+      reader.seekBlock(blockIndex);
+      BlockHeader block = reader.readFlushedBlock();
+      return block == null ? findEnd() : block.getPosition();
+    }
+  }
+
+  /** Returns the end of the last readable block. */
+  private LogPosition findEnd() {
+    if (chain.segments().isEmpty()) {
+      return LogPosition.START;
+    }
+    Segment segment = chain.segments().getLast();
+    try (var reader = new SegmentReader(disk, null)) {
+      reader.openSegment(segment);
+      GroupHeader last = reader.seekGroup(_ -> true);
+      LogPosition end = segment.base();
+      if (last != null) {
+        // The last group may have no blocks.
+        reader.openSegment(segment);
+        reader.seekGroup(group -> group.firstBlockIndex() < last.firstBlockIndex());
+        end = readToEnd(reader, end);
+        reader.moveToGroup(last.position(), last.firstBlockIndex());
+        end =
+            new LogPosition(
+                last.firstBlockIndex() - 1,
+                last.firstStep() - 1,
+                end.epoch(),
+                end.hash(),
+                end.lastTimeMicros());
+      }
+      return readToEnd(reader, end);
+    }
+  }
+
+  private static LogPosition readToEnd(SegmentReader reader, LogPosition start) {
+    LogPosition end = start;
+    for (BlockHeader block = reader.readBlock(); block != null; block = reader.readBlock()) {
+      end = block.getPosition();
+    }
+    return end;
+  }
+
+  private static boolean passBlock(BlockHeader block, Visitor visitor) {
+    try {
+      return visitor.onBlock(block);
+    } catch (MalformedDataException exception) {
+      visitor.onDefect("block " + block.getBlockIndex() + " is invalid: " + exception.getMessage());
+      return true;
+    }
+  }
+
+  private EpochHistory readBaseHistory() {
+    if (getBase().blockIndex() == 0) {
+      return EpochHistory.EMPTY;
+    }
+    try (var reader = new SegmentReader(disk, null)) {
+      SegmentReader.Head head = reader.readHead(chain.segments().getFirst().sequence());
+      if (head == null) {
+        throw new LogDamageException(
+            chain.segments().getFirst().getFileName() + " changed while it was read");
+      }
+      return head.prefix().history();
+    }
+  }
+
+  private ArchiveReader openArchiveReader(EpochHistory history) {
+    return new ArchiveReader(archivedFiles, () -> history);
+  }
+
+  private SnapshotCandidates listAllSnapshots() {
+    var files = new ArrayList<>(StoredFile.listFiles(disk));
+    files.addAll(archivedFiles.get());
+    return SnapshotCandidates.sortNewestFirst(files, readClusterId());
+  }
+
+  private @Nullable Long readClusterId() {
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    return stored == null ? null : stored.newest().identity().clusterId();
   }
 
   private boolean isVersion1(Segment segment) {

@@ -320,6 +320,28 @@ class FeedSubscriptionTest extends FeedFixture {
         .hasMessageContainingAll("step 1", "pruned", "replica2: ");
   }
 
+  @Test
+  void prunedStepsGetCertificates() {
+    long lastStep = addAndPruneBlocks();
+    addAndPruneBlocks();
+    for (long step : new long[] {1, lastStep / 2, lastStep}) {
+      assertThat(openQueries(OPERATOR).getCertificate(step, keys).statement().step())
+          .isEqualTo(step);
+    }
+  }
+
+  @Test
+  void pruneNamesItsFailureAndTheReplicaGoesOn() {
+    log.addRandomBlocks(600);
+    applyLog();
+    ScriptedReplica replica = replicas.getFirst();
+    replica.disk.setFull(true);
+    assertThatThrownBy(() -> openQueries(OPERATOR).pruneSegments(0, Long.MAX_VALUE))
+        .hasMessageContainingAll("replica0 archived 0 segments", "no space");
+    replica.disk.setFull(false);
+    assertThat(openQueries(OPERATOR).pruneSegments(0, Long.MAX_VALUE)).isPositive();
+  }
+
   /** Returns the last step. */
   private long addAndPruneBlocks() {
     log.addRandomBlocks(600);

@@ -17,7 +17,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,8 +99,41 @@ class FileSystemDiskTest {
       disk.archive("file");
     }
     assertThat(disk.listFiles()).isEmpty();
-    assertThat(path.resolve("archive/file")).hasContent("first");
-    assertThat(path.resolve("archive/file.1")).hasContent("second");
+    assertThat(path.resolve("archive/file-a7937b64b8caa58f")).hasContent("first");
+    assertThat(path.resolve("archive/file-16367aacb67a4a01")).hasContent("second");
+    assertThat(disk.openArchive().listFiles()).hasSize(2);
+  }
+
+  @Test
+  void archiveMayBeOnAnotherFileSystem(@TempDir(factory = SharedMemory.class) Path otherPath)
+      throws IOException {
+    Files.createSymbolicLink(path.resolve("archive"), otherPath);
+    Files.writeString(path.resolve("file"), "first");
+    var disk = new FileSystemDisk(path);
+
+    disk.archive("file");
+
+    assertThat(disk.listFiles()).isEmpty();
+    assertThat(disk.openArchive().listFiles()).containsExactly("file-a7937b64b8caa58f");
+    assertThat(otherPath.resolve("file-a7937b64b8caa58f")).hasContent("first");
+  }
+
+  @Test
+  void failedArchivalKeepsTheFile() throws IOException {
+    Files.createSymbolicLink(path.resolve("archive"), path.resolve("unmounted/archive"));
+    Files.writeString(path.resolve("file"), "first");
+
+    assertThatThrownBy(() -> new FileSystemDisk(path).archive("file"))
+        .isInstanceOf(ArchiveFailureException.class);
+    assertThat(path.resolve("file")).hasContent("first");
+  }
+
+  static final class SharedMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "novara-archive");
+    }
   }
 
   private static boolean isCached(Path file) throws IOException {

@@ -5,22 +5,40 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.block.BlockEncoder;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.LogPosition;
 import dev.novara.simulator.disk.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class LogArchiveTest {
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(1);
-  private final ReplicaDirectory directory = BlockChain.openDirectory(disk);
+  private Consumer<String> archivalListener = _ -> {};
+  private final ReplicaDirectory directory =
+      BlockChain.openDirectory(
+          new ForwardingDisk(disk) {
+            @Override
+            public void addToArchive(String name, String archivedName) {
+              archivalListener.accept(name);
+              super.addToArchive(name, archivedName);
+            }
+          });
   private final BlockChain chain = new BlockChain(1);
 
   @BeforeEach
   void pruneTwice() throws Exception {
     for (int count = 0; count < 2; count++) {
-      chain.appendGroups(directory, 30);
-      directory.getLog().advanceFinalBlockIndex(chain.getBlockCount());
-      BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+      appendFinalDay(directory, chain);
       assertThat(directory.archiveSegments(Long.MAX_VALUE)).isPositive();
     }
   }
@@ -64,5 +82,220 @@ final class LogArchiveTest {
     assertThat(directory.getSnapshots().loadNewestAtOrBefore(step, _ -> {})).isEqualTo(otherPrefix);
     disk.archive(SnapshotStore.formatName(blockIndex));
     assertThat(directory.getArchive().loadNewestAtOrBefore(step, _ -> {})).isEqualTo(expected);
+    assertThat(StoredLog.openWithArchive(disk).loadNewestAtOrBefore(step, _ -> {}))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void blocksBeforeAPeersSnapshotStayReadable() throws Exception {
+    long lastIndex = chain.getBlockCount();
+    for (int count = 0; count < 20; count++) {
+      chain.addBlock();
+    }
+    LogPrefix installed = chain.getPrefix(chain.getBlockCount());
+    BlockChain.writeSnapshot(directory.getSnapshots(), installed);
+    directory.restartLogAfter(installed);
+    appendFinalDay(directory, chain);
+    directory.archiveSegments(Long.MAX_VALUE);
+
+    try (LogArchive.Reader reader = directory.getArchive().newReader()) {
+      for (long index = 1; index <= lastIndex; index++) {
+        BlockHeader expected = chain.getBlock(index);
+        assertThat(reader.readBlock(index).getPosition()).isEqualTo(expected.getPosition());
+        if (expected.getStepCount() > 0) {
+          assertThat(reader.readBlockOfStep(expected.getFirstStep()).getBlockIndex())
+              .isEqualTo(index);
+        }
+      }
+      assertThatThrownBy(() -> reader.readBlock(lastIndex + 1))
+          .isInstanceOf(MalformedDataException.class);
+    }
+    var expected = new ArrayList<>(chain.getPositions());
+    expected.subList((int) lastIndex, (int) lastIndex + 20).clear();
+    assertThat(readPositions(disk)).isEqualTo(expected);
+    assertThat(readPositions(disk.openArchive())).isEqualTo(expected.subList(0, countArchived(20)));
+    DirectoryInspection inspection = DirectoryInspection.inspect(disk);
+    assertThat(inspection.defects()).isEmpty();
+    assertThat(inspection.notes())
+        .containsExactly(
+            "steps %d to %d are not in the archive"
+                .formatted(
+                    chain.getBlock(lastIndex).getLastStep() + 1, installed.position().lastStep()));
+  }
+
+  @Test
+  void archivesOfAReplicaAndItsReplacementShareNoName() throws Exception {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    int gapBlockCount = chain.getBlockCount() - countArchived(0);
+    SimulatedDisk replacement = BlockChain.createFormattedDisk(2);
+    long lastIndex;
+    try (ReplicaDirectory other = BlockChain.openDirectory(replacement)) {
+      LogPrefix installed = chain.getPrefix(chain.getBlockCount());
+      BlockChain.writeSnapshot(other.getSnapshots(), installed);
+      other.restartLogAfter(installed);
+      appendFinalDay(other, chain);
+      other.archiveSegments(Long.MAX_VALUE);
+      lastIndex = other.getLog().getFirstBlockIndex() - 1;
+    }
+    assertThat(replacement.listArchivedFiles()).doesNotContainAnyElementsOf(files.keySet());
+
+    files.putAll(StoredBytes.readFiles(replacement.openArchive()));
+    SimulatedDisk copy = StoredBytes.createDisk(files);
+    assertThat(readPositions(copy))
+        .hasSize((int) (lastIndex - gapBlockCount))
+        .isSubsetOf(chain.getPositions());
+    assertThat(DirectoryInspection.inspect(copy).defects()).isEmpty();
+  }
+
+  @Test
+  void readsTheNamesOfEarlierReleases() {
+    Disk archive = disk.openArchive();
+    for (StoredFile file : StoredFile.listFiles(archive)) {
+      archive.rename(file.name(), FileNames.formatName(file.number(), file.suffix()) + ".1");
+    }
+    assertThat(readPositions(disk)).isEqualTo(chain.getPositions());
+  }
+
+  @Test
+  void ignoresTheBlocksOfAnotherRestoreWithTheSameEpoch() {
+    SimulatedDisk lost = createPrunedDisk(1);
+    SimulatedDisk current = createPrunedDisk(2);
+    String name = current.listArchivedFiles().getFirst();
+    Disk archive = current.openArchive();
+    archive.delete(name);
+    StoredBytes.readFiles(lost.openArchive())
+        .forEach(
+            (lostName, content) -> {
+              try (Disk.File file = archive.open(lostName, Disk.Mode.CREATE)) {
+                file.write(ByteBuffer.wrap(content), 0);
+              }
+            });
+
+    try (ReplicaDirectory reopened = BlockChain.openDirectory(current);
+        LogArchive.Reader reader = reopened.getArchive().newReader()) {
+      assertThat(reader.readBlockOfStep(1)).isNull();
+      assertThatThrownBy(() -> reader.readBlock(2)).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void failedArchivalChangesNothingAndEndsNoAgent() throws Exception {
+    appendFinalDay(directory, chain);
+    long firstIndex = directory.getLog().getFirstBlockIndex();
+    archivalListener =
+        name -> {
+          throw new ArchiveFailureException("cannot add " + name, new IOException());
+        };
+
+    assertThatThrownBy(() -> directory.archiveSegments(Long.MAX_VALUE))
+        .isInstanceOf(ArchiveFailureException.class);
+    assertThat(directory.getLog().getFirstBlockIndex()).isEqualTo(firstIndex);
+
+    directory.restartLogAfter(chain.getPrefix(chain.getBlockCount()));
+    appendFinalDay(directory, chain);
+    archivalListener = _ -> {};
+    directory.archiveSegments(Long.MAX_VALUE);
+    assertThat(readPositions(disk)).isEqualTo(chain.getPositions());
+  }
+
+  @Test
+  void skipsASnapshotThatIsDeletedDuringThePrune() throws Exception {
+    appendFinalDay(directory, chain);
+    archivalListener =
+        name -> {
+          if (name.endsWith(FileNames.SNAPSHOT_SUFFIX)) {
+            disk.delete(name);
+          }
+        };
+
+    assertThat(directory.archiveSegments(Long.MAX_VALUE)).isPositive();
+    assertThat(readPositions(disk)).isEqualTo(chain.getPositions());
+  }
+
+  @Test
+  void pruneAndInspectionNameADamagedSegment() throws Exception {
+    appendFinalDay(directory, chain);
+    directory.getLog().getMaintenance().completeCompaction();
+    assertThat(directory.getArchive().pollDefect()).isNull();
+    Segment segment = directory.getLog().getSegments().get(1);
+    disk.flipBit(segment.getFileName(), 8 * (GroupHeader.BYTES + 20));
+
+    assertThat(directory.archiveSegments(Long.MAX_VALUE)).isPositive();
+
+    String name = "-" + segment.sequence() + "-";
+    assertThat(directory.getArchive().pollDefect()).contains(name, "is damaged");
+    assertThat(directory.discardDamagedBlocks()).isFalse();
+    assertThat(DirectoryInspection.inspect(disk).defects())
+        .singleElement()
+        .asString()
+        .contains(name);
+  }
+
+  @Test
+  void inspectionFindsDamageToAnyArchivedFile() {
+    SimulatedDisk archive = disk.openArchive();
+    for (String name : archive.listFiles()) {
+      archive.flipBit(name, 8 * 100);
+      assertThat(DirectoryInspection.inspect(disk).defects()).anyMatch(text -> text.contains(name));
+      assertThat(DirectoryInspection.inspect(archive).defects())
+          .anyMatch(text -> text.contains(name));
+      archive.flipBit(name, 8 * 100);
+    }
+    assertThat(DirectoryInspection.inspect(disk).defects()).isEmpty();
+  }
+
+  private int countArchived(int missingBlockCount) {
+    return (int) directory.getLog().getFirstBlockIndex() - 1 - missingBlockCount;
+  }
+
+  private static void appendFinalDay(ReplicaDirectory target, BlockChain blocks) throws Exception {
+    for (int count = 0; count < 30; count++) {
+      blocks.appendGroups(target, 1);
+      target.getLog().advanceFinalBlockIndex(blocks.getBlockCount());
+    }
+    BlockChain.writeSnapshot(target.getSnapshots(), blocks.getPrefix(blocks.getBlockCount()));
+  }
+
+  /** Returns a directory that has archived the start of epoch 1, and one step. */
+  private static SimulatedDisk createPrunedDisk(int epochId) {
+    SimulatedDisk pruned = BlockChain.createFormattedDisk(epochId);
+    var encoder = new BlockEncoder(1);
+    var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(1)]);
+    var steps = new StepBatch(1);
+    steps.add(0, OrderType.LIMIT, 0, 1, 1, 1, 0);
+    try (ReplicaDirectory target = BlockChain.openDirectory(pruned)) {
+      BlockLog log = target.getLog();
+      encoder.encodeEpochStart(1, epochId, BlockChain.VENUE, buffer, 0);
+      BlockChain.appendBlock(log, new BlockHeader().wrap(buffer, 0));
+      encoder.encodeSteps(steps, 0, 1, buffer, 0);
+      BlockChain.appendBlock(log, new BlockHeader().wrap(buffer, 0));
+      log.requestRoll();
+      log.rollIfRequested();
+      log.advanceFinalBlockIndex(2);
+      BlockChain.writeSnapshot(
+          target.getSnapshots(), new LogPrefix(log.getFlushedPosition(), log.getEpochHistory()));
+      assertThat(target.archiveSegments(2)).isEqualTo(1);
+    }
+    return pruned;
+  }
+
+  private static List<LogPosition> readPositions(Disk source) {
+    var positions = new ArrayList<LogPosition>();
+    var visitor =
+        new StoredLog.Visitor() {
+          @Override
+          public boolean onBlock(BlockHeader block) {
+            return positions.add(block.getPosition());
+          }
+
+          @Override
+          public void onDefect(String description) {
+            throw new AssertionError(description);
+          }
+        };
+    StoredLog log = StoredLog.openWithArchive(source);
+    log.visitArchivedBlocks(0, visitor, _ -> {});
+    log.visitBlocks(0, visitor);
+    return positions;
   }
 }

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.block.BlockHeader;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,8 +35,9 @@ class ReplicaBackupTest {
       chain.appendGroups(directory, 10);
       directory.getLog().sealTail();
       directory.getMaintenanceAgent().doWork();
+      directory.recordLogEnd();
     }
-    contents = ReplicaBackup.createBackup(source, backup);
+    contents = ReplicaBackup.createBackup(source, backup, createRunningFinality(0));
   }
 
   @Test
@@ -42,8 +48,7 @@ class ReplicaBackupTest {
             new ReplicaBackup.Contents(
                 finalBlockIndex,
                 chain.getBlock(finalBlockIndex).getLastStep(),
-                chain.getBlock(chain.getBlockCount()).getLastStep(),
-                true));
+                chain.getBlock(chain.getBlockCount()).getLastStep()));
 
     assertThat(new StoredLog(target).findFinalStep()).isEqualTo(contents.finalStep());
     try (ReplicaDirectory directory = BlockChain.openDirectory(target)) {
@@ -70,8 +75,10 @@ class ReplicaBackupTest {
         directory.getLog().sealTail();
       }
       var restored = new SimulatedDisk(4);
-      ReplicaBackup.restoreBackup(
-          replica, restored, BlockChain.IDENTITY, BlockChain.SETTINGS, () -> 0);
+      restoreBackup(
+          replica,
+          List.of(restored),
+          OptionalLong.of(blocks.getPrefix(lastFinalIndex).position().lastStep()));
       SortedMap<String, byte[]> files = StoredBytes.readFiles(restored);
       files.remove(findLastSegment(files));
 
@@ -102,16 +109,169 @@ class ReplicaBackupTest {
     assertIsRefused(files, name + " is missing");
   }
 
-  private void assertIsRefused(SortedMap<String, byte[]> files, String cause) {
-    assertThatThrownBy(() -> restoreBackup(StoredBytes.createDisk(files)))
-        .isInstanceOf(NovaraException.class)
+  @Test
+  void refusesABackupWithADamagedManifest() {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(backup);
+    files.get(FileNames.MANIFEST)[20] ^= 1;
+
+    assertIsRefused(files, "manifest");
+  }
+
+  @Test
+  void refusesAStoppedReplicaWhoseLastSegmentIsCutBetweenTwoFlushes() throws Exception {
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      BlockChain.appendBlock(directory.getLog(), chain.addBlock());
+      directory.getLog().sealTail();
+      directory.recordLogEnd();
+    }
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(source);
+    String name = findLastSegment(files);
+    files.put(name, Arrays.copyOf(files.get(name), Disk.PAGE_BYTES));
+
+    assertIsRefused(files, name + " ends at block");
+  }
+
+  @Test
+  void backupKeepsTheBlocksThatTheReplicaReportedButHadNotRecorded() {
+    var copy = new SimulatedDisk(4);
+    long blockIndex = finalBlockIndex + 5;
+    ReplicaBackup.createBackup(source, copy, createRunningFinality(blockIndex));
+
+    assertThat(restoreBackup(copy).finalBlockIndex()).isEqualTo(blockIndex);
+    assertThat(new StoredLog(target).findFinalStep())
+        .isEqualTo(chain.getBlock(blockIndex).getLastStep());
+  }
+
+  @Test
+  void backupRefusesACopyThatMayLackAFinalStep() {
+    long step = contents.finalStep();
+    assertBackupIsRefused(
+        new ReplicaBackup.Finality(0, step + 1, OptionalLong.of(step + 1)), "has not caught up");
+    assertBackupIsRefused(
+        new ReplicaBackup.Finality(0, 0, OptionalLong.of(step - 1)), "only through step");
+    assertBackupIsRefused(ReplicaBackup.Finality.UNKNOWN, "does not show whether");
+  }
+
+  @Test
+  void restoreOfUndecidedStepsNeedsTheEndOfABlock() {
+    assertThatThrownBy(() -> restoreBackup(source))
+        .hasMessageContainingAll(
+            "steps %d to %d".formatted(contents.finalStep() + 1, contents.lastStep()),
+            "--keep-through-step");
+    BlockHeader block =
+        LongStream.rangeClosed(finalBlockIndex + 1, chain.getBlockCount())
+            .mapToObj(chain::getBlock)
+            .filter(candidate -> candidate.getStepCount() > 1)
+            .findFirst()
+            .orElseThrow();
+    for (long step :
+        List.of(contents.finalStep() - 1, block.getFirstStep(), contents.lastStep() + 1)) {
+      assertThatThrownBy(() -> restoreBackup(source, List.of(target), OptionalLong.of(step)))
+          .hasMessageContaining("--keep-through-step must be");
+    }
+    assertThat(target.listFiles()).isEmpty();
+
+    restoreBackup(source, List.of(target), OptionalLong.of(block.getLastStep()));
+
+    assertThat(new StoredLog(target).findFinalStep()).isEqualTo(block.getLastStep());
+    assertThat(new StoredLog(target).findLastStep()).isEqualTo(block.getLastStep());
+  }
+
+  @Test
+  void acceptsADirectoryInWhichASpareCouldNotBeCreated() throws Exception {
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      source.setFull(true);
+      for (int count = 0; count < 5; count++) {
+        assertThatThrownBy(directory.getLog().getMaintenance()::createSpare)
+            .isInstanceOf(DiskFullException.class);
+      }
+      source.setFull(false);
+      long lastSequence = directory.getLog().getSegments().getLast().sequence();
+      assertThat(directory.getLog().getMaintenance().createSpare().sequence())
+          .isEqualTo(lastSequence + 1);
+    }
+    assertThat(ReplicaBackup.createBackup(source, target, createRunningFinality(0)))
+        .isEqualTo(contents);
+  }
+
+  @Test
+  void backupThatFailedAtAnyOperationIsWholeOrCanBeRepeated() {
+    checkEachFailure(
+        disks -> ReplicaBackup.createBackup(source, disks.getLast(), createRunningFinality(0)));
+  }
+
+  @Test
+  void restoreThatFailedAtAnyOperationIsWholeOrCanBeRepeated() {
+    checkEachFailure(disks -> restoreBackup(backup, disks, OptionalLong.empty()));
+  }
+
+  /** The second of two disks loses its power, or is full. */
+  private void checkEachFailure(Consumer<List<Disk>> command) {
+    for (int caseIndex = 0; ; caseIndex++) {
+      var failingDisk = new SimulatedDisk(caseIndex);
+      List<Disk> disks = List.of(new SimulatedDisk(0), failingDisk);
+      if (caseIndex % 2 == 0) {
+        failingDisk.crashAfter(caseIndex / 2);
+      } else {
+        failingDisk.fillAfter(caseIndex / 2);
+      }
+      try {
+        command.accept(disks);
+        assertThat(caseIndex).isGreaterThan(20);
+        return;
+      } catch (SimulatedDisk.CrashError | DiskFullException _) {
+        failingDisk.losePower();
+        failingDisk.setFull(false);
+      }
+      if (!ReplicaDirectory.hasReplicaState(failingDisk)
+          || !DirectoryInspection.inspect(failingDisk).defects().isEmpty()) {
+        assertThatThrownBy(() -> restoreBackup(failingDisk)).isInstanceOf(NovaraException.class);
+        command.accept(
+            disks.stream()
+                .filter(
+                    disk ->
+                        !ReplicaDirectory.hasReplicaState(disk)
+                            || ReplicaBackup.isInterrupted(disk))
+                .toList());
+      }
+      assertThat(
+              restoreBackup(failingDisk, List.of(new SimulatedDisk(0)), OptionalLong.empty())
+                  .finalStep())
+          .isEqualTo(contents.finalStep());
+    }
+  }
+
+  private void assertBackupIsRefused(ReplicaBackup.Finality finality, String cause) {
+    assertThatThrownBy(() -> ReplicaBackup.createBackup(source, target, finality))
         .hasMessageContaining(cause);
+    assertThat(target.listFiles()).isEmpty();
+  }
+
+  private static ReplicaBackup.Finality createRunningFinality(long blockIndex) {
+    return new ReplicaBackup.Finality(blockIndex, 0, OptionalLong.of(Long.MAX_VALUE));
+  }
+
+  private void assertIsRefused(SortedMap<String, byte[]> files, String cause) {
+    SimulatedDisk disk = StoredBytes.createDisk(files);
+    assertThat(DirectoryInspection.inspect(disk).defects()).anyMatch(text -> text.contains(cause));
+    assertThatThrownBy(() -> restoreBackup(disk)).hasMessageContaining("is not intact");
+    assertThatThrownBy(() -> ReplicaBackup.createBackup(disk, target, createRunningFinality(0)))
+        .hasMessageContaining("is not intact");
     assertThat(ReplicaDirectory.hasReplicaState(target)).isFalse();
   }
 
   private ReplicaBackup.Contents restoreBackup(Disk disk) {
+    return restoreBackup(disk, List.of(target), OptionalLong.empty());
+  }
+
+  private static ReplicaBackup.Contents restoreBackup(
+      Disk disk, List<Disk> targets, OptionalLong keptStep) {
     return ReplicaBackup.restoreBackup(
-        disk, target, BlockChain.IDENTITY, BlockChain.SETTINGS, () -> 0);
+        disk,
+        targets.stream().map(each -> new ReplicaBackup.Target(each, BlockChain.IDENTITY)).toList(),
+        keptStep,
+        BlockChain.SETTINGS,
+        () -> 0);
   }
 
   private static String findLastSegment(SortedMap<String, byte[]> files) {

@@ -7,7 +7,6 @@ import dev.novara.protocol.block.BlockHash;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.List;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class SnapshotStoreTest {
@@ -67,16 +66,16 @@ class SnapshotStoreTest {
   }
 
   @Test
-  void readsContentFromAnyPosition() throws Exception {
+  void readsContentInPartsOfAnyLength() throws Exception {
     chain.appendGroups(directory, 3);
     BlockChain.writeSnapshot(store, chain.getPrefix(3));
     byte[] expected = BlockChain.createContent(chain.getPrefix(3));
     byte[] actual = new byte[expected.length];
     try (SnapshotFile file = store.openNewestFile()) {
-      for (int position = expected.length / 1001 * 1001; position >= 0; position -= 1001) {
-        file.read(position, new UnsafeBuffer(actual), position, 1001);
+      for (int position = 0; !file.isAtEnd(); position += 1001) {
+        file.read(actual, position, 1001);
       }
-      assertThat(file.read(file.getSizeBytes(), new UnsafeBuffer(actual), 0, 1)).isZero();
+      assertThat(file.read(actual, 0, 1)).isZero();
     }
     assertThat(actual).isEqualTo(expected);
   }

@@ -50,7 +50,6 @@ public final class SimulatedDisk implements Disk {
 
   private final SplittableRandom random;
   private final List<DirectoryOperation> unsyncedOperations = new ArrayList<>();
-  private final List<String> archivedNames = new ArrayList<>();
   private SortedMap<String, SimulatedFile> files = new TreeMap<>();
   private SortedMap<String, SimulatedFile> durableFiles = new TreeMap<>();
   private @Nullable SimulatedDisk archive;
@@ -129,7 +128,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   public synchronized List<String> listArchivedFiles() {
-    return List.copyOf(archivedNames);
+    return archive == null ? List.of() : archive.listFiles();
   }
 
   public synchronized void flipBit(String name, long bitIndex) {
@@ -208,16 +207,14 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public synchronized void archive(String name) {
+  public synchronized void addToArchive(String name, String archivedName) {
     beginOperation();
     checkSpace();
     SimulatedFile file = getFile(name);
-    apply(new DirectoryOperation(name, "", file));
-    archivedNames.add(name);
     if (archive == null) {
       archive = new SimulatedDisk(0);
     }
-    archive.addCopy(name, file);
+    archive.addCopy(archivedName, file);
   }
 
   @Override
@@ -233,11 +230,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   private synchronized void addCopy(String name, SimulatedFile file) {
-    String targetName = name;
-    for (int copyIndex = 1; files.containsKey(targetName); copyIndex++) {
-      targetName = name + "." + copyIndex;
-    }
-    files.put(targetName, file.copyDurableContent());
+    files.put(name, file.copyDurableContent());
   }
 
   private synchronized void releaseLock(int generation) {

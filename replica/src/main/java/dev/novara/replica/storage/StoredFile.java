@@ -1,0 +1,146 @@
+package dev.novara.replica.storage;
+
+import dev.novara.protocol.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment or snapshot in a replica's directory or in an archive.
+ *
+ * <p>An archived name is {@code STEP-NUMBER-DIGEST.suffix}, so equal names have equal content on
+ * every replica. {@code STEP} is the first step of a segment, or the step after a snapshot, and
+ * only sorts the names. Releases before 0.5.0 kept the original name, and numbered its repetitions.
+ *
+ * @param number the segment's sequence, or the snapshot's block index
+ * @param digest the digest in the name, or null if the name has none
+ */
+record StoredFile(Disk disk, String name, long number, String suffix, @Nullable String digest) {
+  private static final Pattern ORIGINAL_NAME =
+      Pattern.compile("0([0-9]{18})(\\.[a-z]+)(?:\\.[0-9]+)?");
+  private static final Pattern ARCHIVED_NAME =
+      Pattern.compile("[0-9]{19}-([0-9]{1,18})-([0-9a-f]{16})(\\.[a-z]+)");
+  private static final int DIGEST_BYTES = 8;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  static List<StoredFile> listFiles(Disk disk) {
+    return disk.listFiles().stream()
+        .map(name -> parseName(disk, name))
+        .filter(Objects::nonNull)
+        .filter(file -> file.isSegment() || file.isSnapshot())
+        .toList();
+  }
+
+  /** Returns the files of the archive subdirectory of {@code directory}. */
+  static List<StoredFile> listArchivedFiles(Disk directory) {
+    Disk archive = directory.openArchive();
+    return archive == null ? List.of() : listFiles(archive);
+  }
+
+  /** Reads the whole file {@code name}, which may be damaged or of any kind. */
+  static String computeArchivedName(Disk disk, String name) {
+    StoredFile file = parseName(disk, name);
+    String digest = computeDigest(disk, name);
+    return file == null
+        ? name + "-" + digest
+        : String.format(
+            Locale.ROOT, "%019d-%d-%s%s", file.readFirstStep(), file.number, digest, file.suffix);
+  }
+
+  boolean isSegment() {
+    return suffix.equals(FileNames.SEGMENT_SUFFIX);
+  }
+
+  boolean isSnapshot() {
+    return suffix.equals(FileNames.SNAPSHOT_SUFFIX);
+  }
+
+  boolean exists() {
+    return disk.listFiles().contains(name);
+  }
+
+  String getLocation() {
+    return disk.getLocation() + "/" + name;
+  }
+
+  /** Returns whether the content differs from that which the file was archived with. */
+  boolean hasWrongDigest() {
+    return digest != null && !digest.equals(computeDigest(disk, name));
+  }
+
+  /** Returns a read-only directory that holds only this file, under its original name. */
+  Disk openAsDirectory() {
+    return new ForwardingDisk(disk) {
+      @Override
+      public List<String> listFiles() {
+        return List.of(FileNames.formatName(number, suffix));
+      }
+
+      @Override
+      public File open(String originalName, Mode mode) {
+        return super.open(name, Mode.READ);
+      }
+    };
+  }
+
+  /** Returns null if the segment's first group is invalid. */
+  SegmentReader.@Nullable Head readSegmentHead() {
+    try (var reader = new SegmentReader(openAsDirectory(), null)) {
+      return reader.readHead(number);
+    }
+  }
+
+  /** Verifies only the header. A null {@code clusterId} accepts any cluster. */
+  SnapshotFile openSnapshot(@Nullable Long clusterId) {
+    return new SnapshotFile(disk, disk.open(name, Disk.Mode.READ), clusterId, number);
+  }
+
+  private static @Nullable StoredFile parseName(Disk disk, String name) {
+    Matcher archived = ARCHIVED_NAME.matcher(name);
+    if (archived.matches()) {
+      return new StoredFile(
+          disk, name, Long.parseLong(archived.group(1)), archived.group(3), archived.group(2));
+    }
+    Matcher original = ORIGINAL_NAME.matcher(name);
+    return original.matches()
+        ? new StoredFile(disk, name, Long.parseLong(original.group(1)), original.group(2), null)
+        : null;
+  }
+
+  /** Returns 0 if the start of the file is invalid. */
+  private long readFirstStep() {
+    if (!isSnapshot()) {
+      SegmentReader.Head head = readSegmentHead();
+      return head == null ? 0 : head.segment().base().lastStep() + 1;
+    }
+    try (SnapshotFile snapshot = openSnapshot(null)) {
+      return snapshot.getPrefix().position().lastStep() + 1;
+    } catch (MalformedDataException _) {
+      return 0;
+    }
+  }
+
+  private static String computeDigest(Disk disk, String name) {
+    ByteBuffer buffer = disk.allocateBuffer(MAX_CHUNK_BYTES);
+    try (Disk.File file = disk.open(name, Disk.Mode.READ)) {
+      MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
+      long sizeBytes = file.getSize();
+      for (long position = 0; position < sizeBytes; position += MAX_CHUNK_BYTES) {
+        file.read(buffer.clear().limit(MAX_CHUNK_BYTES), position);
+        sha256.update(buffer.flip());
+      }
+      return HexFormat.of().formatHex(sha256.digest(), 0, DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    } finally {
+      disk.releaseBuffer(buffer);
+    }
+  }
+}

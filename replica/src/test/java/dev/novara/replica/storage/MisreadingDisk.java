@@ -1,0 +1,59 @@
+package dev.novara.replica.storage;
+
+import java.nio.ByteBuffer;
+
+/** Flips one bit in the result of one read of a snapshot. The stored bytes stay intact. */
+public final class MisreadingDisk extends ForwardingDisk {
+  private int remainingReadCount = -1;
+  private int byteOffset;
+
+  public MisreadingDisk(Disk delegate) {
+    super(delegate);
+  }
+
+  public void misreadAfter(int readCount, int byteOffset) {
+    remainingReadCount = readCount;
+    this.byteOffset = byteOffset;
+  }
+
+  public boolean hasMisread() {
+    return remainingReadCount < 0;
+  }
+
+  @Override
+  public File open(String name, Mode mode) {
+    File file = super.open(name, mode);
+    if (!name.endsWith(".snapshot")) {
+      return file;
+    }
+    return new File() {
+      @Override
+      public long getSize() {
+        return file.getSize();
+      }
+
+      @Override
+      public void read(ByteBuffer buffer, long position) {
+        file.read(buffer, position);
+        if (remainingReadCount-- == 0) {
+          buffer.put(byteOffset, (byte) (buffer.get(byteOffset) ^ 1));
+        }
+      }
+
+      @Override
+      public void write(ByteBuffer buffer, long position) {
+        file.write(buffer, position);
+      }
+
+      @Override
+      public void flush() {
+        file.flush();
+      }
+
+      @Override
+      public void close() {
+        file.close();
+      }
+    };
+  }
+}
