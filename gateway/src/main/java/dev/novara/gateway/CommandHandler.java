@@ -14,6 +14,11 @@ import quickfix.field.OrigClOrdID;
 
 /** Turns each command of one firm into one lane request, or answers it. */
 final class CommandHandler {
+  private static final String UNLINKED_ID_TEXT =
+      "unlinked_cl_ord_id: its order may be open; name it by its latest ClOrdID";
+  private static final String FORGOTTEN_ID_TEXT =
+      "forgotten_cl_ord_id: it was not executed now, but the original may be older than the stored ClOrdIDs";
+
   private final int firm;
   private final OrderTable orders;
   private final PendingRequests pendingRequests;
@@ -35,19 +40,33 @@ final class CommandHandler {
 
   void executeCommand(Command command) {
     if (mayNameUpgradedOrder(command)) {
-      reportSink.accept(reports.createUnlinkedIdReject(command));
+      reportSink.accept(reports.createUnknownIdReject(command, UNLINKED_ID_TEXT));
     } else if (command.kind() == Kind.STATUS) {
       sendStatus(command);
     } else if (command.kind() != Kind.DISCONNECT_CANCEL && isDuplicate(command)) {
       answerDuplicate(command);
+    } else if (command.kind() == Kind.NEW
+        && command.isPossibleResend()
+        && orders.mayBeForgottenId(command.clOrdId())) {
+      reportSink.accept(reports.createUnknownIdReject(command, FORGOTTEN_ID_TEXT));
     } else {
       Order target = findTarget(command);
+      orders.reuseId(command.clOrdId());
       Rejection rejection = findRejection(command, target);
       if (rejection == null) {
         submitCommand(command, target);
       } else {
         sendReject(command, target, rejection, createStamp());
       }
+    }
+  }
+
+  /**
+   * A later request that names {@code clOrdId} means the invalid one, unless that is a duplicate.
+   */
+  void handleInvalidRequest(String clOrdId) {
+    if (!isDuplicate(clOrdId, false)) {
+      orders.reuseId(clOrdId);
     }
   }
 
@@ -80,11 +99,11 @@ final class CommandHandler {
         });
   }
 
-  /** A cancel that follows a pending replacement names the order that the replacement leaves. */
+  /** A cancel that follows a pending replacement has both ids that the order may have after it. */
   void submitCancel(Command command, Order order) {
     long targetId =
         order.replacementBookOrderId == 0 ? order.bookOrderId : order.replacementBookOrderId;
-    pendingRequests.submitRequest(command, order.orderId, RequestType.CANCEL, targetId, 0, 0);
+    pendingRequests.submitRequest(command, order, RequestType.CANCEL, targetId, 0, 0);
   }
 
   /** The report that linked an earlier ClOrdID to an upgraded order can have been overwritten. */
@@ -103,8 +122,12 @@ final class CommandHandler {
   }
 
   private boolean isDuplicate(Command command) {
-    return pendingRequests.findRequest(command.clOrdId()) != null
-        || orders.isIdUsed(command.clOrdId(), command.isPossibleResend());
+    return isDuplicate(command.clOrdId(), command.isPossibleResend());
+  }
+
+  private boolean isDuplicate(String clOrdId, boolean isPossibleResend) {
+    return pendingRequests.findRequest(clOrdId) != null
+        || orders.isIdUsed(clOrdId, isPossibleResend);
   }
 
   /** The answer has the state of the existing order, as FIX 4.4 matrices F.1.a and F.1.b say. */
@@ -121,7 +144,7 @@ final class CommandHandler {
   private void sendStatus(Command command) {
     String clOrdId = command.clOrdId();
     Order order = findOrder(clOrdId);
-    Stamp stamp = Stamp.createNow("0");
+    Stamp stamp = Stamp.createNow(Reports.STATUS_EXEC_ID);
     Message report;
     if (order == null) {
       Rejection rejection =
@@ -179,11 +202,11 @@ final class CommandHandler {
         Order order = Order.create(pendingRequests.getNextId(), command);
         orders.saveOrder(order);
         pendingRequests.submitRequest(
-            command, order.orderId, order.type, order.bookOrderId, order.price, order.quantity);
+            command, order, order.type, order.bookOrderId, order.price, order.quantity);
       }
       case CANCEL -> submitCancel(command, Objects.requireNonNull(target));
       case REPLACE -> submitReplacement(command, Objects.requireNonNull(target));
-      default -> pendingRequests.submitRequest(command, 0, RequestType.MASS_CANCEL, 0, 0, 0);
+      default -> pendingRequests.submitRequest(command, null, RequestType.MASS_CANCEL, 0, 0, 0);
     }
   }
 
@@ -192,10 +215,10 @@ final class CommandHandler {
     int change = command.quantity() - order.quantity;
     if (change < 0 && command.price() == order.price) {
       pendingRequests.submitRequest(
-          command, order.orderId, RequestType.REDUCE, order.bookOrderId, 0, -change);
+          command, order, RequestType.REDUCE, order.bookOrderId, 0, -change);
     } else {
       pendingRequests.submitRequest(
-          command, order.orderId, RequestType.REPLACE, order.bookOrderId, command.price(), change);
+          command, order, RequestType.REPLACE, order.bookOrderId, command.price(), change);
     }
   }
 }

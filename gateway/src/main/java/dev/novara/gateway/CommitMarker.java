@@ -35,6 +35,10 @@ final class CommitMarker implements AutoCloseable {
         : 0;
   }
 
+  boolean isUsed() {
+    return getWord(COUNT_OFFSET) != 0;
+  }
+
   void setCommitCount(long storeId, long commitCount) {
     file.getSegment().set(JAVA_LONG, COUNT_OFFSET, commitCount);
     file.getSegment().set(JAVA_LONG, STORE_ID_OFFSET, storeId);

@@ -29,6 +29,10 @@ final class Connection implements Responder {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
 
   private static final int CLOSE_TIMEOUT_SECONDS = 2;
+
+  /** A peer that closes the connection this soon after a Logout does so in reply to it. */
+  private static final long LOGOUT_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final byte[] END_OF_OUTPUT = {};
 
   private final Socket tcpSocket;
@@ -39,6 +43,9 @@ final class Connection implements Responder {
   private final StringBuilder stagedOutput = new StringBuilder();
   private int processedInputCount;
   private boolean isDisconnected;
+  private boolean isCloseAwaited;
+  private volatile long closeDeadlineNanos = System.nanoTime();
+  private volatile boolean isClosedInReply;
 
   Connection(Socket tcpSocket, SSLSocket tlsSocket) {
     this.tcpSocket = tcpSocket;
@@ -61,6 +68,21 @@ final class Connection implements Responder {
 
   boolean isDisconnected() {
     return isDisconnected;
+  }
+
+  /** Leaves the close after the last message, a Logout, to the peer for a moment. */
+  void awaitClose() {
+    isCloseAwaited = true;
+  }
+
+  /** The reading thread calls it unless the connection was reset, as it is with unread output. */
+  void recordOrderlyClose() {
+    isClosedInReply = System.nanoTime() - closeDeadlineNanos < 0;
+  }
+
+  /** Returns whether the peer has read all output, and made the close of {@link #awaitClose}. */
+  boolean isClosedInReply() {
+    return isClosedInReply;
   }
 
   boolean isAborted() {
@@ -95,10 +117,12 @@ final class Connection implements Responder {
     // No flush follows a disconnection, and the reading thread must reach the end of the input.
     boolean isLast = isDisconnected;
     int permitCount = isLast ? Integer.MAX_VALUE - MAX_QUEUED_INPUT_COUNT : processedInputCount;
-    byte[] bytes = stagedOutput.toString().getBytes(ISO_8859_1);
+    byte[] bytes = removeStagedOutput();
     processedInputCount = 0;
-    stagedOutput.setLength(0);
     return () -> {
+      if (isLast && isCloseAwaited) {
+        closeDeadlineNanos = System.nanoTime() + LOGOUT_REPLY_NANOS;
+      }
       inputPermits.release(permitCount);
       if (bytes.length > 0) {
         outputQueue.add(bytes);
@@ -109,6 +133,12 @@ final class Connection implements Responder {
             .execute(this::abort);
       }
     };
+  }
+
+  byte[] removeStagedOutput() {
+    byte[] bytes = stagedOutput.toString().getBytes(ISO_8859_1);
+    stagedOutput.setLength(0);
+    return bytes;
   }
 
   boolean needsFlush() {
@@ -127,6 +157,8 @@ final class Connection implements Responder {
         tlsSocket.getOutputStream().write(bytes);
         backlogBytes.addAndGet(-bytes.length);
       }
+      // A peer that closes with this alert unread resets the connection.
+      TimeUnit.NANOSECONDS.sleep(closeDeadlineNanos - System.nanoTime());
       tlsSocket.shutdownOutput();
     } catch (IOException | InterruptedException _) {
       // The reading thread then fails too, and reports the end of the connection.

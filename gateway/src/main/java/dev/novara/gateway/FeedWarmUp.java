@@ -2,6 +2,8 @@ package dev.novara.gateway;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.novara.client.HistoryVerifier;
+import dev.novara.client.ResumePoint;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
@@ -39,7 +41,9 @@ final class FeedWarmUp implements Network, Network.Connection {
 
   /** Returns the count of events that were read. */
   static long run() {
-    var reader = new FinalStepReader(new LogMarker(Path.of(""), 0), () -> {});
+    var reader =
+        new FinalStepReader(
+            new LogMarker(Path.of(""), 0), new HistoryVerifier(ResumePoint.ofStep(1), 0), () -> {});
     var addresses = List.of(new InetSocketAddress(0));
     long eventCount = 0;
     try (var client = new FeedClient(new FeedWarmUp(), () -> 0, addresses, 0, 1, reader)) {

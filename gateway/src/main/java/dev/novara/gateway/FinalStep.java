@@ -4,7 +4,6 @@ import dev.novara.client.EventKind;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.RejectReason;
 import dev.novara.client.RequestType;
-import dev.novara.client.Response;
 import dev.novara.client.Side;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedStep;
@@ -41,22 +40,20 @@ final class FinalStep {
 
   /** A request and its first response, whose {@code code} is a {@link ResultCode}. */
   record Result(
-      long id, RequestType type, long targetId, int price, int quantity, int code, long detail) {
-    static Result copyOf(Response response) {
-      return new Result(
-          response.getClientOrderId(),
-          response.getType(),
-          response.getTargetOrderId(),
-          response.getPrice(),
-          response.getQuantity(),
-          response.getResultCode(),
-          response.getDetail());
-    }
+      long id,
+      RequestType type,
+      int flags,
+      long targetId,
+      int price,
+      int quantity,
+      int code,
+      long detail) {
 
     static Result copyOf(FeedStep step) {
       return new Result(
           step.getClientOrderId(),
           RequestType.fromCode(step.getType()),
+          step.getFlags(),
           step.getTargetOrderId(),
           step.getPrice(),
           step.getQuantity(),

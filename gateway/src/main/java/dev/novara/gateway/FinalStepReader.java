@@ -1,12 +1,14 @@
 package dev.novara.gateway;
 
 import dev.novara.client.EventKind;
+import dev.novara.client.HistoryVerifier;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.gateway.FinalStep.Event;
 import dev.novara.gateway.FinalStep.Result;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
@@ -30,14 +32,12 @@ final class FinalStepReader implements FeedListener {
   private final Map<Integer, FinalStep> currentStepsByFirm = new HashMap<>();
   private final LogMarker marker;
   private final Runnable closeListener;
+  private final HistoryVerifier history;
 
-  FinalStepReader(LogMarker marker, Runnable closeListener) {
+  FinalStepReader(LogMarker marker, HistoryVerifier history, Runnable closeListener) {
+    this.history = history;
     this.marker = marker;
     this.closeListener = closeListener;
-  }
-
-  boolean isEmpty() {
-    return steps.isEmpty();
   }
 
   /** Removes and returns the steps before {@code endStep}, which the feed must have completed. */
@@ -48,6 +48,11 @@ final class FinalStepReader implements FeedListener {
       currentStepsByFirm.remove(removedSteps.getLast().firm, removedSteps.getLast());
     }
     return removedSteps;
+  }
+
+  @Override
+  public void onFinality(long finalStep, EpochHistory finalHistory) {
+    history.verifyFinality(finalStep, finalHistory);
   }
 
   @Override

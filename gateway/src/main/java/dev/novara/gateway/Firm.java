@@ -4,6 +4,7 @@ import dev.novara.gateway.FinalStep.Event;
 import dev.novara.gateway.ProvisionalNotices.ResultName;
 import dev.novara.gateway.Store.Counter;
 import java.util.function.Consumer;
+import org.agrona.concurrent.NanoClock;
 
 /** Joins one firm's session, orders and notices. The session thread alone uses it. */
 final class Firm implements FixSession.Listener {
@@ -32,14 +33,23 @@ final class Firm implements FixSession.Listener {
       Store store,
       int firm,
       Instrument instrument,
+      NanoClock clock,
       Consumer<LaneRequest> requestSink,
       Consumer<Options> optionSink) {
     this.optionSink = optionSink;
-    var reports = new Reports(instrument);
+
     sessionStore = new SessionStore(store, firm);
-    session = new FixSession(sessionStore, firm, instrument, this);
+    session = new FixSession(sessionStore, firm, instrument, clock, this);
     orders = new OrderTable(store, firm);
     pendingRequests = new PendingRequests(store, firm, orders, requestSink);
+    var tickSizes =
+        new TickSizes(
+            store,
+            firm,
+            instrument,
+            pendingRequests.getNextId(),
+            !orders.getOpenOrders().isEmpty());
+    var reports = new Reports(tickSizes::getInstrument);
     commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
     upgradedOrders =
         new UpgradedOrders(
@@ -55,6 +65,11 @@ final class Firm implements FixSession.Listener {
     cancelOnDisconnectFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
     appliedStep = store.loadCounter(firm, "applied_step", 0);
     appliedPartCount = store.loadCounter(firm, "applied_part_count", 0);
+  }
+
+  /** Returns the last step of which the firm has had a report, or 0. */
+  long getAppliedStep() {
+    return appliedStep.getValue();
   }
 
   Options getOptions() {
@@ -80,12 +95,13 @@ final class Firm implements FixSession.Listener {
     if (step.step < appliedStep.getValue()) {
       return true;
     }
-    if (notices.closeNextNotice(new ResultName(step.epoch, step.step), true)) {
-      return false;
-    }
+
     if (step.step > appliedStep.getValue()) {
       appliedStep.setValue(step.step);
       appliedPartCount.setValue(0);
+    }
+    if (notices.closeNextNotice(new ResultName(step.epoch, step.step), true)) {
+      return false;
     }
     if (appliedPartCount.getValue() < step.getPartCount()) {
       results.applyPart(step, (int) appliedPartCount.getAndIncrement());
@@ -117,6 +133,11 @@ final class Firm implements FixSession.Listener {
   @Override
   public void onCommand(Command command) {
     commands.executeCommand(command);
+  }
+
+  @Override
+  public void onInvalidRequest(String clOrdId) {
+    commands.handleInvalidRequest(clOrdId);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.novara.gateway;
 
 import dev.novara.protocol.IoErrors;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.System.Logger.Level;
@@ -132,7 +133,7 @@ final class FixAcceptor implements AutoCloseable {
       if (message == null) {
         throw new ProtocolException("the first message is garbled");
       }
-      Logon logon = Logon.parse(message);
+      Logon logon = Logon.parse(message, System.nanoTime());
       if (!sessions.isServed(logon.firm()) || !passwords.isValid(logon.firm(), logon.password())) {
         throw new ProtocolException(
             "firm " + logon.firm() + " is not served here, or its Password(554) is wrong");
@@ -175,6 +176,9 @@ final class FixAcceptor implements AutoCloseable {
       }
     } catch (IOException exception) {
       reason = String.valueOf(exception.getMessage());
+      if (exception instanceof EOFException) {
+        connection.recordOrderlyClose();
+      }
     } finally {
       logons.remove(connection);
       sessions.postEndOfInput(logon.firm(), connection, reason);

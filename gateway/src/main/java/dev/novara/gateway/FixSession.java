@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
@@ -35,7 +37,19 @@ final class FixSession {
   /** After this many requests whose answers wait in the store, the firm's input waits too. */
   static final int MAX_UNREAD_REQUEST_COUNT = 50_000;
 
+  /** With this many sent reports that the firm has not confirmed, further ones wait. */
+  static final int MAX_UNCONFIRMED_REPORT_COUNT = 1_000_000;
+
+  /** How long a Logout waits for the confirmation of the last reports. */
+  static final long LOGOUT_CONFIRMATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
+  private static final Set<String> REQUEST_TYPES =
+      Set.of(
+          MsgType.ORDER_SINGLE,
+          MsgType.ORDER_CANCEL_REQUEST,
+          MsgType.ORDER_CANCEL_REPLACE_REQUEST,
+          MsgType.ORDER_MASS_CANCEL_REQUEST);
   private static final int MESSAGES_PER_COMMIT = 64;
   private static final int MAX_HEARTBEAT_SECONDS = 120;
   private static final int MAX_SEQUENCE_NUMBER = 2_000_000_000;
@@ -51,6 +65,9 @@ final class FixSession {
 
     void onCommand(Command command);
 
+    /** A request with {@code clOrdId} got a session-level Reject. */
+    void onInvalidRequest(String clOrdId);
+
     void onLogout();
   }
 
@@ -61,7 +78,10 @@ final class FixSession {
   private final Session session;
   private final GapBuffer gapBuffer;
   private final Resender resender;
-  private final FirmClock clock = new FirmClock();
+  private final NanoClock clock;
+  private final FirmClock firmClock;
+  private final HeartbeatTimer timer;
+  private final TestRequests testRequests = new TestRequests();
   private final Queue<Message> input = new ArrayDeque<>();
   private final Queue<Runnable> callbacks = new ArrayDeque<>();
   private @Nullable Connection connection;
@@ -71,6 +91,12 @@ final class FixSession {
   private @Nullable Message heldLogout;
 
   private long logoutDeadlineNanos;
+
+  /** Whether the TestRequest that precedes the Logout was sent. No report follows it. */
+  private boolean isConfirmingLogout;
+
+  /** The index that followed the sent reports at the last TestRequest. */
+  private long testedEndIndex;
 
   /**
    * The NextExpectedMsgSeqNum of the next Logon reply, or 0 if the firm does not use that field.
@@ -87,7 +113,11 @@ final class FixSession {
     void run() throws Exception;
   }
 
-  FixSession(SessionStore store, int firm, Instrument instrument, Listener listener) {
+  FixSession(
+      SessionStore store, int firm, Instrument instrument, NanoClock clock, Listener listener) {
+    this.clock = clock;
+    firmClock = new FirmClock(clock);
+    timer = new HeartbeatTimer(clock);
     this.store = store;
     this.instrument = instrument;
     this.listener = listener;
@@ -95,7 +125,7 @@ final class FixSession {
         new SessionID(
             FixVersions.BEGINSTRING_FIX44, Logon.VENUE_COMP_ID, Logon.FIRM_COMP_ID_PREFIX + firm);
     log = new SessionLog(sessionId.getTargetCompID());
-    gapBuffer = new GapBuffer(store);
+    gapBuffer = new GapBuffer(store, clock);
     resender = new Resender(store, sessionId);
     var settings = new SessionSettings();
     settings.setString(
@@ -134,7 +164,7 @@ final class FixSession {
           if (!session.isLoggedOn()) {
             throw new IOException("the Logon was not accepted");
           }
-          clock.synchronize(logon.message(), logon.receiveTimeMillis());
+          firmClock.synchronize(logon.message(), logon.receiveNanos());
           log.logInfo("logged on from " + newConnection.getRemoteAddress());
           callbacks.add(() -> listener.onLogon(logon));
         });
@@ -150,6 +180,8 @@ final class FixSession {
   void endInput(Connection source, String reason) {
     if (isCurrent(source)) {
       endOfInputReason = reason;
+    } else if (source.equals(connection) && source.isClosedInReply()) {
+      store.confirmReports(store.getSentEndIndex());
     }
   }
 
@@ -189,6 +221,7 @@ final class FixSession {
         && !resender.isActive()
         && !store.hasUnsentReports()
         && !store.isMarkingPossibleResends()) {
+      store.addSentReport(report);
       session.send(report);
     } else {
       store.addUnsentReport(report);
@@ -199,21 +232,59 @@ final class FixSession {
   boolean sendBacklog() {
     continueResend();
     for (; sendBudget > 0 && canSend() && store.hasUnsentReports(); sendBudget--) {
-      session.send(store.removeUnsentReport());
+      Message report = store.removeUnsentReport();
+      if (report != null) {
+        session.send(report);
+      }
     }
     releaseLogout();
     return sendBudget == 0 || receiveBudget == 0;
   }
 
-  /** Sends heartbeats, and disconnects a silent firm. */
+  /** Sends heartbeats and the requests that are due, and disconnects a silent firm. */
   void checkTimers() {
-    callSession(session::next);
+    callSession(
+        () -> {
+          session.next();
+          if (!session.isLoggedOn()) {
+            return;
+          }
+          if (timer.isTimedOut()) {
+            throw new IOException("Timed out waiting for heartbeat");
+          }
+          if (input.isEmpty() && gapBuffer.claimRepeatedResendRequest()) {
+            sendResendRequest();
+          }
+          if (firmClock.claimMeasurement() || timer.isTestRequestDue() || isConfirmationDue()) {
+            sendTestRequest();
+          } else if (timer.isHeartbeatDue()) {
+            session.generateHeartbeat();
+          }
+        });
   }
 
   /** Sends a Logout if the firm is logged on, and refuses further logons. */
   void logOut(String reason) {
+    if (session.isLoggedOn() && store.getUnconfirmedCount() > 0) {
+      sendTestRequest();
+    }
     session.logout(reason);
     checkTimers();
+  }
+
+  private boolean isConfirmationDue() {
+    return store.getUnconfirmedCount() > 0
+        && !resender.isActive()
+        && (timer.isConfirmationDue()
+            || store.getSentEndIndex() - testedEndIndex >= MAX_UNCONFIRMED_REPORT_COUNT / 2);
+  }
+
+  /** A firm may answer it while it still awaits a resend, so it then confirms no report. */
+  private void sendTestRequest() {
+    timer.recordTestRequest();
+    testedEndIndex = store.getSentEndIndex();
+    session.generateTestRequest(
+        testRequests.addRequest(clock.nanoTime(), resender.isActive() ? 0 : testedEndIndex));
   }
 
   private @Nullable Message removeNextMessage(Connection source) {
@@ -231,18 +302,29 @@ final class FixSession {
     String type = message.getHeader().getString(MsgType.FIELD);
     int number = parseNumber(message.getHeader(), MsgSeqNum.FIELD);
     int expectedNumber = store.getNextTargetMsgSeqNum();
+    if (number <= expectedNumber) {
+      timer.recordReceipt();
+    }
+    int beginNumber =
+        type.equals(MsgType.RESEND_REQUEST) ? parseNumber(message, BeginSeqNo.FIELD) : -1;
+    if (beginNumber >= 0 && number >= expectedNumber) {
+      checkRetention(Math.max(1, beginNumber));
+    }
     if (!message.getHeader().getString(BeginString.FIELD).equals(FixVersions.BEGINSTRING_FIX44)) {
       session.next(message);
     } else if (type.equals(MsgType.LOGON)) {
       receiveLogon(message);
     } else if (type.equals(MsgType.LOGOUT) && number >= expectedNumber && !session.sentLogout()) {
       heldLogout = message;
-      logoutDeadlineNanos = System.nanoTime() + LOGOUT_GAP_TIMEOUT_NANOS;
+      logoutDeadlineNanos = clock.nanoTime() + LOGOUT_GAP_TIMEOUT_NANOS;
       skipMessage(number);
     } else if (number <= expectedNumber
         || type.equals(MsgType.LOGOUT)
         || (type.equals(MsgType.SEQUENCE_RESET) && !isSet(message, GapFillFlag.FIELD))) {
       session.next(message);
+      if (number == expectedNumber && callbacks.isEmpty()) {
+        reportInvalidRequest(type, message);
+      }
     } else if (type.equals(MsgType.RESEND_REQUEST) && tryStartResend(message)) {
       // It is served at once, or each side could wait for the other.
       continueResend();
@@ -254,6 +336,14 @@ final class FixSession {
     if (Math.max(store.getNextSenderMsgSeqNum(), store.getNextTargetMsgSeqNum())
         > MAX_SEQUENCE_NUMBER) {
       refuseSession("the sequence numbers are exhausted, and must be reset");
+    }
+  }
+
+  private void reportInvalidRequest(String type, Message message) {
+    if (REQUEST_TYPES.contains(type) && !isSet(message.getHeader(), PossResend.FIELD)) {
+      message
+          .getOptionalString(ClOrdID.FIELD)
+          .ifPresent(clOrdId -> callbacks.add(() -> listener.onInvalidRequest(clOrdId)));
     }
   }
 
@@ -270,8 +360,10 @@ final class FixSession {
       refuseSession("a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1");
     } else if (firmExpectedNumber > replyNumber) {
       refuseSession("NextExpectedMsgSeqNum(789) must be at most " + replyNumber);
+    } else if (!isReset && firmExpectedNumber > 0) {
+      checkRetention(firmExpectedNumber);
     }
-    session.setHeartBeatInterval(heartbeatSeconds);
+    timer.start(heartbeatSeconds);
     if (isReset) {
       clearRecoveryState();
     }
@@ -291,6 +383,8 @@ final class FixSession {
     }
     if (firmExpectedNumber > 0 && firmExpectedNumber < replyNumber) {
       resender.addRange(firmExpectedNumber, replyNumber);
+    } else if (firmExpectedNumber == replyNumber && session.isLoggedOn()) {
+      store.confirmReports(store.getSentEndIndex());
     }
   }
 
@@ -306,11 +400,23 @@ final class FixSession {
 
   private void requestResend(int receivedNumber) {
     if (gapBuffer.claimResendRequest(receivedNumber)) {
-      Message request =
-          MESSAGE_FACTORY.create(FixVersions.BEGINSTRING_FIX44, MsgType.RESEND_REQUEST);
-      request.setInt(BeginSeqNo.FIELD, store.getNextTargetMsgSeqNum());
-      request.setInt(EndSeqNo.FIELD, 0);
-      session.send(request);
+      sendResendRequest();
+    }
+  }
+
+  private void sendResendRequest() {
+    Message request = MESSAGE_FACTORY.create(FixVersions.BEGINSTRING_FIX44, MsgType.RESEND_REQUEST);
+    request.setInt(BeginSeqNo.FIELD, store.getNextTargetMsgSeqNum());
+    request.setInt(EndSeqNo.FIELD, 0);
+    session.send(request);
+  }
+
+  /** A gap fill would say that the messages from {@code number} on were administrative. */
+  private void checkRetention(int number) throws IOException {
+    if (number < store.getFirstRetainedNumber()) {
+      refuseSession(
+          "the messages before MsgSeqNum(34) %d are no longer stored: a Logon with ResetSeqNumFlag(141)=Y gets the unconfirmed reports"
+              .formatted(store.getFirstRetainedNumber()));
     }
   }
 
@@ -321,9 +427,9 @@ final class FixSession {
     if (beginNumber < 0 || endNumber < 0) {
       return false;
     }
-    if (Math.max(1, beginNumber) < store.getFirstRetainedNumber()) {
-      log.onErrorEvent("messages before " + store.getFirstRetainedNumber() + " cannot be resent");
-    }
+
+    testRequests.clear();
+    isConfirmingLogout = false;
     resender.addRange(beginNumber, endNumber);
     return true;
   }
@@ -338,16 +444,31 @@ final class FixSession {
     }
   }
 
+  /** Confirms the firm's Logout after the resends, and after the firm has confirmed its reports. */
   private void releaseLogout() {
     Message logout = heldLogout;
-    if (logout != null
-        && session.isLoggedOn()
-        && !resender.isActive()
-        && (store.getNextTargetMsgSeqNum() > parseNumber(logout.getHeader(), MsgSeqNum.FIELD)
-            || System.nanoTime() - logoutDeadlineNanos >= 0)) {
-      heldLogout = null;
-      callSession(() -> session.next(logout));
+    if (logout == null || connection == null || !session.isLoggedOn() || resender.isActive()) {
+      return;
     }
+    boolean hasGap =
+        store.getNextTargetMsgSeqNum() <= parseNumber(logout.getHeader(), MsgSeqNum.FIELD);
+    boolean isUnconfirmed = store.getUnconfirmedCount() > 0;
+    if ((hasGap || (isConfirmingLogout && isUnconfirmed))
+        && clock.nanoTime() - logoutDeadlineNanos < 0) {
+      return;
+    }
+    if (isUnconfirmed && !hasGap && !isConfirmingLogout) {
+      isConfirmingLogout = true;
+      logoutDeadlineNanos = clock.nanoTime() + LOGOUT_CONFIRMATION_TIMEOUT_NANOS;
+      sendTestRequest();
+      return;
+    }
+    if (isUnconfirmed) {
+      // Some engines send nothing after their Logout.
+      connection.awaitClose();
+    }
+    heldLogout = null;
+    callSession(() -> session.next(logout));
   }
 
   /** Sends a Logout with {@code reason}, and ends the connection by an exception. */
@@ -361,7 +482,9 @@ final class FixSession {
   private void clearRecoveryState() {
     gapBuffer.clear();
     resender.clear();
+    testRequests.clear();
     heldLogout = null;
+    isConfirmingLogout = false;
   }
 
   /** An exception of {@code call} ends only this connection. One of a callback ends the process. */
@@ -388,7 +511,9 @@ final class FixSession {
     return connection != null
         && session.isLoggedOn()
         && !session.sentLogout()
-        && !connection.isCongested();
+        && !isConfirmingLogout
+        && !connection.isCongested()
+        && store.getUnconfirmedCount() < MAX_UNCONFIRMED_REPORT_COUNT;
   }
 
   /** Returns the value of {@code tag}, or a negative number if it is missing or invalid. */
@@ -410,8 +535,8 @@ final class FixSession {
     }
   }
 
-  private static boolean isSet(Message message, int flagTag) {
-    return message.getOptionalString(flagTag).orElse("").equals("Y");
+  private static boolean isSet(FieldMap fields, int flagTag) {
+    return fields.getOptionalString(flagTag).orElse("").equals("Y");
   }
 
   private static DataDictionary loadDictionary() {
@@ -427,9 +552,10 @@ final class FixSession {
     public void fromApp(Message message, SessionID id)
         throws FieldNotFound, UnsupportedMessageType, IncorrectTagValue {
       checkUserDefinedTags(message);
+      firmClock.observeMessage(message);
       Command command =
           CommandParser.parse(
-              message, instrument, clock.isPossibleResend(message), clock.isStale(message));
+              message, instrument, firmClock.isPossibleResend(message), firmClock.isStale(message));
       unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
       callbacks.add(() -> listener.onCommand(command));
     }
@@ -439,8 +565,16 @@ final class FixSession {
       String type = message.getHeader().getString(MsgType.FIELD);
       if (!type.equals(MsgType.LOGON)) {
         checkUserDefinedTags(message);
+        firmClock.observeMessage(message);
       }
-      if (type.equals(MsgType.RESEND_REQUEST)) {
+      if (type.equals(MsgType.HEARTBEAT)) {
+        var request =
+            testRequests.removeRequest(message.getOptionalString(TestReqID.FIELD).orElse(""));
+        if (request != null) {
+          store.confirmReports(request.reportEndIndex());
+          firmClock.measureOffset(message, request.sendNanos());
+        }
+      } else if (type.equals(MsgType.RESEND_REQUEST)) {
         if (!tryStartResend(message)) {
           throw new IncorrectTagValue(BeginSeqNo.FIELD);
         }
@@ -451,13 +585,19 @@ final class FixSession {
         store.setNextTargetMsgSeqNum(
             Math.max(store.getNextTargetMsgSeqNum(), message.getInt(NewSeqNo.FIELD)));
       } else if (type.equals(MsgType.LOGON) && isSet(message, ResetSeqNumFlag.FIELD)) {
-        clock.recordReset(message);
+        firmClock.recordReset(message);
         callbacks.add(listener::onSequenceReset);
       }
     }
 
     @Override
+    public void toApp(Message message, SessionID id) {
+      timer.recordSend();
+    }
+
+    @Override
     public void toAdmin(Message message, SessionID id) {
+      timer.recordSend();
       String type = message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
       if (type.equals(MsgType.LOGON) && logonExpectedNumber != 0) {
         message.setInt(NextExpectedMsgSeqNum.FIELD, logonExpectedNumber);

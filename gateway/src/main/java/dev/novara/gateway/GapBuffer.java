@@ -2,6 +2,8 @@ package dev.novara.gateway;
 
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 
@@ -16,18 +18,31 @@ final class GapBuffer {
   /** Stands for a message that was acted on when it arrived. */
   private static final String PROCESSED = "";
 
+  /** How long a gap may remain unchanged before its messages are requested again. */
+  static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final SessionStore store;
+  private final NanoClock clock;
   private final TreeMap<Integer, String> textsByNumber = new TreeMap<>();
 
   /** The last missing number when the latest ResendRequest was sent. */
   private int requestedNumber;
 
-  GapBuffer(SessionStore store) {
+  /** The highest number that arrived after a gap. */
+  private int highestNumber;
+
+  // The first missing number, and since when it has been missing or requested.
+  private int missingNumber;
+  private long missingNanos;
+
+  GapBuffer(SessionStore store, NanoClock clock) {
     this.store = store;
+    this.clock = clock;
   }
 
   /** Keeps {@code message}, or only its {@code number} if it is null, until the gap is filled. */
   void addMessage(int number, @Nullable Message message) {
+    highestNumber = Math.max(highestNumber, number);
     if (textsByNumber.size() < MAX_MESSAGE_COUNT) {
       textsByNumber.put(number, message == null ? PROCESSED : message.toRawString());
     }
@@ -42,6 +57,21 @@ final class GapBuffer {
     }
     requestedNumber = number - 1;
     return true;
+  }
+
+  /** Like {@link #claimResendRequest}, for a gap whose resend was garbled or never came. */
+  boolean claimRepeatedResendRequest() {
+    int expectedNumber = store.getNextTargetMsgSeqNum();
+    if (expectedNumber > highestNumber) {
+      return false;
+    }
+    boolean isUnchanged = expectedNumber == missingNumber;
+    if (isUnchanged && clock.nanoTime() - missingNanos < RETRY_INTERVAL_NANOS) {
+      return false;
+    }
+    missingNumber = expectedNumber;
+    missingNanos = clock.nanoTime();
+    return isUnchanged;
   }
 
   /** Removes and returns the message with the expected sequence number, or null. */
@@ -61,5 +91,7 @@ final class GapBuffer {
   void clear() {
     textsByNumber.clear();
     requestedNumber = 0;
+    highestNumber = 0;
+    missingNumber = 0;
   }
 }

@@ -2,6 +2,7 @@ package dev.novara.gateway;
 
 import dev.novara.client.ConnectionState;
 import dev.novara.client.EventKind;
+import dev.novara.client.HistoryVerifier;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
@@ -28,16 +29,14 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.concurrent.HighResolutionClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +54,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** A poll is a system call, so a feed from which no step is awaited is read only this often. */
   private static final long IDLE_FEED_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** How long a start waits for a sequencer on this host to tell the venue's final step. */
+  private static final long LOCAL_SEQUENCER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final int OPEN_CAPACITY = 1 << 13;
   private static final int BUSY_TIMEOUT_FINALITY_BOUNDS = 10;
 
@@ -70,31 +72,34 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
 
-  /** For each firm, the last step that only the feed can supply, or that follows such a step. */
-  private final Long2LongHashMap awaitedStepsByFirm = new Long2LongHashMap(-1);
+  private final UnappliedIds unappliedIds = new UnappliedIds();
 
-  /** For each firm, a step such that no earlier one is awaited. */
-  private final Long2LongHashMap firstAwaitedStepsByFirm = new Long2LongHashMap(-1);
+  /** Final rejections that await the feed's earlier steps. */
+  private final Queue<AnonymousRejection> anonymousRejections = new ArrayDeque<>();
 
-  private final List<FinalStep> earlySteps = new ArrayList<>();
-
-  private FinalStepReader finalSteps;
+  private final HistoryVerifier history;
+  private final FinalStepReader finalSteps;
   private FeedFilter feedFilter = FeedFilter.OWN_LANE;
   private @Nullable LaneClient client;
   private @Nullable FeedClient feed;
-  private @Nullable ResumePoint resumePoint;
+
+  /** The first step that was not passed on, or 0 until the lane has a position. */
+  private long nextStep;
+
+  private long feedOpenNanos;
   private long nextOpenNanos = System.nanoTime();
   private long nextProgressNanos = System.nanoTime();
   private long nextFeedPollNanos = System.nanoTime();
+  private long postedEndStep;
   private long lastAwaitedStep;
   private long lastResponseStep;
   private String lastOpenFailure = "";
 
-  /** The venue's final step when the client first knew it; -1 until then. */
-  private long catchUpStep;
+  /** The venue's final step when this link first knew it; -1 until then. */
+  private long catchUpStep = -1;
 
   /** Every result of an earlier client is at or before this step, or revoked; -1 if unknown. */
-  private long recoveryEndStep;
+  private long recoveryEndStep = -1;
 
   private boolean isClaimed;
   private boolean isCaughtUp;
@@ -104,26 +109,36 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   private record RequestName(int firm, long id) {}
 
+  /** The log holds it without its firm, so the feed never supplies it. */
+  private record AnonymousRejection(LaneRequest request, ResultName name, Rejection rejection) {}
+
+  /** {@code reportedStep} is the last one of which any firm has had a report, or 0. */
   LaneLink(
       ClusterConfig config,
       ClusterConfig.Gateway gateway,
       int lane,
       @Nullable ResumePoint resumePoint,
+      long reportedStep,
       long markerMillis,
       SessionAgent sessions) {
     this.config = config;
     this.gateway = gateway;
     this.lane = lane;
-    this.resumePoint = resumePoint;
+
     this.sessions = sessions;
     isClaimed = resumePoint != null;
     marker = new LogMarker(gateway.directory().resolve("store"), markerMillis);
-    finalSteps = createReader();
+    nextStep = resumePoint == null ? 0 : resumePoint.getStep();
+    history =
+        new HistoryVerifier(
+            resumePoint == null ? ResumePoint.ofStep(1) : resumePoint,
+            Math.max(reportedStep, nextStep - 1));
+    finalSteps = new FinalStepReader(marker, history, () -> sessions.postClose(lane));
     scheduler =
         new RequestScheduler(
             (long) BUSY_TIMEOUT_FINALITY_BOUNDS * config.finalityBoundNanos(),
             this::offerRequest,
-            sessions::postFailure);
+            this::failRequest);
   }
 
   /** Makes the gateway hold the lane from now on. Until then, other programs can use it. */
@@ -164,13 +179,15 @@ final class LaneLink implements LaneListener, AutoCloseable {
       if (client == null) {
         openClient();
       } else if (client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
-        close();
+        closeClient();
       } else {
         workCount = client.poll();
-        workCount += pollFeed(client);
         if (isRecovered) {
           marker.offerIfDue(client);
         }
+      }
+      if (client != null || nextStep != 0) {
+        workCount += pollFeed();
       }
     } catch (HistoryDivergedException exception) {
       throw new NovaraException(
@@ -193,8 +210,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     LaneRequest request = openRequests.get(name);
     scheduler.handleResponse(response.getFirm(), response.isBusy(), System.nanoTime());
     if (!response.isBusy()) {
-      // While the lane client is behind with its events, only the feed has the outcome.
       lastResponseStep = response.getStep();
+    }
+    if (request != null && response.getStatus() == ResponseStatus.REJECTED) {
+      unappliedIds.addRequest(request);
     }
     if (isRecovered && request != null) {
       if (response.isBusy()) {
@@ -207,48 +226,25 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
-  /**
-   * Only events need the feed, so a result goes ahead of it, unless an earlier step of its firm
-   * waits. The firm then skips the result in the feed's copy.
-   */
+  /** Other results come from the feed, which alone has a step's time. */
   @Override
   public void onFinal(Response response) {
-    int firm = response.getFirm();
-    if (response.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
-      return;
-    }
     if (ResultCode.isLoggedWithoutFirm(response.getResultCode())) {
-      reportAnonymousRejection(response);
-      return;
-    }
-    long firstAwaitedStep =
-        isPassedOn(awaitedStepsByFirm.get(firm))
-            ? Long.MAX_VALUE
-            : firstAwaitedStepsByFirm.get(firm);
-    // Only a fill proves that the step has an event, after which its remainder is canceled. The
-    // awaited event could be a revoked one with the same step number.
-    boolean hasFills =
-        response.getTradedQuantity() > 0 && response.getResultCode() != ResultCode.PENDING;
-    if (!isRecovered || firstAwaitedStep < response.getStep() + (hasFills ? 0 : 1)) {
-      awaitFeed(firm, response.getStep());
-    } else if (!isPassedOn(response.getStep())) {
-      // The round that gave the step its time ran within the response bound of the enqueue.
-      long ageMicros = (System.nanoTime() - response.getEnqueueNanos()) / 1000;
-      var step =
-          new FinalStep(
-              firm,
-              response.getEpoch(),
-              response.getStep(),
-              HighResolutionClock.epochMicros() - ageMicros);
-      step.result = FinalStep.Result.copyOf(response);
-      step.isOrderResting = hasFills || response.getResultCode() == ResultCode.RESTING;
-      earlySteps.add(step);
+      LaneRequest request =
+          openRequests.remove(new RequestName(response.getFirm(), response.getClientOrderId()));
+      if (request != null) {
+        anonymousRejections.add(
+            new AnonymousRejection(
+                request,
+                new ResultName(response.getEpoch(), response.getStep()),
+                Rejection.fromReason(response.getRejectReason())));
+      }
     }
   }
 
   @Override
   public void onEvent(OrderEvent orderEvent) {
-    awaitFeed(orderEvent.getFirm(), orderEvent.getStep());
+    lastAwaitedStep = Math.max(lastAwaitedStep, orderEvent.getStep());
     if (orderEvent.getKind() != EventKind.COMPLETE
         && needsNotice(orderEvent.getFirm(), orderEvent.getStep())) {
       var name = new ResultName(orderEvent.getEpoch(), orderEvent.getStep());
@@ -267,7 +263,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     LaneRequest request =
         openRequests.remove(new RequestName(response.getFirm(), response.getClientOrderId()));
     if (request != null) {
-      sessions.postFailure(request);
+      failRequest(request);
     }
   }
 
@@ -283,42 +279,39 @@ final class LaneLink implements LaneListener, AutoCloseable {
   @Override
   public void close() {
     CloseHelper.closeAll(client, feed);
+  }
+
+  private void closeClient() {
+    CloseHelper.close(client);
     client = null;
-    feed = null;
-    isCaughtUp = false;
     isRecovered = false;
-    finalSteps = createReader();
-    earlySteps.clear();
+    recoveryEndStep = -1;
     scheduler.dropOfferedRequests();
   }
 
-  /** The feed never supplies a rejection that the log holds without its firm. */
-  private void reportAnonymousRejection(Response response) {
-    LaneRequest request =
-        openRequests.remove(new RequestName(response.getFirm(), response.getClientOrderId()));
-    if (request == null) {
-      return;
-    }
-    var name = new ResultName(response.getEpoch(), response.getStep());
-    Rejection rejection = Rejection.fromReason(response.getRejectReason());
-    sessions.postResult(request.firm(), firm -> !firm.notices.closeNextNotice(name, true));
+  private void failRequest(LaneRequest request) {
+    unappliedIds.addRequest(request);
+    sessions.postFailure(request);
+  }
+
+  private void postRejection(AnonymousRejection result) {
     sessions.postResult(
-        request.firm(),
+        result.request.firm(), firm -> !firm.notices.closeNextNotice(result.name, true));
+    sessions.postResult(
+        result.request.firm(),
         firm -> {
-          firm.results.failRequest(request, rejection);
+          firm.results.failRequest(result.request, result.rejection);
           return true;
         });
   }
 
-  private FinalStepReader createReader() {
-    return new FinalStepReader(marker, () -> sessions.postClose(lane));
-  }
-
   private boolean offerRequest(LaneRequest request) {
+    if (!isRecovered || client == null) {
+      return false;
+    }
+    long targetId = request.selectTargetId(id -> unappliedIds.containsId(request.firm(), id));
     boolean isEnqueued =
-        isRecovered
-            && client != null
-            && client.offer(request.copyTo(orderRequest)) == OfferResult.ENQUEUED;
+        client.offer(request.copyTo(orderRequest, targetId)) == OfferResult.ENQUEUED;
     if (isEnqueued) {
       addOpenRequest(request);
     }
@@ -337,8 +330,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
             .setOpenCapacity(OPEN_CAPACITY)
             .setCancelOnDisconnect(DISCONNECT_TIMEOUT, listFirms(true))
             .disableCancelOnDisconnect(listFirms(false));
-    if (resumePoint != null) {
-      options.setResumePoint(resumePoint);
+    if (nextStep != 0) {
+      options.setResumePoint(history.getResumePoint(nextStep));
     }
     try {
       // The store alone has the gateway's position. An old state file could be of a lost history.
@@ -352,8 +345,6 @@ final class LaneLink implements LaneListener, AutoCloseable {
             this::isAwaitingFinalStep));
     try {
       client = LaneClient.open(gateway.laneDirectory(), lane, this, options);
-      catchUpStep = -1;
-      recoveryEndStep = -1;
     } catch (HistoryDivergedException exception) {
       throw exception;
     } catch (NovaraException exception) {
@@ -365,73 +356,82 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
-  private int pollFeed(LaneClient client) {
-    ConnectionState state = client.getConnectionState();
-    boolean isConnected = state == ConnectionState.CONNECTED;
-    if (catchUpStep < 0 && (isConnected || state == ConnectionState.RECOVERING)) {
-      catchUpStep = client.getFinalStep();
-      resumePoint = resumePoint == null ? client.getResumePoint() : resumePoint;
-    }
-    if (recoveryEndStep < 0 && isConnected) {
-      recoveryEndStep = client.getFinalStep();
-    }
-    if (resumePoint == null) {
-      return 0;
-    }
+  private int pollFeed() {
+    long nowNanos = System.nanoTime();
     if (feed == null) {
       var credentials =
           KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
       feed = FeedClient.create(credentials, config.getFeedAddresses(), finalSteps);
-      feed.subscribe(resumePoint.getStep(), feedFilter);
+      feed.subscribe(Math.max(1, nextStep), nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter);
+      feedOpenNanos = nowNanos;
+    }
+    findEndSteps(nowNanos);
+    if (nextStep == 0 && catchUpStep >= 0) {
+      nextStep = catchUpStep + 1;
+      feed.subscribe(nextStep, feedFilter);
     }
     int workCount = 0;
-    long nowNanos = System.nanoTime();
-    boolean isAwaited = !isRecovered || !isPassedOn(Math.max(lastAwaitedStep, lastResponseStep));
+    boolean isAwaited =
+        !isCaughtUp
+            || !isPassedOn(Math.max(recoveryEndStep, Math.max(lastAwaitedStep, lastResponseStep)));
     if ((isAwaited || nowNanos - nextFeedPollNanos >= 0) && !sessions.isBacklogFull(lane)) {
       workCount = feed.poll(0);
       nextFeedPollNanos = nowNanos + (workCount > 0 ? 0 : IDLE_FEED_INTERVAL_NANOS);
     }
-    passOnFinalSteps(client, feed);
+    long endStep = Math.min(history.getVerifiedStep(), feed.getCompleteStep()) + 1;
+    if (nextStep != 0 && endStep >= nextStep) {
+      passOnFinalSteps(endStep, nowNanos);
+    }
     return workCount;
   }
 
-  /** A step waits until the lane client, which checks the history, knows it to be final. */
-  private void passOnFinalSteps(LaneClient client, FeedClient feed) {
-    boolean isCatchingUp = !isCaughtUp && catchUpStep >= 0;
-    boolean isRecovering = !isRecovered && recoveryEndStep >= 0;
-    boolean isProgressDue = isCaughtUp && System.nanoTime() - nextProgressNanos >= 0;
-    if (finalSteps.isEmpty()
-        && earlySteps.isEmpty()
-        && !(isCatchingUp || isRecovering || isProgressDue)) {
-      return;
+  /** Sets {@link #catchUpStep} and {@link #recoveryEndStep} once they are known. */
+  private void findEndSteps(long nowNanos) {
+    if (client != null) {
+      ConnectionState state = client.getConnectionState();
+      boolean isConnected = state == ConnectionState.CONNECTED;
+      if (catchUpStep < 0 && (isConnected || state == ConnectionState.RECOVERING)) {
+        catchUpStep = client.getFinalStep();
+      }
+      if (recoveryEndStep < 0 && isConnected) {
+        recoveryEndStep = client.getFinalStep();
+      }
     }
-    ResumePoint clientPoint = client.getResumePoint();
-    long checkedStep = isRecovered ? client.getFinalStep() : clientPoint.getStep() - 1;
-    long endStep = Math.min(checkedStep, feed.getCompleteStep()) + 1;
-    List<FinalStep> steps = finalSteps.removeSteps(endStep);
-    steps.addAll(earlySteps);
-    earlySteps.clear();
-    steps.sort(Comparator.comparingLong(step -> step.step));
-    boolean isRecoveryEnd = isRecovering && endStep > recoveryEndStep;
-    boolean isCatchUpEnd = isCatchingUp && endStep > catchUpStep;
-    if (!steps.isEmpty()
-        || isCatchUpEnd
-        || isRecoveryEnd
-        || (isProgressDue && !isPassedOn(endStep - 1))) {
-      steps.forEach(this::attachRequest);
-      resumePoint = clientPoint.withStep(endStep);
-      sessions.postFinalSteps(lane, steps, resumePoint);
+    // One replica can be behind the venue, so its position is the second choice.
+    if (catchUpStep < 0 && nowNanos - feedOpenNanos >= LOCAL_SEQUENCER_TIMEOUT_NANOS) {
+      catchUpStep = history.getVerifiedStep();
     }
-    nextProgressNanos = System.nanoTime() + IDLE_PROGRESS_INTERVAL_NANOS;
+  }
+
+  /** Passes on the steps before {@code endStep}, which the feed has completed and verified. */
+  private void passOnFinalSteps(long endStep, long nowNanos) {
+    while (!anonymousRejections.isEmpty() && anonymousRejections.element().name.step() <= endStep) {
+      postSteps(anonymousRejections.element().name.step(), false);
+      postRejection(anonymousRejections.remove());
+    }
+    boolean isCatchUpEnd = !isCaughtUp && catchUpStep >= 0 && endStep > catchUpStep;
+    boolean isProgressDue = endStep > postedEndStep && nowNanos - nextProgressNanos >= 0;
+    postSteps(endStep, isCatchUpEnd || isProgressDue);
+    nextStep = endStep;
     if (isCatchUpEnd) {
       isCaughtUp = true;
       sessions.postCatchUp(lane);
     }
-    if (isRecoveryEnd) {
+    if (isCaughtUp && !isRecovered && recoveryEndStep >= 0 && endStep > recoveryEndStep) {
       isRecovered = true;
-      openRequests.values().forEach(sessions::postFailure);
+      openRequests.values().forEach(this::failRequest);
       openRequests.clear();
       sessions.postRecovery(lane);
+    }
+  }
+
+  private void postSteps(long endStep, boolean postsEmptyList) {
+    List<FinalStep> steps = finalSteps.removeSteps(endStep);
+    if (postsEmptyList || !steps.isEmpty()) {
+      steps.forEach(this::attachRequest);
+      sessions.postFinalSteps(lane, steps, history.getResumePoint(endStep));
+      postedEndStep = endStep;
+      nextProgressNanos = System.nanoTime() + IDLE_PROGRESS_INTERVAL_NANOS;
     }
   }
 
@@ -441,16 +441,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
       LaneRequest request = openRequests.get(name);
       if (request != null && request.matches(step.result)) {
         step.request = openRequests.remove(name);
+        if (ResultCode.isRejection(step.result.code())) {
+          unappliedIds.addRequest(request);
+        }
       }
     }
-  }
-
-  private void awaitFeed(int firm, long step) {
-    if (isPassedOn(awaitedStepsByFirm.get(firm)) || step < firstAwaitedStepsByFirm.get(firm)) {
-      firstAwaitedStepsByFirm.put(firm, step);
-    }
-    lastAwaitedStep = Math.max(lastAwaitedStep, step);
-    awaitedStepsByFirm.put(firm, Math.max(step, awaitedStepsByFirm.get(firm)));
   }
 
   /** Returns whether the awaited steps need nothing but the feed, and so not the lane client. */
@@ -462,7 +457,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   private boolean isPassedOn(long step) {
-    return resumePoint != null && step < resumePoint.getStep();
+    return step < nextStep;
   }
 
   private boolean needsNotice(int firm, long step) {

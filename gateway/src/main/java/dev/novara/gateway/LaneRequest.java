@@ -5,7 +5,9 @@ import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Side;
 import quickfix.field.TimeInForce;
@@ -17,6 +19,7 @@ import quickfix.field.TimeInForce;
  * @param id its client order id
  * @param orderId the {@link Order#orderId} of the order that it concerns; 0 in store version 1
  * @param bookOrderId the id of its new order, or of its target
+ * @param previousBookOrderId the id of its target if the pending replacement is not applied
  * @param quantity for a replace, the signed change of the resting quantity
  * @param isLast false only in store version 1, for the first of a replacement's two requests
  */
@@ -28,6 +31,7 @@ record LaneRequest(
     long orderId,
     RequestType type,
     long bookOrderId,
+    long previousBookOrderId,
     int price,
     int quantity,
     @Nullable Boolean isLast) {
@@ -43,30 +47,60 @@ record LaneRequest(
         || type == RequestType.MASS_CANCEL;
   }
 
+  /**
+   * Returns the id that its target has after the firm's earlier requests. If it has none, that is
+   * the request's own id, because another program may use that of an order that was not applied.
+   */
+  long selectTargetId(LongPredicate isUnappliedId) {
+    if (!hasTarget()) {
+      return 0;
+    }
+    if (!isUnappliedId.test(bookOrderId)) {
+      return bookOrderId;
+    }
+    return isUnappliedId.test(previousBookOrderId) ? id : previousBookOrderId;
+  }
+
   /** Returns whether {@code result} completes this request, and is not another program's. */
   boolean matches(FinalStep.Result result) {
-    if (Boolean.FALSE.equals(isLast) || result.targetId() != (hasTarget() ? bookOrderId : 0)) {
+    long targetId = result.targetId();
+    boolean isSameTarget =
+        hasTarget()
+            ? targetId == bookOrderId || targetId == previousBookOrderId || targetId == id
+            : targetId == 0;
+    if (Boolean.FALSE.equals(isLast) || !isSameTarget) {
       return false;
     }
-    if (type == RequestType.REPLACE) {
+    if (type == RequestType.REPLACE && isLast == null) {
       // The log holds the resulting quantity, or a cancel if none remains.
+      long newQuantity = (long) result.getRemovedQuantity() + quantity;
+      boolean isRejected = ResultCode.isRejection(result.code());
       return result.type() == RequestType.CANCEL
-          || (result.type() == type && result.price() == price);
+          ? isRejected || newQuantity <= 0
+          : hasTerms(result) && (isRejected || newQuantity == result.quantity());
     }
-    return result.type() == type && result.price() == price && result.quantity() == quantity;
+    return hasTerms(result) && result.quantity() == quantity;
   }
 
   /** Overwrites {@code request} with this request, and returns it. */
-  OrderRequest copyTo(OrderRequest request) {
+  OrderRequest copyTo(OrderRequest request, long targetId) {
     return request.setWords(
         StepBatch.packHeader(
             firm, type == RequestType.REPLACE ? OrderType.AMEND : type.getCode(), getFlags()),
         id,
-        hasTarget() ? bookOrderId : 0,
+        targetId,
         StepBatch.packPriceQuantity(price, quantity));
   }
 
-  private int getFlags() {
+  /** Store version 1 chose the flags by other rules, so only its side is compared. */
+  private boolean hasTerms(FinalStep.Result result) {
+    int flagMask = isLast == null ? ~0 : hasTarget() ? 0 : OrderFlags.SELL;
+    return result.type() == type
+        && result.price() == price
+        && ((result.flags() ^ getFlags()) & flagMask) == 0;
+  }
+
+  int getFlags() {
     if (isCancel()) {
       return 0;
     }

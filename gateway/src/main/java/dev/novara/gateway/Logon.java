@@ -12,7 +12,7 @@ import quickfix.field.TargetCompID;
 /** The first message of a connection. {@code message} is without the password. */
 record Logon(
     Message message,
-    long receiveTimeMillis,
+    long receiveNanos,
     int firm,
     String password,
     boolean cancelsOnDisconnect,
@@ -20,7 +20,7 @@ record Logon(
   static final String VENUE_COMP_ID = "NOVARA";
   static final String FIRM_COMP_ID_PREFIX = "FIRM";
 
-  static Logon parse(Message message) throws ProtocolException {
+  static Logon parse(Message message, long receiveNanos) throws ProtocolException {
     Message.Header header = message.getHeader();
     String senderId = header.getOptionalString(SenderCompID.FIELD).orElse("");
     if (!header
@@ -38,7 +38,7 @@ record Logon(
     message.removeField(Password.FIELD);
     return new Logon(
         message,
-        System.currentTimeMillis(),
+        receiveNanos,
         Integer.parseInt(senderId.substring(FIRM_COMP_ID_PREFIX.length())),
         password,
         parseOption(message, Tags.CANCEL_ON_DISCONNECT),

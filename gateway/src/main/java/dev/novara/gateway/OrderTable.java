@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** One firm's open orders, and its latest retired ClOrdIDs with the orders that they name. */
 final class OrderTable {
   /** How many retired ClOrdIDs are kept for status requests and duplicate detection. */
-  static final int RETAINED_ID_COUNT = 100_000;
+  static final int RETAINED_ID_COUNT = 1_000_000;
+
+  /** That count before store version 5. The ids that such a store had retained stay for ever. */
+  private static final int OLD_RETAINED_ID_COUNT = 100_000;
 
   /** With an OrderID, it is the key of a completed order that has aliases. No ClOrdID has it. */
   private static final String ORDER_ID_PREFIX = "\u0001";
@@ -27,6 +30,7 @@ final class OrderTable {
   private final Set<Long> upgradedOrderIds = new HashSet<>();
   private final Counter retiredIdCount;
   private final Counter retiredIdCountAtReset;
+  private final Counter forgottenIdFlag;
 
   /**
    * The ClOrdID that was retired as number {@code index}.
@@ -43,6 +47,9 @@ final class OrderTable {
     this.firm = firm;
     retiredIdCount = store.loadCounter(firm, "retired_id_count", 0);
     retiredIdCountAtReset = store.loadCounter(firm, "retired_id_count_at_reset", 0);
+    boolean hasForgottenIds =
+        store.replacesLostStore() || retiredIdCount.getValue() > OLD_RETAINED_ID_COUNT;
+    forgottenIdFlag = store.loadCounter(firm, "has_forgotten_ids", hasForgottenIds ? 1 : 0);
     store.listValues(Table.OPEN_ORDER, firm, Order.class).forEach(this::indexOrder);
   }
 
@@ -88,6 +95,20 @@ final class OrderTable {
     return retiredId != null
         && !retiredId.isRejected
         && (includesIdsBeforeReset || retiredId.index >= retiredIdCountAtReset.getValue());
+  }
+
+  /** Returns whether {@code clOrdId} is unknown, and an executed request may have had it. */
+  boolean mayBeForgottenId(String clOrdId) {
+    return forgottenIdFlag.getValue() != 0
+        && !ordersByClOrdId.containsKey(clOrdId)
+        && findRetiredId(clOrdId) == null;
+  }
+
+  /** Ends the earlier meaning of a {@code clOrdId} that a new request may use, and does. */
+  void reuseId(String clOrdId) {
+    if (findRetiredId(clOrdId) != null) {
+      store.deleteValue(Table.HISTORY, firm, clOrdId);
+    }
   }
 
   /** Returns whether {@code clOrdId} was used by a request whose order, if any, is not recorded. */
@@ -154,6 +175,7 @@ final class OrderTable {
     long index = retiredIdCount.getAndIncrement();
     long ringIndex = index % RETAINED_ID_COUNT;
     if (index >= RETAINED_ID_COUNT) {
+      forgottenIdFlag.setValue(1);
       String oldestId = store.findValue(Table.HISTORY_RING, firm, ringIndex, String.class);
       RetiredId oldest = oldestId == null ? null : findRetiredId(oldestId);
       if (oldestId != null && oldest != null && oldest.index == index - RETAINED_ID_COUNT) {

@@ -45,6 +45,12 @@ final class PendingRequests {
     return requestsByClOrdId.get(clOrdId);
   }
 
+  /** Returns whether {@code id} is the first of a replacement's two requests in store version 1. */
+  boolean isFirstOfTwo(long id) {
+    LaneRequest request = requestsById.get(id);
+    return request != null && Boolean.FALSE.equals(request.isLast());
+  }
+
   /** Returns the open order that the book knows, or is about to know, as {@code id}, or null. */
   @Nullable Order findOrder(long id) {
     LaneRequest request = requestsById.get(id);
@@ -73,9 +79,24 @@ final class PendingRequests {
 
   /** Stores a request under {@link #getNextId}, and sends it after the next commit. */
   void submitRequest(
-      Command command, long orderId, RequestType type, long bookOrderId, int price, int quantity) {
+      Command command,
+      @Nullable Order order,
+      RequestType type,
+      long bookOrderId,
+      int price,
+      int quantity) {
     var request =
-        new LaneRequest(command, firm, takeId(), orderId, type, bookOrderId, price, quantity, null);
+        new LaneRequest(
+            command,
+            firm,
+            takeId(),
+            order == null ? 0 : order.orderId,
+            type,
+            bookOrderId,
+            order == null ? 0 : order.bookOrderId,
+            price,
+            quantity,
+            null);
     store.putValue(Table.PENDING_REQUEST, firm, request.id(), request);
     indexRequest(request);
     requestSink.accept(request);

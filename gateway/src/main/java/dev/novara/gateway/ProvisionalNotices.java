@@ -57,7 +57,7 @@ final class ProvisionalNotices {
         name,
         event.kind() == EventKind.CANCEL
             ? createMessage(order, ExecType.CANCELED)
-            : reports.addFill(createMessage(order, ExecType.TRADE), event));
+            : reports.addFill(createMessage(order, ExecType.TRADE), order, event));
   }
 
   /** Repeats the first open notice of {@code name}, and returns false if there was none. */

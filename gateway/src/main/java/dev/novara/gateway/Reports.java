@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.function.Function;
 import org.agrona.concurrent.HighResolutionClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.FixVersions;
@@ -14,9 +15,12 @@ import quickfix.field.*;
 
 /** Creates the application messages that the gateway sends. */
 final class Reports {
+  /** The ExecID of the answer to a status request, as FIX 4.4 prescribes. */
+  static final String STATUS_EXEC_ID = "0";
+
   private static final String NO_ORDER_ID = "NONE";
 
-  private final Instrument instrument;
+  private final Function<Order, Instrument> instrumentsByOrder;
 
   /** The ExecID and the TransactTime of a report. */
   record Stamp(String execId, long timeMicros) {
@@ -25,11 +29,12 @@ final class Reports {
     }
   }
 
-  Reports(Instrument instrument) {
-    this.instrument = instrument;
+  Reports(Function<Order, Instrument> instrumentsByOrder) {
+    this.instrumentsByOrder = instrumentsByOrder;
   }
 
   Message createExecutionReport(Order order, char execType, Stamp stamp) {
+    Instrument instrument = instrumentsByOrder.apply(order);
     Message report = createMessage(MsgType.EXECUTION_REPORT, order.clOrdId, order.orderId, stamp);
     if (order.isAccepted) {
       report.setString(SecondaryOrderID.FIELD, Long.toString(order.bookOrderId));
@@ -58,8 +63,8 @@ final class Reports {
   }
 
   /** Adds the fields of the fill {@code event} to {@code report}, and returns it. */
-  Message addFill(Message report, FinalStep.Event event) {
-    report.setString(LastPx.FIELD, instrument.formatPrice(event.price()));
+  Message addFill(Message report, Order order, FinalStep.Event event) {
+    report.setString(LastPx.FIELD, instrumentsByOrder.apply(order).formatPrice(event.price()));
     report.setInt(LastQty.FIELD, event.quantity());
     report.setInt(
         LastLiquidityInd.FIELD,
@@ -130,7 +135,7 @@ final class Reports {
   }
 
   /** Returns a rejection that, unlike the others, states no OrdStatus. */
-  Message createUnlinkedIdReject(Command command) {
+  Message createUnknownIdReject(Command command, String text) {
     var reject = new Message();
     reject.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
     reject.getHeader().setString(MsgType.FIELD, MsgType.BUSINESS_MESSAGE_REJECT);
@@ -144,8 +149,7 @@ final class Reports {
         });
     reject.setString(BusinessRejectRefID.FIELD, command.clOrdId());
     reject.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.UNKNOWN_ID);
-    reject.setString(
-        Text.FIELD, "unlinked_cl_ord_id: its order may be open; name it by its latest ClOrdID");
+    reject.setString(Text.FIELD, text);
     return reject;
   }
 

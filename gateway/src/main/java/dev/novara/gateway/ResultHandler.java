@@ -9,6 +9,7 @@ import dev.novara.gateway.Reports.Stamp;
 import dev.novara.protocol.feed.FeedRecord;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.ExecType;
 import quickfix.field.OrigClOrdID;
@@ -76,22 +77,28 @@ final class ResultHandler {
       }
     }
     if (isLastPart && !step.isOrderResting && result.getRejectReason() == RejectReason.NONE) {
-      Order order = orders.findOpenOrder(result.id());
-      if (order != null && order.isAccepted) {
+      Order order = findRestingOrder(result.id());
+      if (order != null) {
         removeQuantity(
             order, order.quantity, CancelCause.UNFILLED_REMAINDER, createStamp(step, 0, 'R'));
       }
     }
   }
 
+  /** Another program can have used the id of a pending order, which then was never applied. */
+  private @Nullable Order findRestingOrder(long bookOrderId) {
+    Order order = orders.findOpenOrder(bookOrderId);
+    return order != null && order.isAccepted ? order : null;
+  }
+
   /** Another program can have changed an order while it held the lane. */
   private void applyForeignResult(Result result, Stamp stamp) {
-    Order order = orders.findOpenOrder(result.targetId());
+    Order order = findRestingOrder(result.targetId());
     if (order != null && result.getRemovedQuantity() > 0) {
       CancelCause cause =
-          order.replacementBookOrderId == 0
-              ? CancelCause.CANCELED_BY_LANE_CLIENT
-              : CancelCause.INCOMPLETE_REPLACEMENT;
+          pendingRequests.isFirstOfTwo(result.id())
+              ? CancelCause.INCOMPLETE_REPLACEMENT
+              : CancelCause.CANCELED_BY_LANE_CLIENT;
       removeQuantity(order, result.getRemovedQuantity(), cause, stamp);
     }
   }
@@ -100,9 +107,19 @@ final class ResultHandler {
     pendingRequests.removeRequest(request);
     Command command = request.command();
     RejectReason reason = result.getRejectReason();
+    Order target = request.hasTarget() ? orders.findOpenOrder(request) : null;
+    boolean isOtherTarget =
+        request.hasTarget()
+            && (target == null || !target.equals(findRestingOrder(result.targetId())));
     if (reason == RejectReason.DUPLICATE_ID && result.detail() < MAX_ADOPTED_ID) {
       pendingRequests.skipIds(result.detail());
       rejectRequest(request, Rejection.BUSY, stamp);
+    } else if (isOtherTarget
+        && (reason == RejectReason.NONE
+            || (reason == RejectReason.UNKNOWN_ORDER && target != null))) {
+      // The step is another program's, or the request that gave the target its id was revoked.
+      rejectRequest(request, Rejection.BUSY, commands.createStamp());
+      applyForeignResult(result, stamp);
     } else if (reason != RejectReason.NONE) {
       rejectRequest(request, Rejection.fromReason(reason), stamp);
     } else if (command.kind() == Kind.MASS_CANCEL) {
@@ -173,11 +190,7 @@ final class ResultHandler {
         orders.saveOrder(order);
       }
       commands.sendReject(command, isBusy ? null : order, rejection, stamp);
-    } else if (command.kind() == Kind.CANCEL
-        && !isBusy
-        && request.bookOrderId() != order.bookOrderId) {
-      // The replacement before it was not applied.
-      commands.submitCancel(command, order);
+
     } else {
       commands.sendReject(command, order, rejection, stamp);
       if (order.isWithdrawn || order.isReduced) {
@@ -189,7 +202,7 @@ final class ResultHandler {
   }
 
   private void applyEvent(FinalStep step, Event event, CancelCause cause) {
-    Order order = orders.findOpenOrder(event.bookOrderId());
+    Order order = findRestingOrder(event.bookOrderId());
     if (order == null) {
       order = Order.createForeign(event);
     }
@@ -203,7 +216,7 @@ final class ResultHandler {
       report.setString(
           SecondaryExecID.FIELD,
           FeedRecord.formatRecordId(step.step, event.recordIndex(), step.timeMicros));
-      saveAndReport(order, reports.addFill(report, event));
+      saveAndReport(order, reports.addFill(report, order, event));
     }
   }
 

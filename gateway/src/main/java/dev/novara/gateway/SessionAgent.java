@@ -4,10 +4,8 @@ import dev.novara.client.ResumePoint;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.SystemNanoClock;
 import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
@@ -78,7 +77,7 @@ final class SessionAgent implements Agent {
     @Nullable ResumePoint endPoint;
 
     boolean hasAdvanced;
-    boolean isCaughtUp;
+    boolean isRecovered;
 
     /** Whether a lost, later state of the store may have sent the reports that are due. */
     boolean mayRepeatReports;
@@ -118,9 +117,14 @@ final class SessionAgent implements Agent {
       state.nextMarkerNanos =
           System.nanoTime() + (point == null ? LogMarker.INTERVAL.toNanos() : 0);
       laneStates.put(lane, state);
-      var link = new LaneLink(config, gateway, lane, state.endPoint, state.markerMillis, this);
+      List<Integer> numbers = store.listValues(Table.FIRM, lane, Integer.class);
+      long reportedStep =
+          numbers.stream().mapToLong(number -> getFirm(number).getAppliedStep()).max().orElse(0);
+      var link =
+          new LaneLink(
+              config, gateway, lane, state.endPoint, reportedStep, state.markerMillis, this);
       lanes.addLink(lane, link);
-      for (int number : store.listValues(Table.FIRM, lane, Integer.class)) {
+      for (int number : numbers) {
         Firm firm = getFirm(number);
         firm.pendingRequests.getRequests().forEach(link::addOpenRequest);
         link.setOptions(number, firm.getOptions());
@@ -130,7 +134,6 @@ final class SessionAgent implements Agent {
         }
       }
     }
-    checkTickSize();
   }
 
   /**
@@ -215,7 +218,7 @@ final class SessionAgent implements Agent {
     tasks.add(
         () -> {
           saveResumePoints();
-          state.isCaughtUp = true;
+
           state.mayRepeatReports = false;
           addResultToFirms(
               lane,
@@ -231,6 +234,7 @@ final class SessionAgent implements Agent {
   void postRecovery(int lane) {
     tasks.add(
         () -> {
+          getLaneState(lane).isRecovered = true;
           addResultToFirms(lane, Firm::continueRecovery);
           listFirms(lane).forEach(this::markLogIfDue);
         });
@@ -333,11 +337,11 @@ final class SessionAgent implements Agent {
     listFirms(lane).forEach(number -> addResult(number, getEndStep(lane), 0, action));
   }
 
-  /** Until the lane has caught up, a new time could hide the marker of a later store. */
+  /** Until the lane has recovered, a new time could hide the marker of a later store. */
   private void markLogIfDue(int firm) {
     int lane = getLane(firm);
     LaneState state = getLaneState(lane);
-    if (state.isCaughtUp && System.nanoTime() - state.nextMarkerNanos >= 0) {
+    if (state.isRecovered && System.nanoTime() - state.nextMarkerNanos >= 0) {
       state.nextMarkerNanos = System.nanoTime() + LogMarker.INTERVAL.toNanos();
       long timeMillis = Math.max(state.markerMillis + 1, System.currentTimeMillis());
       state.markerMillis = timeMillis;
@@ -349,19 +353,6 @@ final class SessionAgent implements Agent {
   private long getEndStep(int lane) {
     ResumePoint point = getLaneState(lane).endPoint;
     return point == null ? Long.MAX_VALUE : point.getStep();
-  }
-
-  /** Stored prices are in ticks, so another tick size would change those of open orders. */
-  private void checkTickSize() {
-    String storedText = store.findValue(Table.TICK_SIZE, 0, 0L, String.class);
-    var storedSize = new BigDecimal(Objects.requireNonNullElse(storedText, "1"));
-    if (storedSize.compareTo(instrument.tickSize()) != 0
-        && firms.values().stream().anyMatch(firm -> !firm.orders.getOpenOrders().isEmpty())) {
-      throw new NovaraException(
-          "tick_size is %s, but open orders were entered with %s: cancel them before the change"
-              .formatted(instrument.tickSize().toPlainString(), storedSize.toPlainString()));
-    }
-    store.putValue(Table.TICK_SIZE, 0, 0L, instrument.tickSize().toPlainString());
   }
 
   private List<Integer> listFirms(int lane) {
@@ -383,6 +374,7 @@ final class SessionAgent implements Agent {
             store,
             number,
             instrument,
+            SystemNanoClock.INSTANCE,
             request -> {
               long creationNanos = System.nanoTime();
               markLogIfDue(number);

@@ -6,21 +6,27 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageStore;
 import quickfix.MessageUtils;
+import quickfix.field.ExecID;
 import quickfix.field.ExecType;
 import quickfix.field.MsgType;
 import quickfix.field.PossResend;
 
-/** A session's sequence numbers, its latest sent messages and all its unsent reports. */
+/**
+ * A session's sequence numbers, its latest sent messages, and the queue of its reports. A report
+ * stays in the queue until the firm has confirmed its receipt.
+ */
 final class SessionStore implements MessageStore {
   /** How many of the latest sent messages can be resent. */
-  static final int RETAINED_MESSAGE_COUNT = 100_000;
+  static final int RETAINED_MESSAGE_COUNT = 1_000_000;
+
+  /** The size of the ring of sent messages before store version 5. */
+  private static final int OLD_RETAINED_MESSAGE_COUNT = 100_000;
 
   private static final int MAX_REJECT_LENGTH = 512;
   private static final String REPLACED_FIELD =
@@ -30,10 +36,17 @@ final class SessionStore implements MessageStore {
   private final int firm;
   private final Counter nextSenderNumber;
   private final Counter nextTargetNumber;
+
+  /** The messages below this number are in the ring of an earlier store version. */
+  private final Counter firstUpgradedNumber;
+
+  // The queue has the confirmed reports that await their deletion, the sent ones, and the unsent.
+  private final Counter firstStoredIndex;
+  private final Counter firstUnconfirmedIndex;
   private final Counter firstUnsentIndex;
   private final Counter endUnsentIndex;
 
-  /** The unsent reports before this index may have been sent from a later state of the store. */
+  /** The unsent reports before this index may have been sent already. */
   private final Counter possibleResendEndIndex;
 
   SessionStore(Store store, int firm) {
@@ -43,6 +56,11 @@ final class SessionStore implements MessageStore {
     nextTargetNumber = store.loadCounter(firm, "next_target_number", 1);
     firstUnsentIndex = store.loadCounter(firm, "first_unsent_index", 0);
     endUnsentIndex = store.loadCounter(firm, "end_unsent_index", 0);
+    firstStoredIndex = store.loadCounter(firm, "first_stored_index", firstUnsentIndex.getValue());
+    firstUnconfirmedIndex =
+        store.loadCounter(firm, "first_unconfirmed_index", firstUnsentIndex.getValue());
+    firstUpgradedNumber =
+        store.loadCounter(firm, "first_upgraded_number", nextSenderNumber.getValue());
     possibleResendEndIndex = store.loadCounter(firm, "possible_resend_end_index", 0);
   }
 
@@ -68,17 +86,53 @@ final class SessionStore implements MessageStore {
   /** Queues a report. It has no sequence number yet, so a sequence reset keeps it. */
   void addUnsentReport(Message report) {
     store.putValue(Table.UNSENT_MESSAGE, firm, endUnsentIndex.getAndIncrement(), report.toString());
+    // These deletions outpace the additions, and need no transaction of their own.
+    for (int count = 0;
+        count < 2 && firstStoredIndex.getValue() < firstUnconfirmedIndex.getValue();
+        count++) {
+      store.deleteValue(Table.UNSENT_MESSAGE, firm, firstStoredIndex.getAndIncrement());
+    }
   }
 
-  Message removeUnsentReport() {
+  /** Keeps a report that is being sent while no other is unsent. */
+  void addSentReport(Message report) {
+    if (isRepeatable(report)) {
+      addUnsentReport(report);
+      firstUnsentIndex.getAndIncrement();
+    }
+  }
+
+  /** Returns the next report to send, or null for one that was sent and is not repeated. */
+  @Nullable Message removeUnsentReport() {
     long index = firstUnsentIndex.getAndIncrement();
     String text = store.findValue(Table.UNSENT_MESSAGE, firm, index, String.class);
-    store.deleteValue(Table.UNSENT_MESSAGE, firm, index);
-    Message report = parseStoredReport(Objects.requireNonNull(text));
+    if (text == null) {
+      return null;
+    }
+    Message report = parseStoredReport(text);
+    if (!isRepeatable(report)) {
+      store.deleteValue(Table.UNSENT_MESSAGE, firm, index);
+    }
     if (index < possibleResendEndIndex.getValue()) {
       report.getHeader().setBoolean(PossResend.FIELD, true);
     }
     return report;
+  }
+
+  /** Returns the index that follows the sent reports. */
+  long getSentEndIndex() {
+    return firstUnsentIndex.getValue();
+  }
+
+  long getUnconfirmedCount() {
+    return firstUnsentIndex.getValue() - firstUnconfirmedIndex.getValue();
+  }
+
+  /** Records that the firm has the reports before {@code endIndex}, which were sent. */
+  void confirmReports(long endIndex) {
+    if (endIndex > firstUnconfirmedIndex.getValue()) {
+      firstUnconfirmedIndex.setValue(endIndex);
+    }
   }
 
   /** Returns the stored reports with ExecType Replaced. Call it before any message is added. */
@@ -99,15 +153,16 @@ final class SessionStore implements MessageStore {
   }
 
   int getFirstRetainedNumber() {
-    return Math.max(1, getNextSenderMsgSeqNum() - RETAINED_MESSAGE_COUNT);
+    long firstOldNumber = Math.max(1, firstUpgradedNumber.getValue() - OLD_RETAINED_MESSAGE_COUNT);
+    return (int) Math.max(firstOldNumber, getNextSenderMsgSeqNum() - RETAINED_MESSAGE_COUNT);
   }
 
   @Override
   public boolean set(int sequenceNumber, String message) {
     if (isResendable(message)) {
-      store.putValue(Table.SENT_MESSAGE, firm, getRingIndex(sequenceNumber), message);
+      store.putValue(Table.RETAINED_MESSAGE, firm, getRingIndex(sequenceNumber), message);
     } else {
-      store.deleteValue(Table.SENT_MESSAGE, firm, getRingIndex(sequenceNumber));
+      store.deleteValue(Table.RETAINED_MESSAGE, firm, getRingIndex(sequenceNumber));
     }
     return true;
   }
@@ -115,7 +170,14 @@ final class SessionStore implements MessageStore {
   /** Returns the retained message {@code sequenceNumber}, or null if a gap fill replaces it. */
   @Nullable Message findSentMessage(int sequenceNumber) {
     String text =
-        store.findValue(Table.SENT_MESSAGE, firm, getRingIndex(sequenceNumber), String.class);
+        sequenceNumber < firstUpgradedNumber.getValue()
+            ? store.findValue(
+                Table.SENT_MESSAGE,
+                firm,
+                (long) sequenceNumber % OLD_RETAINED_MESSAGE_COUNT,
+                String.class)
+            : store.findValue(
+                Table.RETAINED_MESSAGE, firm, getRingIndex(sequenceNumber), String.class);
     return text != null && isResendable(text) ? parseStoredReport(text) : null;
   }
 
@@ -159,14 +221,26 @@ final class SessionStore implements MessageStore {
     return Date.from(Instant.EPOCH);
   }
 
+  /** No resend can supply the unconfirmed reports after it, so they are sent again. */
   @Override
   public void reset() {
     nextSenderNumber.setValue(1);
     nextTargetNumber.setValue(1);
+    firstUpgradedNumber.setValue(1);
+    possibleResendEndIndex.setValue(
+        Math.max(possibleResendEndIndex.getValue(), firstUnsentIndex.getValue()));
+    firstUnsentIndex.setValue(firstUnconfirmedIndex.getValue());
   }
 
   @Override
   public void refresh() {}
+
+  /**
+   * A status has no ExecID of its own, so a firm could take its repetition for the latest state.
+   */
+  private static boolean isRepeatable(Message report) {
+    return !report.getOptionalString(ExecID.FIELD).orElse("").equals(Reports.STATUS_EXEC_ID);
+  }
 
   /** A reject repeats the firm's routing fields, whatever their length. */
   private static boolean isResendable(String message) {

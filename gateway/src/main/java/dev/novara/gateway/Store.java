@@ -52,7 +52,10 @@ final class Store implements AutoCloseable {
     HISTORY_RING(9),
     PROVISIONAL_NOTICE(10),
     TICK_SIZE(11),
-    LOG_MARKER(12);
+    LOG_MARKER(12),
+    /** It replaces {@link #SENT_MESSAGE}, whose ring is smaller, from version 5 on. */
+    RETAINED_MESSAGE(13),
+    FIRM_TICK_SIZES(14);
 
     private final int code;
 
@@ -61,8 +64,8 @@ final class Store implements AutoCloseable {
     }
   }
 
-  /** Versions 3 and 4 only add fields, tables and values to version 1. There was no version 2. */
-  private static final int FORMAT_VERSION = 4;
+  /** Versions 3 to 5 only add fields, tables and values to version 1. There was no version 2. */
+  private static final int FORMAT_VERSION = 5;
 
   /** About one request. Under such a load, waking the writer costs more than the overlap gains. */
   private static final int MAX_INLINE_CHANGE_COUNT = 16;
@@ -98,7 +101,8 @@ final class Store implements AutoCloseable {
   private record FirmCounters(Map<String, Long> values) {}
 
   /** {@code storeId} is random, and 0 in version 1. */
-  private record Identity(int version, long clusterId, long storeId, long commitCount) {}
+  private record Identity(
+      int version, long clusterId, long storeId, long commitCount, boolean replacesLostStore) {}
 
   /** A stored number. Those of one firm share a record. */
   final class Counter {
@@ -111,7 +115,7 @@ final class Store implements AutoCloseable {
       this.firm = firm;
       this.name = name;
       counters = countersByFirm.computeIfAbsent(firm, Store.this::loadCounters);
-      value = counters.values.getOrDefault(name, initialValue);
+      value = counters.values.computeIfAbsent(name, _ -> initialValue);
     }
 
     long getValue() {
@@ -161,9 +165,12 @@ final class Store implements AutoCloseable {
     Identity stored =
         Objects.requireNonNullElse(
             findValue(Table.IDENTITY, 0, 0L, Identity.class),
-            new Identity(FORMAT_VERSION, clusterId, 0, 0));
+            new Identity(
+                FORMAT_VERSION, clusterId, 0, 0, markers.stream().anyMatch(CommitMarker::isUsed)));
     long storeId = stored.storeId == 0 ? new SecureRandom().nextLong() : stored.storeId;
-    identity = new Identity(FORMAT_VERSION, clusterId, storeId, stored.commitCount);
+    identity =
+        new Identity(
+            FORMAT_VERSION, clusterId, storeId, stored.commitCount, stored.replacesLostStore);
     if (stored.version > FORMAT_VERSION || stored.clusterId != clusterId) {
       close();
       throw new NovaraException(
@@ -187,6 +194,12 @@ final class Store implements AutoCloseable {
     return mayBeOldCopy;
   }
 
+  /** Returns true if the gateway had another store before this one. */
+  boolean replacesLostStore() {
+    return identity.replacesLostStore;
+  }
+
+  /** A new counter keeps its {@code initialValue} once any counter of {@code firm} is stored. */
   Counter loadCounter(int firm, String name, long initialValue) {
     return new Counter(firm, name, initialValue);
   }
@@ -261,7 +274,11 @@ final class Store implements AutoCloseable {
     }
     var newIdentity =
         new Identity(
-            FORMAT_VERSION, identity.clusterId, identity.storeId, identity.commitCount + 1);
+            FORMAT_VERSION,
+            identity.clusterId,
+            identity.storeId,
+            identity.commitCount + 1,
+            identity.replacesLostStore);
     identity = newIdentity;
     putValue(Table.IDENTITY, 0, 0L, identity);
     Map<Key, byte[]> encodedChanges = HashMap.newHashMap(changes.size());

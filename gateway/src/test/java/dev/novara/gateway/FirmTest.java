@@ -17,8 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases that need a request to stay pending, or a cycle to end at a chosen point. */
 final class FirmTest {
@@ -48,28 +46,6 @@ final class FirmTest {
     subject.exchange("35=F 11=e 41=a 54=1", "35=9 39=6 102=3");
     subject.completeRequest(RESTING, "150=5 11=b");
     subject.completeRequest(ACCEPTED, "150=4 11=d 41=b");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aResultWithoutItsEventsIsReportedOnce(boolean isAheadOfFeed) throws Exception {
-    subject.exchange("35=D 11=a 54=1 44=90 38=10 59=3");
-    LaneRequest request = subject.requests.removeFirst();
-    FinalStep feedCopy = subject.createStep(request, ACCEPTED, 0);
-    feedCopy.events.add(new Event(EventKind.TAKER_FILL, 1, request.id(), Side.BUY, 1800, 3));
-    var laneCopy = new FinalStep(feedCopy.firm, feedCopy.epoch, feedCopy.step, 1);
-    laneCopy.result = feedCopy.result;
-    laneCopy.isOrderResting = true;
-    if (isAheadOfFeed) {
-      laneCopy.request = request;
-      feedCopy.request = null;
-      subject.applyStep(laneCopy, "150=0");
-      subject.applyStep(feedCopy, "150=F 32=3", "150=4 14=3");
-    } else {
-      subject.applyStep(feedCopy, "150=0", "150=F 32=3", "150=4 14=3");
-      assertThat(subject.firm.continueStep(laneCopy)).isTrue();
-      subject.expectReports();
-    }
   }
 
   @Test
@@ -138,7 +114,8 @@ final class FirmTest {
     FixSession session = subject.firm.session;
     var connection = new Connection(new Socket(), null);
     session.connect(
-        connection, Logon.parse(createReceivedMessage("35=A 34=1 49=FIRM1 98=0 108=120")));
+        connection,
+        Logon.parse(createReceivedMessage("35=A 34=1 49=FIRM1 98=0 108=120"), subject.nowNanos));
     int number = 2;
     do {
       session.renewBudgets();

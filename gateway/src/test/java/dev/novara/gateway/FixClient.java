@@ -116,17 +116,29 @@ final class FixClient implements AutoCloseable {
 
   /** Stores and sends a message. After an exception, a later ResendRequest still gets it. */
   void send(String fields) throws IOException {
-    Message message =
-        createMessage(fields + " 49=FIRM" + firm + " 34=" + (sentMessages.size() + 1));
-    sentMessages.add(message);
-    writeText(message.toString());
+    sendTogether(fields);
+  }
+
+  /** Sends the messages in one write. */
+  void sendTogether(String... messages) throws IOException {
+    var text = new StringBuilder();
+    for (String fields : messages) {
+      sentMessages.add(
+          createMessage(fields + " 49=FIRM" + firm + " 34=" + (sentMessages.size() + 1)));
+      text.append(sentMessages.getLast());
+    }
+    writeText(text.toString());
   }
 
   /** Sends a message whose {@code fields} include MsgSeqNum, and reads {@code expectedReplies}. */
   void exchangeRaw(String fields, String... expectedReplies) throws Exception {
     writeText(createMessage(fields + " 49=FIRM" + firm).toString());
     for (String expectedFields : expectedReplies) {
-      assertFields(readMessage(), expectedFields);
+      Message reply = readMessage();
+      while (getType(reply).equals("1") && !expectedFields.startsWith("35=1")) {
+        reply = readMessage();
+      }
+      assertFields(reply, expectedFields);
     }
   }
 
@@ -155,6 +167,9 @@ final class FixClient implements AutoCloseable {
         expectedNumber = Integer.parseInt(getValue(message, 36));
       } else {
         expectedNumber++;
+        if (getType(message).equals("1")) {
+          send("35=0 112=" + getValue(message, 112));
+        }
         if (message.isApp() || List.of("3", "5").contains(getType(message))) {
           return message;
         }

@@ -54,7 +54,7 @@ public final class FixMessageFuzzer {
         return;
       }
       if (FixMessages.getType(message).equals("A")) {
-        assertThat(Logon.parse(message).firm()).isNotNegative();
+        assertThat(Logon.parse(message, 0).firm()).isNotNegative();
         return;
       }
       if (!FixMessages.getValue(message, 8).equals("FIX.4.4")) {
@@ -75,7 +75,7 @@ public final class FixMessageFuzzer {
       assertThat(command.quantity()).isPositive();
       assertThat(command.price() > 0).isEqualTo(command.type() != RequestType.MARKET);
     }
-    var reports = new Reports(INSTRUMENT);
+    var reports = new Reports(_ -> INSTRUMENT);
     var stamp = Reports.Stamp.createNow("0");
     for (Message report :
         List.of(

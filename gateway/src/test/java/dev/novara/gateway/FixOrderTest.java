@@ -171,6 +171,26 @@ final class FixOrderTest {
   }
 
   @Test
+  void aCancelBehindARejectedReplacementPrecedesALaterOrder() throws Exception {
+    venue.runCommand("firm", "set-limits", "--firm", maker.firm, "--max-quantity", 10);
+    maker.exchange("35=D 11=a 54=2 44=90 38=10", "150=0");
+    maker.sendTogether(
+        "35=G 11=b 41=a 54=2 44=90 38=11", "35=F 11=c 41=b 54=2", "35=D 11=d 54=1 44=90 38=1 59=3");
+    for (String fields : List.of("35=9 11=b", "150=4 11=c 14=0", "150=0 11=d", "150=4 14=0")) {
+      maker.expect(fields);
+    }
+  }
+
+  @Test
+  void everyReportOfAStepHasItsTime() throws Exception {
+    maker.exchange("35=D 11=a 54=2 44=100 38=1", "150=0");
+    taker.send("35=D 11=x 54=1 44=100 38=1");
+    String acceptanceId = getValue(taker.expect("150=0"), 17);
+    String tradeId = getValue(taker.expect("150=F"), 527);
+    assertThat(acceptanceId).isEqualTo(tradeId.replaceFirst("-1-", "-0-") + "-A");
+  }
+
+  @Test
   void theCloseExpiresDayOrdersOnly() throws Exception {
     maker.exchange("35=D 11=a 54=1 44=90 38=1", "150=0");
     maker.exchange("35=D 11=b 54=1 44=90 38=2 59=0", "150=0");
@@ -317,7 +337,7 @@ final class FixOrderTest {
       second.send("35=A 98=0 108=30 141=Y 554=" + otherPassword);
       second.assertDisconnected();
     }
-    maker.logOn("").exchange("35=H 11=a 54=2", "150=I 34=5");
+    maker.logOn("").exchange("35=H 11=a 54=2", "150=I 34=6");
     Files.writeString(maker.getPasswordFile(), "replacement\n");
     maker.assertDisconnected();
     waitUntil(() -> venue.readGatewayCounter("fix_sessions") == 1);

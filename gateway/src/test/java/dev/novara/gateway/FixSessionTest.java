@@ -45,7 +45,7 @@ final class FixSessionTest {
     client.exchangeRaw(ORDER + " 11=a 34=2", "150=0", "150=4");
     reconnect(" 34=4 141=Y", "35=5 34=4");
     client.assertDisconnected();
-    reconnect(" 34=1 141=Y", "35=A 34=1");
+    reconnect(" 34=1 141=Y", "35=A 34=1", "150=0 97=Y", "150=4 97=Y");
     client.exchangeRaw(ORDER + " 11=a 34=2 43=Y 122=" + firstTime, "150=I 39=4");
     client.exchangeRaw(ORDER + " 11=a 34=3 97=Y", "150=I 39=4");
     client.exchangeRaw(ORDER + " 11=a 34=4", "150=0", "150=4");

@@ -42,7 +42,9 @@ final class HungDiskTest {
         var connection = new Connection(new Socket(), null);
         sessions.postConnect(
             connection,
-            Logon.parse(createReceivedMessage("35=A 34=1 49=FIRM0 98=0 108=120 7001=Y")));
+            Logon.parse(
+                createReceivedMessage("35=A 34=1 49=FIRM0 98=0 108=120 7001=Y"),
+                System.nanoTime()));
         sessions.postMessage(
             0, connection, createReceivedMessage("35=D 34=2 49=FIRM0 11=a 54=1 44=1 38=1"));
         waitUntil(() -> venue.countRestingOrders(0) == 1);

@@ -2,15 +2,22 @@ package dev.novara.gateway;
 
 import static dev.novara.gateway.FixMessages.assertFields;
 import static dev.novara.gateway.FixMessages.createMessage;
+import static dev.novara.gateway.FixMessages.createReceivedMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.client.EventKind;
+import dev.novara.client.RequestType;
+import dev.novara.client.Side;
 import dev.novara.protocol.ResultCode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import quickfix.Message;
 
 /** One firm on a real store. The test plays its lane, and reads its unsent reports. */
 final class InProcessFirm implements AutoCloseable {
@@ -22,6 +29,8 @@ final class InProcessFirm implements AutoCloseable {
   final Store store;
   final Firm firm;
 
+  Connection connection;
+  long nowNanos = 1_000_000_000;
   private long lastStep;
 
   /** Opens {@code directory}/store, with the commit markers beside it. */
@@ -33,7 +42,13 @@ final class InProcessFirm implements AutoCloseable {
             CLUSTER_ID,
             directory.resolve("disk-marker"),
             directory.resolve("memory-marker"));
-    firm = new Firm(store, NUMBER, instrument, requests::add, _ -> {});
+    try {
+      firm = new Firm(store, NUMBER, instrument, () -> nowNanos, requests::add, _ -> {});
+      lastStep = firm.getAppliedStep();
+    } catch (RuntimeException exception) {
+      store.close();
+      throw exception;
+    }
   }
 
   static Command parseCommand(String fields) throws Exception {
@@ -51,6 +66,9 @@ final class InProcessFirm implements AutoCloseable {
       assertFields(firm.sessionStore.removeUnsentReport(), expectedFields);
     }
     assertThat(firm.sessionStore.hasUnsentReports()).as("further reports").isFalse();
+    if (connection == null) {
+      firm.sessionStore.confirmReports(firm.sessionStore.getSentEndIndex());
+    }
   }
 
   /**
@@ -60,13 +78,15 @@ final class InProcessFirm implements AutoCloseable {
   FinalStep createStep(LaneRequest request, int code, long removedQuantity) {
     var step = new FinalStep(NUMBER, 1, ++lastStep, 1);
     long targetId = request.hasTarget() ? request.bookOrderId() : 0;
+    boolean isAmend = request.type() == RequestType.REPLACE;
     step.result =
         new FinalStep.Result(
             request.id(),
             request.type(),
+            request.getFlags(),
             targetId,
             request.price(),
-            request.quantity(),
+            request.quantity() + (isAmend ? (int) removedQuantity : 0),
             code,
             removedQuantity << 32);
     step.request = request.matches(step.result) ? request : null;
@@ -82,6 +102,57 @@ final class InProcessFirm implements AutoCloseable {
   void applyStep(FinalStep step, String... expectedReports) {
     while (!firm.continueStep(step)) {}
     expectReports(expectedReports);
+  }
+
+  /** Opens a connection, on which {@code fields} extend the Logon. */
+  void logOn(String fields, String... expectedMessages) throws Exception {
+    connection = new Connection(new Socket(), null);
+    firm.session.connect(
+        connection,
+        Logon.parse(createReceivedMessage("35=A 49=FIRM1 98=0 108=30 " + fields), nowNanos));
+    expectMessages(expectedMessages);
+  }
+
+  /** Delivers a message on the connection, and expects exactly {@code expectedMessages}. */
+  List<Message> receive(String fields, String... expectedMessages) throws IOException {
+    firm.session.addInput(connection, createReceivedMessage(fields + " 49=FIRM1"));
+    return expectMessages(expectedMessages);
+  }
+
+  void disconnect() {
+    firm.session.endInput(connection, "closed");
+    firm.session.renewBudgets();
+    firm.session.processInput();
+  }
+
+  List<Message> advanceClock(long millis, String... expectedMessages) throws IOException {
+    nowNanos += millis * 1_000_000;
+    firm.session.checkTimers();
+    return expectMessages(expectedMessages);
+  }
+
+  /** Runs one cycle of the session, and checks all that it has sent. */
+  List<Message> expectMessages(String... expectedMessages) throws IOException {
+    firm.session.renewBudgets();
+    firm.session.processInput();
+    firm.session.sendBacklog();
+    var input = new ByteArrayInputStream(connection.removeStagedOutput());
+    List<Message> messages = new ArrayList<>();
+    while (input.available() > 0) {
+      messages.add(MessageReader.readMessage(input));
+    }
+    assertThat(messages).hasSameSizeAs(expectedMessages);
+    for (int index = 0; index < expectedMessages.length; index++) {
+      assertFields(messages.get(index), expectedMessages[index]);
+    }
+    return messages;
+  }
+
+  /** Applies a step of another program in which the order {@code id} has a fill as the maker. */
+  void fillOrder(long id, Side side, int quantity, String... expectedReports) {
+    var step = new FinalStep(NUMBER, 1, ++lastStep, 1);
+    step.events.add(new FinalStep.Event(EventKind.MAKER_FILL, 1, id, side, 1800, quantity));
+    applyStep(step, expectedReports);
   }
 
   @Override

@@ -49,7 +49,7 @@ final class RequestSchedulerTest {
   private void addRequest(long id, RequestType type, long creationNanos) throws Exception {
     Command command = InProcessFirm.parseCommand("35=q 11=a 530=7");
     scheduler.addRequest(
-        new LaneRequest(command, 1, id, 0, type, 0, 0, 0, null), creationNanos, nowNanos);
+        new LaneRequest(command, 1, id, 0, type, 0, 0, 0, 0, null), creationNanos, nowNanos);
   }
 
   /** The lane applies cancels, and answers all other requests BUSY. */

@@ -84,7 +84,12 @@ final class FixChecker implements Consumer<LogStep> {
         .requests()
         .forEach(request -> requestsById.putIfAbsent(request.get(Tag.CL_ORD_ID), request));
     Set<String> unansweredIds = new HashSet<>(requestsById.keySet());
+    Set<Map<Integer, String>> bodies = new HashSet<>();
     for (FixMessage message : record.reports()) {
+      if (!bodies.add(message.getBody()) && message.get(Tag.POSS_RESEND).equals("Y")) {
+        // A sequence reset repeats the reports that the firm had not confirmed.
+        continue;
+      }
       unansweredIds.remove(message.get(Tag.CL_ORD_ID));
       if (message.getType().equals("8") || message.getType().equals("9")) {
         checkReport(message);

@@ -75,7 +75,7 @@ public record FixMessage(Map<Integer, String> fields) {
     return new FixMessage(new LinkedHashMap<>(fields));
   }
 
-  Map<Integer, String> getBody() {
+  public Map<Integer, String> getBody() {
     Map<Integer, String> body = new LinkedHashMap<>(fields);
     body.keySet().removeAll(HEADER_TAGS);
     return body;

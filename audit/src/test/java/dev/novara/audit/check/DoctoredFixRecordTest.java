@@ -66,6 +66,14 @@ class DoctoredFixRecordTest {
   }
 
   @Test
+  void acceptsARepeatedFillOnlyWithPossResend() {
+    reports.add(reports.get(1) + "|97=Y");
+    assertThat(checkReports()).isEmpty();
+    reports.add(reports.get(1));
+    assertThat(checkReports()).containsExactly(Promise.FIX);
+  }
+
+  @Test
   void rejectsARejectedReplaceThatChangedTheOrder() {
     restingOrders = List.of(new OpenOrders.Order(2, OrderFlags.BUY, 101, 2));
     assertThat(checkReports()).containsExactly(Promise.FIX);

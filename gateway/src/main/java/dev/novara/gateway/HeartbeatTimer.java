@@ -1,0 +1,57 @@
+package dev.novara.gateway;
+
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+
+/** A session's heartbeat timeouts. Those of QuickFIX/J would follow the steps of the UTC clock. */
+final class HeartbeatTimer {
+  private static final double TEST_REQUEST_INTERVAL_COUNT = 1.5;
+  private static final double TIMEOUT_INTERVAL_COUNT = 2.4;
+
+  private final NanoClock clock;
+  private long intervalNanos;
+  private long lastSendNanos;
+  private long lastReceiveNanos;
+  private long lastTestRequestNanos;
+
+  HeartbeatTimer(NanoClock clock) {
+    this.clock = clock;
+  }
+
+  void start(int intervalSeconds) {
+    intervalNanos = TimeUnit.SECONDS.toNanos(intervalSeconds);
+    recordReceipt();
+    recordTestRequest();
+  }
+
+  void recordSend() {
+    lastSendNanos = clock.nanoTime();
+  }
+
+  void recordReceipt() {
+    lastReceiveNanos = clock.nanoTime();
+  }
+
+  void recordTestRequest() {
+    lastTestRequestNanos = clock.nanoTime();
+  }
+
+  boolean isHeartbeatDue() {
+    return clock.nanoTime() - lastSendNanos >= intervalNanos;
+  }
+
+  /** Returns whether the firm's silence needs a TestRequest that it has not had. */
+  boolean isTestRequestDue() {
+    long dueNanos = lastReceiveNanos + (long) (TEST_REQUEST_INTERVAL_COUNT * intervalNanos);
+    return clock.nanoTime() - dueNanos >= 0 && lastTestRequestNanos - dueNanos < 0;
+  }
+
+  /** Returns whether a whole interval has passed without a TestRequest. */
+  boolean isConfirmationDue() {
+    return clock.nanoTime() - lastTestRequestNanos >= intervalNanos;
+  }
+
+  boolean isTimedOut() {
+    return clock.nanoTime() - lastReceiveNanos >= (long) (TIMEOUT_INTERVAL_COUNT * intervalNanos);
+  }
+}

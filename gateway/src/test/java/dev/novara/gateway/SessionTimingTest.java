@@ -1,0 +1,86 @@
+package dev.novara.gateway;
+
+import static dev.novara.gateway.FixMessages.formatTime;
+import static dev.novara.gateway.FixMessages.getValue;
+import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
+import static dev.novara.protocol.ResultCode.*;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Timeouts and the age of orders, on a manual monotonic clock. */
+final class SessionTimingTest {
+  @TempDir private Path directory;
+  private InProcessFirm subject;
+
+  @AfterEach
+  void closeFirm() throws Exception {
+    subject.close();
+  }
+
+  private static final String ORDER = "35=D 54=1 44=90 38=1 ";
+
+  @BeforeEach
+  void openFirm() throws Exception {
+    subject = new InProcessFirm(directory, INSTRUMENT);
+  }
+
+  @Test
+  void aClockThatIsSteppedBackToTheRightTimeMakesNoOrderStale() throws Exception {
+    subject.logOn("34=1 52=" + formatTime(60), "35=A");
+    subject.receive(ORDER + "34=2 11=a");
+    assertThat(subject.requests).hasSize(1);
+    subject.receive(ORDER + "34=3 11=b 52=" + formatTime(-25), "150=8 58=stale");
+  }
+
+  @Test
+  void aTestRequestMeasuresAnyOtherStep() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.receive("35=0 34=2 52=" + formatTime(-40));
+    String id = getValue(subject.advanceClock(1000, "35=1").getFirst(), 112);
+    subject.receive("35=0 34=3 112=" + id + " 52=" + formatTime(-40));
+    subject.receive(ORDER + "34=4 11=a 52=" + formatTime(-40));
+    assertThat(subject.requests).hasSize(1);
+  }
+
+  @Test
+  void aDelayedAnswerMakesNoDelayedOrderFresh() throws Exception {
+    subject.logOn("34=1 52=" + formatTime(-60), "35=A");
+    subject.advanceClock(10_000);
+    subject.receive(ORDER + "34=2 11=a 52=" + formatTime(-60), "150=8 58=stale");
+    String id = getValue(subject.advanceClock(1000, "35=1").getFirst(), 112);
+    subject.advanceClock(15_000);
+    subject.receive("35=0 34=3 112=" + id + " 52=" + formatTime(-49));
+    subject.receive(ORDER + "34=4 11=b 52=" + formatTime(-49), "150=8 58=stale");
+  }
+
+  /** The UTC clock stands still meanwhile, as it does after a step back. */
+  @Test
+  void heartbeatsFollowTheMonotonicClock() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.advanceClock(29_000);
+    subject.advanceClock(1000, "35=0");
+    subject.advanceClock(15_000, "35=1");
+    subject.advanceClock(26_000);
+    assertThat(subject.connection.isDisconnected()).isFalse();
+    subject.advanceClock(1000);
+    assertThat(subject.connection.isDisconnected()).isTrue();
+  }
+
+  @Test
+  void aGapThatRemainsIsRequestedAgain() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.receive("35=1 34=3 112=x", "35=2 7=2 16=0");
+    subject.advanceClock(100);
+    subject.advanceClock(2000, "35=2 7=2 16=0");
+    subject.advanceClock(2000, "35=2 7=2 16=0");
+    subject.receive("35=0 34=2 43=Y 122=" + formatTime(-1), "35=0 112=x");
+    // The TestRequest is for the SendingTime of the message that waited.
+    subject.advanceClock(2000, "35=1");
+    subject.advanceClock(2000);
+  }
+}
