@@ -2,20 +2,27 @@ package dev.novara.client;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import java.util.BitSet;
 
-/** The firms for which a client asks the venue to start or to end cancel on disconnect. */
+/** The client's part of {@code docs/cancel-on-disconnect.md}: the firms that it names. */
 final class DisconnectRegistration {
   private final SessionRecord record;
   private final LaneSettings settings;
   private final int lane;
-  private final BitSet namedFirms = new BitSet();
-  private BitSet enabledFirms = new BitSet();
+  private final BitSet enabledFirms = new BitSet();
+
+  /** The firms whose last change is unconfirmed. Those that are not enabled are being disabled. */
+  private final BitSet pendingFirms = new BitSet();
+
+  /** By pending firm: the id of the request with its last change. */
+  private final long[] firmRequestIds = new long[Limits.MAX_FIRMS];
+
   private long timeoutNanos;
   private long requestId;
-  private boolean isPending;
   private boolean isInitialRequestPending;
 
   DisconnectRegistration(SessionRecord record, LaneSettings settings, int lane) {
@@ -26,50 +33,94 @@ final class DisconnectRegistration {
 
   /** Replaces what the lane's previous client has named. */
   void initialize(LaneClientOptions options) {
-    namedFirms.or(checkFirms(options.unregisteredFirms));
-    selectFirms(options.disconnectTimeoutNanos, options.disconnectFirms);
+    BitSet changedFirms = checkFirms(options.unregisteredFirms);
+    changedFirms.or(selectFirms(options.disconnectTimeoutNanos, options.disconnectFirms));
     record.clearFirms();
-    publishFirms();
-    isInitialRequestPending = isPending;
+    publishRequest(changedFirms);
+    isInitialRequestPending = isPending();
   }
 
   /** Registers {@code firms}, and ends the registrations of this client's other firms. */
   void replaceFirms(long newTimeoutNanos, int[] firms) {
-    selectFirms(newTimeoutNanos, firms);
-    publishFirms();
+    publishRequest(selectFirms(newTimeoutNanos, firms));
   }
 
-  /** Returns whether the venue has yet to confirm that the last request is final. */
+  /** Ends the registrations of {@code firms}, whichever client made them. */
+  void disableFirms(int[] firms) {
+    BitSet firmSet = checkFirms(firms);
+    enabledFirms.andNot(firmSet);
+    publishRequest(firmSet);
+  }
+
+  /** Stops naming {@code firms}, and leaves their registrations as they are. */
+  void releaseFirms(int[] firms) {
+    checkFirms(firms).stream().forEach(this::releaseFirm);
+  }
+
+  /** Withdraws the unconfirmed changes. */
+  void releasePendingFirms() {
+    releaseFirms(pendingFirms.stream().toArray());
+  }
+
+  /** Returns whether the venue has yet to confirm that some firm's change is final. */
   boolean isPending() {
-    return isPending;
+    return !pendingFirms.isEmpty();
+  }
+
+  boolean isPending(int firm) {
+    return firm >= 0 && pendingFirms.get(firm);
   }
 
   boolean isInitialRequestPending() {
     return isInitialRequestPending;
   }
 
-  /** Also repeats the request if the repair of a damaged lane file has erased it. */
-  void checkConfirmation() {
-    if (namedFirms.isEmpty()) {
-      return;
-    }
-    if (record.getRegistrationRequestId() != requestId) {
-      publishFirms();
-    }
-    isPending = record.getConfirmedRequestId() != requestId;
-    isInitialRequestPending &= isPending;
+  /** Returns whether the request with {@code header} must wait for its firm's confirmation. */
+  boolean isRequestBlocked(long header) {
+    return pendingFirms.get(StepBatch.unpackFirm(header))
+        && !LaneLayout.isCancel(StepBatch.unpackType(header));
   }
 
-  private void selectFirms(long newTimeoutNanos, int[] firms) {
+  /** Also repeats the request if the repair of a damaged lane file has erased it. */
+  void checkConfirmation() {
+    if ((isPending() || !enabledFirms.isEmpty())
+        && record.getRegistrationRequestId() != requestId) {
+      pendingFirms.or(enabledFirms);
+      publishRequest(pendingFirms);
+    }
+    long confirmedId = record.getConfirmedRequestId();
+    for (int firm = pendingFirms.nextSetBit(0);
+        firm >= 0;
+        firm = pendingFirms.nextSetBit(firm + 1)) {
+      if (firmRequestIds[firm] <= confirmedId && confirmedId <= requestId) {
+        pendingFirms.clear(firm);
+        if (!enabledFirms.get(firm)) {
+          // Otherwise the next request would end a registration that was made meanwhile.
+          record.clearFirm(firm);
+        }
+      }
+    }
+    isInitialRequestPending &= isPending();
+  }
+
+  /** Makes {@code firms} the enabled firms, and returns the firms for which that is a change. */
+  private BitSet selectFirms(long newTimeoutNanos, int[] firms) {
     BitSet newFirms = checkFirms(firms);
     if (firms.length > 0 && newTimeoutNanos < settings.finalityBoundNanos()) {
       throw new NovaraException(
           "the cancel on disconnect timeout must be at least %d ns, but is %d"
               .formatted(settings.finalityBoundNanos(), newTimeoutNanos));
     }
-    enabledFirms = newFirms;
-    namedFirms.or(newFirms);
+    var changedFirms = (BitSet) enabledFirms.clone();
+    if (newTimeoutNanos == timeoutNanos) {
+      changedFirms.xor(newFirms);
+    } else {
+      changedFirms.or(newFirms);
+    }
+    enabledFirms.clear();
+    enabledFirms.or(newFirms);
     timeoutNanos = newTimeoutNanos;
+    return changedFirms;
   }
 
   private BitSet checkFirms(int[] firms) {
@@ -83,16 +134,26 @@ final class DisconnectRegistration {
     return firmSet;
   }
 
-  private void publishFirms() {
-    if (namedFirms.isEmpty()) {
+  private void releaseFirm(int firm) {
+    enabledFirms.clear(firm);
+    pendingFirms.clear(firm);
+    record.clearFirm(firm);
+  }
+
+  private void publishRequest(BitSet changedFirms) {
+    if (changedFirms.isEmpty()) {
       return;
     }
+    long lastId = Math.max(record.getRegistrationRequestId(), record.getConfirmedRequestId());
+    requestId = Math.max(requestId, lastId) + 1;
+    pendingFirms.or(changedFirms);
+    changedFirms.stream().forEach(firm -> firmRequestIds[firm] = requestId);
+    // A firm that is being disabled must not get the new timeout.
+    pendingFirms.stream()
+        .filter(firm -> !enabledFirms.get(firm))
+        .forEach(firm -> record.setCancelOnDisconnect(firm, false));
     record.publishDisconnectTimeout(timeoutNanos);
-    for (int firm = namedFirms.nextSetBit(0); firm >= 0; firm = namedFirms.nextSetBit(firm + 1)) {
-      record.setCancelOnDisconnect(firm, enabledFirms.get(firm));
-    }
-    requestId = Math.max(record.getRegistrationRequestId(), record.getConfirmedRequestId()) + 1;
+    enabledFirms.stream().forEach(firm -> record.setCancelOnDisconnect(firm, true));
     record.publishRegistrationRequestId(requestId);
-    isPending = true;
   }
 }

@@ -115,7 +115,7 @@ public final class LaneClient implements AutoCloseable {
     }
     attachment = new LaneAttachment(state, memory);
     channel = attachment.getChannel();
-    sender = new RequestSender(state, channel, settings.ringCapacity());
+    sender = new RequestSender(state, channel, session.getRegistration(), settings.ringCapacity());
     if (attachment.needsRecovery() || state.replayStep != 0) {
       startRecovery(lane, nowNanos);
     }
@@ -276,15 +276,41 @@ public final class LaneClient implements AutoCloseable {
    * registrations that this client has made for other firms. It allocates.
    */
   public void setCancelOnDisconnect(Duration timeout, int... firms) {
-    if (isClosed) {
-      throw new IllegalStateException("the client is closed");
-    }
-    session.getRegistration().replaceFirms(timeout.toNanos(), firms);
+    getOpenRegistration().replaceFirms(timeout.toNanos(), firms);
   }
 
-  /** Returns true until a poll finds that the last change of cancel on disconnect is final. */
+  /** Ends the registrations of {@code firms}, and keeps their orders. It allocates. */
+  public void disableCancelOnDisconnect(int... firms) {
+    getOpenRegistration().disableFirms(firms);
+  }
+
+  /**
+   * Disconnects {@code firms} as {@link #close} would: the venue cancels the orders of those that
+   * are registered after their timeout. It allocates.
+   */
+  public void releaseCancelOnDisconnect(int... firms) {
+    getOpenRegistration().releaseFirms(firms);
+  }
+
+  /** Returns true until a poll finds that every change of cancel on disconnect is final. */
   public boolean isCancelOnDisconnectPending() {
     return session.getRegistration().isPending();
+  }
+
+  /**
+   * Returns true until a poll finds that the last change of cancel on disconnect for {@code firm}
+   * is final. Meanwhile its requests, except cancels, are refused with {@link
+   * OfferResult#DISCONNECTED}.
+   */
+  public boolean isCancelOnDisconnectPending(int firm) {
+    return session.getRegistration().isPending(firm);
+  }
+
+  /** Counts as a poll for cancel on disconnect, and makes no callback. */
+  public void publishHeartbeat() {
+    if (!isClosed) {
+      session.publishHeartbeat(clock.nanoTime());
+    }
   }
 
   /** Returns the venue's limits and bounds. */
@@ -357,6 +383,13 @@ public final class LaneClient implements AutoCloseable {
       session.publishExit();
       CloseHelper.closeAll(feed, files);
     }
+  }
+
+  private DisconnectRegistration getOpenRegistration() {
+    if (isClosed) {
+      throw new IllegalStateException("the client is closed");
+    }
+    return session.getRegistration();
   }
 
   private void startRecovery(int lane, long nowNanos) {

@@ -55,15 +55,21 @@ final class LaneSession {
     return connectionState;
   }
 
-  /** Tells the sequencers that no client reads the lane's events. */
+  void publishHeartbeat(long nowNanos) {
+    record.publishHeartbeat(nowNanos);
+  }
+
+  /** Tells the sequencers that no client reads the lane's events or waits for a registration. */
   void publishExit() {
+    registration.checkConfirmation();
+    registration.releasePendingFirms();
     record.publishEventStep(0);
   }
 
   /** Publishes this client's heartbeat and event position, and reads the sequencers' heartbeats. */
   void exchangeHeartbeats(long nowNanos, long eventStep) {
     nextHeartbeatNanos = nowNanos + getHeartbeatIntervalNanos();
-    record.publishHeartbeat(nowNanos);
+    publishHeartbeat(nowNanos);
     record.publishEventStep(eventStep);
     registration.checkConfirmation();
 

@@ -10,6 +10,9 @@ public enum OfferResult {
   CLOSED_INTERVAL,
   /** Too many results await finality: poll, then retry. */
   OPEN_RESULTS_FULL,
-  /** {@link LaneClient#getConnectionState} is not {@link ConnectionState#CONNECTED}. */
+  /**
+   * {@link LaneClient#getConnectionState} is not {@link ConnectionState#CONNECTED}, or {@link
+   * LaneClient#isCancelOnDisconnectPending(int)} is true for the firm: poll, then retry.
+   */
   DISCONNECTED
 }

@@ -7,6 +7,7 @@ import org.agrona.concurrent.NanoClock;
 final class RequestSender {
   private final ClientState state;
   private final RequestChannel channel;
+  private final DisconnectRegistration registration;
   private final int ringCapacity;
   private long nextSequence;
 
@@ -18,7 +19,12 @@ final class RequestSender {
 
   private OfferResult refusal = OfferResult.DISCONNECTED;
 
-  RequestSender(ClientState state, RequestChannel channel, int laneRingCapacity) {
+  RequestSender(
+      ClientState state,
+      RequestChannel channel,
+      DisconnectRegistration registration,
+      int laneRingCapacity) {
+    this.registration = registration;
     this.state = state;
     this.channel = channel;
     ringCapacity = Math.min(laneRingCapacity, state.requestCapacity);
@@ -31,6 +37,9 @@ final class RequestSender {
       return refusal;
     }
     long header = request.header;
+    if (registration.isPending() && registration.isRequestBlocked(header)) {
+      return OfferResult.DISCONNECTED;
+    }
     long orderId = request.clientOrderId;
     long targetId = request.targetOrderId;
     long priceQuantity = request.priceQuantity;
@@ -51,10 +60,22 @@ final class RequestSender {
   int stageBatch(StepBatch batch, long nowNanos) {
     long[] words = batch.getWords();
     int maxCount = Math.min(batch.getCount(), getFreeSlotCount());
+    if (registration.isPending()) {
+      maxCount = countUnblockedRequests(words, maxCount);
+    }
     int count = (int) Math.max(0, channel.stageBatch(nowNanos, words, maxCount));
     state.saveRequests(nextSequence, nowNanos, words, count);
     nextSequence += count;
     isPublishDue |= count > 0;
+    return count;
+  }
+
+  private int countUnblockedRequests(long[] words, int maxCount) {
+    int count = 0;
+    while (count < maxCount
+        && !registration.isRequestBlocked(words[count * StepBatch.WORDS_PER_STEP])) {
+      count++;
+    }
     return count;
   }
 

@@ -332,7 +332,9 @@ final class LaneClientTest extends MakerTakerFixture {
     venue.failOver(0, 1, 202);
     runTicks(5 * BOUND_TICKS);
     assertThat(venue.log.getRestingOrderCount()).as("orders of firm 2").isOne();
-    assertThat(venue.log.getLastStep()).as("one cancel in the new epoch").isEqualTo(203);
+    assertThat(venue.log.getLastStep())
+        .as("one cancel, and the end of the registration")
+        .isEqualTo(204);
 
     venue.finalizeAll();
     runTicks(100, maker);
@@ -344,6 +346,7 @@ final class LaneClientTest extends MakerTakerFixture {
     Duration timeout = Duration.ofNanos(FINALITY_BOUND_NANOS);
     LaneClient client = maker.getClient();
     client.setCancelOnDisconnect(timeout, 0, 2);
+    confirmRegistration();
     send(maker, createOrder(1, SELL));
     send(maker, request.setOrder(2, 1, LIMIT, SELL, 100, 1));
     runTicks(BOUND_TICKS, maker);
@@ -358,6 +361,79 @@ final class LaneClientTest extends MakerTakerFixture {
     runTicks(5 * BOUND_TICKS);
 
     assertThat(venue.log.getRestingOrderCount()).as("orders of firm 2").isOne();
+  }
+
+  @Test
+  void refusesOnlyTheOrdersOfAFirmWhoseRegistrationIsNotFinal() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
+    runTicks(BOUND_TICKS, maker);
+    var batch = new StepBatch(2);
+    batch.add(2, OrderType.LIMIT, 0, 1, 100, 1, 0);
+    batch.add(0, OrderType.LIMIT, 0, 1, 100, 1, 0);
+
+    assertThat(client.stageBatch(batch, venue.clock.nanoTime())).isOne();
+    client.discardStaged();
+    assertThat(client.offer(createOrder(1, SELL))).isEqualTo(OfferResult.DISCONNECTED);
+    send(maker, request.setMassCancel(0, 1));
+    send(maker, request.setOrder(2, 1, LIMIT, SELL, 100, 1));
+    confirmRegistration();
+    send(maker, createOrder(2, SELL));
+
+    assertThat(venue.log.getRestingOrderCount()).isEqualTo(2);
+  }
+
+  @Test
+  void releasedFirmIsCanceledAndDisabledFirmIsNot() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(2L * FINALITY_BOUND_NANOS), 0, 2);
+    confirmRegistration();
+    send(maker, createOrder(1, SELL));
+    send(maker, createOrder(2, SELL));
+    send(maker, request.setOrder(2, 1, LIMIT, SELL, 100, 1));
+
+    client.releaseCancelOnDisconnect(0, 2);
+    runTicks(BOUND_TICKS, maker);
+    client.disableCancelOnDisconnect(2);
+    assertThat(client.isCancelOnDisconnectPending(2)).isTrue();
+    assertThat(client.isCancelOnDisconnectPending(0)).isFalse();
+    confirmRegistration();
+    runTicks(10 * BOUND_TICKS, maker);
+
+    assertThat(venue.log.getRestingOrderCount()).as("orders of firm 2").isOne();
+  }
+
+  @Test
+  void heartbeatWithoutAPollKeepsTheOrders() {
+    maker.getClient().setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    send(maker, createOrder(1, SELL));
+
+    for (int tick = 0; tick < 10 * BOUND_TICKS; tick++) {
+      venue.tick();
+      maker.getClient().publishHeartbeat();
+    }
+
+    assertThat(venue.log.getRestingOrderCount()).isOne();
+  }
+
+  @Test
+  void closeWithdrawsAnUnconfirmedRegistration() {
+    runTicks(BOUND_TICKS);
+    maker.getClient().setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
+    maker.getClient().publishHeartbeat();
+    maker.getClient().close();
+
+    runTicks(5 * BOUND_TICKS);
+
+    assertThat(venue.log.getLastStep()).isZero();
+  }
+
+  private void confirmRegistration() {
+    runTicks(BOUND_TICKS, maker);
+    venue.finalizeAll();
+    runTicks(BOUND_TICKS, maker);
+    assertThat(maker.getClient().isCancelOnDisconnectPending()).isFalse();
   }
 
   @Test

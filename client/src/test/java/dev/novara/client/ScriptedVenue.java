@@ -150,6 +150,7 @@ final class ScriptedVenue implements AutoCloseable {
             Map.of(),
             book.getControls(),
             engine::requestVenueStep,
+            engine.getRegistrationGate(),
             (_, _, _, _) -> {},
             target.files,
             SETTINGS,

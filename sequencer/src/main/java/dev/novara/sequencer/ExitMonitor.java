@@ -5,6 +5,7 @@ import dev.novara.consensus.ExitReportSender;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.ControlBlock;
+import dev.novara.protocol.lane.SessionRecordReader;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
@@ -13,6 +14,7 @@ import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.ResourceStack;
+import dev.novara.sequencer.control.PollReporter;
 import dev.novara.sequencer.round.ResponderFiles;
 import java.lang.System.Logger.Level;
 import java.util.stream.IntStream;
@@ -24,25 +26,41 @@ import org.agrona.concurrent.SystemNanoClock;
  * A thread of a guard's process that tells the replicas when the sequencer that serves its lanes
  * exits. A standby on another host would otherwise wait until the kernel has freed that process's
  * memory and closed its sockets. See journal/failover.md.
+ *
+ * <p>It also reports the polling firms, so that they stay connected while no sequencer runs here.
  */
 public final class ExitMonitor implements Agent {
   private static final int POLLS_PER_ELECTION_TIMEOUT = 50;
+  private static final int POLLS_PER_FINALITY_BOUND = 10;
   private static final long MIN_POLL_NANOS = 1_000_000;
 
   private final ExitDetector detector;
   private final Network network;
   private final ExitReportSender sender;
+  private final PollReporter pollReporter;
   private final long pollNanos;
 
-  private ExitMonitor(ClusterConfig config, ControlBlock control, Network network) {
+  private ExitMonitor(
+      ClusterConfig config, ControlBlock control, SessionRecordReader records, Network network) {
     var settings = ConsensusSettings.from(config);
     detector =
         new ExitDetector(
             control, epoch -> config.getCountersPath("sequencer" + settings.getEpochOwner(epoch)));
     this.network = network;
     sender = new ExitReportSender(settings, network, SystemNanoClock.INSTANCE);
+    pollReporter =
+        new PollReporter(
+            records::readRecord,
+            control.getSettings(),
+            control.getGeneration(),
+            sender::sendPollReport,
+            System.nanoTime());
     pollNanos =
-        Math.max(MIN_POLL_NANOS, config.electionTimeoutNanos() / POLLS_PER_ELECTION_TIMEOUT);
+        Math.max(
+            MIN_POLL_NANOS,
+            Math.min(
+                config.electionTimeoutNanos() / POLLS_PER_ELECTION_TIMEOUT,
+                config.finalityBoundNanos() / POLLS_PER_FINALITY_BOUND));
   }
 
   /**
@@ -68,17 +86,23 @@ public final class ExitMonitor implements Agent {
               .loadCredentials(Principal.ofSequencer(localIndexes[0]));
     } catch (NovaraException exception) {
       System.getLogger(ExitMonitor.class.getName())
-          .log(Level.WARNING, "failover to another host will be slower: " + exception.getMessage());
+          .log(
+              Level.WARNING,
+              "failover to another host will be slower, and only a sequencer reports this host's polling firms: "
+                  + exception.getMessage());
       return;
     }
     ControlBlock control =
         resources
             .add(ResponderFiles.openLanes(config, guard.host(), guard.laneDirectory()))
             .getControl();
+    SessionRecordReader records =
+        resources.add(new SessionRecordReader(guard.laneDirectory(), config.venue().laneCount()));
     Network network = resources.add(new TcpNetwork(credentials.toMonitor(), TcpSettings.MONITOR));
     resources
         .add(new AgentThreads())
-        .startWithShortSlice(new ExitMonitor(config, control, network), NoOpIdleStrategy.INSTANCE);
+        .startWithShortSlice(
+            new ExitMonitor(config, control, records, network), NoOpIdleStrategy.INSTANCE);
   }
 
   @Override
@@ -89,6 +113,7 @@ public final class ExitMonitor implements Agent {
     if (exitedEpoch != 0) {
       sender.reportExit(exitedEpoch);
     }
+    pollReporter.poll(System.nanoTime());
     return 0;
   }
 

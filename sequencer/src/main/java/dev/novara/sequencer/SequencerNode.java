@@ -15,6 +15,7 @@ import dev.novara.sequencer.replication.ClientMonitor;
 import dev.novara.sequencer.replication.EncoderAgent;
 import dev.novara.sequencer.replication.LaneMonitor;
 import dev.novara.sequencer.replication.PipelineQueues;
+import dev.novara.sequencer.replication.PollExchange;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import dev.novara.sequencer.replication.RoundAgent;
 import dev.novara.sequencer.round.AdmissionGate;
@@ -78,6 +79,7 @@ public final class SequencerNode {
             limits,
             book.getControls(),
             engine::requestVenueStep,
+            engine.getRegistrationGate(),
             endpoint::sendControlResponse,
             lanes.eventFiles(),
             lanes.control().getSettings(),
@@ -108,6 +110,7 @@ public final class SequencerNode {
             controller,
             LaneMonitor.create(lanes.control(), counters),
             ClientMonitor.create(settings, lanes, clock.nanoTime()),
+            new PollExchange(endpoint, controller, lanes, clock.nanoTime())::poll,
             counters);
   }
 

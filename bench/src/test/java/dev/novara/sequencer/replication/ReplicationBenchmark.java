@@ -34,6 +34,7 @@ import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.AdmissionGate;
+import dev.novara.sequencer.round.RegistrationGate;
 import dev.novara.sequencer.round.StepQueue;
 import dev.novara.sequencer.round.StepQueueWriter;
 import java.io.IOException;
@@ -187,13 +188,15 @@ final class ReplicationBenchmark {
             new VenueController(
                 Map.of(),
                 new VenueControls(VENUE),
-                (_, _, _, _) -> true,
+                _ -> true,
+                new RegistrationGate(),
                 (_, _, _, _) -> {},
                 files,
                 laneSettings,
                 counters),
             new LaneMonitor(() -> 0, _ -> true),
             new ClientMonitor(0, 0, _ -> 0, _ -> 0, _ -> false, 0),
+            _ -> {},
             counters));
   }
 

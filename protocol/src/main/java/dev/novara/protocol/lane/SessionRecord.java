@@ -47,15 +47,22 @@ public final class SessionRecord {
     memory.putLongRelease(address + HEARTBEAT_OFFSET, heartbeat);
   }
 
-  /** Returns the timeout that the client asks for {@code firm}, or 0 if it does not name it. */
+  /**
+   * Returns the timeout that the client asks for {@code firm}, or 0 if it does not name it. A
+   * request to end a registration counts only until it is confirmed.
+   */
   public long getDisconnectTimeoutNanos(int firm) {
     long firmState = getFirmState(firm);
     if (firmState != ENABLED) {
-      return firmState == DISABLED ? END_REGISTRATION : 0;
+      return firmState == DISABLED && isRequestPending() ? END_REGISTRATION : 0;
     }
     long timeoutNanos = memory.getLongAcquire(address + TIMEOUT_OFFSET);
     // A new client clears the bits of other firms before it writes its timeout.
     return getFirmState(firm) == ENABLED ? timeoutNanos : 0;
+  }
+
+  public boolean isRequestPending() {
+    return getRegistrationRequestId() != getConfirmedRequestId();
   }
 
   public long getRegistrationRequestId() {
@@ -97,10 +104,18 @@ public final class SessionRecord {
 
   /** Names {@code firm}, to register it or to end its registration. */
   public void setCancelOnDisconnect(int firm, boolean isEnabled) {
+    setFirmState(firm, isEnabled ? ENABLED : DISABLED);
+  }
+
+  /** Stops naming {@code firm}. */
+  public void clearFirm(int firm) {
+    setFirmState(firm, 0);
+  }
+
+  private void setFirmState(int firm, long firmState) {
     int shift = firm * FIRM_BITS;
     long otherFirms = memory.getLong(getFirmAddress(firm)) & ~(FIRM_MASK << shift);
-    memory.putLongRelease(
-        getFirmAddress(firm), otherFirms | (isEnabled ? ENABLED : DISABLED) << shift);
+    memory.putLongRelease(getFirmAddress(firm), otherFirms | firmState << shift);
   }
 
   private long getFirmState(int firm) {

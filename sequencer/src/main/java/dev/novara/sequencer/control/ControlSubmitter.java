@@ -1,7 +1,11 @@
 package dev.novara.sequencer.control;
 
 import dev.novara.book.VenueControls;
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes one control at a time to the round thread, and learns its step from the book. */
@@ -28,11 +32,26 @@ final class ControlSubmitter {
 
   /** Returns false while another step of the venue is open. */
   boolean trySubmit(ControlStep control, CommitListener listener) {
+    return trySubmit(() -> sink.requestControl(control), listener);
+  }
+
+  /**
+   * Submits a cancel on disconnect and the control that ends the registration, with no request
+   * between them. Returns false while another step of the venue is open.
+   */
+  boolean trySubmitDisconnect(int firm, CommitListener listener) {
+    long cancelHeader = StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0);
+    var end = ControlStep.create(ControlKind.SET_CANCEL_ON_DISCONNECT, firm);
+    long[] words = {cancelHeader, 0, 0, 0, end.getHeader(), 0, end.value(), end.getPriceQuantity()};
+    return trySubmit(() -> sink.requestVenueStep(words), listener);
+  }
+
+  private boolean trySubmit(BooleanSupplier request, CommitListener listener) {
     if (!isIdle()) {
       return false;
     }
     previousStep = controls.getCommittedControlStep();
-    if (!sink.requestControl(control)) {
+    if (!request.getAsBoolean()) {
       return false;
     }
     openListener = listener;

@@ -1,45 +1,50 @@
 package dev.novara.sequencer.control;
 
 import dev.novara.book.VenueControls;
+import dev.novara.consensus.PollReport;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.OrderType;
-import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.runtime.Counters;
+import dev.novara.sequencer.round.RegistrationGate;
+import java.util.BitSet;
 import org.agrona.concurrent.status.AtomicCounter;
 
 /**
- * Logs the clients' registrations for cancel on disconnect, cancels the orders of registered firms
- * that are disconnected, and counts each lane's event lag.
+ * A sequencer's part of {@code docs/cancel-on-disconnect.md}: it measures each registered firm's
+ * silence on all hosts, logs the registrations of running clients, and cancels the orders of
+ * disconnected firms. It also counts each lane's event lag.
  *
- * <p>A firm is connected while its lane's session record names it and the heartbeat changes. The
- * registration is in the log, so the loss of that record, or another client, is a disconnection.
- *
- * <p>A cancel is idempotent, so it is requested once per disconnection <i>and epoch</i>. A failover
- * that revokes or interrupts it then needs no state from the old sequencer.
+ * <p>A cancel ends its registration. So the log alone tells a successor which cancels are due.
  */
 final class DisconnectMonitor {
   /** After 100 finality bounds without a heartbeat, a lane has no client and so no event lag. */
   private static final int CLIENT_TIMEOUT_SCANS = 1000;
 
+  /** A heartbeat can precede the last poll by one scan interval, and be missed for another. */
+  private static final int LOCAL_MARGIN_SCANS = 2;
+
+  /** The same for the reports of another host, and one interval for their transmission. */
+  private static final int REMOTE_MARGIN_INTERVALS = 3;
+
   private final LaneWatch[] lanes;
   private final VenueControls controls;
-  private final VenueStepSink stepSink;
+  private final RegistrationGate gate;
   private final ControlSubmitter submitter;
   private final int initialFirmCount;
   private final long scanIntervalNanos;
   private final AtomicCounter cancelCounter;
 
-  /** By firm: the time on this process's clock, without its own pauses, since it was connected. */
+  /**
+   * By firm: the time since it was last connected or unregistered, on this process's clock and
+   * without its own pauses. It is negative within the margin of a report.
+   */
   private final long[] silentNanos = new long[Limits.MAX_FIRMS];
 
-  /** By firm: the epoch in which the cancel of the current disconnection was requested, or 0. */
-  private final int[] cancelEpochs = new int[Limits.MAX_FIRMS];
-
+  private boolean isIsolated;
   private long lastScanNanos;
 
   /** The lanes with a firm that needed a step, or a registration to confirm, at the last scan. */
@@ -55,25 +60,44 @@ final class DisconnectMonitor {
     /** The time on this process's clock, without its own pauses, since the heartbeat changed. */
     long heartbeatAgeNanos;
 
-    /** The record's request id before the current pass over the lane's firms. */
-    long requestId;
+    long scannedRequestId;
 
-    /** Whether a client was running before that pass. An abandoned record registers nothing. */
+    /** The record's request id before the current pass over the lane's firms. */
+    long passRequestId;
+
+    /** Whether a client was running before that pass. An abandoned record changes nothing. */
     boolean hasClient;
+
+    /** Whether the log has all that the record asks for the firms before {@link #nextFirm}. */
+    boolean isPassComplete;
 
     int nextFirm;
 
-    /** The step of the last registration; {@link Long#MAX_VALUE} until it is committed. */
-    long registrationStep;
+    /** The step of the lane's last committed control. */
+    long controlStep;
+
+    /** The request to confirm once {@link #confirmationStep} is final. */
+    long confirmationId;
+
+    /** Is -1 if no confirmation waits. */
+    long confirmationStep = -1;
 
     LaneWatch(SessionRecord record, AtomicCounter lagCounter) {
       this.record = record;
       this.lagCounter = lagCounter;
+      heartbeat = record.getHeartbeat();
     }
 
     @Override
     public void onCommit(long step, int resultCode) {
-      registrationStep = step;
+      controlStep = step;
+    }
+
+    void publishFinalConfirmation(long finalStep) {
+      if (confirmationStep >= 0 && confirmationStep <= finalStep) {
+        confirmationStep = -1;
+        record.publishConfirmedRequestId(confirmationId);
+      }
     }
   }
 
@@ -81,11 +105,11 @@ final class DisconnectMonitor {
       EventFiles files,
       LaneSettings settings,
       VenueControls controls,
-      VenueStepSink stepSink,
+      RegistrationGate gate,
       ControlSubmitter submitter,
       Counters counters) {
     this.controls = controls;
-    this.stepSink = stepSink;
+    this.gate = gate;
     this.submitter = submitter;
     initialFirmCount = settings.venue().firmCount();
     scanIntervalNanos = settings.finalityBoundNanos() / 10;
@@ -101,7 +125,22 @@ final class DisconnectMonitor {
   void resetRegistrations() {
     openLanes = 0;
     for (LaneWatch watch : lanes) {
-      watch.registrationStep = 0;
+      watch.controlStep = 0;
+      watch.confirmationStep = -1;
+    }
+  }
+
+  /** No silence counts while the reports of other lane directories cannot arrive. */
+  void setIsolated(boolean isIsolated) {
+    this.isIsolated = isIsolated;
+  }
+
+  /** {@code report} is of another lane directory. */
+  void onPollReport(PollReport report) {
+    long marginNanos = (long) REMOTE_MARGIN_INTERVALS * report.getIntervalNanos();
+    BitSet firms = report.getFirms();
+    for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
+      silentNanos[firm] = -marginNanos;
     }
   }
 
@@ -122,36 +161,36 @@ final class DisconnectMonitor {
     do {
       nextLane = (nextLane + 1) % lanes.length;
     } while ((openLanes & 1L << nextLane) == 0);
-    return continuePass(nextLane, epoch, finalStep);
+    return continuePass(nextLane, finalStep);
   }
 
   private void scanLane(int lane, long elapsedNanos, int epoch, long finalStep) {
     LaneWatch watch = lanes[lane];
-    long requestId = watch.record.getRegistrationRequestId();
+    watch.publishFinalConfirmation(finalStep);
     long heartbeat = watch.record.getHeartbeat();
-    boolean hasNewHeartbeat = heartbeat != watch.heartbeat;
+    boolean hasClient = heartbeat != watch.heartbeat;
     watch.heartbeat = heartbeat;
-    boolean needsPass = requestId != watch.record.getConfirmedRequestId();
-    boolean hasClient = needsPass || hasNewHeartbeat;
-    for (int firm = lane, endFirm = getEndFirm(); firm < endFirm; firm += lanes.length) {
-      long requestedNanos = watch.record.getDisconnectTimeoutNanos(firm);
-      boolean isNamed = requestedNanos != 0;
-      if (controls.getDisconnectTimeoutNanos(firm) == 0 || (isNamed && hasNewHeartbeat)) {
-        silentNanos[firm] = 0;
-        cancelEpochs[firm] = 0;
-      } else if (isNamed || epoch != 0) {
-        // A standby does not count for a client that it cannot see, which may be on another host.
-        silentNanos[firm] += elapsedNanos;
+    long requestId = watch.record.getRegistrationRequestId();
+    // The gate must know a request for a firm before the operator adds that firm.
+    int endFirm = requestId == watch.scannedRequestId ? getEndFirm() : Limits.MAX_FIRMS;
+    watch.scannedRequestId = requestId;
+    boolean needsPass = watch.record.isRequestPending() && watch.confirmationStep < 0;
+    for (int firm = lane; firm < endFirm; firm += lanes.length) {
+      long requestedNanos = readRequestedNanos(watch, firm);
+      silentNanos[firm] += isIsolated ? 0 : elapsedNanos;
+      if (controls.getDisconnectTimeoutNanos(firm) == 0 || (hasClient && requestedNanos != 0)) {
+        silentNanos[firm] = Math.min(silentNanos[firm], 0);
       }
-      needsPass |= needsCancel(firm, epoch) || needsRegistration(firm, requestedNanos, hasClient);
+      needsPass |= isDisconnected(firm) || (hasClient && differsFromLog(firm, requestedNanos));
     }
     if (needsPass && epoch != 0 && (openLanes & 1L << lane) == 0) {
       openLanes |= 1L << lane;
-      watch.requestId = requestId;
+      watch.passRequestId = requestId;
       watch.hasClient = hasClient;
+      watch.isPassComplete = true;
       watch.nextFirm = lane;
     }
-    watch.heartbeatAgeNanos = hasNewHeartbeat ? 0 : watch.heartbeatAgeNanos + elapsedNanos;
+    watch.heartbeatAgeNanos = hasClient ? 0 : watch.heartbeatAgeNanos + elapsedNanos;
     long eventStep =
         watch.heartbeatAgeNanos > CLIENT_TIMEOUT_SCANS * scanIntervalNanos
             ? 0
@@ -160,50 +199,56 @@ final class DisconnectMonitor {
   }
 
   /** Requests the next step that a firm of the lane needs, and returns 1 if it was accepted. */
-  private int continuePass(int lane, int epoch, long finalStep) {
+  private int continuePass(int lane, long finalStep) {
     LaneWatch watch = lanes[lane];
     for (int endFirm = getEndFirm(); watch.nextFirm < endFirm; watch.nextFirm += lanes.length) {
       int firm = watch.nextFirm;
-      if (needsCancel(firm, epoch)) {
-        return tryCancel(firm, epoch) ? 1 : 0;
+      if (isDisconnected(firm)) {
+        return tryCancel(watch, firm) ? 1 : 0;
       }
-      long requestedNanos = watch.record.getDisconnectTimeoutNanos(firm);
-      if (needsRegistration(firm, requestedNanos, watch.hasClient)) {
-        return tryRegister(watch, firm, Math.max(requestedNanos, 0)) ? 1 : 0;
+      long requestedNanos = readRequestedNanos(watch, firm);
+      if (differsFromLog(firm, requestedNanos)) {
+        if (watch.hasClient) {
+          return tryRegister(watch, firm, Math.max(requestedNanos, 0)) ? 1 : 0;
+        }
+        watch.isPassComplete = false;
       }
     }
-    if (watch.registrationStep <= finalStep) {
-      watch.record.publishConfirmedRequestId(watch.requestId);
+    // An earlier confirmation is kept, so that a series of changes cannot postpone all of them.
+    if (watch.isPassComplete && watch.confirmationStep < 0) {
+      watch.confirmationId = watch.passRequestId;
+      watch.confirmationStep = watch.controlStep;
+      watch.publishFinalConfirmation(finalStep);
     }
     openLanes &= ~(1L << lane);
     return 0;
   }
 
-  private boolean needsCancel(int firm, int epoch) {
-    return isDisconnected(firm) && cancelEpochs[firm] != epoch;
+  private long readRequestedNanos(LaneWatch watch, int firm) {
+    long requestedNanos = watch.record.getDisconnectTimeoutNanos(firm);
+    gate.setRequestedTimeout(firm, requestedNanos);
+    return requestedNanos;
   }
 
-  /** A registration that no client names ends with its cancel. */
-  private boolean needsRegistration(int firm, long requestedNanos, boolean hasClient) {
-    return requestedNanos == 0
-        ? isDisconnected(firm)
-        : hasClient
-            && Math.max(requestedNanos, 0) != controls.getDisconnectTimeoutNanos(firm)
-            && controls.hasFirm(firm);
+  private boolean differsFromLog(int firm, long requestedNanos) {
+    return requestedNanos != 0
+        && Math.max(requestedNanos, 0) != controls.getDisconnectTimeoutNanos(firm)
+        && controls.hasFirm(firm);
   }
 
   private boolean isDisconnected(int firm) {
     long timeoutNanos = controls.getDisconnectTimeoutNanos(firm);
-    return timeoutNanos > 0 && silentNanos[firm] >= timeoutNanos;
+    return timeoutNanos > 0
+        && silentNanos[firm] - LOCAL_MARGIN_SCANS * scanIntervalNanos >= timeoutNanos;
   }
 
-  private boolean tryCancel(int firm, int epoch) {
-    long header = StepBatch.packHeader(firm, OrderType.DISCONNECT_CANCEL, 0);
-    if (!stepSink.requestVenueStep(header, 0, 0, 0)) {
+  private boolean tryCancel(LaneWatch watch, int firm) {
+    if (!submitter.trySubmitDisconnect(firm, watch)) {
       return false;
     }
-    cancelEpochs[firm] = epoch;
     cancelCounter.incrementRelease();
+    watch.isPassComplete = false;
+    watch.nextFirm += lanes.length;
     return true;
   }
 
@@ -212,7 +257,8 @@ final class DisconnectMonitor {
     if (!submitter.trySubmit(control, watch)) {
       return false;
     }
-    watch.registrationStep = Long.MAX_VALUE;
+    // The record may have changed since the scan, whose silence was of the previous timeout.
+    silentNanos[firm] = Math.min(silentNanos[firm], 0);
     watch.nextFirm += lanes.length;
     return true;
   }

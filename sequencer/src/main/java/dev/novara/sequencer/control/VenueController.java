@@ -2,11 +2,13 @@ package dev.novara.sequencer.control;
 
 import dev.novara.book.VenueControls;
 import dev.novara.consensus.ControlHandler;
+import dev.novara.consensus.PollReport;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.Counters;
+import dev.novara.sequencer.round.RegistrationGate;
 import java.util.Map;
 import org.agrona.concurrent.status.AtomicCounter;
 
@@ -33,6 +35,7 @@ public final class VenueController implements ControlHandler {
       Map<VenueLimit, Long> limits,
       VenueControls controls,
       VenueStepSink stepSink,
+      RegistrationGate registrationGate,
       ResponseSink responseSink,
       EventFiles files,
       LaneSettings settings,
@@ -42,7 +45,7 @@ public final class VenueController implements ControlHandler {
     submitter = new ControlSubmitter(controls, stepSink);
     operatorRequests = new OperatorRequests(submitter, responseSink);
     disconnectMonitor =
-        new DisconnectMonitor(files, settings, controls, stepSink, submitter, counters);
+        new DisconnectMonitor(files, settings, controls, registrationGate, submitter, counters);
     haltedCounter = counters.getCounter("trading_halted");
   }
 
@@ -56,6 +59,16 @@ public final class VenueController implements ControlHandler {
     if (epoch != 0 && requestEpoch == epoch) {
       operatorRequests.addRequest(requestId, epoch, control);
     }
+  }
+
+  /** {@code report} is of another lane directory. */
+  public void onPollReport(PollReport report) {
+    disconnectMonitor.onPollReport(report);
+  }
+
+  /** Sets whether other lane directories exist whose reports cannot reach this sequencer. */
+  public void setIsolated(boolean isIsolated) {
+    disconnectMonitor.setIsolated(isIsolated);
   }
 
   /**

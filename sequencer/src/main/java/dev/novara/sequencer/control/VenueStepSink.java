@@ -6,7 +6,7 @@ import dev.novara.protocol.ControlStep;
 @FunctionalInterface
 public interface VenueStepSink {
   /** Returns false while an earlier request is open. */
-  boolean requestVenueStep(long header, long clientOrderId, long targetId, long priceQuantity);
+  boolean requestVenueStep(long... words);
 
   default boolean requestControl(ControlStep control) {
     return requestVenueStep(control.getHeader(), 0, control.value(), control.getPriceQuantity());

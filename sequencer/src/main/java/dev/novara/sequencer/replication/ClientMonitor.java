@@ -77,7 +77,7 @@ public final class ClientMonitor {
         settings.getSettleNanos(),
         lane -> sessions[lane].getHeartbeat(),
         lane -> memory.getLongAcquire(laneAddresses[lane] + LaneLayout.getTailOffset(lane)),
-        lane -> sessions[lane].getRegistrationRequestId() != sessions[lane].getConfirmedRequestId(),
+        lane -> sessions[lane].isRequestPending(),
         nowNanos);
   }
 

@@ -15,6 +15,7 @@ import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.AdmissionGate;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
@@ -42,6 +43,7 @@ public final class ReplicationAgent implements Agent {
   private final SequencerCounters counters;
   private final LaneMonitor laneMonitor;
   private final ClientMonitor clientMonitor;
+  private final LongConsumer pollExchange;
   private final StandbyLagLimit[] lagLimits;
 
   private volatile boolean isHandoverRequested;
@@ -62,6 +64,7 @@ public final class ReplicationAgent implements Agent {
   private long nextGateNanos;
   private long nextSampleNanos;
 
+  /** {@code pollExchange} is {@link PollExchange#poll}. */
   public ReplicationAgent(
       ConsensusSettings settings,
       NanoClock clock,
@@ -73,7 +76,9 @@ public final class ReplicationAgent implements Agent {
       VenueController controller,
       LaneMonitor laneMonitor,
       ClientMonitor clientMonitor,
+      LongConsumer pollExchange,
       Counters counters) {
+    this.pollExchange = pollExchange;
     this.laneMonitor = laneMonitor;
     this.clientMonitor = clientMonitor;
     this.settings = settings;
@@ -144,6 +149,7 @@ public final class ReplicationAgent implements Agent {
     finalityPublisher.publish(log.getFinalStep(), log.getFinalHistory());
     finalityPublisher.publishHeartbeat(nowNanos, proposer.isFinalPositionCurrent());
     moveGate(nowNanos);
+    pollExchange.accept(nowNanos);
     int activeEpoch = (int) queues.getWord(Word.ACTIVE_EPOCH);
     int finalEpoch = log.getFinalHistory().getLastEpoch();
     workCount +=

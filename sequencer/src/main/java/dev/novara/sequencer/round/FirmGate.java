@@ -18,8 +18,8 @@ import java.util.BitSet;
 
 /**
  * Decides whether a request reaches the book: it must be well formed, of a firm of its lane, within
- * the firm's request rate, and not in a penalty for the firm's long orders. Neither the rate nor a
- * penalty stops a cancel.
+ * the firm's request rate, not in a penalty for the firm's long orders, and not ahead of the firm's
+ * registration for cancel on disconnect. None of the last three stops a cancel.
  *
  * <p>A firm that passes gets <i>permits</i> for its next requests, so the common check is one
  * decrement. Rates and penalties depend on time, so they are not in the book, and a new sequencer
@@ -56,6 +56,7 @@ final class FirmGate {
 
   private final VenueControls controls;
   private final LongOrderPenalties penalties;
+  private final RegistrationGate registrationGate = new RegistrationGate();
   private final MemorySegment entries = Arena.ofAuto().allocate(JAVA_INT, Limits.MAX_FIRMS);
   private final long permitsAddress = entries.address();
 
@@ -70,6 +71,10 @@ final class FirmGate {
     penalties = new LongOrderPenalties(boundNanos);
     Arrays.fill(refillNanos, Long.MIN_VALUE);
     entries.fill((byte) NO_PERMITS);
+  }
+
+  RegistrationGate getRegistrationGate() {
+    return registrationGate;
   }
 
   /** Returns the first argument of {@link #tryUsePermit}, which a loop keeps in a register. */
@@ -132,10 +137,13 @@ final class FirmGate {
     }
     long address = getEntryAddress(permitsAddress, firm);
     if (getInt(address) < 0) {
-      boolean hasPenalty = penalties.hasPenalty(firm, nowNanos);
-      int permitCount = hasPenalty ? 0 : takePermits(firm, nowNanos);
+      // A registration ends only in a step of the venue or in another epoch, which revoke permits.
+      boolean isShed =
+          penalties.hasPenalty(firm, nowNanos)
+              || registrationGate.isRegistrationMissing(firm, controls);
+      int permitCount = isShed ? 0 : takePermits(firm, nowNanos);
       if (permitCount == 0) {
-        return LaneLayout.isCancel(type) ? EXEMPT : hasPenalty ? SHED : ResultCode.RATE_LIMIT;
+        return LaneLayout.isCancel(type) ? EXEMPT : isShed ? SHED : ResultCode.RATE_LIMIT;
       }
       putInt(address, (permitCount - 1) * ONE_PERMIT + lane);
       grantedFirms.set(firm);

@@ -55,6 +55,9 @@ public final class RoundEngine implements Agent {
   /** The words of the open request of {@link #requestVenueStep}. */
   private final AtomicReference<long @Nullable []> venueStep = new AtomicReference<>();
 
+  /** The index of the first word of that request that is not committed. */
+  private int venueWordIndex;
+
   private State state = State.INACTIVE;
 
   private long nextCounterNanos;
@@ -107,6 +110,7 @@ public final class RoundEngine implements Agent {
       return false;
     }
     book.getEvents().setCount(0);
+    venueWordIndex = 0;
     venueStep.set(null);
     firmGate.revokePermits();
     sweeper.skipToTails();
@@ -132,12 +136,17 @@ public final class RoundEngine implements Agent {
    * Asks for a step of the venue, which precedes all later requests of the lanes and is alone in
    * its round. Returns false while an earlier request is open. An accepted request is applied
    * unless the epoch ends first.
+   *
+   * @param words the {@link StepBatch} words of the step, or of several steps that no request of a
+   *     lane may separate
    */
-  public boolean requestVenueStep(
-      long header, long clientOrderId, long targetId, long priceQuantity) {
-    return venueStep.get() == null
-        && venueStep.compareAndSet(
-            null, new long[] {header, clientOrderId, targetId, priceQuantity});
+  public boolean requestVenueStep(long... words) {
+    return venueStep.get() == null && venueStep.compareAndSet(null, words);
+  }
+
+  /** Returns the gate, which another thread than the round thread writes. */
+  public RegistrationGate getRegistrationGate() {
+    return firmGate.getRegistrationGate();
   }
 
   @Override
@@ -337,10 +346,15 @@ public final class RoundEngine implements Agent {
   }
 
   private void runVenueRound(long[] words, long startNanos) {
-    book.apply(words[0] | StepBatch.packTimestamp(startNanos), words[1], words[2], words[3]);
+    int index = venueWordIndex;
+    long header = words[index] | StepBatch.packTimestamp(startNanos);
+    book.apply(header, words[index + 1], words[index + 2], words[index + 3]);
     if (commit(Long.MIN_VALUE, startNanos, 1)) {
       firmGate.revokePermits();
-      venueStep.set(null);
+      venueWordIndex = (index + StepBatch.WORDS_PER_STEP) % words.length;
+      if (venueWordIndex == 0) {
+        venueStep.set(null);
+      }
     }
   }
 

@@ -1,0 +1,64 @@
+package dev.novara.sequencer.control;
+
+import dev.novara.consensus.PollReport;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SessionRecord;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Tells the sequencers of other lane directories which named firms have a polling client here. */
+public final class PollReporter {
+  private final IntFunction<SessionRecord> recordReader;
+  private final long laneDirectoryId;
+  private final int intervalNanos;
+  private final Consumer<PollReport> reportSink;
+  private final long[] heartbeats;
+  private final PollReport report = new PollReport();
+  private long nextReportNanos;
+
+  /** {@code recordReader} returns a lane's current record, which is used until the next call. */
+  public PollReporter(
+      IntFunction<SessionRecord> recordReader,
+      LaneSettings settings,
+      long laneDirectoryId,
+      Consumer<PollReport> reportSink,
+      long nowNanos) {
+    this.recordReader = recordReader;
+    this.laneDirectoryId = laneDirectoryId;
+    this.reportSink = reportSink;
+    intervalNanos = settings.finalityBoundNanos();
+    heartbeats = new long[settings.venue().laneCount()];
+    Arrays.setAll(heartbeats, lane -> recordReader.apply(lane).getHeartbeat());
+    nextReportNanos = nowNanos;
+  }
+
+  /** Sends a report if one is due and would name a firm. */
+  public void poll(long nowNanos) {
+    if (nowNanos - nextReportNanos < 0) {
+      return;
+    }
+    nextReportNanos = nowNanos + intervalNanos;
+    report.reset(laneDirectoryId, intervalNanos);
+    for (int lane = 0; lane < heartbeats.length; lane++) {
+      SessionRecord record = recordReader.apply(lane);
+      long heartbeat = record.getHeartbeat();
+      if (heartbeat != heartbeats[lane]) {
+        heartbeats[lane] = heartbeat;
+        addNamedFirms(record, lane);
+      }
+    }
+    if (!report.getFirms().isEmpty()) {
+      reportSink.accept(report);
+    }
+  }
+
+  private void addNamedFirms(SessionRecord record, int lane) {
+    for (int firm = lane; firm < Limits.MAX_FIRMS; firm += heartbeats.length) {
+      if (record.getDisconnectTimeoutNanos(firm) != 0) {
+        report.getFirms().set(firm);
+      }
+    }
+  }
+}

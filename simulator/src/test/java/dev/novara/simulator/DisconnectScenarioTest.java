@@ -1,0 +1,268 @@
+package dev.novara.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.client.LaneClientOptions;
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
+import dev.novara.simulator.FinalLog.Input;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The rules of docs/cancel-on-disconnect.md on two hosts. Firm 0 starts unregistered and without
+ * orders on the first host, which leads. The clients of the other lanes keep sending, so the lead
+ * follows them.
+ */
+class DisconnectScenarioTest {
+  private static final int TIMEOUT_MILLIS = 60;
+
+  /** The time that the reports of another host may add to the timeout. */
+  private static final int MAX_EXTRA_MILLIS = 30;
+
+  private final Scenario scenario = new Scenario(1, Scenario.TWO_HOSTS);
+  private final Cluster cluster = scenario.cluster;
+  private final ClientService client = cluster.clients.getFirst();
+
+  /** Above the ids that the clients draw. */
+  private long lastOrderId = 1_000_000;
+
+  @BeforeEach
+  void removeDrawnOrders() {
+    client.setOffering(false);
+    scenario.runMillis(5);
+    scenario.applyRequest(
+        new Input(StepBatch.packHeader(0, OrderType.MASS_CANCEL, 0), ++lastOrderId, 0, 0));
+    scenario.runMillis(5);
+  }
+
+  @AfterEach
+  void closeScenario() {
+    scenario.close();
+  }
+
+  @Test
+  void clientThatPollsOnAStandbysHostKeepsItsOrdersUntilItStops() {
+    registerAndRestOrder();
+    moveLead(1);
+
+    scenario.runMillis(3 * TIMEOUT_MILLIS);
+    assertThat(countOrders()).isOne();
+
+    client.disable();
+    assertCancelFollowsTimeout();
+  }
+
+  @Test
+  void silenceOnAHostThatTheClientLeftDoesNotCount() {
+    registerAndRestOrder();
+    moveLead(1);
+    client.moveTo(cluster.laneHosts.get(1));
+    scenario.runMillis(2 * TIMEOUT_MILLIS);
+
+    cluster.cutPower(client.getHost());
+    moveOtherClients(0);
+
+    assertCancelFollowsTimeout();
+  }
+
+  @Test
+  void failoverDoesNotRestartTheTimeout() {
+    registerAndRestOrder();
+    client.disable();
+    scenario.runMillis(TIMEOUT_MILLIS * 3 / 4);
+
+    cluster.cutPower(client.getHost());
+    moveOtherClients(1);
+    scenario.runMillis(TIMEOUT_MILLIS / 4 + MAX_EXTRA_MILLIS + 10);
+
+    assertThat(countOrders()).isZero();
+  }
+
+  @Test
+  void standbyDoesNotCountWhileItIsCutOff() {
+    registerAndRestOrder();
+    List<Host> standbySide = List.of(cluster.laneHosts.get(1).getHost());
+    cluster.setPartitioned(standbySide, true);
+    scenario.runMillis(2 * TIMEOUT_MILLIS);
+
+    cluster.cutPower(client.getHost());
+    moveOtherClients(1);
+    scenario.reconnect(standbySide);
+
+    scenario.runMillis(TIMEOUT_MILLIS * 3 / 4);
+    assertThat(scenario.getActive()).isSameAs(cluster.sequencers.get(1));
+    assertThat(countOrders()).isOne();
+    cluster.waitUntil("the order is canceled", () -> countOrders() == 0);
+  }
+
+  @Test
+  void abandonedRegistrationOnAStandbysHostIsNeverLogged() {
+    abandonRequestOnSecondHost(this::enableCancel);
+    client.restartWithOptions(this::disableCancel);
+    restOrder();
+    client.disable();
+
+    moveLead(1);
+    scenario.runMillis(2 * TIMEOUT_MILLIS);
+
+    assertThat(countOrders()).isOne();
+  }
+
+  @Test
+  void abandonedDisableRequestDoesNotEndANewerRegistration() {
+    abandonRequestOnSecondHost(this::disableCancel);
+    registerAndRestOrder();
+
+    cluster.cutPower(client.getHost());
+    moveOtherClients(1);
+
+    assertCancelFollowsTimeout();
+  }
+
+  @Test
+  void restartedSequencerDoesNotTakeAnOldHeartbeatForAClient() {
+    registerAndRestOrder();
+    moveLead(1);
+    client.moveTo(cluster.laneHosts.get(1));
+    client.restartWithOptions(this::disableCancel);
+    restOrder();
+    client.disable();
+
+    cluster.sequencers.getFirst().kill();
+    moveLead(0);
+    scenario.runMillis(2 * TIMEOUT_MILLIS);
+
+    assertThat(countOrders()).isEqualTo(2);
+  }
+
+  @Test
+  void orderOfAStalledClientDoesNotOutliveItsCancel() {
+    registerAndRestOrder();
+    client.setPolling(false);
+    assertCancelFollowsTimeout();
+
+    client.addScriptedRequest(createOrder());
+    scenario.runMillis(5);
+    client.disable();
+    scenario.runMillis(TIMEOUT_MILLIS + MAX_EXTRA_MILLIS);
+
+    assertThat(countOrders()).isZero();
+  }
+
+  @Test
+  void stalledClientThatResumesIsRegisteredAgain() {
+    registerAndRestOrder();
+    client.setPolling(false);
+    assertCancelFollowsTimeout();
+
+    client.setPolling(true);
+    restOrder();
+    client.disable();
+
+    assertCancelFollowsTimeout();
+  }
+
+  @Test
+  void noOrderIsAppliedUntilARegistrationThatAnotherHostEndedIsLoggedAgain() {
+    registerAndRestOrder();
+    List<Host> clientSide = List.of(client.getHost());
+    moveOtherClients(1);
+    cluster.setPartitioned(clientSide, true);
+    cluster.waitUntil("the order is canceled", () -> countOrders() == 0);
+    client.setPolling(false);
+    scenario.reconnect(clientSide);
+    moveLead(0);
+
+    client.addScriptedRequest(createOrder());
+    scenario.runMillis(5);
+    client.disable();
+    scenario.runMillis(TIMEOUT_MILLIS + MAX_EXTRA_MILLIS);
+
+    assertThat(countOrders()).isZero();
+  }
+
+  @Test
+  void cancelOfAnEndedSessionIsNotRepeatedForALaterOne() {
+    registerAndRestOrder();
+    client.disable();
+    assertCancelFollowsTimeout();
+
+    moveLead(1);
+    client.moveTo(cluster.laneHosts.get(1));
+    client.enable();
+    client.restartWithOptions(UnaryOperator.identity());
+    restOrder();
+    scenario.runMillis(2 * TIMEOUT_MILLIS);
+
+    assertThat(countOrders()).isOne();
+  }
+
+  private LaneClientOptions enableCancel(LaneClientOptions options) {
+    return options.setCancelOnDisconnect(Duration.ofMillis(TIMEOUT_MILLIS), 0);
+  }
+
+  private LaneClientOptions disableCancel(LaneClientOptions options) {
+    return options.disableCancelOnDisconnect(0);
+  }
+
+  /** Runs a client with {@code options} on the standby's host, kills it, and returns. */
+  private void abandonRequestOnSecondHost(UnaryOperator<LaneClientOptions> options) {
+    client.moveTo(cluster.laneHosts.get(1));
+    client.restartWithOptions(options);
+    scenario.runMillis(10);
+    client.moveTo(cluster.laneHosts.getFirst());
+  }
+
+  private void assertCancelFollowsTimeout() {
+    int orderCount = countOrders();
+    scenario.runMillis(TIMEOUT_MILLIS);
+    assertThat(countOrders()).as("orders within the timeout").isPositive().isEqualTo(orderCount);
+    scenario.runMillis(MAX_EXTRA_MILLIS);
+    assertThat(countOrders()).as("orders after the timeout").isZero();
+  }
+
+  private void registerAndRestOrder() {
+    client.restartWithOptions(this::enableCancel);
+    restOrder();
+  }
+
+  private void restOrder() {
+    int orderCount = countOrders();
+    assertThat(scenario.applyRequest(createOrder())).isEqualTo(ResultCode.RESTING);
+    cluster.waitUntil("the order is final", () -> countOrders() == orderCount + 1);
+    scenario.runMillis(2);
+  }
+
+  private void moveLead(int hostIndex) {
+    moveOtherClients(hostIndex);
+    SequencerService sequencer = cluster.sequencers.get(hostIndex);
+    cluster.waitUntil("the lead has moved", sequencer::isServing);
+    scenario.runMillis(5);
+  }
+
+  private void moveOtherClients(int hostIndex) {
+    cluster.clients.stream()
+        .skip(1)
+        .forEach(other -> other.moveTo(cluster.laneHosts.get(hostIndex)));
+  }
+
+  private int countOrders() {
+    return cluster.finalLog.countOpenOrders(0);
+  }
+
+  /** The price is above the drawn ones, so that only a drawn market order can fill it. */
+  private Input createOrder() {
+    return new Input(
+        StepBatch.packHeader(0, OrderType.LIMIT, OrderFlags.SELL),
+        ++lastOrderId,
+        0,
+        StepBatch.packPriceQuantity(1000, 1_000_000_000));
+  }
+}
