@@ -1,5 +1,6 @@
 package dev.novara.protocol.net;
 
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import java.util.Locale;
 
@@ -53,7 +54,7 @@ public record Principal(Role role, int index) {
   public boolean coversFirm(int firm, VenueSettings venue) {
     return switch (role) {
       case OPERATOR -> true;
-      case LANE -> venue.getLane(firm) == index;
+      case LANE -> firm < Limits.MAX_FIRMS && venue.getLane(firm) == index;
       case FIRM -> firm == index;
       case REPLICA, SEQUENCER, MONITOR -> false;
     };

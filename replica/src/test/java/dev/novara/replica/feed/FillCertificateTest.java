@@ -7,6 +7,7 @@ import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.certificate.Certificate;
 import dev.novara.protocol.certificate.StepStatement;
+import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.feed.GeneratedLog.EventRow;
 import java.util.List;
@@ -68,6 +69,17 @@ class FillCertificateTest extends FeedFixture {
         .hasMessageContaining("not final");
     assertThatThrownBy(() -> maker.requestSnapshot(0, 0)).hasMessageContaining("does not permit");
     assertThat(maker.getFillCertificate(4, 1, 3, keys).statement().quantity()).isEqualTo(1);
+  }
+
+  /** A FILL_VOTE for that number would match the anonymous record of another firm's fill. */
+  @Test
+  void noKeyOfAParticipantCoversTheNumberOfHiddenFirms() {
+    for (int lane = 0; lane < GeneratedLog.VENUE.laneCount(); lane++) {
+      var access = new FirmAccess(GeneratedLog.VENUE, Principal.ofLane(lane));
+
+      assertThat(access.ownsFirm(lane)).isTrue();
+      assertThat(access.ownsFirm(FeedRecord.HIDDEN_FIRM)).isFalse();
+    }
   }
 
   private List<EventRow> listFills(int makerFirm) {
