@@ -8,10 +8,12 @@ import static java.nio.channels.SelectionKey.OP_CONNECT;
 import static java.nio.channels.SelectionKey.OP_READ;
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.net.TcpConnection.Buffers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.SelectionKey;
@@ -46,6 +48,9 @@ public final class TcpNetwork implements Network {
   /** Inbound connections with one key. One more closes the oldest, which may be half-open. */
   static final int MAX_CONNECTIONS_PER_PEER = 16;
 
+  /** Inbound connections of firms and lanes. On a feed port their send queues take 2 GiB. */
+  private static final int MAX_PARTICIPANT_CONNECTIONS = 8192;
+
   /** How long a listener is ignored after a failed accept, which leaves it ready. */
   static final long ACCEPT_RETRY_NANOS = 100_000_000;
 
@@ -55,6 +60,7 @@ public final class TcpNetwork implements Network {
   private final Credentials credentials;
   private final TcpSettings settings;
   private final NanoClock clock;
+  private final long maxParticipantConnections;
   private final Selector selector;
   private final HostResolver resolver;
   private final OutgoingPayload payload;
@@ -86,6 +92,10 @@ public final class TcpNetwork implements Network {
     this.settings = settings;
     this.clock = clock;
     this.resolver = resolver;
+    maxParticipantConnections =
+        settings.acceptedRoles().stream().anyMatch(Principal.Role::isParticipant)
+            ? Math.min(MAX_PARTICIPANT_CONNECTIONS, getMaxDescriptorCount() / 2)
+            : 0;
     payload = new OutgoingPayload(Math.min(MAX_FRAME_BYTES, settings.sendQueueBytes()));
     for (int index = 0; index < settings.preallocatedConnectionCount(); index++) {
       freeBuffers.push(allocateBuffers());
@@ -199,10 +209,9 @@ public final class TcpNetwork implements Network {
       return 0;
     }
     if (connection.isInHandshake()) {
-      if (!connection.advanceHandshake()) {
+      if (!connection.advanceHandshake() || !tryOpenConnection(connection)) {
         return 0;
       }
-      openConnection(connection);
       handler.onConnected(connection);
       return 1;
     }
@@ -246,16 +255,43 @@ public final class TcpNetwork implements Network {
     }
   }
 
-  private void openConnection(TcpConnection connection) {
+  private boolean tryOpenConnection(TcpConnection connection) {
     if (!connection.isOutbound()) {
-      closeOldestInbound(
+      Predicate<TcpConnection> hasSameKey =
           other ->
               !other.isInHandshake()
                   && other.getPeer().equals(connection.getPeer())
-                  && other.getPeerKeyStep() == connection.getPeerKeyStep(),
-          MAX_CONNECTIONS_PER_PEER);
+                  && other.getPeerKeyStep() == connection.getPeerKeyStep();
+      if (connection.getPeer().role().isParticipant() && !hasCapacity(countInbound(hasSameKey))) {
+        connection.abort("too many connections");
+        return false;
+      }
+      closeOldestInbound(hasSameKey, MAX_CONNECTIONS_PER_PEER);
     }
     connection.setBuffers(freeBuffers.isEmpty() ? allocateBuffers() : freeBuffers.pop());
+    return true;
+  }
+
+  /** Half of the limit is reserved for the first connection of each key. */
+  private boolean hasCapacity(long keyConnectionCount) {
+    long totalCount =
+        countInbound(other -> !other.isInHandshake() && other.getPeer().role().isParticipant());
+    return keyConnectionCount == MAX_CONNECTIONS_PER_PEER
+        || totalCount < maxParticipantConnections / (keyConnectionCount == 0 ? 1 : 2);
+  }
+
+  private long countInbound(Predicate<TcpConnection> filter) {
+    return connections.stream()
+        .filter(
+            connection ->
+                !connection.isOutbound() && !connection.isClosed() && filter.test(connection))
+        .count();
+  }
+
+  /** The process needs descriptors for its files too. */
+  private static long getMaxDescriptorCount() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        .getMaxFileDescriptorCount();
   }
 
   /** Closes the oldest inbound connection that matches {@code filter}, if {@code limit} match. */
