@@ -126,6 +126,11 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
     }
   }
 
+  /** Makes the next request replace a damaged snapshot. It blocks; any other thread may call it. */
+  void verifyNewestSnapshot() {
+    snapshots.verifyNewestSnapshot();
+  }
+
   boolean isFollowing() {
     return state == State.FOLLOWING;
   }

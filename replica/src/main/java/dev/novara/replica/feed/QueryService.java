@@ -273,7 +273,12 @@ final class QueryService implements Agent, AutoCloseable {
 
   private byte[] requestSnapshot() {
     byte[] result = new byte[Long.BYTES];
-    FeedMessages.wrapBytes(result).putLong(directory.getLog().getFinalBlockIndex());
+    long blockIndex = directory.getLog().getFinalBlockIndex();
+    FeedMessages.wrapBytes(result).putLong(blockIndex);
+    // On an idle venue, the existing snapshot is the result.
+    if (applier.getSnapshotPosition().blockIndex() >= blockIndex) {
+      applier.verifyNewestSnapshot();
+    }
     applier.requestSnapshot();
     return result;
   }

@@ -11,6 +11,8 @@ import dev.novara.replica.storage.SnapshotWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,8 @@ final class SnapshotTaker implements AutoCloseable {
   private long nextChunkNanos;
   private boolean isAwaitingRoll;
   private volatile boolean isRequested;
-  private volatile LogPosition newestPosition = LogPosition.START;
+  private final AtomicReference<LogPosition> newestPosition =
+      new AtomicReference<>(LogPosition.START);
 
   SnapshotTaker(
       FeedSettings settings, int replicaIndex, ReplicaDirectory directory, NanoClock clock) {
@@ -53,12 +56,23 @@ final class SnapshotTaker implements AutoCloseable {
 
   /** Returns the position of the newest durable snapshot. Any thread may call it. */
   LogPosition getNewestPosition() {
-    return newestPosition;
+    return Objects.requireNonNull(newestPosition.get());
+  }
+
+  /**
+   * Reads the newest snapshot, and no longer counts it if it is damaged. Any thread may call it.
+   */
+  void verifyNewestSnapshot() {
+    LogPosition expected = getNewestPosition();
+    LogPosition intact = directory.getSnapshots().findNewestPrefix().position();
+    if (intact.blockIndex() < expected.blockIndex()) {
+      newestPosition.compareAndSet(expected, intact);
+    }
   }
 
   void onRestore(LogPosition position) {
     close();
-    newestPosition = position;
+    newestPosition.set(position);
     scheduleAfter(position.lastStep());
   }
 
@@ -81,7 +95,7 @@ final class SnapshotTaker implements AutoCloseable {
           writerPosition.blockIndex()
               < Math.min(requiredBlockIndex, directory.getLog().getFinalBlockIndex());
       scheduleAfter(writerPosition.lastStep());
-      if (writerPosition.blockIndex() == newestPosition.blockIndex()) {
+      if (writerPosition.blockIndex() == getNewestPosition().blockIndex()) {
         return 0;
       }
       writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
@@ -112,7 +126,7 @@ final class SnapshotTaker implements AutoCloseable {
       // Whole intervals keep the replicas' turns apart.
       long intervalNanos = settings.snapshotIntervalNanos();
       dueNanos += overdueNanos < 0 ? 0 : (overdueNanos / intervalNanos + 1) * intervalNanos;
-      boolean hasNewSteps = follower.getBlockLastStep() > newestPosition.lastStep();
+      boolean hasNewSteps = follower.getBlockLastStep() > getNewestPosition().lastStep();
       if (isRequested || hasNewSteps) {
         isRequested = false;
         isAwaitingRoll = true;
@@ -133,7 +147,7 @@ final class SnapshotTaker implements AutoCloseable {
       return 0;
     }
     if (activeWriter.writeNextChunk()) {
-      newestPosition = writerPosition;
+      newestPosition.set(writerPosition);
       close();
     }
     nextChunkNanos = clock.nanoTime() + settings.snapshotChunkIntervalNanos();

@@ -64,7 +64,7 @@ public final class SnapshotStore {
   }
 
   /** Returns the prefix of the newest intact snapshot, or the empty prefix. */
-  LogPrefix findNewestPrefix() {
+  public LogPrefix findNewestPrefix() {
     return Objects.requireNonNullElse(listCandidates().findFirstPrefix(_ -> true), LogPrefix.EMPTY);
   }
 

@@ -44,6 +44,20 @@ class ApplierTest extends FeedFixture {
   }
 
   @Test
+  void requestOnAnIdleVenueReplacesADamagedSnapshot() {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addRestingOrders(1, 3);
+    applyLog();
+    for (int count = 0; count < 2; count++) {
+      long blockIndex = openQueries(Principal.OPERATOR).requestSnapshot(0, 0);
+      runUntil(() -> replica.feed.getApplier().getSnapshotPosition().blockIndex() >= blockIndex);
+      assertThat(replica.directory.getSnapshots().findNewestPrefix().position().blockIndex())
+          .isEqualTo(blockIndex);
+      replica.disk.flipBit("%019d.snapshot".formatted(blockIndex), 8 * 100);
+    }
+  }
+
+  @Test
   void restartsFromTheNewestIntactSnapshot() {
     ScriptedReplica replica = replicas.getFirst();
     for (int round = 0; round < 4; round++) {
