@@ -6,6 +6,8 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.ProcessStat;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -39,8 +41,30 @@ public record ProcessObservation(
     return new ProcessObservation(
         member,
         host,
-        Members.isLocalHost(host) ? ProcessState.STOPPED : ProcessState.REMOTE,
+        isLocal(config, member) ? ProcessState.STOPPED : ProcessState.REMOTE,
         Map.of());
+  }
+
+  /** A wildcard address names no host. A gateway runs on the host of a sequencer. */
+  private static boolean isLocal(ClusterConfig config, Member member) {
+    String host = Members.getHost(config, member);
+    if (!isWildcard(host)) {
+      return Members.isLocalHost(host);
+    }
+    return Files.exists(config.getCountersPath(member.getName()))
+        || config.sequencers().stream().allMatch(other -> Members.isLocalHost(other.host()));
+  }
+
+  private static boolean isWildcard(String host) {
+    try {
+      return InetAddress.getByName(host).isAnyLocalAddress();
+    } catch (UnknownHostException _) {
+      return false;
+    }
+  }
+
+  ProcessObservation withState(ProcessState newState) {
+    return new ProcessObservation(member, host, newState, counters);
   }
 
   public long getCounter(String name) {

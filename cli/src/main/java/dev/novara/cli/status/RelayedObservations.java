@@ -1,5 +1,6 @@
 package dev.novara.cli.status;
 
+import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CounterNames;
 import dev.novara.consensus.ClusterObserver.ReplicaFault;
@@ -10,11 +11,47 @@ import dev.novara.consensus.codec.SequencerState;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.runtime.Counters;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Adds what the replicas know of a process to what this host can see. */
 final class RelayedObservations {
+  /** Is 1 for a local sequencer that the replicas hear from, although it has no counters file. */
+  static final String FILES_DELETED = "files_deleted";
+
   private RelayedObservations() {}
+
+  /** Without its counters file, a local process looks stopped, but it may be running. */
+  static List<ProcessObservation> completeAll(
+      List<ProcessObservation> processes, View view, Predicate<Member> hasCountersFile) {
+    List<ProcessObservation> fileless =
+        processes.stream()
+            .filter(process -> process.state() == ProcessState.STOPPED)
+            .filter(process -> !hasCountersFile.test(process.member()))
+            .toList();
+    boolean areFilesDeleted = fileless.stream().anyMatch(process -> isReporting(process, view));
+    return processes.stream()
+        .map(
+            process ->
+                areFilesDeleted && fileless.contains(process)
+                    ? markDeleted(process, view)
+                    : process)
+        .map(process -> complete(process, view))
+        .toList();
+  }
+
+  private static boolean isReporting(ProcessObservation process, View view) {
+    return process.member().role() == Role.SEQUENCER
+        && view.reports().containsKey(process.member().index());
+  }
+
+  private static ProcessObservation markDeleted(ProcessObservation process, View view) {
+    return isReporting(process, view)
+        ? new ProcessObservation(
+            process.member(), process.host(), ProcessState.REMOTE, Map.of(FILES_DELETED, 1L))
+        : process.withState(ProcessState.UNKNOWN);
+  }
 
   static ProcessObservation complete(ProcessObservation process, View view) {
     Map<String, Long> counters = new LinkedHashMap<>(process.counters());

@@ -32,7 +32,7 @@ final class StatusEvaluator {
   private StatusEvaluator(List<ProcessObservation> processes, List<StatusResult> results) {
     this.processes = processes;
     this.results = results;
-    statuses = results.stream().map(StatusResult::status).filter(Objects::nonNull).toList();
+    statuses = listStatuses(processes, results);
     observedLeader =
         selectProcesses(Role.SEQUENCER).stream()
             .filter(
@@ -48,14 +48,30 @@ final class StatusEvaluator {
     return new StatusEvaluator(processes, results).createStatus();
   }
 
-  /** Returns the highest final step that a replica has reported. */
-  static long getFinalStep(List<StatusResult> results) {
-    return results.stream()
-        .map(StatusResult::status)
-        .filter(Objects::nonNull)
+  /** Returns the highest final step that a replica of the venue's history has reported. */
+  static long getFinalStep(List<ProcessObservation> processes, List<StatusResult> results) {
+    return selectCurrent(listStatuses(processes, results)).stream()
         .mapToLong(ReplicaStatus::finalStep)
         .max()
         .orElse(0);
+  }
+
+  /** Omits a conflicting replica, whose steps and epoch are those of a lost history. */
+  private static List<ReplicaStatus> listStatuses(
+      List<ProcessObservation> processes, List<StatusResult> results) {
+    return processes.stream()
+        .filter(process -> process.member().role() == Role.REPLICA)
+        .filter(process -> process.getCounter(CounterNames.CONFLICTING_LOG) == 0)
+        .map(process -> results.get(process.member().index()).status())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** A replica that has not caught up may not know yet that it is conflicting. */
+  private static List<ReplicaStatus> selectCurrent(List<ReplicaStatus> statuses) {
+    List<ReplicaStatus> synced =
+        statuses.stream().filter(status -> status.state() == ReplicaState.SYNCED).toList();
+    return synced.isEmpty() ? statuses : synced;
   }
 
   private ClusterStatus createStatus() {
@@ -86,7 +102,7 @@ final class StatusEvaluator {
     }
 
     // The replicas' answers are one moment's view, and the leader's counters are a later one's.
-    long finalStep = getFinalStep(results);
+    long finalStep = getFinalStep(processes, results);
     List<ClusterStatus.Replica> replicas =
         selectProcesses(Role.REPLICA).stream()
             .map(process -> describeReplica(process, finalStep, isAvailable))
@@ -97,7 +113,7 @@ final class StatusEvaluator {
     return new ClusterStatus(
         !isAvailable ? Health.UNAVAILABLE : problems.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
         problems,
-        statuses.stream()
+        selectCurrent(statuses).stream()
             .max(Comparator.comparingLong(ReplicaStatus::appliedStep))
             .filter(ReplicaStatus::isHalted)
             .isPresent(),
@@ -223,7 +239,9 @@ final class StatusEvaluator {
     ReplicaStatus status = result.status();
     if (status == null) {
       boolean isUnreachable =
-          process.state() == ProcessState.RUNNING || process.state() == ProcessState.REMOTE;
+          process.state() == ProcessState.RUNNING
+              || process.state() == ProcessState.REMOTE
+              || process.state() == ProcessState.UNKNOWN;
       String state = isUnreachable ? "unreachable" : EnumNames.toLowerCase(process.state());
       problems.add(isUnreachable ? result.failure() : name + " is " + state);
       return new ClusterStatus.Replica(name, process.host(), state, null);
@@ -235,12 +253,17 @@ final class StatusEvaluator {
     } else if (process.getCounter(CounterNames.CONFLICTING_LOG) != 0) {
       state = "conflicting";
       problems.add(
-          name + " does not vote, because it has final blocks that the active epoch lacks");
+          name
+              + " does not vote, because it has final blocks that the active epoch lacks: it may hold their only copy, so keep its directory");
     } else if (status.state() != ReplicaState.SYNCED) {
       problems.add(
           name + " is " + EnumNames.toLowerCase(status.state()) + " and has not caught up");
     } else if (isAvailable && !status.hasSequencer()) {
       problems.add(name + " receives no heartbeat from the active sequencer");
+    } else if (process.state() == ProcessState.LAGGING) {
+      state = "lagging";
+      problems.add(
+          name + " did not flush the final steps within the timeout: check its disk and links");
     } else if (process.getCounter(FeedAgents.KEYS_UNCONFIRMED_COUNTER) != 0) {
       problems.add(
           name
@@ -269,7 +292,14 @@ final class StatusEvaluator {
       ProcessObservation process, @Nullable String leaderName) {
     String name = process.member().getName();
     String state = EnumNames.toLowerCase(process.state());
-    if (process.state() != ProcessState.RUNNING && process.state() != ProcessState.REMOTE) {
+    if (process.getCounter(RelayedObservations.FILES_DELETED) != 0) {
+      problems.add(
+          name
+              + " runs, but its files in shared memory were deleted, so no new client can reach it: stop all processes of its host, and start them again");
+    }
+    if (process.state() == ProcessState.UNKNOWN) {
+      problems.add(name + " has no counters file, and may be running or stopped");
+    } else if (process.state() != ProcessState.RUNNING && process.state() != ProcessState.REMOTE) {
       problems.add(name + " is " + state);
     } else if (process.state() == ProcessState.RUNNING
         && process.member().role() == Role.SEQUENCER) {

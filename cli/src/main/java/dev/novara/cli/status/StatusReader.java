@@ -8,6 +8,7 @@ import dev.novara.cluster.launch.CounterNames;
 import dev.novara.consensus.ClusterObserver;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
@@ -15,11 +16,16 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.sequencer.replication.ReplicationAgent;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a cluster's status from this host's counters files and from the replicas' ports. */
 public final class StatusReader implements AutoCloseable {
@@ -42,7 +48,6 @@ public final class StatusReader implements AutoCloseable {
 
   public ClusterStatus readStatus() {
     List<FeedQueries.StatusResult> results = queries.getStatuses();
-    long finalStep = StatusEvaluator.getFinalStep(results);
     List<Integer> answeringIndexes =
         IntStream.range(0, results.size())
             .filter(index -> results.get(index).status() != null)
@@ -55,11 +60,62 @@ public final class StatusReader implements AutoCloseable {
             SystemNanoClock.INSTANCE,
             answeringIndexes,
             timeout);
-    return StatusEvaluator.evaluate(
+    long finalStep =
+        StatusEvaluator.getFinalStep(
+            Members.listByRole(config, Role.REPLICA).stream()
+                .map(member -> ProcessObservation.read(config, member))
+                .map(process -> RelayedObservations.complete(process, view))
+                .toList(),
+            results);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos() + config.electionTimeoutNanos();
+    Set<Integer> laggingIndexes =
+        findLaggingReplicas(
+            results,
+            finalStep,
+            () -> {
+              LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+              return System.nanoTime() - deadlineNanos < 0 ? queries.getStatuses() : null;
+            });
+    List<ProcessObservation> processes =
         Members.listAll(config).stream()
-            .map(member -> RelayedObservations.complete(observeProcess(member, finalStep), view))
-            .toList(),
+            .map(member -> observeProcess(member, finalStep))
+            .map(
+                process ->
+                    process.member().role() == Role.REPLICA
+                            && laggingIndexes.contains(process.member().index())
+                        ? process.withState(ProcessState.LAGGING)
+                        : process)
+            .toList();
+    return StatusEvaluator.evaluate(
+        RelayedObservations.completeAll(
+            processes, view, member -> Files.exists(config.getCountersPath(member.getName()))),
         results);
+  }
+
+  /**
+   * Returns the synced replicas that do not flush {@code finalStep}. One with a hung disk still
+   * answers. {@code nextResults} asks them again, and returns null after the timeout.
+   */
+  static Set<Integer> findLaggingReplicas(
+      List<FeedQueries.StatusResult> firstResults,
+      long finalStep,
+      Supplier<@Nullable List<FeedQueries.StatusResult>> nextResults) {
+    var indexes = new HashSet<Integer>();
+    for (FeedQueries.StatusResult result : firstResults) {
+      if (result.status() != null && result.status().state() == ReplicaState.SYNCED) {
+        indexes.add(result.replicaIndex());
+      }
+    }
+    List<FeedQueries.StatusResult> results = firstResults;
+    while (results != null) {
+      for (FeedQueries.StatusResult result : results) {
+        if (result.status() != null && result.status().flushedStep() >= finalStep) {
+          indexes.remove(result.replicaIndex());
+        }
+      }
+      results = indexes.isEmpty() ? null : nextResults.get();
+    }
+    return indexes;
   }
 
   @Override
@@ -88,11 +144,7 @@ public final class StatusReader implements AutoCloseable {
         break;
       }
       if (System.nanoTime() - deadlineNanos > 0) {
-        return new ProcessObservation(
-            member,
-            process.host(),
-            isActive ? ProcessState.PAUSED : ProcessState.LAGGING,
-            process.counters());
+        return process.withState(isActive ? ProcessState.PAUSED : ProcessState.LAGGING);
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       process = ProcessObservation.read(config, member);

@@ -6,6 +6,7 @@ import dev.novara.cli.status.ClusterStatus.Health;
 import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.consensus.ClusterObserver.ReplicaFault;
 import dev.novara.consensus.ClusterObserver.Report;
 import dev.novara.consensus.ClusterObserver.View;
@@ -13,6 +14,7 @@ import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -211,6 +213,65 @@ class StatusEvaluatorTest {
         .asString()
         .startsWith("no sequencer serves the clients on these lanes of sequencer1")
         .endsWith(": 0, 2");
+  }
+
+  @Test
+  void replicaThatDoesNotFlushTheFinalStepsIsLagging() {
+    results.set(3, createResult(3, ReplicaState.SYNCED, 7, 990));
+    results.set(4, createResult(4, ReplicaState.SYNCED, 7, 6));
+    var later = new ArrayList<>(results);
+    later.set(3, createResult(3, ReplicaState.SYNCED, 7, 1_000));
+    var answers = new ArrayDeque<List<StatusResult>>(List.of(results, later, later));
+    assertThat(StatusReader.findLaggingReplicas(results, 1_000, answers::poll)).containsExactly(4);
+
+    putProcess(Role.REPLICA, 4, ProcessState.LAGGING, Map.of());
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+    ClusterStatus status = evaluateStatus();
+
+    assertThat(status.health()).isEqualTo(Health.DEGRADED);
+    assertThat(status.problems()).singleElement().asString().startsWith("replica4 did not flush");
+    assertThat(status.replicas().get(4).state()).isEqualTo("lagging");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SYNCED, 1", "RESTARTED, 1", "RESTARTED, 0"})
+  void replicaOfALostHistoryGivesNeitherTheHaltNorTheFinalStep(
+      ReplicaState state, long conflictingCounter) {
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+    putProcess(
+        Role.REPLICA,
+        2,
+        ProcessState.RUNNING,
+        Map.of(CounterNames.CONFLICTING_LOG, conflictingCounter));
+    results.set(
+        2,
+        new StatusResult(
+            2, new ReplicaStatus(state, false, true, 9, 2_000, 2_000, 2_000, 1, 1, 0, 0), ""));
+
+    assertThat(StatusText.format(evaluateStatus()))
+        .startsWith("DEGRADED: leader sequencer0, epoch 7, final step 1,000")
+        .doesNotContain("halted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, DEGRADED, were deleted", "true, UNAVAILABLE, no sequencer is active"})
+  void reportingSequencerIsStoppedOnlyIfItsCountersFileSaysSo(
+      boolean hasCountersFile, Health expectedHealth, String expectedProblem) {
+    putProcess(Role.SEQUENCER, 0, ProcessState.STOPPED, Map.of());
+    putProcess(Role.GUARD, 0, ProcessState.STOPPED, Map.of());
+    var view =
+        new View(5, Map.of(), Map.of(0, createReport(SequencerState.ACTIVE, Stall.NONE, 1, 5)));
+
+    ClusterStatus status =
+        StatusEvaluator.evaluate(
+            RelayedObservations.completeAll(
+                List.copyOf(processes.values()), view, _ -> hasCountersFile),
+            results);
+
+    assertThat(status.health()).isEqualTo(expectedHealth);
+    assertThat(status.problems().getFirst()).contains(expectedProblem);
+    assertThat(status.guards().getFirst().state())
+        .isEqualTo(hasCountersFile ? "stopped" : "unknown");
   }
 
   private ClusterStatus evaluateStatus() {

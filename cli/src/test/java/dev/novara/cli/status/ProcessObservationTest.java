@@ -1,0 +1,42 @@
+package dev.novara.cli.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.VenueSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ProcessObservationTest {
+  @Test
+  void gatewayOnTheWildcardAddressIsLocalToItsSequencer(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("cluster.toml");
+    ClusterFileWriter.write(
+        file,
+        new LocalClusterOptions(new VenueSettings(2, 4, 1000), CpuLayout.createSleeping())
+            .setGatewayLanes(List.of(1))
+            .createConfig(directory.resolve("data"), directory.resolve("memory")));
+    String text = Files.readString(file);
+    int index = text.indexOf("[[gateway]]");
+    Files.writeString(
+        file,
+        text.substring(0, index)
+            + text.substring(index).replaceFirst("host = \".*\"", "host = \"0.0.0.0\""));
+
+    ProcessObservation gateway =
+        ProcessObservation.read(ClusterFile.read(file), new Member(Role.GATEWAY, 0));
+
+    assertThat(gateway.host()).isEqualTo("0.0.0.0");
+    assertThat(gateway.state()).isEqualTo(ProcessState.STOPPED);
+  }
+}
