@@ -8,9 +8,6 @@ import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,13 +46,14 @@ final class FirmCommand {
     ClusterConfig config = options.control.readConfig();
     int firm = options.getFirm();
     LaneCommand.checkNewFirm(config, firm);
+    Principal holder = Principal.ofFirm(firm);
+    var issuer = new KeyIssuer(options.control, holder);
     options.submitControl(ControlKind.ADD_FIRM, "exists on lane " + config.venue().getLane(firm));
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
-    Path keyFile = keys.getKeyPath(Principal.ofFirm(firm));
-    if (Files.notExists(keyFile)) {
-      keys.issueKeys(List.of(Principal.ofFirm(firm)), 0);
+    if (keys.findKeyFileStep(holder).isEmpty()) {
+      issuer.updateKeyFile();
     }
-    System.out.println("Its key is " + keyFile + ".");
+    System.out.println("Its key is " + keys.getKeyPath(holder) + ".");
   }
 
   @Command(name = "suspend", description = "Cancels the firm's orders, and rejects new ones.")

@@ -1,12 +1,9 @@
 package dev.novara.cli;
 
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.ControlKind;
-import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
-import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.nio.file.Path;
@@ -49,12 +46,12 @@ final class KeyCommand {
 
   @Command(name = "revoke", description = "Ends the key's feeds and queries, on every replica.")
   void revokeKey(@Mixin KeyOptions options) {
-    submitRevocation(options.control, options.getHolder());
+    new KeyIssuer(options.control, options.getHolder()).revokeKey();
   }
 
   @Command(name = "replace", description = "Revokes the key, and writes its replacement.")
   void replaceKey(@Mixin KeyOptions options) {
-    replaceKey(options.control, options.getHolder());
+    new KeyIssuer(options.control, options.getHolder()).replaceKey();
   }
 
   @Command(
@@ -72,6 +69,7 @@ final class KeyCommand {
           @Nullable List<Path> copies) {
     ClusterConfig config = control.readConfig();
     FeedAccess access = FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT);
+    access.keys().checkOwnership();
     long incarnation = IncarnationQuery.findIncarnation(access, control.getTimeout());
     access.keys().confirmRevocations(incarnation, copies == null ? List.of() : copies);
     Map<Principal, Long> keySteps =
@@ -86,35 +84,5 @@ final class KeyCommand {
     System.out.printf(
         "Confirmed %d revocations. Repeat any that is missing, and copy %s to each other replica host.%n",
         keySteps.size(), config.keyDirectory().resolve(KeyDirectory.PUBLIC_FILE_NAME));
-  }
-
-  static void replaceKey(ControlOptions control, Principal holder) {
-    ClusterConfig config = control.readConfig();
-    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
-    keys.issueKeys(List.of(holder), submitRevocation(control, holder));
-    LaneGrant grant =
-        holder.role() == Principal.Role.LANE
-            ? LaneGrant.read(config.keyDirectory(), holder.index())
-            : null;
-    if (grant != null) {
-      LaneCommand.openGrants(config).addGrant(grant);
-    }
-    System.out.println("The new key is " + keys.getKeyPath(holder) + ".");
-  }
-
-  /** Returns the key step of the holder's next key. */
-  private static long submitRevocation(ControlOptions control, Principal holder) {
-    KeyDirectory keys = KeyDirectory.open(control.readConfig().keyDirectory());
-    // After a restore, step numbers can be below those of keys that were issued before it.
-    long minKeyStep = keys.findLastKeyStep(holder) + 1;
-    long step =
-        control.submitControl(
-            holder.role() == Principal.Role.FIRM
-                ? new ControlStep(ControlKind.REVOKE_FIRM_KEY, holder.index(), 0, minKeyStep)
-                : new ControlStep(ControlKind.REVOKE_LANE_KEY, 0, holder.index(), minKeyStep));
-    System.out.printf("The key of %s is revoked from step %d.%n", holder.getName(), step);
-    long keyStep = Math.max(step, minKeyStep);
-    keys.recordRevocation(holder, keyStep);
-    return keyStep;
   }
 }

@@ -70,6 +70,7 @@ final class LaneCommand {
     }
     var grant = new LaneGrant(options.lane, userName, userId, firms);
     checkFirms(config, grant);
+    new KeyIssuer(options.control, Principal.ofLane(grant.lane())).updateKeyFile();
     openGrants(config).addGrant(grant);
     System.out.printf(
         "Lane %d is granted to %s for firms %s.%n", grant.lane(), userName, grant.formatFirms());
@@ -92,7 +93,7 @@ final class LaneCommand {
         "%s can no longer open lane %d. End that user's processes, which keep what they have open.%n",
         grant.userName(), grant.lane());
     try {
-      KeyCommand.replaceKey(options.control, Principal.ofLane(grant.lane()));
+      new KeyIssuer(options.control, Principal.ofLane(grant.lane())).replaceLocalKey();
     } catch (NovaraException exception) {
       throw new NovaraException(
           "run 'novara key replace --lane %d', because the lane's key was not replaced: %s"

@@ -16,6 +16,7 @@ import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.AccessControlLists;
 import java.io.IOException;
@@ -101,6 +102,71 @@ class IsolationCommandsTest {
     assertThat(getPermissions(config.keyDirectory())).isEmpty();
     assertKeyIsRevoked(grantedKey, 1);
     queryOrders(loadKey(Principal.ofLane(1)), 1);
+  }
+
+  @Test
+  void laneRevokeAndGrantLeaveTheCurrentKeyOnEveryHost() throws IOException {
+    Principal lane = Principal.ofLane(0);
+    List<Path> hosts = List.of(cluster.getConfigFile(), copyKeyDirectory("second"));
+    Path lateHost = copyKeyDirectory("late");
+    FeedAccess grantedKey = loadKey(lane);
+    hosts.forEach(IsolationCommandsTest::grantLaneZero);
+
+    hosts.forEach(file -> runNovara("lane", "revoke", "--lane=0", "-c", file).assertSuccess());
+    grantLaneZero(lateHost);
+
+    assertKeyIsRevoked(grantedKey, 0);
+    Stream.concat(hosts.stream(), Stream.of(lateHost))
+        .forEach(file -> runNovara("book", "--lane=0", "-c", file).assertSuccess());
+    runNovara("lane", "revoke", "--lane=0", "-c", lateHost).assertSuccess();
+    Files.delete(config.keyDirectory().resolve("lane0.key"));
+    grantLaneZero(cluster.getConfigFile());
+    queryOrders(loadKey(lane), 0);
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+  }
+
+  @Test
+  void oldKeyDirectoryReplacesAKeyThatAHostWithAFastClockIssued() throws IOException {
+    Principal firm = Principal.ofFirm(3);
+    Path oldHost = copyKeyDirectory("old");
+    KeyDirectory.open(config.keyDirectory()).recordRevocation(firm, Long.MAX_VALUE / 2);
+    runCommand("key", "replace", "--firm=3").assertSuccess();
+
+    runNovara("key", "replace", "--firm=3", "-c", oldHost).assertSuccess();
+
+    runCommand("book", "--key-of-firm=3").assertUserError("revoked");
+    runNovara("book", "--key-of-firm=3", "-c", oldHost).assertSuccess();
+  }
+
+  @Test
+  void emptyKeyFileIsWrittenAgainAndBlocksNoRevocation() throws IOException {
+    Path keyFile = config.keyDirectory().resolve("firm1.key");
+    Files.write(keyFile, new byte[0]);
+    runCommand("key", "replace", "--firm=1").assertSuccess();
+    Files.write(keyFile, new byte[0]);
+
+    runCommand("firm", "add", "--firm=1").assertSuccess();
+
+    queryOrders(loadKey(Principal.ofFirm(1)), 1);
+  }
+
+  private static void grantLaneZero(Path configFile) {
+    runNovara("lane", "grant", "--lane=0", "--user=nobody", "--firms=0,2,6", "-c", configFile)
+        .assertSuccess();
+  }
+
+  /** Returns the cluster file of a host with its own copy of the key directory. */
+  private static Path copyKeyDirectory(String hostName) throws IOException {
+    Path directory = Files.createDirectory(cluster.getDirectory().resolve(hostName + "-keys"));
+    try (Stream<Path> files = Files.list(config.keyDirectory())) {
+      for (Path file : files.toList()) {
+        Files.copy(file, directory.resolve(file.getFileName()));
+      }
+    }
+    return Files.writeString(
+        cluster.getDirectory().resolve(hostName + ".toml"),
+        Files.readString(cluster.getConfigFile())
+            .replaceFirst("(?m)^key_directory = .*$", "key_directory = \"" + directory + "\""));
   }
 
   /** The check only compares the documentation address with this host's, and contacts nothing. */

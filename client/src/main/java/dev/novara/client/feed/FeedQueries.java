@@ -21,6 +21,7 @@ import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
+import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import java.net.InetSocketAddress;
@@ -232,6 +233,34 @@ public final class FeedQueries implements AutoCloseable {
         List.of(channels.get(replicaIndex)),
         new FeedRequest(FeedRequest.SNAPSHOT, 0, 0, minStep, 0),
         bytes -> FeedMessages.decodeFully("block index", bytes, ByteBuffer::getLong));
+  }
+
+  /** Returns the key step of the current key of a firm or lane. Only the operator may call it. */
+  public long getKeyStep(Principal holder) {
+    return queryAny(createKeyStepRequest(holder, 0), FeedQueries::decodeKeyStep);
+  }
+
+  /** As {@link #getKeyStep}, from each replica that applies {@code minStep} within the timeout. */
+  public List<Long> getKeySteps(Principal holder, long minStep) {
+    FeedRequest request = createKeyStepRequest(holder, minStep);
+    startQueries(request);
+    retryQueries(request, channels, () -> false);
+    if (channels.stream().noneMatch(QueryChannel::hasResult)) {
+      throw createException("the query failed", channels);
+    }
+    return channels.stream()
+        .filter(QueryChannel::hasResult)
+        .map(channel -> decodeKeyStep(channel.getResult()))
+        .toList();
+  }
+
+  private static FeedRequest createKeyStepRequest(Principal holder, long minStep) {
+    int argument = holder.role() == Principal.Role.LANE ? 1 : 0;
+    return new FeedRequest(FeedRequest.KEY_STEP, holder.index(), 0, minStep, argument);
+  }
+
+  private static long decodeKeyStep(byte[] bytes) {
+    return FeedMessages.decodeFully("key step", bytes, ByteBuffer::getLong);
   }
 
   @Override

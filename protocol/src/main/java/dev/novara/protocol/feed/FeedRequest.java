@@ -48,6 +48,12 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
   /** Returns, as i64, a step before which firm {@code option} has had no order. */
   public static final int FIRST_ORDER_STEP = 10;
 
+  /**
+   * Returns, as i64, the key step of the current key of firm {@code option} if {@code argument} is
+   * 0, and of lane {@code option} if it is 1. The replica must have applied {@code step}.
+   */
+  public static final int KEY_STEP = 11;
+
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);
     FeedMessages.checkLength(length == BYTES, length);

@@ -41,7 +41,7 @@ public final class Credentials {
     return clusterId;
   }
 
-  /** Returns the step that revoked this key's predecessor, or 0 for a first key. */
+  /** Returns the number that orders its holder's keys, which is 0 for a first key. */
   public long getKeyStep() {
     return keyStep;
   }

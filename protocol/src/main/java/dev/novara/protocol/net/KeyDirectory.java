@@ -7,18 +7,19 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.net.Principal.Role;
 import dev.novara.protocol.runtime.PrivateDirectories;
+import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +35,11 @@ public final class KeyDirectory {
   public static final String PUBLIC_FILE_NAME = "public.keys";
 
   private static final String PUBLIC_PERMISSIONS = "rw-r--r--";
-  private static final String LOCK_FILE_NAME = ".lock";
+  private static final String PRIVATE_PERMISSIONS = "rw-------";
+
+  /** Not {@code .lock}, which older releases left readable, and so lockable, by any user. */
+  private static final String LOCK_FILE_NAME = ".public.lock";
+
   private static final int KEY_BYTES = 32;
   private static final int CLUSTER_ID_BYTES = 16;
   private static final String CLUSTER_ID = "cluster_id";
@@ -136,7 +141,7 @@ public final class KeyDirectory {
    * Writes the key file of each firm or lane in {@code holders}, and replaces any existing one. It
    * needs the operator's key. The same arguments always give the same keys.
    *
-   * @param keyStep the step that revoked the holder's previous key, or 0 for a firm's first key
+   * @param keyStep that of the holder's last revocation, or 0 for a firm's first key
    */
   public void issueKeys(List<Principal> holders, long keyStep) {
     Credentials operator = loadCredentials(Principal.OPERATOR);
@@ -155,10 +160,19 @@ public final class KeyDirectory {
             requireNonNull(operator.deriveIssuedKey(replica, holder, keyStep)));
       }
       try {
-        file.replace();
+        file.replaceDurably(PRIVATE_PERMISSIONS);
       } catch (IOException exception) {
         throw IoErrors.createException("cannot write " + getKeyPath(holder), exception);
       }
+    }
+  }
+
+  /** Refuses a directory of another user, who could not use the files that this process writes. */
+  public void checkOwnership() {
+    try {
+      PrivateDirectories.checkOwnership(directory);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot use " + directory, exception);
     }
   }
 
@@ -176,10 +190,18 @@ public final class KeyDirectory {
 
   /** Returns the highest key step of {@code holder} in the public file and in its key file. */
   public long findLastKeyStep(Principal holder) {
+    return Math.max(readKeyStep(publicFile, holder), findKeyFileStep(holder).orElse(0));
+  }
+
+  /**
+   * Returns the key step in the key file of {@code holder}, unless that file is missing or empty.
+   * Releases before 0.5.0 did not flush an issued key, so a power loss could leave it empty.
+   */
+  public OptionalLong findKeyFileStep(Principal holder) {
     Path path = getKeyPath(holder);
-    return Math.max(
-        readKeyStep(publicFile, holder),
-        Files.exists(path) ? readKeyStep(KeyFile.read(path), holder) : 0);
+    return path.toFile().length() > 0
+        ? OptionalLong.of(readKeyStep(KeyFile.read(path), holder))
+        : OptionalLong.empty();
   }
 
   /**
@@ -215,12 +237,7 @@ public final class KeyDirectory {
 
   private void updatePublicFile(Consumer<KeyFile> update) {
     Path path = directory.resolve(PUBLIC_FILE_NAME);
-    try (FileChannel lockChannel =
-            FileChannel.open(
-                directory.resolve(LOCK_FILE_NAME),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
-        var _ = lockChannel.lock()) {
+    try (var _ = ProcessLock.waitForLock(directory.resolve(LOCK_FILE_NAME), path.toString())) {
       KeyFile file = KeyFile.read(path);
       update.accept(file);
       file.replaceDurably(PUBLIC_PERMISSIONS);
@@ -311,7 +328,7 @@ public final class KeyDirectory {
       privateFile.putValue(principal.getName() + SIGNING, signingKey);
       publicFile.putValue(principal.getName() + SIGNING, verificationKey);
     }
-    privateFile.write("rw-------");
+    privateFile.write(PRIVATE_PERMISSIONS);
   }
 
   private static List<Principal> listPrincipals(int sequencerCount, int laneCount) {

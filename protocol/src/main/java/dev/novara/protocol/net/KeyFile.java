@@ -72,19 +72,7 @@ final class KeyFile {
     properties.setProperty(name, HexFormat.of().formatHex(value));
   }
 
-  /**
-   * Creates or replaces the file atomically, with mode 0600. It is not flushed, so its content must
-   * be derivable again.
-   */
-  void replace() throws IOException {
-    Path temporary = Files.createTempFile(path.toAbsolutePath().getParent(), ".", ".tmp");
-    try (OutputStream output = Files.newOutputStream(temporary)) {
-      properties.store(output, null);
-    }
-    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  /** Replaces the file atomically and durably, with {@code permissions}. */
+  /** Creates or replaces the file atomically and durably, with {@code permissions}. */
   void replaceDurably(String permissions) throws IOException {
     Path directory = path.toAbsolutePath().resolveSibling("");
     Path temporary = Files.createTempFile(directory, ".", ".tmp");

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** An exclusive file lock. A paused process keeps it, and the kernel releases it on a crash. */
@@ -19,6 +20,9 @@ public final class ProcessLock implements AutoCloseable {
   // Closing any descriptor of a file releases the process's POSIX locks on it, so a second attempt
   // in this process must fail before it opens the file.
   private static final Set<Path> HELD_PATHS = ConcurrentHashMap.newKeySet();
+
+  private static final long RETRY_NANOS = 5_000_000;
+  private static final int RETRY_COUNT = 2000;
 
   private final Path path;
   private final FileChannel channel;
@@ -35,6 +39,18 @@ public final class ProcessLock implements AutoCloseable {
       throw new NovaraException(resourceName + " is in use: a running process holds " + path);
     }
     return lock;
+  }
+
+  /** As {@link #acquire}, but first waits up to 10 s for a holder to release the lock. */
+  public static ProcessLock waitForLock(Path path, String resourceName) {
+    for (int attempt = 0; attempt < RETRY_COUNT; attempt++) {
+      ProcessLock lock = tryAcquire(path);
+      if (lock != null) {
+        return lock;
+      }
+      LockSupport.parkNanos(RETRY_NANOS);
+    }
+    return acquire(path, resourceName);
   }
 
   /** Returns null if the lock is held. */

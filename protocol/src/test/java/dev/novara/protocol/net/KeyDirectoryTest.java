@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -40,6 +41,26 @@ class KeyDirectoryTest {
         .isEqualTo("rw-------");
     assertThatThrownBy(() -> KeyDirectory.create(directory, 1, 2))
         .hasMessageContaining("already holds");
+  }
+
+  @Test
+  void noLockThatAnotherUserCanTakeBlocksARevocation() throws IOException {
+    Path oldLockFile = Files.createFile(directory.resolve(".lock"));
+    try (FileChannel channel = FileChannel.open(oldLockFile);
+        var _ = channel.lock(0, Long.MAX_VALUE, true)) {
+      keys.recordRevocation(LANE, 7);
+    }
+
+    assertThat(KeyDirectory.open(directory).findLastKeyStep(LANE)).isEqualTo(7);
+    assertThat(Files.getPosixFilePermissions(directory.resolve(".public.lock")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void refusesToWriteADirectoryThatOtherUsersControl() throws IOException {
+    keys.checkOwnership();
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
+    assertThatThrownBy(keys::checkOwnership).hasMessageContaining("every user may write");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.novara.replica.feed;
 
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.net.Credentials;
@@ -14,7 +13,6 @@ import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.replica.storage.ReplicaDirectory;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -94,6 +92,7 @@ public final class FeedAgents implements AutoCloseable {
       UnaryOperator<Network> networkDecorator) {
     int replicaIndex = credentials.getSelf().index();
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    var revocationFile = new RevocationFile(config.keyDirectory());
     VoteSigner signer = VoteSigner.load(keys, replicaIndex);
     Network network = networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.FEED_SERVER));
     try {
@@ -105,23 +104,13 @@ public final class FeedAgents implements AutoCloseable {
           directory,
           voter,
           signer,
-          _ -> reloadRevocations(config.keyDirectory(), keys),
+          _ -> revocationFile.readRevocations(),
           network,
           SystemNanoClock.INSTANCE,
           counters);
     } catch (RuntimeException exception) {
       network.close();
       throw exception;
-    }
-  }
-
-  /** Returns the revocations of {@code initialKeys} while the public file cannot be read. */
-  private static RevocationList reloadRevocations(Path directory, KeyDirectory initialKeys) {
-    try {
-      return KeyDirectory.open(directory).getRevocations();
-    } catch (NovaraException _) {
-      // The file may be in the middle of a copy, and then lacks its last line, the version.
-      return initialKeys.getRevocations();
     }
   }
 

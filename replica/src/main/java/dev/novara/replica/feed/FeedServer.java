@@ -185,6 +185,12 @@ final class FeedServer implements Agent, Network.Handler {
       return;
     }
     refuseUnless(!session.hasQuery(), FeedError.OVERLOADED);
+    if (request.type() == FeedRequest.KEY_STEP) {
+      refuseUnless(session.access.isOperator(), FeedError.FORBIDDEN);
+      refuseUnless(queries.isServing(), FeedError.NOT_SYNCED);
+      session.setQuery(request, keyChecker.answerKeyStepRequest(request));
+      return;
+    }
     if (request.type() == FeedRequest.FILL_VOTE) {
       refuseUnless(session.subscription == null, FeedError.OVERLOADED);
       FillSearch search = queries.startFillSearch(request, session.access);

@@ -1,9 +1,14 @@
 package dev.novara.replica.feed;
 
+import static dev.novara.replica.feed.RequestRefusedException.refuseUnless;
+
 import dev.novara.book.VenueControls;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.FeedError;
+import dev.novara.protocol.feed.FeedMessages;
+import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.RevocationList;
 import dev.novara.replica.storage.BlockLog;
@@ -32,10 +37,14 @@ final class KeyChecker {
   private final NanoClock clock;
   private final AtomicCounter unconfirmedCounter;
 
-  /** The highest key step that a connection has shown for each holder, in a later incarnation. */
-  private final Object2LongHashMap<Principal> shownKeySteps = new Object2LongHashMap<>(0);
+  /**
+   * For each holder, the highest key step that a list has had or, in a later incarnation, that a
+   * connection has shown.
+   */
+  private final Object2LongHashMap<Principal> knownKeySteps = new Object2LongHashMap<>(0);
 
-  private RevocationList revocations;
+  private long loadedIncarnation;
+  private long confirmedIncarnation;
   private long nextReloadNanos;
 
   /**
@@ -54,20 +63,22 @@ final class KeyChecker {
     this.revocationLoader = revocationLoader;
     this.clock = clock;
     this.unconfirmedCounter = unconfirmedCounter;
-    revocations = revocationLoader.apply(0);
     nextReloadNanos = clock.nanoTime();
   }
 
-  /** Loads the revocations again while they are not confirmed. */
+  /** Loads the revocations again. An older copy of the list takes nothing back. */
   void updateRevocations() {
     long incarnation = findIncarnation();
-    if (!revocations.isConfirmedFor(incarnation) && clock.nanoTime() - nextReloadNanos >= 0) {
-      revocations = revocationLoader.apply(incarnation);
-      if (!revocations.isConfirmedFor(incarnation)) {
-        nextReloadNanos = clock.nanoTime() + RELOAD_INTERVAL_NANOS;
+    if (incarnation != loadedIncarnation || clock.nanoTime() - nextReloadNanos >= 0) {
+      loadedIncarnation = incarnation;
+      nextReloadNanos = clock.nanoTime() + RELOAD_INTERVAL_NANOS;
+      RevocationList loaded = revocationLoader.apply(incarnation);
+      loaded.keySteps().forEach(this::raiseKnownKeyStep);
+      if (loaded.isConfirmedFor(incarnation)) {
+        confirmedIncarnation = incarnation;
       }
     }
-    unconfirmedCounter.setRelease(revocations.isConfirmedFor(incarnation) ? 0 : 1);
+    unconfirmedCounter.setRelease(isConfirmed(incarnation) ? 0 : 1);
   }
 
   /**
@@ -79,23 +90,54 @@ final class KeyChecker {
       return null;
     }
     long incarnation = findIncarnation();
-    if (!revocations.isConfirmedFor(incarnation)) {
+    if (!isConfirmed(incarnation)) {
       return FeedError.KEYS_UNCONFIRMED;
     }
     // Only the operator can have issued a key, so it proves that the earlier ones were revoked.
-    if (incarnation != 0 && keyStep > shownKeySteps.getValue(client)) {
-      shownKeySteps.put(client, keyStep);
+    if (incarnation != 0) {
+      raiseKnownKeyStep(client, keyStep);
     }
     long appliedStep = applier.getAppliedStep();
-    long knownKeyStep =
-        Math.max(revocations.keySteps().getOrDefault(client, 0L), shownKeySteps.getValue(client));
-    long currentKeyStep = Math.max(getLoggedKeyStep(client), knownKeyStep);
+    long currentKeyStep = getCurrentKeyStep(client);
     if (keyStep == currentKeyStep) {
       return null;
     }
     return (keyStep > Math.max(currentKeyStep, appliedStep) || !applier.isFollowing())
         ? FeedError.NOT_SYNCED
         : FeedError.KEY_REVOKED;
+  }
+
+  /** Returns the completed query for a {@link FeedRequest#KEY_STEP} request. */
+  Query answerKeyStepRequest(FeedRequest request) {
+    boolean isLane = request.argument() == 1;
+    refuseUnless(
+        (isLane || request.argument() == 0)
+            && request.option() < (isLane ? Limits.MAX_LANES : Limits.MAX_FIRMS),
+        FeedError.INVALID_REQUEST);
+    refuseUnless(request.step() <= applier.getAppliedStep(), FeedError.NOT_FINAL);
+    Principal holder =
+        isLane ? Principal.ofLane(request.option()) : Principal.ofFirm(request.option());
+    byte[] result = new byte[Long.BYTES];
+    FeedMessages.wrapBytes(result).putLong(getCurrentKeyStep(holder));
+    // The applier clears the book before it loads a snapshot.
+    refuseUnless(applier.isFollowing(), FeedError.NOT_SYNCED);
+    var query = new Query(0, () -> result);
+    query.computeResult();
+    return query;
+  }
+
+  private long getCurrentKeyStep(Principal holder) {
+    return Math.max(getLoggedKeyStep(holder), knownKeySteps.getValue(holder));
+  }
+
+  private void raiseKnownKeyStep(Principal holder, long keyStep) {
+    if (keyStep > knownKeySteps.getValue(holder)) {
+      knownKeySteps.put(holder, keyStep);
+    }
+  }
+
+  private boolean isConfirmed(long incarnation) {
+    return incarnation == 0 || incarnation == confirmedIncarnation;
   }
 
   private long getLoggedKeyStep(Principal client) {

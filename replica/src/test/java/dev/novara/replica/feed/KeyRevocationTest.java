@@ -9,6 +9,8 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +93,31 @@ class KeyRevocationTest extends FeedFixture {
     assertThatThrownBy(() -> runCycles(1000)).hasMessageContaining("revoked");
     assertThat(revoked.client.isSubscribed()).isFalse();
     runUntilComplete(replacement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void laterRecordOfARevocationTakesEffectAndAnOlderCopyDoesNotUndoIt(int generation)
+      throws IOException {
+    replicas.forEach(
+        replica -> replica.promisedEpoch = Incarnations.getInitialPromise(generation) + 9);
+    log.addRestingOrders(1, 3);
+    applyLog();
+    openQueries(FIRM).getOpenOrders(1, 0, 0);
+
+    for (Map<Principal, Long> keySteps : List.of(Map.of(FIRM, 1000L), Map.<Principal, Long>of())) {
+      replicas.forEach(replica -> replica.recordedKeySteps = keySteps);
+      clock.advance(1_000_000_000);
+      runCycles(1);
+      assertThatThrownBy(() -> openQueries(FIRM).getOpenOrders(1, 0, 0))
+          .hasMessageContaining("revoked");
+    }
+
+    assertThat(openQueries(Principal.OPERATOR).getKeySteps(FIRM, 3)).containsOnly(1000L);
+    useReplacementKey(FIRM, 1000);
+    assertThat(openQueries(FIRM).getOpenOrders(1, 0, 0).orders()).hasSize(3);
+    assertThatThrownBy(() -> openQueries(FIRM).getKeyStep(LANE))
+        .hasMessageContaining("does not permit");
   }
 
   private void assertKeyIsRefused(Principal holder) {

@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.RevocationList;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.replica.storage.BlockLog;
@@ -26,6 +27,7 @@ final class ScriptedReplica implements VoterView {
   boolean hasSequencer = true;
   long finalStep;
   int promisedEpoch = 9;
+  Map<Principal, Long> recordedKeySteps = Map.of();
   boolean isLagging;
   boolean isPaused;
   boolean isReplayBlocked;
@@ -68,7 +70,7 @@ final class ScriptedReplica implements VoterView {
             directory,
             this,
             signer,
-            incarnation -> new RevocationList(incarnation, Map.of()),
+            incarnation -> new RevocationList(incarnation, recordedKeySteps),
             networkFactory.apply(identity.replicaIndex()),
             clock,
             counters);

@@ -1,0 +1,137 @@
+package dev.novara.cli;
+
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.lane.LaneGrant;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Revokes and issues the key of one firm or lane. The replicas tell which key is current, because
+ * this host's key directory can be any old copy.
+ */
+final class KeyIssuer {
+  /** How long a replica that lags or is down can delay a command after its step is final. */
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int MAX_REVOCATION_COUNT = 3;
+
+  private final ControlOptions control;
+  private final Principal holder;
+  private final ClusterConfig config;
+  private final FeedAccess access;
+  private final KeyDirectory keys;
+
+  KeyIssuer(ControlOptions control, Principal holder) {
+    this.control = control;
+    this.holder = holder;
+    config = control.readConfig();
+    access = FeedAccess.load(config, Principal.OPERATOR, control.getTimeout());
+    keys = access.keys();
+    keys.checkOwnership();
+  }
+
+  /** Revokes all keys of the holder, and returns the key step of its next one. */
+  long revokeKey() {
+    long currentKeyStep = findCurrentKeyStep();
+    for (int count = 0; count < MAX_REVOCATION_COUNT; count++) {
+      // The time exceeds the key steps of a lost history, of which no record may be left.
+      long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+      long minKeyStep = Math.max(currentKeyStep + 1, nowMicros);
+      long step = control.submitControl(createRevocation(minKeyStep));
+      long keyStep = Math.max(step, minKeyStep);
+      keys.recordRevocation(holder, keyStep);
+      List<Long> keySteps = queryKeyStepsAfter(step);
+      currentKeyStep = Collections.max(keySteps);
+      if (currentKeyStep == keyStep) {
+        System.out.printf("The key of %s is revoked from step %d.%n", holder.getName(), step);
+        if (keySteps.size() < Limits.REPLICA_COUNT) {
+          System.out.printf(
+              "Only %d replicas have confirmed it. Each other one refuses the key once it has that step.%n",
+              keySteps.size());
+        }
+        return keyStep;
+      }
+    }
+    throw new NovaraException(
+        "the key of %s may still be valid, because other commands keep replacing it; repeat this one"
+            .formatted(holder.getName()));
+  }
+
+  void replaceKey() {
+    writeKeyFile(revokeKey());
+  }
+
+  /**
+   * Replaces the key in this host's key file. If the command of another host has revoked that one,
+   * it writes the same replacement, so that the other host's stays valid.
+   */
+  void replaceLocalKey() {
+    long keyStep = findCurrentKeyStep();
+    if (keys.findKeyFileStep(holder).orElse(keyStep) < keyStep) {
+      System.out.printf("This host's key of %s is already revoked.%n", holder.getName());
+      keys.recordRevocation(holder, keyStep);
+      writeKeyFile(keyStep);
+    } else {
+      replaceKey();
+    }
+  }
+
+  /** Makes this host's key file hold the current key. */
+  void updateKeyFile() {
+    long keyStep = findCurrentKeyStep();
+    if (keys.findKeyFileStep(holder).orElse(-1) == keyStep) {
+      return;
+    }
+    if (keyStep == 0 && holder.role() == Principal.Role.LANE) {
+      throw new NovaraException(
+          "%s does not exist; copy it from another host, or run 'novara key replace --lane %d'"
+              .formatted(keys.getKeyPath(holder), holder.index()));
+    }
+    keys.issueKeys(List.of(holder), keyStep);
+  }
+
+  private long findCurrentKeyStep() {
+    try (FeedQueries queries = access.openQueries()) {
+      return Math.max(queries.getKeyStep(holder), keys.findLastKeyStep(holder));
+    }
+  }
+
+  private List<Long> queryKeyStepsAfter(long step) {
+    try (FeedQueries queries = access.withTimeout(CHECK_TIMEOUT).openQueries()) {
+      return queries.getKeySteps(holder, step);
+    } catch (NovaraException exception) {
+      throw new NovaraException(
+          "step %d revokes the key of %s, but no replica has confirmed that; repeat the command: %s"
+              .formatted(step, holder.getName(), exception.getMessage()),
+          exception);
+    }
+  }
+
+  private ControlStep createRevocation(long minKeyStep) {
+    return holder.role() == Principal.Role.FIRM
+        ? new ControlStep(ControlKind.REVOKE_FIRM_KEY, holder.index(), 0, minKeyStep)
+        : new ControlStep(ControlKind.REVOKE_LANE_KEY, 0, holder.index(), minKeyStep);
+  }
+
+  private void writeKeyFile(long keyStep) {
+    keys.issueKeys(List.of(holder), keyStep);
+    LaneGrant grant =
+        holder.role() == Principal.Role.LANE
+            ? LaneGrant.read(config.keyDirectory(), holder.index())
+            : null;
+    if (grant != null) {
+      LaneCommand.openGrants(config).addGrant(grant);
+    }
+    System.out.println("The new key is " + keys.getKeyPath(holder) + ".");
+  }
+}
