@@ -69,6 +69,8 @@
     <field name="conflicting" id="13" type="Flag"/>
     <field name="lastStep" id="14" type="int64"/>
     <field name="utcMicros" id="15" type="int64"/>
+    <field name="storedFinalBlockIndex" id="16" type="int64"/>
+    <field name="verified" id="17" type="Flag"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>
@@ -77,6 +79,7 @@
     <field name="epoch" id="4" type="int32"/>
     <field name="state" id="5" type="ReplicaState"/>
     <field name="granted" id="6" type="Flag"/>
+    <field name="verified" id="7" type="Flag"/>
   </sbe:message>
   <sbe:message name="ConfirmResponse" id="4">
     <field name="bootId" id="1" type="int64"/>

@@ -65,11 +65,10 @@ final class Candidacy {
     preVotes.clear();
     int timedOutCount = 0;
     for (ReplicaSession session : sessions) {
-      if (session.isPresent(nowNanos)
-          && session.isMember()
-          && !session.isDiskFull()
-          && hasPreVote(session)) {
-        preVotes.add(session.getState());
+      if (session.isPresent(nowNanos) && !session.isMember()) {
+        preVotes.add(session);
+      } else if (session.isPresent(nowNanos) && !session.isDiskFull() && hasPreVote(session)) {
+        preVotes.add(session);
         timedOutCount += session.isBound() && !isReplaceable(session) ? 1 : 0;
       }
     }

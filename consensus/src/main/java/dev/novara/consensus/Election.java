@@ -30,19 +30,31 @@ final class Election {
   private static final class Ballot {
     final ReplicaSession session;
     final @Nullable Connection connection;
+    final boolean isObsolete;
     Stage stage = Stage.EXCLUDED;
     ReplicaState state;
+    boolean isVerified;
     long bootId;
+
+    /**
+     * The promise that the confirmation must show. An obsolete disk is not asked for a grant: it
+     * counts as empty if it confirms that it has joined no epoch.
+     */
+    final int expectedPromise;
 
     /** Whether a grant arrived, even one that is too late to count. */
     boolean hasGranted;
 
     LogSummary log = new LogSummary(EpochHistory.EMPTY, 0, 0);
 
-    Ballot(ReplicaSession session) {
+    Ballot(ReplicaSession session, int epoch) {
       this.session = session;
-      connection = session.isMember() ? session.getConnection() : null;
+      isObsolete = session.getMembership() == ReplicaSession.Membership.OBSOLETE;
+      connection = session.isMember() || isObsolete ? session.getConnection() : null;
       state = session.getState();
+      isVerified = session.isVerified();
+      bootId = isObsolete ? session.getBootId() : 0;
+      expectedPromise = isObsolete ? session.getPromisedEpoch() : epoch;
     }
 
     /** A ballot ends with its connection, because the replica may have restarted. */
@@ -85,9 +97,11 @@ final class Election {
         .replacedEpoch(replacedEpoch)
         .firstElection(MessageWriter.toFlag(isFirstElection));
     for (int index = 0; index < sessions.length; index++) {
-      var ballot = new Ballot(sessions[index]);
+      var ballot = new Ballot(sessions[index], epoch);
       ballots[index] = ballot;
-      if (ballot.connection != null) {
+      if (ballot.connection != null && ballot.isObsolete) {
+        ballot.stage = Stage.GRANTED;
+      } else if (ballot.connection != null) {
         ballot.stage = Stage.REQUESTED;
         writer.sendTo(ballot.connection);
       }
@@ -107,6 +121,7 @@ final class Election {
     }
     ballot.stage = Stage.GRANTED;
     ballot.state = MessageReader.toReplicaState(response.stateRaw());
+    ballot.isVerified = response.verifiedRaw() == Flag.TRUE.value();
     ballot.bootId = response.bootId();
     ballot.log =
         new LogSummary(session.getHistory(), response.lastBlockIndex(), response.lastStep());
@@ -125,7 +140,7 @@ final class Election {
   }
 
   private boolean isGrantIntact(Ballot ballot, ConfirmResponseDecoder response) {
-    return response.bootId() == ballot.bootId && response.promisedEpoch() == epoch;
+    return response.bootId() == ballot.bootId && response.promisedEpoch() == ballot.expectedPromise;
   }
 
   Outcome poll(long nowNanos) {
@@ -169,14 +184,10 @@ final class Election {
     quorum.clear();
     for (Ballot ballot : ballots) {
       if (ballot.hasReached(minStage)) {
-        quorum.add(ballot.state);
+        quorum.add(ballot.state, ballot.isVerified);
       }
     }
     return quorum;
-  }
-
-  boolean acceptsDataLoss() {
-    return acceptsDataLoss;
   }
 
   /** Returns whether an election quorum has granted the epoch. */
@@ -193,7 +204,7 @@ final class Election {
   int findMostAdvancedIndex() {
     int bestIndex = -1;
     for (int index = 0; index < ballots.length; index++) {
-      if (ballots[index].hasReached(Stage.GRANTED)
+      if (isGranter(ballots[index].session)
           && (bestIndex < 0 || ballots[index].log.isAheadOf(ballots[bestIndex].log))) {
         bestIndex = index;
       }
@@ -225,6 +236,7 @@ final class Election {
 
   /** Returns whether the replica's current boot granted before the confirmation round. */
   boolean isGranter(ReplicaSession session) {
-    return ballots[session.getReplicaIndex()].hasReached(Stage.GRANTED);
+    Ballot ballot = ballots[session.getReplicaIndex()];
+    return ballot.hasReached(Stage.GRANTED) && !ballot.isObsolete;
   }
 }

@@ -1,5 +1,6 @@
 package dev.novara.consensus;
 
+import dev.novara.consensus.ReplicaSession.Membership;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
@@ -92,7 +93,7 @@ final class IncarnationSelector {
     Incarnation current = selected;
     for (Disk disk : disks) {
       disk.session.setMembership(
-          current != null && isMember(disk, current),
+          current == null ? Membership.UNKNOWN : classifyDisk(disk, current),
           current != null && !hasTrustedVotes(disk, current));
     }
   }
@@ -227,6 +228,16 @@ final class IncarnationSelector {
         incarnation.firstEntry != null && countHolders(incarnation) < Limits.QUORUM_SIZE;
     return countDisks(disk -> hasTrustedVotes(disk, incarnation))
         >= Limits.QUORUM_SIZE + (needsFour ? 1 : 0);
+  }
+
+  private Membership classifyDisk(Disk disk, Incarnation incarnation) {
+    if (isMember(disk, incarnation)) {
+      return Membership.MEMBER;
+    }
+    if (disk.incarnation.generation <= incarnation.generation) {
+      return Membership.OBSOLETE;
+    }
+    return disk.hasSteps ? Membership.SUPERSEDING : Membership.UNKNOWN;
   }
 
   private boolean isMember(Disk disk, Incarnation incarnation) {

@@ -12,37 +12,29 @@ final class LogAdoption {
   private final SequencerLog log;
   private final LogTail tail;
   private final StepPipeline pipeline;
-  private final EventLog eventLog;
+
   private final BlockEncoder epochStartEncoder = new BlockEncoder(1);
 
-  LogAdoption(
-      ConsensusSettings settings, SequencerLog log, StepPipeline pipeline, EventLog eventLog) {
+  LogAdoption(ConsensusSettings settings, SequencerLog log, StepPipeline pipeline) {
     this.settings = settings;
     this.log = log;
     this.pipeline = pipeline;
-    this.eventLog = eventLog;
+
     tail = log.getTail();
   }
 
-  /** Returns the log to adopt. A forced election also clears the known final position. */
+  /** Returns the log to adopt after an election that was not forced. */
   LogSummary selectLog(Election won, int epoch) {
-    LogSummary selected = preferOwnLog(won.findHighestLog(), epoch, won.acceptsDataLoss());
-    if (!won.getGranters().isSafe()) {
-      eventLog.log(
-          "epoch %d is forced with %s: any final step after step %d is lost",
-          epoch, won.getGranters().toString(), selected.lastStep());
-      log.clearFinalPosition();
-    }
-    return selected;
+    return preferOwnLog(won.findHighestLog(), Incarnations.getGeneration(epoch));
   }
 
   /**
    * Prefers this sequencer's own log if it can supply the difference, which revokes nothing. A log
    * from before a restore takes no part.
    */
-  private LogSummary preferOwnLog(LogSummary highestGranted, int epoch, boolean isForced) {
+  LogSummary preferOwnLog(LogSummary highestGranted, int generation) {
     LogSummary own = LogSummary.of(tail);
-    int generation = Incarnations.getGeneration(isForced ? own.history().getLastEpoch() : epoch);
+
     EpochHistory.Entry firstEntry = own.history().findFirstEntry(generation);
     if (firstEntry == null
         || !firstEntry.equals(highestGranted.history().findFirstEntry(generation))) {

@@ -1,6 +1,7 @@
 package dev.novara.consensus;
 
 import dev.novara.consensus.codec.FetchMode;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.net.Network.Connection;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ final class LogFollower implements LogFetcher.Listener {
 
   /** Whether a candidate fetches blocks that are not known to be final. */
   private boolean isFetchingAhead;
+
+  /** No later step is appended. */
+  private long lastStep = Long.MAX_VALUE;
 
   private int sourceIndex;
   private long nextRequestNanos;
@@ -58,6 +62,7 @@ final class LogFollower implements LogFetcher.Listener {
   /** Follows {@code adoptedLog} from now on, or the final log if it is null. */
   void setTarget(@Nullable LogSummary adoptedLog, long nowNanos) {
     adopted = adoptedLog;
+    lastStep = Long.MAX_VALUE;
     isFetchingAhead = false;
     fetcher.cancel();
     nextRequestNanos = nowNanos;
@@ -65,6 +70,11 @@ final class LogFollower implements LogFetcher.Listener {
     if (adoptedLog != null) {
       discardAfter(tail.findLastCommonBlock(adoptedLog.history(), adoptedLog.lastBlockIndex()));
     }
+  }
+
+  /** Ends the current target with the block whose last step is {@code step}. */
+  void setLastStep(long step) {
+    lastStep = step;
   }
 
   /**
@@ -184,6 +194,7 @@ final class LogFollower implements LogFetcher.Listener {
     if ((adopted != null && !adopted.contains(block.getBlockIndex(), block.getEpoch()))
         || (isFetchingAhead && block.isEpochStart() && !isFinal(block))
         || !tail.isFollowedBy(block)
+        || isBeyondLastStep(block)
         || !log.appendUnapplied(block, nowNanos)) {
       return false;
     }
@@ -191,6 +202,20 @@ final class LogFollower implements LogFetcher.Listener {
       log.advanceFinalPosition(tail.getHistory(), tail.getLastBlockIndex(), tail.getLastStep());
     }
     return true;
+  }
+
+  private boolean isBeyondLastStep(BlockHeader block) {
+    if (tail.getLastStep() < lastStep && block.getLastStep() > lastStep) {
+      throw new NovaraException(
+          "--keep-through-step is %d, but steps %d to %d are one block, which became final as a whole or not at all: choose %d or %d"
+              .formatted(
+                  lastStep,
+                  block.getFirstStep(),
+                  block.getLastStep(),
+                  tail.getLastStep(),
+                  block.getLastStep()));
+    }
+    return tail.getLastStep() >= lastStep;
   }
 
   private boolean isFinal(BlockHeader block) {

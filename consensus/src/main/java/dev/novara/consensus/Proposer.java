@@ -52,7 +52,16 @@ public final class Proposer {
   private @Nullable LogSummary adopted;
   private @Nullable Replicator replicator;
   private @Nullable TakeoverTimeline timeline;
-  private boolean acceptsDataLoss;
+
+  /** Is set from the operator's override until an epoch of this sequencer is final. */
+  private @Nullable ForcedLogSelector forcedSelector;
+
+  /** The log that the current election adopts, if it is forced. */
+  private @Nullable LogSummary forcedLog;
+
+  /** What to log once the epoch of a forced election is final. */
+  private @Nullable String lossReport;
+
   private boolean isHandingOver;
   private boolean isRetired;
 
@@ -82,7 +91,7 @@ public final class Proposer {
     incarnations = new IncarnationSelector(sessions, log);
     int sourceIndex = sessions.length - 1 - sequencerIndex % sessions.length;
     follower = new LogFollower(settings, sessions, sourceIndex, log, writer, eventLog, nowNanos);
-    adoption = new LogAdoption(settings, log, pipeline, eventLog);
+    adoption = new LogAdoption(settings, log, pipeline);
     reports = new SequencerReports(settings);
     ownReport = reports.getReport(sequencerIndex);
     reportPublisher = new ReportPublisher(settings, ownReport, sessions, writer);
@@ -92,9 +101,11 @@ public final class Proposer {
     reportUpdater = new OwnReportUpdater(settings, this, pipeline, eventLog);
   }
 
-  /** Lets any three replicas elect this sequencer once, at the risk of losing final steps. */
-  public void acceptDataLoss() {
-    acceptsDataLoss = true;
+  /**
+   * Lets five replicas in any state elect this sequencer once, at the risk of losing final steps.
+   */
+  public void acceptDataLoss(KeptStepSelector stepSelector) {
+    forcedSelector = new ForcedLogSelector(sessions, log, follower, adoption, stepSelector);
   }
 
   /** Stops admitting, waits until every step is final, and leaves the election to a standby. */
@@ -136,7 +147,7 @@ public final class Proposer {
 
   /** One replica's status can change the membership of each. */
   void onStatus() {
-    incarnations.update(acceptsDataLoss);
+    incarnations.update(forcedSelector != null && replicator == null);
     for (ReplicaSession session : sessions) {
       if (session.getConnection() == null) {
         continue;
@@ -227,11 +238,16 @@ public final class Proposer {
       // After an election, only the new entries then remain to be sent.
       session.sendHistory(tail.getHistory(), writer);
     }
-    if (candidacy.isElectionDue(cycleNanos, acceptsDataLoss)
-        && !isRetired
-        && pipeline.isAdvancing(cycleNanos)) {
+    boolean isDue = candidacy.isElectionDue(cycleNanos, forcedSelector != null) && !isRetired;
+    boolean isForced = isDue && candidacy.isForced();
+    forcedLog = null;
+    if (forcedSelector != null && isForced) {
+      forcedLog = forcedSelector.pollLog(cycleNanos);
+    } else if (forcedSelector != null) {
+      forcedSelector.cancel(cycleNanos);
+    }
+    if (isDue && (!isForced || forcedLog != null) && pipeline.isAdvancing(cycleNanos)) {
       int replacedEpoch = candidacy.getReplaceableEpoch();
-      boolean isForced = candidacy.isForced();
       epoch = candidacy.takeNextEpoch(isForced ? incarnations.getForcedPromise() : 0);
       electionCount++;
       heartbeatNanos = cycleNanos;
@@ -246,7 +262,9 @@ public final class Proposer {
               isForced,
               cycleNanos);
       timeline = new TakeoverTimeline(eventLog, epoch, ownReport.getAppliedStep(), cycleNanos);
-      follower.startFetchingAhead(cycleNanos);
+      if (!isForced) {
+        follower.startFetchingAhead(cycleNanos);
+      }
       follower.doWork(cycleNanos);
       changeRole(Role.CANDIDATE, "no other sequencer is active");
     }
@@ -265,17 +283,30 @@ public final class Proposer {
   }
 
   private void adoptLog(Election won) {
-    LogSummary chosen = adoption.selectLog(won, epoch);
+    LogSummary chosen = forcedLog;
+    if (chosen == null) {
+      chosen = adoption.selectLog(won, epoch);
+    } else if (requireNonNull(forcedSelector).isSelectionCurrent(won)) {
+      eventLog.log(
+          "epoch %d is forced: keep this process running until it logs that the election is complete",
+          epoch);
+      lossReport =
+          "epoch %d was forced with %s: any final step after step %d is lost"
+              .formatted(epoch, won.getGranters().toString(), chosen.lastStep());
+      log.clearFinalPosition();
+    } else {
+      abandonEpoch("the log of a replica changed during the forced election");
+      return;
+    }
     if (adoption.lacksFinalBlock(chosen)) {
       abandonEpoch("the logs of the granters lack a block that is known to be final");
       return;
     }
-    acceptsDataLoss = false;
     incarnations.onElectionWon(epoch);
     adopted = chosen;
     follower.setTarget(chosen, cycleNanos);
     if (adoption.requiresRebuild(chosen)
-        && won.getGranters().isSafe()
+        && lossReport == null
         && placement.hasAlternative(cycleNanos)) {
       abandonEpoch("another sequencer can serve while this book is rebuilt");
       return;
@@ -305,6 +336,7 @@ public final class Proposer {
   private void runActive(Replicator current) {
     if (current.isEpochStartFinal()) {
       candidacy.onEpochStartFinal();
+      endOverride();
     }
     String reason = findReasonToStop(current);
     if (reason != null) {
@@ -314,6 +346,17 @@ public final class Proposer {
     } else if (current.isBlockRequired() && requestedBlockIndex != tail.getLastBlockIndex() + 1) {
       requestedBlockIndex = tail.getLastBlockIndex() + 1;
       pipeline.requestBlock();
+    }
+  }
+
+  /** Three replicas are synced by now, so they elect any sequencer without the override. */
+  private void endOverride() {
+    forcedSelector = null;
+    if (lossReport != null) {
+      eventLog.log(
+          "the election is complete, so restart this process without --accept-data-loss; %s",
+          lossReport);
+      lossReport = null;
     }
   }
 
@@ -382,7 +425,10 @@ public final class Proposer {
   }
 
   private void resign(String reason) {
-    writer.beginResign().epoch(epoch);
+    if (replicator != null) {
+replicator.sendLastNotices(cycleNanos);
+}
+writer.beginResign().epoch(epoch);
     ReplicaSession.sendToAll(sessions, writer);
     candidacy.postpone(cycleNanos + settings.getSettleNanos());
     becomeStandby(reason);
@@ -395,6 +441,9 @@ public final class Proposer {
     replicator = null;
     isHandingOver = false;
     requestedBlockIndex = 0;
+    if (forcedSelector != null) {
+      forcedSelector.cancel(cycleNanos);
+    }
     follower.setTarget(null, cycleNanos);
     changeRole(Role.STANDBY, reason);
   }

@@ -7,13 +7,14 @@ import java.util.StringJoiner;
 /** Counts the replicas that could vote, and explains in the log why a sequencer has to wait. */
 final class QuorumMonitor {
   private static final String DATA_LOSS_ADVICE =
-      " Only if the missing disks are lost for good, --accept-data-loss elects from any 3 replicas and can lose final steps.";
+      " Only if the data of the empty replicas is lost for good, --accept-data-loss elects from these 5 replicas and can lose final steps.";
 
   private final ConsensusSettings settings;
   private final ReplicaSession[] sessions;
   private final EventLog eventLog;
   private final ElectionQuorum quorum = new ElectionQuorum();
   private final BackOffTimer waitingTimer;
+  private boolean hasMember;
   private int syncedCount;
   private int followingCount;
   private long electionUnneededNanos;
@@ -29,9 +30,18 @@ final class QuorumMonitor {
   void update(long nowNanos, boolean isEpochStartFinal) {
     quorum.clear();
     followingCount = 0;
+    hasMember = false;
+    for (ReplicaSession session : sessions) {
+      hasMember |= session.isMember();
+    }
     for (ReplicaSession session : sessions) {
       if (session.isPresent(nowNanos) && !session.isDiskFull()) {
-        quorum.add(session.getState());
+        // Before an incarnation is selected, no replica is known to be of another.
+        if (hasMember) {
+          quorum.add(session);
+        } else {
+          quorum.add(session.getState(), session.isVerified());
+        }
         followingCount +=
             session.getState() == ReplicaState.SYNCED && !session.isPreVoteGiven() ? 1 : 0;
       }
@@ -43,7 +53,7 @@ final class QuorumMonitor {
     isElectionRequired = nowNanos - electionUnneededNanos > settings.getStatusIntervalNanos();
     if (waitingTimer.isDue(!quorum.isSafe(), nowNanos)) {
       eventLog.log(
-          "waiting because there are %s%s. Serving needs 3 synced replicas, or 4 that are synced or restarted.%s",
+          "waiting because there are %s%s. Serving needs 3 synced replicas, 4 whose hosts have not rebooted since they were synced, or all 5 with at most 1 empty. Start a replica whose host or disk is lost on an empty directory.%s",
           quorum.toString(),
           describeAbsentReplicas(nowNanos),
           quorum.isSufficient(true) ? DATA_LOSS_ADVICE : "");
@@ -57,13 +67,19 @@ final class QuorumMonitor {
         causes.add("replica" + session.getReplicaIndex() + ": " + session.getLastFailure());
       } else if (session.isDiskFull()) {
         causes.add("replica" + session.getReplicaIndex() + ": its disk is full");
+      } else if (session.getMembership() == ReplicaSession.Membership.SUPERSEDING) {
+        causes.add(
+            "replica"
+                + session.getReplicaIndex()
+                + ": it has the steps of a later restore or forced election, up to step "
+                + session.getLastStep());
+      } else if (!session.isMember() && hasMember) {
+        causes.add("replica" + session.getReplicaIndex() + ": it is of another incarnation");
       } else if (session.getState() != session.getReportedState()) {
         causes.add(
             "replica"
                 + session.getReplicaIndex()
-                + (session.isMember()
-                    ? ": it was formatted or restored, and missed the first election"
-                    : ": it is of another incarnation"));
+                + ": it was formatted or restored, and missed the first election");
       }
     }
     return causes.toString();

@@ -13,6 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection to one replica, which is reopened when it fails, and that replica's last status. */
 public final class ReplicaSession {
+  /** How the replica's disk relates to the incarnation that the sequencer has selected. */
+  enum Membership {
+    MEMBER,
+    /** It is from before this incarnation began, so it is as good as a wiped one. */
+    OBSOLETE,
+    /** It has steps of a later generation, so the selected incarnation has been replaced. */
+    SUPERSEDING,
+    UNKNOWN
+  }
+
   private final ConsensusSettings settings;
   private final int replicaIndex;
   private final Network network;
@@ -35,8 +45,11 @@ public final class ReplicaSession {
   private boolean isDiskFull;
   private boolean isBound;
   private boolean isConflicting;
-  private boolean isMember;
+  private boolean isVerified;
+  private Membership membership = Membership.UNKNOWN;
   private boolean isCountedAsEmpty;
+  private long bootId;
+  private long storedFinalBlockIndex;
   private long lastBlockIndex;
   private long lastStep;
   private long finalBlockIndex;
@@ -147,6 +160,9 @@ public final class ReplicaSession {
     isDiskFull = status.diskFullRaw() == Flag.TRUE.value();
     isBound = status.boundRaw() == Flag.TRUE.value();
     isConflicting = status.conflictingRaw() == Flag.TRUE.value();
+    isVerified = status.verifiedRaw() == Flag.TRUE.value();
+    bootId = status.bootId();
+    storedFinalBlockIndex = status.storedFinalBlockIndex();
     lastBlockIndex = status.lastBlockIndex();
     lastStep = status.lastStep();
     utcMicros = status.utcMicros();
@@ -183,11 +199,29 @@ public final class ReplicaSession {
 
   /** Returns whether the replica belongs to the incarnation that the sequencer has selected. */
   boolean isMember() {
-    return isMember;
+    return membership == Membership.MEMBER;
   }
 
-  void setMembership(boolean isMember, boolean isCountedAsEmpty) {
-    this.isMember = isMember;
+  Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns whether the restarted replica has found its disk to match its host's record. */
+  boolean isVerified() {
+    return isVerified;
+  }
+
+  long getBootId() {
+    return bootId;
+  }
+
+  /** Unlike {@link #getFinalBlockIndex}, it includes what the replica knew before its start. */
+  long getStoredFinalBlockIndex() {
+    return storedFinalBlockIndex;
+  }
+
+  void setMembership(Membership membership, boolean isCountedAsEmpty) {
+    this.membership = membership;
     this.isCountedAsEmpty = isCountedAsEmpty;
   }
 

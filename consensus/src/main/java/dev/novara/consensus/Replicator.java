@@ -69,7 +69,8 @@ final class Replicator {
   private long finalBlockIndex;
   private long finalStep;
   private long requiredBlockIndex;
-  private long progressNanos;
+  private boolean isEnding;
+private long progressNanos;
   private long rateNanos;
   private long ratePosition;
   private int catchUpBytesPerSecond = (int) MIN_CATCH_UP_BYTES_PER_SECOND;
@@ -256,7 +257,7 @@ final class Replicator {
   private int sendAppend(Stream stream, long nowNanos) {
     boolean hasBlocks = hasSendableBlocks(stream);
     int catchUpRate = stream.nextBlockIndex == 0 ? catchUpBytesPerSecond : 0;
-    if (!hasBlocks && !isNoticeDue(stream, catchUpRate, nowNanos)) {
+    if (!hasBlocks && !isEnding && !isNoticeDue(stream, catchUpRate, nowNanos)) {
       return 0;
     }
     writer
@@ -326,6 +327,17 @@ final class Replicator {
             ? Integer.MAX_VALUE
             : MIN_CATCH_UP_BYTES_PER_SECOND + 2 * liveRate;
     catchUpBytesPerSecond = (int) Math.min(rate, Integer.MAX_VALUE);
+  }
+
+  /** Sends the final position without the usual delay, because no later message will carry it. */
+  void sendLastNotices(long nowNanos) {
+    isEnding = true;
+    for (int index = 0; index < streams.length; index++) {
+      Stream stream = getCurrentStream(index);
+      if (stream != null && stream.hasVoted()) {
+        sendAppend(stream, nowNanos);
+      }
+    }
   }
 
   /** Returns whether a rejoining replica waits for a block that the log does not have yet. */

@@ -127,6 +127,8 @@ final class StatusPublisher {
         .preVote(toFlag(sentPreVote))
         .diskFull(toFlag(storage.isDiskFull()))
         .bound(toFlag(sentBound))
-        .conflicting(toFlag(voter.isConflicting()));
+        .conflicting(toFlag(voter.isConflicting()))
+        .storedFinalBlockIndex(voter.getStoredFinalBlockIndex())
+        .verified(toFlag(voter.isVerified()));
   }
 }

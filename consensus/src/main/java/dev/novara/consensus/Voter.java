@@ -31,6 +31,7 @@ public final class Voter {
 
   private final ConsensusSettings settings;
   private final VoterStorage storage;
+  private final HostRecord hostRecord;
   private final LogTail tail;
   private final MessageWriter writer;
   private final EventLog eventLog;
@@ -41,6 +42,12 @@ public final class Voter {
   private @Nullable Connection sequencer;
   private ReplicaState state;
   private int promisedEpoch;
+
+  /** Whether this replica is restarted, and the host record shows that its disk is current. */
+  private boolean isVerified;
+
+  /** Whether the storage still reports blocks that the running task discards. */
+  private boolean isTruncating;
 
   /** Whether the empty flag must be stored before the promise. */
   private boolean isEmptyMarkDue;
@@ -62,12 +69,14 @@ public final class Voter {
       ConsensusSettings settings,
       long bootId,
       VoterStorage storage,
+      HostRecord hostRecord,
       MessageWriter writer,
       EventLog eventLog,
       long nowNanos) {
     this.settings = settings;
     this.bootId = bootId;
     this.storage = storage;
+    this.hostRecord = hostRecord;
     this.writer = writer;
     this.eventLog = eventLog;
     tail = storage.getTail();
@@ -75,9 +84,43 @@ public final class Voter {
     tickNanos = nowNanos;
     state = getBootState();
     promisedEpoch = Math.max(storage.getStoredPromise(), tail.getHistory().getLastEpoch());
+    // A format or a restore replaces the directory on purpose, and its first election counts all
+    // five.
+    if (state == ReplicaState.RESTARTED && !Incarnations.isInitialPromise(promisedEpoch)) {
+      verifyDisk();
+    }
+    updateHostRecord();
   }
 
-  /** A replica cannot know whether its disk was rolled back, so it never boots as synced. */
+  private void verifyDisk() {
+    HostRecord.Finding finding = hostRecord.compareDisk(storage.getStoredPromise(), tail);
+    isVerified = finding == HostRecord.Finding.VERIFIED;
+    if (finding == HostRecord.Finding.ROLLED_BACK) {
+      eventLog.log(
+          "empty until it has caught up: the directory lacks a promise or a block that this host has stored");
+      state = ReplicaState.EMPTY;
+      isEmptyMarkDue = true;
+    }
+  }
+
+  private void updateHostRecord() {
+    isTruncating &= storage.isBusy();
+    if (state == ReplicaState.EMPTY) {
+      hostRecord.clearTrust();
+    } else if (!isTruncating) {
+      recordLogEnd(storage.getFlushedPosition().blockIndex());
+    }
+  }
+
+  private void recordLogEnd(long blockIndex) {
+    hostRecord.update(
+        storage.getStoredPromise(),
+        tail.getHistory(),
+        blockIndex,
+        state == ReplicaState.SYNCED || isVerified);
+  }
+
+  /** A host record is stale if the replica has run elsewhere, so none makes a replica synced. */
   private ReplicaState getBootState() {
     return storage.isMarkedEmpty() ? ReplicaState.EMPTY : ReplicaState.RESTARTED;
   }
@@ -141,13 +184,33 @@ public final class Voter {
       return;
     }
     isOfOtherIncarnation = true;
-    if (state == ReplicaState.SYNCED && epoch > promisedEpoch) {
-      state = ReplicaState.RESTARTED;
+    if (state != ReplicaState.EMPTY && epoch > promisedEpoch) {
+      changeState(ReplicaState.RESTARTED);
     }
     eventLog.log(
         "not voting in epoch %d, which is of another incarnation and shares only the steps up to"
-            + " %d; if that epoch serves, archive and empty this replica's directory",
-        epoch, Math.min(tail.getLastStep(), tail.getHistory().findLastCommonStep(history)));
+            + " %d. %s",
+        epoch, findLastCommonStep(history), describeOwnSteps(history));
+  }
+
+  private long findLastCommonStep(EpochHistory history) {
+    return Math.min(tail.getLastStep(), tail.getHistory().findLastCommonStep(history));
+  }
+
+  private String describeOwnSteps(EpochHistory history) {
+    long firstStep = findLastCommonStep(history) + 1;
+    String steps =
+        firstStep <= tail.getLastStep()
+            ? "the steps %d to %d".formatted(firstStep, tail.getLastStep())
+            : "the steps in its snapshots";
+    return "This replica's directory may hold the only copy of %s, which may have been reported as final: keep a copy of it before you empty it"
+        .formatted(steps);
+  }
+
+  private void changeState(ReplicaState nextState) {
+    state = nextState;
+    isVerified = false;
+    updateHostRecord();
   }
 
   /** A directory that missed the start of an incarnation may have replaced one that voted in it. */
@@ -155,7 +218,7 @@ public final class Voter {
     if (state != ReplicaState.EMPTY) {
       eventLog.log("empty until it has caught up: epoch %d has votes that it lacks", epoch);
     }
-    state = ReplicaState.EMPTY;
+    changeState(ReplicaState.EMPTY);
     isEmptyMarkDue = true;
   }
 
@@ -247,7 +310,7 @@ public final class Voter {
 
   /** Continues as an empty replica, after the storage has discarded damaged blocks. */
   void onLogDamaged() {
-    state = ReplicaState.EMPTY;
+    changeState(ReplicaState.EMPTY);
     finalBlockIndex = 0;
     finalStep = 0;
     unbind();
@@ -258,22 +321,21 @@ public final class Voter {
     silenceNanos += Math.min(nowNanos - tickNanos, settings.getStatusIntervalNanos());
     tickNanos = nowNanos;
     lagMonitor.update(storage.getFlushedPosition().blockIndex(), nowNanos);
-    Connection connection = sequencer;
-    if (connection == null) {
-      return;
-    }
+    updateHostRecord();
+storage.advanceFinalBlockIndex(finalBlockIndex);
+Connection connection = sequencer;
     if (!storage.isBusy()) {
       isEmptyMarkDue &= !storage.isMarkedEmpty();
       if (isEmptyMarkDue) {
         storage.beginEmptyMark(true);
-      } else if (storage.getStoredPromise() < promisedEpoch) {
+      } else if (connection != null && storage.getStoredPromise() < promisedEpoch) {
         storage.beginPromise(promisedEpoch);
       }
     }
     if (phase == Phase.JOINING && isPromiseDurable() && isLogDurable()) {
       truncateDivergentSuffix();
     }
-    if (phase == Phase.JOINED) {
+    if (phase == Phase.JOINED && connection != null) {
       updateState();
       sendVote(connection);
     }
@@ -302,16 +364,19 @@ public final class Voter {
 
   private void truncateDivergentSuffix() {
     long commonIndex = findLastCommonBlock();
-    if (commonIndex < Math.max(finalBlockIndex, storage.getFinalBlockIndex())) {
+    if (commonIndex < getStoredFinalBlockIndex()) {
       phase = Phase.CONFLICTING;
       eventLog.log(
-          "not voting in epoch %d, whose log lacks the final block %d of this replica; if that"
-              + " epoch was forced, archive and empty this replica's directory",
-          promisedEpoch, commonIndex + 1);
+          "not voting in epoch %d, whose log lacks the final block %d of this replica. %s",
+          promisedEpoch, commonIndex + 1, describeOwnSteps(sequencerHistory));
     } else if (commonIndex < tail.getLastBlockIndex()) {
       eventLog.log(
           "truncating blocks %d to %d, which epoch %d did not adopt",
           commonIndex + 1, tail.getLastBlockIndex(), promisedEpoch);
+      if (state != ReplicaState.EMPTY) {
+        recordLogEnd(commonIndex);
+      }
+      isTruncating = true;
       storage.beginTruncation(commonIndex);
     } else {
       phase = Phase.JOINED;
@@ -331,7 +396,7 @@ public final class Voter {
     if (storage.isMarkedEmpty()) {
       storage.beginEmptyMark(false);
     } else {
-      state = ReplicaState.SYNCED;
+      changeState(ReplicaState.SYNCED);
       eventLog.log("synced in epoch %d at block %d", promisedEpoch, syncBlockIndex);
     }
   }
@@ -347,7 +412,6 @@ public final class Voter {
 
   private void sendVote(Connection connection) {
     LogPosition position = getVotePosition();
-    storage.advanceFinalBlockIndex(finalBlockIndex);
     if (position.blockIndex() == votedBlockIndex && state == votedState) {
       return;
     }
@@ -380,7 +444,8 @@ public final class Voter {
         .lastStep(tail.getLastStep())
         .epoch(epoch)
         .state(state)
-        .granted(toFlag(isGranted));
+        .granted(toFlag(isGranted))
+        .verified(toFlag(isVerified));
     writer.sendTo(connection);
   }
 
@@ -438,6 +503,15 @@ public final class Voter {
   /** Returns the connection of the sequencer that holds the promise, or null. */
   @Nullable Connection getSequencerConnection() {
     return sequencer;
+  }
+
+  public boolean isVerified() {
+    return isVerified;
+  }
+
+  /** Returns the last block that this or an earlier process of the replica knew to be final. */
+  long getStoredFinalBlockIndex() {
+    return Math.max(finalBlockIndex, storage.getFinalBlockIndex());
   }
 
   long getBootId() {

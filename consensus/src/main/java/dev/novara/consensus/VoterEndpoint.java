@@ -71,6 +71,7 @@ public final class VoterEndpoint implements Network.Handler {
       EpochMicroClock utcClock,
       Network network,
       VoterStorage storage,
+      HostRecord hostRecord,
       FetchHandler fetchHandler,
       EventLog eventLog) {
     this.clock = clock;
@@ -78,7 +79,7 @@ public final class VoterEndpoint implements Network.Handler {
     this.fetchHandler = fetchHandler;
     reports = new SequencerReports(settings);
     long nowNanos = clock.nanoTime();
-    voter = new Voter(settings, bootId, storage, writer, eventLog, nowNanos);
+    voter = new Voter(settings, bootId, storage, hostRecord, writer, eventLog, nowNanos);
     statusPublisher = new StatusPublisher(settings, voter, storage, utcClock, writer);
     catchUp =
         new PeerCatchUp(

@@ -1,4 +1,6 @@
 package dev.novara.replica;
+import dev.novara.consensus.Voter;
+import dev.novara.consensus.HostRecord;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
@@ -28,7 +30,8 @@ public final class ReplicaNode implements AutoCloseable {
   private final FlushAgent flushAgent;
   private final ReadAgent readAgent;
   private final FetchServer fetchServer;
-  private final VoterAgent voterAgent;
+  private final Voter voter;
+private final VoterAgent voterAgent;
   private final Agent maintenanceAgent;
 
   /**
@@ -44,8 +47,7 @@ public final class ReplicaNode implements AutoCloseable {
       NanoClock clock,
       EpochMicroClock utcClock,
       Network network,
-      ReplicaDirectory directory,
-      Counters counters,
+      ReplicaDirectory directory, HostRecord hostRecord, Counters counters,
       EventLog eventLog) {
     this.settings = settings;
     this.clock = clock;
@@ -69,13 +71,12 @@ public final class ReplicaNode implements AutoCloseable {
             clock,
             utcClock,
             network,
-            storage,
-            fetchServer,
-            eventLog);
-    voterAgent = new VoterAgent(settings, network, endpoint, storage, fetchServer, counters);
+            storage, hostRecord, fetchServer, eventLog);
+    voter = endpoint.getVoter();
+voterAgent = new VoterAgent(settings, network, endpoint, storage, fetchServer, counters);
     eventLog.log(
         "%s at step %d: %s",
-        endpoint.getVoter().getState(),
+        voter.getState(),
         storage.getFlushedPosition().lastStep(),
         directory.getRecoveryReport().description());
   }
@@ -90,7 +91,12 @@ public final class ReplicaNode implements AutoCloseable {
     fetchServer.setRefresher(new SnapshotRefresher(settings, clock, source));
   }
 
-  public VoterView getVoterView() {
+  /** Returns whether the host record vouches for the disk. Call it on the voter's thread. */
+public boolean isVerified() {
+return voter.isVerified();
+}
+
+public VoterView getVoterView() {
     return voterAgent;
   }
 

@@ -1,4 +1,5 @@
 package dev.novara.replica;
+import dev.novara.protocol.runtime.KernelBootId;
 
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
@@ -70,10 +71,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 new SecureRandom().nextLong(),
                 clock,
                 new SystemEpochMicroClock(),
-                network,
-                directory,
-                counters,
-                eventLog));
+                network, directory, HostRecordFile.open(config.countersDirectory().resolve("replica" + index + ".host-record"), KernelBootId.read(), keys.getClusterId()), counters, eventLog));
     FeedAgents feed =
         resources.add(
             FeedAgents.create(

@@ -1,4 +1,5 @@
 package dev.novara.sequencer;
+import dev.novara.consensus.KeptStepSelector;
 
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.AsyncEventLog;
@@ -59,19 +60,19 @@ public final class SequencerProcess implements AutoCloseable {
   /**
    * Starts sequencer {@code index} as a standby, and warms it up.
    *
-   * @param acceptsDataLoss the operator's override: any three replicas may elect it once
+   * @param dataLossOverride if not null, five replicas in any state may elect it once
    */
   public static SequencerProcess start(
       ClusterConfig config,
       int index,
       UnaryOperator<Network> networkDecorator,
-      boolean acceptsDataLoss) {
-    var process = new SequencerProcess(config, index);
-    process.resources.closeOnFailure(() -> process.open(networkDecorator, acceptsDataLoss));
+      @Nullable KeptStepSelector dataLossOverride) {
+var process = new SequencerProcess(config, index);
+    process.resources.closeOnFailure(() -> process.open(networkDecorator, dataLossOverride));
     return process;
   }
 
-  private void open(UnaryOperator<Network> networkDecorator, boolean acceptsDataLoss) {
+  private void open(UnaryOperator<Network> networkDecorator, @Nullable KeptStepSelector dataLossOverride) {
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     String name = "sequencer" + index;
     LaneDirectory laneDirectory = lockSeat();
@@ -114,8 +115,8 @@ public final class SequencerProcess implements AutoCloseable {
             resources.add(
                 new LocalFailureDetector(
                     config, settings, node.getProposer().getOwnReport(), lanes.eventFiles())));
-    if (acceptsDataLoss) {
-      node.getProposer().acceptDataLoss();
+    if (dataLossOverride != null) {
+      node.getProposer().acceptDataLoss(dataLossOverride);
     }
     node.getProposer().getOwnReport().setPriority(member.cpus().size());
     node.getReplicationAgent().setWarmingUp(config.idleMode() == IdleMode.SPIN);

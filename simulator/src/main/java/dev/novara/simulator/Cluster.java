@@ -135,7 +135,7 @@ final class Cluster implements AutoCloseable {
     host.setPowered(false);
     getServices(host).forEach(Service::kill);
     if (host.getIndex() < Limits.REPLICA_COUNT) {
-      replicas.get(host.getIndex()).getDisk().losePower();
+      replicas.get(host.getIndex()).losePower();
     }
   }
 

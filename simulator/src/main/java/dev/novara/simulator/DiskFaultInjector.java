@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Destroys stored data within the fault model. At most two replicas are suspect at a time, and at
- * most one of them can have lost data without knowing it. A run that prunes logs never harms the
+ * Destroys stored data within the fault model. At most two replicas are suspect at a time, and
+ * both can have lost data without knowing it. A run that prunes logs never harms the
  * last replica, so that one copy of the whole history remains for the feed.
  */
 final class DiskFaultInjector {
@@ -31,19 +31,14 @@ final class DiskFaultInjector {
   }
 
   boolean tryLoseData(Fault fault, ReplicaService replica) {
-    // Only a replica that has the first epoch shows that a formatted one is not new.
-    boolean isHidden =
-        fault == Fault.FORMAT_DISK
-            ? !replicas.stream().allMatch(ReplicaService::hasStartedIncarnation)
-            : fault != Fault.WIPE_DISK;
-    if (!isWithinModel(replica, isHidden)
-        || (fault == Fault.FORMAT_DISK && replica.getHost().hasDiskFault())) {
+    
+    if (!isWithinModel(replica) || (fault == Fault.FORMAT_DISK && replica.getHost().hasDiskFault())) {
       return false;
     }
     if (fault == Fault.WIPE_DISK) {
       replica.wipeDisk();
     } else if (fault == Fault.FORMAT_DISK) {
-      replica.formatDisk(isHidden);
+      replica.formatDisk();
     } else if (fault == Fault.FLIP_BIT) {
       if (environment.drawChance(0.5)) {
         replica.kill();
@@ -54,6 +49,7 @@ final class DiskFaultInjector {
           images.stream().filter(saved -> saved.replica == replica).toList();
       replica.restoreImage(candidates.get(environment.random().nextInt(candidates.size())).image);
     }
+    rebootAtRandom(replica);
     return true;
   }
 
@@ -64,20 +60,26 @@ final class DiskFaultInjector {
       return false;
     }
     BackupStore.OldDisk disk = disks.get(environment.random().nextInt(disks.size()));
-    boolean isHidden = disk.generation() >= backups.getRestoredGeneration();
-    if (!isWithinModel(replica, isHidden)) {
+    if (!isWithinModel(replica)) {
       return false;
     }
-    replica.returnOldDisk(disk.image(), isHidden);
+    replica.returnOldDisk(disk.image());
+rebootAtRandom(replica);
     return true;
   }
 
-  private boolean isWithinModel(ReplicaService replica, boolean isHidden) {
+  /** Without its host record, a replica cannot detect that its disk is an old one. */
+  private void rebootAtRandom(ReplicaService replica) {
+    if (replica.getProcess() == null && environment.drawChance(0.7)) {
+      replica.losePower();
+    }
+  }
+
+  private boolean isWithinModel(ReplicaService replica) {
     List<ReplicaService> others = replicas.stream().filter(other -> other != replica).toList();
     return !isProtected(replica)
         && !replica.hasOldDisk()
-        && others.stream().filter(ReplicaService::isSuspect).count() < MAX_SUSPECT_COUNT
-        && !(isHidden && others.stream().anyMatch(ReplicaService::mayBeRolledBack));
+        && others.stream().filter(ReplicaService::isSuspect).count() < MAX_SUSPECT_COUNT;
   }
 
   boolean tryPruneLogs() {

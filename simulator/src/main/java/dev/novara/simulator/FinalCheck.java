@@ -101,7 +101,7 @@ final class FinalCheck {
     boolean isWaiting =
         cluster.findActiveSequencer().isEmpty()
             && cluster.services.stream().allMatch(Service::isRunning)
-            && countLostReplicas() + Math.min(countReplicas(ReplicaState.RESTARTED), 1) > 2;
+            && countLostReplicas() + (cluster.replicas.stream().anyMatch(ReplicaService::isUnverified) ? 1 : 0) > 2;
     waitingCount = isWaiting ? waitingCount + 1 : 0;
     if (waitingCount == OVERRIDE_DELAY_CHECKS) {
       cluster.environment.trace("the operator accepts data loss");
@@ -142,9 +142,7 @@ final class FinalCheck {
         .count();
   }
 
-  private long countReplicas(ReplicaState state) {
-    return cluster.replicas.stream().filter(replica -> replica.hasState(state)).count();
-  }
+  
 
   /** Only the venue's own steps and the probes of moved clients belong to no request. */
   private void checkUnclaimedStep(Step step) {

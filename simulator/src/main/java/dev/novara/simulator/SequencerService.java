@@ -92,7 +92,7 @@ final class SequencerService extends Service {
             createEventLog());
     if (acceptsDataLoss) {
       acceptsDataLoss = false;
-      node.getProposer().acceptDataLoss();
+      node.getProposer().acceptDataLoss((_, lastStep) -> lastStep);
     }
     suspectedEpoch = 0;
     node.getReplicationAgent().setFailureDetector((epoch, _) -> epoch == suspectedEpoch);

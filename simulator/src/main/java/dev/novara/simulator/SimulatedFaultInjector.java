@@ -234,8 +234,7 @@ final class SimulatedFaultInjector {
   }
 
   /**
-   * Lets three replicas run ahead of the other two, and then cuts off some of the three. One that
-   * stays in contact may lose its data.
+   * Lets three replicas run ahead of the other two, and then cuts off some of the three. Those that stay in contact may lose their data.
    */
   private void swapMajority(SequencerService sequencer) {
     List<ReplicaService> order = new ArrayList<>(cluster.replicas);
@@ -251,14 +250,17 @@ final class SimulatedFaultInjector {
     // Frames that wait on the blocked links must not repair the two replicas.
     hosts.subList(0, 2).forEach(cluster.network::resetConnections);
     cluster.setPartitioned(hosts.subList(0, 2), false);
-    var side = new ArrayList<>(hosts.subList(environment.drawChance(0.8) ? 3 : 4, 5));
+    int firstCutOffIndex = environment.drawChance(0.6) ? 3 : 4;
+var side = new ArrayList<>(hosts.subList(firstCutOffIndex, 5));
     if (isSequencerCutOff) {
       side.add(sequencer.getHost());
     }
     partition(side);
     if (environment.drawChance(0.8)) {
-      diskFaults.tryLoseData(
-          choose(List.of(Fault.WIPE_DISK, Fault.ROLL_BACK_DISK, Fault.FORMAT_DISK)), order.get(2));
+      // With only one of the three cut off, the other two can both lose their data.
+      for (ReplicaService replica : order.subList(2, firstCutOffIndex)) {
+        diskFaults.tryLoseData(choose(List.of(Fault.WIPE_DISK, Fault.ROLL_BACK_DISK, Fault.FORMAT_DISK)), replica);
+      }
     }
     cluster.runFor(environment.drawSkewedNanos(20 * MILLISECOND));
   }

@@ -1,4 +1,8 @@
 package dev.novara.cluster.command;
+import java.util.OptionalLong;
+import dev.novara.protocol.NovaraException;
+import org.jspecify.annotations.Nullable;
+import dev.novara.consensus.KeptStepSelector;
 
 import dev.novara.cluster.config.Role;
 import dev.novara.protocol.ClusterConfig;
@@ -11,8 +15,14 @@ public class SequencerCommand extends ServeCommand {
   @Option(
       names = "--accept-data-loss",
       description =
-          "Lets this sequencer be elected although too few replicas have an intact log. Final steps that only the other replicas hold are lost.")
+          "Lets all five replicas elect this sequencer although too few have an intact log. Final steps that only the lost disks held are lost.")
   private boolean acceptsDataLoss;
+
+  @Option(
+      names = "--keep-through-step",
+      paramLabel = "STEP",
+      description = "With --accept-data-loss: the last step to keep, if the remaining logs end with steps that they do not record as final.")
+  private @Nullable Long keptStep;
 
   public SequencerCommand() {
     super(Role.SEQUENCER);
@@ -20,6 +30,10 @@ public class SequencerCommand extends ServeCommand {
 
   @Override
   public AutoCloseable startProcess(ClusterConfig config, int index) {
-    return SequencerProcess.start(config, index, this::decorateNetwork, acceptsDataLoss);
+    if (keptStep != null && !acceptsDataLoss) {
+      throw new NovaraException("--keep-through-step needs --accept-data-loss");
+    }
+    OptionalLong option = keptStep == null ? OptionalLong.empty() : OptionalLong.of(keptStep);
+    return SequencerProcess.start(config, index, this::decorateNetwork, acceptsDataLoss ? KeptStepSelector.createForOption(option) : null);
   }
 }

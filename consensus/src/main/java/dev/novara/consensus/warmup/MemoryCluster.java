@@ -2,6 +2,7 @@ package dev.novara.consensus.warmup;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.HostRecord;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.ProposerEndpoint;
 import dev.novara.consensus.VoterEndpoint;
@@ -49,6 +50,7 @@ class MemoryCluster {
   final SortedMap<Integer, Sequencer> sequencers = new TreeMap<>();
 
   final Map<InetSocketAddress, MemoryNetwork> listeners = new HashMap<>();
+  final Map<Integer, HostRecord> hostRecords = new HashMap<>();
   private final EventLog eventLog;
   private long nowNanos;
 
@@ -67,6 +69,7 @@ class MemoryCluster {
             () -> nowNanos / 1000,
             network,
             storage,
+            hostRecords.computeIfAbsent(index, _ -> HostRecord.createInMemory()),
             storage,
             eventLog);
     replicas.put(index, new Replica(network, storage, endpoint));

@@ -45,6 +45,7 @@ class MemoryStorage implements VoterStorage, FetchHandler {
     var copy = new MemoryStorage(tailBytes, isMarkedEmpty);
     blocks.subList(0, (int) flushedPosition.blockIndex()).forEach(copy::append);
     copy.promise = promise;
+    copy.finalBlockIndex = finalBlockIndex;
     copy.flush();
     return copy;
   }

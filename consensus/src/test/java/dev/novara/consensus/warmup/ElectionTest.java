@@ -198,7 +198,7 @@ class ElectionTest {
   }
 
   @Test
-  void aFullOutageEndsWithFourReplicasAndSurvivesOneRollback() {
+  void aFullOutageSurvivesOneRollback() {
     MemoryStorage oldDisk =
         cluster.replicas.get(0).storage().copyDurableState(MemoryCluster.TAIL_BYTES);
     cluster.stalledDisks.addAll(List.of(3, 4));
@@ -214,6 +214,7 @@ class ElectionTest {
     assertThat(proposer.getRole()).isEqualTo(Role.STANDBY);
 
     cluster.startReplica(1, disks.get(1));
+    cluster.startReplica(2, disks.get(2));
     cluster.runUntil(proposer::isServing);
 
     assertThat(cluster.getFinalStep(0)).isEqualTo(500);
@@ -249,47 +250,6 @@ class ElectionTest {
   }
 
   @Test
-  void onlyAnOverrideElectsFromThreeReplicasWithAWipedOne() {
-    cluster.addSteps(0, 5);
-    cluster.runTimeouts(1);
-    cluster.killSequencer(0);
-    List.of(3, 4).forEach(cluster::killReplica);
-    cluster.wipeReplica(2);
-    Proposer proposer = cluster.startSequencer(0);
-    cluster.runTimeouts(30);
-    assertThat(proposer.isServing()).isFalse();
-
-    proposer.acceptDataLoss();
-    cluster.runUntil(proposer::isServing);
-
-    assertThat(cluster.messages)
-        .anyMatch(message -> message.endsWith("any final step after step 5 is lost"));
-  }
-
-  @Test
-  void aReplicaKeepsFinalBlocksThatAForcedEpochLacks() {
-    cluster.stalledDisks.addAll(List.of(3, 4));
-    cluster.addSteps(0, 5);
-    cluster.runTimeouts(1);
-    cluster.killSequencer(0);
-    cluster.killReplica(1);
-    List.of(2, 3, 4).forEach(cluster::wipeReplica);
-    cluster.stalledDisks.clear();
-    cluster.partition(1, 0);
-    Proposer forced = cluster.startSequencer(1);
-    forced.acceptDataLoss();
-    cluster.runUntil(forced::isServing);
-
-    cluster.healLinks();
-    cluster.runTimeouts(30);
-
-    assertThat(cluster.getFlushedPosition(0).lastStep()).isEqualTo(5);
-    assertThat(cluster.messages)
-        .anyMatch(message -> message.startsWith("not voting in epoch 10000002"));
-    assertThat(forced.isServing()).isTrue();
-  }
-
-  @Test
   void electionsWorkWithAHistoryThatExceedsAFrame() {
     int epochCount = 70_000;
     var storage = new MemoryStorage(MemoryCluster.TAIL_BYTES, false);
@@ -304,8 +264,8 @@ class ElectionTest {
         .isGreaterThan(Network.MAX_FRAME_BYTES);
     cluster.killSequencer(0);
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
-      cluster.killReplica(index);
-      cluster.startReplica(index, storage.copyDurableState(MemoryCluster.TAIL_BYTES));
+      cluster.cutPower(index);
+cluster.startReplica(index, storage.copyDurableState(MemoryCluster.TAIL_BYTES));
     }
 
     Proposer first = cluster.startSequencer(0);

@@ -111,6 +111,20 @@ class FinalityTest {
   }
 
   @Test
+  void theLastSequencerAnnouncesItsFinalPositionBeforeItResigns() {
+    Proposer proposer = cluster.getProposer(0);
+    cluster.addSteps(0, 5);
+
+    proposer.retire();
+    cluster.runUntil(() -> proposer.getRole() == Proposer.Role.STANDBY);
+    cluster.runTimeouts(1);
+
+    for (int index = 0; index < 5; index++) {
+      assertThat(cluster.replicas.get(index).storage().getFinalBlockIndex()).isEqualTo(proposer.getLog().getTail().getLastBlockIndex());
+    }
+  }
+
+  @Test
   void anIdleSequencerAppendsABlockForAWipedReplica() {
     cluster.addSteps(0, 5);
     cluster.wipeReplica(2);

@@ -3,11 +3,15 @@ package dev.novara.consensus.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.consensus.KeptStepSelector;
 import dev.novara.consensus.Proposer;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +53,47 @@ class IncarnationTest {
   }
 
   @Test
+  void fourOldDisksWithCurrentHostRecordsElectNobodyBesideARestoredOne() {
+    cluster.killSequencer(0);
+    List<MemoryStorage> oldDisks = IntStream.range(0, 4).mapToObj(this::copyDisk).toList();
+    var oldRecords = Map.copyOf(cluster.hostRecords);
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      cluster.cutPower(index);
+      cluster.startReplica(index, createRestoredDisk());
+    }
+    startServing();
+    addFinalSteps(1);
+    cluster.killSequencer(0);
+    for (int index = 0; index < 4; index++) {
+      cluster.hostRecords.put(index, oldRecords.get(index));
+      replaceDisk(index, oldDisks.get(index));
+    }
+
+    Proposer proposer = cluster.startSequencer(0);
+    cluster.runTimeouts(50);
+
+    assertThat(proposer.getElectionCount()).isZero();
+    assertThat(cluster.messages)
+        .anyMatch(message -> message.contains("replica4: it has the steps of a later restore"));
+  }
+
+  @Test
+  void fourFormattedDirectoriesWaitForTheFifthReplica() {
+    cluster.killSequencer(0);
+    MemoryStorage survivor = cluster.cutPower(4);
+    for (int index = 0; index < 4; index++) {
+      replaceDisk(index, new MemoryStorage(MemoryCluster.TAIL_BYTES, false));
+    }
+    Proposer proposer = cluster.startSequencer(0);
+
+    cluster.runTimeouts(50);
+    cluster.startReplica(4, survivor);
+    cluster.runTimeouts(50);
+
+    assertThat(proposer.getElectionCount()).isZero();
+  }
+
+  @Test
   void oldDiskWithoutLostStepsIsRebuilt() {
     restoreBackup();
     startServing();
@@ -86,8 +131,7 @@ class IncarnationTest {
     long secondRestore = getIncarnation();
     cluster.killSequencer(0);
     List.of(0, 1, 2).forEach(cluster::wipeReplica);
-    Proposer forced = cluster.startSequencer(0);
-    forced.acceptDataLoss();
+    Proposer forced = cluster.startForcedSequencer(0, OptionalLong.empty());
     cluster.runUntil(forced::isServing);
 
     assertThat(List.of(original, firstRestore, secondRestore, getIncarnation()))
@@ -132,7 +176,7 @@ class IncarnationTest {
     assertThat(proposer.getElectionCount()).isZero();
 
     cluster.startReplica(2, lastCopy);
-    proposer.acceptDataLoss();
+    proposer.acceptDataLoss(KeptStepSelector.createForOption(OptionalLong.empty()));
     cluster.runUntil(proposer::isServing);
     assertThat(cluster.getFinalStep(0)).isEqualTo(5);
   }

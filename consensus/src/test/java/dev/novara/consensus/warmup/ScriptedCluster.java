@@ -1,5 +1,6 @@
 package dev.novara.consensus.warmup;
 
+import dev.novara.consensus.KeptStepSelector;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.Voter;
 import dev.novara.consensus.codec.ReplicaState;
@@ -9,6 +10,7 @@ import dev.novara.protocol.net.Principal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** A cluster in memory whose links, disks and processes a test controls. */
@@ -90,6 +92,24 @@ final class ScriptedCluster extends MemoryCluster {
 
   void restartReplica(int index) {
     startReplica(index, killReplica(index));
+  }
+
+  /** Kills the replica and clears its host record. Returns the state that survives. */
+  MemoryStorage cutPower(int index) {
+    MemoryStorage storage = killReplica(index);
+    hostRecords.remove(index);
+    return storage;
+  }
+
+  MemoryStorage copyDisk(int index) {
+    return replicas.get(index).storage().copyDurableState(TAIL_BYTES);
+  }
+
+  /** Starts a sequencer with {@code --accept-data-loss}. */
+  Proposer startForcedSequencer(int index, OptionalLong keptStep) {
+    Proposer proposer = startSequencer(index);
+    proposer.acceptDataLoss(KeptStepSelector.createForOption(keptStep));
+    return proposer;
   }
 
   void wipeReplica(int index) {

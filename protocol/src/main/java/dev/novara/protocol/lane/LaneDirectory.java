@@ -2,6 +2,7 @@ package dev.novara.protocol.lane;
 
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.KernelBootId;
 import dev.novara.protocol.runtime.MappedFile;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
@@ -11,13 +12,12 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Creates and maps the control file and the lane files of one sequencer host. */
 public final class LaneDirectory implements AutoCloseable {
-  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+
   private static final long LOCK_RETRY_NANOS = 5_000_000;
   private static final int LOCK_ATTEMPT_COUNT = 2000;
 
@@ -55,8 +55,7 @@ public final class LaneDirectory implements AutoCloseable {
       PrivateDirectories.createDirectories(directory);
       ProcessLock lock = waitForLock(directory.resolve("prepare.lock"));
       try (lock) {
-        long bootId =
-            UUID.fromString(Files.readString(BOOT_ID_PATH).strip()).getLeastSignificantBits();
+        long bootId = KernelBootId.read();
         if (!isPrepared(directory, settings, bootId)) {
           createFiles(directory, settings, bootId);
         }

@@ -1,0 +1,117 @@
+package dev.novara.consensus;
+
+import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.NovaraException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which log a forced election adopts, before any replica promises its epoch. The lost disks
+ * may have held a later epoch that revoked the end of the highest remaining log, or the votes that
+ * made it final. So the operator decides on the steps that no replica records as final.
+ */
+final class ForcedLogSelector {
+  private final ReplicaSession[] sessions;
+  private final SequencerLog log;
+  private final LogTail tail;
+  private final LogFollower follower;
+  private final LogAdoption adoption;
+  private final KeptStepSelector stepSelector;
+
+  /** The highest log, or null while none is being fetched. */
+  private @Nullable LogSummary highest;
+
+  private long finalBlockIndex;
+
+  /** Is -1 until the local log has reached {@link #finalBlockIndex}, which tells its step. */
+  private long keptStep;
+
+  ForcedLogSelector(
+      ReplicaSession[] sessions,
+      SequencerLog log,
+      LogFollower follower,
+      LogAdoption adoption,
+      KeptStepSelector stepSelector) {
+    this.sessions = sessions;
+    this.log = log;
+    this.follower = follower;
+    this.adoption = adoption;
+    this.stepSelector = stepSelector;
+    tail = log.getTail();
+  }
+
+  /**
+   * Returns the log to adopt, or null while the follower fetches it. All replicas must be present.
+   *
+   * @throws NovaraException if no replica has a log, or the operator must select another step
+   */
+  @Nullable LogSummary pollLog(long nowNanos) {
+    LogSummary current = findHighestLog();
+    if (!current.equals(highest) || findFinalBlockIndex(current) != finalBlockIndex) {
+      highest = current;
+      finalBlockIndex = findFinalBlockIndex(current);
+      keptStep = -1;
+      if (finalBlockIndex == current.lastBlockIndex()) {
+        keptStep = stepSelector.selectStep(current.lastStep(), current.lastStep());
+      } else {
+        follower.setTarget(
+            new LogSummary(current.history(), finalBlockIndex, log.getFinalStep()), nowNanos);
+      }
+    }
+    if (keptStep < 0 && tail.getLastBlockIndex() == finalBlockIndex) {
+      keptStep = stepSelector.selectStep(tail.getLastStep(), current.lastStep());
+      follower.setTarget(current, nowNanos);
+      follower.setLastStep(keptStep);
+    }
+    if (keptStep == current.lastStep()) {
+      return current;
+    }
+    return keptStep == tail.getLastStep() ? LogSummary.of(tail) : null;
+  }
+
+  /** Returns whether the granters' highest log is the one on which the selection is based. */
+  boolean isSelectionCurrent(Election won) {
+    LogSummary granted = won.findHighestLog();
+    return highest != null && !granted.isAheadOf(highest);
+  }
+
+  /** Lets the follower follow the final log again. */
+  void cancel(long nowNanos) {
+    if (highest != null) {
+      highest = null;
+      follower.setTarget(null, nowNanos);
+    }
+  }
+
+  private LogSummary findHighestLog() {
+    var best = new LogSummary(EpochHistory.EMPTY, 0, 0);
+    boolean hasDisk = false;
+    for (ReplicaSession session : sessions) {
+      var other =
+          new LogSummary(session.getHistory(), session.getLastBlockIndex(), session.getLastStep());
+      best = session.isMember() && other.isAheadOf(best) ? other : best;
+      hasDisk |= session.getReportedState() != ReplicaState.EMPTY || other.lastBlockIndex() > 0;
+    }
+    if (!hasDisk) {
+      throw new NovaraException(
+          "no replica has a log: check that their disks are mounted, or restore a backup");
+    }
+    return adoption.preferOwnLog(
+        best, Incarnations.getGeneration(tail.getHistory().getLastEpoch()));
+  }
+
+  private long findFinalBlockIndex(LogSummary summary) {
+    long blockIndex = summary.findLastCommonBlock(log.getFinalHistory(), log.getFinalBlockIndex());
+    for (ReplicaSession session : sessions) {
+      if (session.isMember()) {
+        blockIndex =
+            Math.max(
+                blockIndex,
+                summary.findLastCommonBlock(
+                    session.getHistory(), session.getStoredFinalBlockIndex()));
+      }
+    }
+    return blockIndex;
+  }
+}
