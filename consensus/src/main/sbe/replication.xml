@@ -71,6 +71,7 @@
     <field name="utcMicros" id="15" type="int64"/>
     <field name="storedFinalBlockIndex" id="16" type="int64"/>
     <field name="verified" id="17" type="Flag"/>
+    <field name="electionTimeoutNanos" id="18" type="int64"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>
@@ -100,12 +101,14 @@
     <field name="epoch" id="1" type="int32"/>
     <field name="replacedEpoch" id="2" type="int32"/>
     <field name="firstElection" id="3" type="Flag"/>
+    <field name="electionTimeoutNanos" id="4" type="int64"/>
   </sbe:message>
   <sbe:message name="ConfirmRequest" id="11">
     <field name="epoch" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="Join" id="12">
     <field name="epoch" id="1" type="int32"/>
+    <field name="electionTimeoutNanos" id="2" type="int64"/>
   </sbe:message>
   <sbe:message name="Append" id="13">
     <field name="finalBlockIndex" id="1" type="int64"/>

@@ -10,6 +10,8 @@ import dev.novara.protocol.Limits;
 final class Candidacy {
   private static final int RANKS_PER_TIMEOUT = 4;
 
+  private static final int MAX_TIMEOUT_FACTOR = 64;
+
   private final ConsensusSettings settings;
   private final int sequencerIndex;
   private final ReplicaSession[] sessions;
@@ -25,6 +27,7 @@ final class Candidacy {
   private long quorumNanos;
   private long earliestNanos;
   private long backOffNanos;
+  private int timeoutFactor = 1;
 
   Candidacy(
       ConsensusSettings settings,
@@ -166,6 +169,17 @@ final class Candidacy {
   /** Ends the back-off, because this or another sequencer serves. */
   void onEpochStartFinal() {
     backOffNanos = 0;
+    timeoutFactor = 1;
+  }
+
+  /** Returns how long the grants, and then the epoch-start block, may make no progress. */
+  long getAttemptTimeoutNanos() {
+    return timeoutFactor * settings.getProgressTimeoutNanos();
+  }
+
+  /** Doubles that timeout: each attempt needs new flushes, so a fixed one could fail for good. */
+  void onAttemptTimedOut() {
+    timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);
   }
 
   /** Postpones the next election with exponential back-off. */

@@ -36,7 +36,7 @@ public final class ControlClient implements Network.Handler {
   private long requestId;
   private long resendNanos;
 
-  /** The highest epoch whose start is known to be final. */
+  /** The highest epoch that a quorum has served. */
   private int epoch;
 
   /** {@code network} has the operator's credentials. */
@@ -118,7 +118,10 @@ public final class ControlClient implements Network.Handler {
       case HistoryUpdateDecoder.TEMPLATE_ID -> session.onHistoryUpdate(reader);
       case ReplicaStatusDecoder.TEMPLATE_ID -> {
         session.onStatus(reader);
-        epoch = Math.max(epoch, session.getFinalEpoch());
+        // One replica alone may be of an earlier restore, whose epochs can be higher.
+        if (session.getFinalEpoch() > epoch && isServed(session.getFinalEpoch())) {
+          epoch = session.getFinalEpoch();
+        }
       }
       case ControlResponseDecoder.TEMPLATE_ID -> onResponse();
       default -> throw reader.createUnexpectedMessageException();

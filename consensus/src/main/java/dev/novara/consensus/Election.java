@@ -16,7 +16,8 @@ final class Election {
   enum Outcome {
     OPEN,
     WON,
-    LOST
+    LOST,
+    TIMED_OUT
   }
 
   /** In the order of progress. */
@@ -95,6 +96,7 @@ final class Election {
         .beginElectionRequest()
         .epoch(epoch)
         .replacedEpoch(replacedEpoch)
+        .electionTimeoutNanos(settings.electionTimeoutNanos())
         .firstElection(MessageWriter.toFlag(isFirstElection));
     for (int index = 0; index < sessions.length; index++) {
       var ballot = new Ballot(sessions[index], epoch);
@@ -143,13 +145,15 @@ final class Election {
     return response.bootId() == ballot.bootId && response.promisedEpoch() == ballot.expectedPromise;
   }
 
-  Outcome poll(long nowNanos) {
+  Outcome poll(long nowNanos, long timeoutNanos) {
     if (hasQuorum(Stage.CONFIRMED)) {
       return Outcome.WON;
     }
-    if (!hasQuorum(isConfirming ? Stage.GRANTED : Stage.REQUESTED)
-        || nowNanos - startNanos > settings.getProgressTimeoutNanos()) {
+    if (!hasQuorum(isConfirming ? Stage.GRANTED : Stage.REQUESTED)) {
       return Outcome.LOST;
+    }
+    if (nowNanos - startNanos > timeoutNanos) {
+      return Outcome.TIMED_OUT;
     }
     if (!isConfirming && hasQuorum(Stage.GRANTED) && !isAwaitingMoreLogs(nowNanos)) {
       requestConfirmations();

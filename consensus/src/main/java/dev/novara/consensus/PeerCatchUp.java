@@ -30,6 +30,7 @@ final class PeerCatchUp implements LogFetcher.Listener {
   private @Nullable Connection connection;
   private boolean isConnected;
   private long activityNanos;
+  private long catchUpNanos;
   private long nextRequestNanos;
   private boolean isStartLogged;
 
@@ -73,14 +74,24 @@ final class PeerCatchUp implements LogFetcher.Listener {
   }
 
   void doWork(long nowNanos) {
+    if (voter.getCatchUpBytesPerSecond() > 0) {
+      catchUpNanos = nowNanos;
+    }
     if (fetcher.getSource() != null) {
       if (fetcher.checkTimeout(nowNanos)) {
         selectNextPeer(nowNanos);
       }
     } else if (voter.getCatchUpBytesPerSecond() == 0) {
       isStartLogged = false;
-      failedPeerCount = 0;
-      if (nowNanos - activityNanos > settings.getProgressTimeoutNanos()) {
+      // The count outlasts the pause between two attempts to start an epoch.
+      if (nowNanos - catchUpNanos > settings.getConnectionTimeoutNanos()) {
+        failedPeerCount = 0;
+      }
+      if (connection != null
+          && !isConnected
+          && nowNanos - activityNanos > settings.getProgressTimeoutNanos()) {
+        selectNextPeer(nowNanos);
+      } else if (nowNanos - activityNanos > settings.getProgressTimeoutNanos()) {
         disconnect();
       }
     } else if (nowNanos - nextRequestNanos >= 0) {

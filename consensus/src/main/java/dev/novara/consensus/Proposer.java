@@ -182,7 +182,7 @@ public final class Proposer {
 
   int doWork(long nowNanos) {
     cycleNanos = nowNanos;
-    monitor.update(nowNanos, isEpochStartFinal());
+    monitor.update(nowNanos, isEpochStartFinal() ? replicator : null);
     reportUpdater.updateReport(
         isEpochStartFinal(),
         !isRetired && !candidacy.isPostponed(nowNanos) && monitor.hasElectionQuorum(),
@@ -275,9 +275,13 @@ public final class Proposer {
       return;
     }
     follower.doWork(cycleNanos);
-    switch (current.poll(cycleNanos)) {
+    switch (current.poll(cycleNanos, candidacy.getAttemptTimeoutNanos())) {
       case OPEN -> {}
       case LOST -> abandonEpoch("too few replicas granted the epoch");
+      case TIMED_OUT -> {
+        candidacy.onAttemptTimedOut();
+        abandonEpoch("too few replicas stored the promise in time");
+      }
       case WON -> adoptLog(current);
     }
   }
@@ -368,12 +372,14 @@ public final class Proposer {
     } else if (!pipeline.isRunning()) {
       return "a sequencer of a higher epoch took over the lanes";
     } else if (current.isEpochStartFinal()) {
-      return monitor.isElectionRequired() ? "fewer than 3 replicas are synced" : null;
+      return monitor.isElectionRequired() ? "fewer than 3 replicas are synced and vote" : null;
     }
     long progressNanos = Math.max(roleNanos, current.getProgressNanos());
-    return cycleNanos - progressNanos > settings.getProgressTimeoutNanos()
-        ? "the epoch-start block does not become final"
-        : null;
+    if (cycleNanos - progressNanos <= candidacy.getAttemptTimeoutNanos()) {
+      return null;
+    }
+    candidacy.onAttemptTimedOut();
+    return "the epoch-start block does not become final";
   }
 
   private void runStopping(Replicator current) {
@@ -426,9 +432,9 @@ public final class Proposer {
 
   private void resign(String reason) {
     if (replicator != null) {
-replicator.sendLastNotices(cycleNanos);
-}
-writer.beginResign().epoch(epoch);
+      replicator.sendLastNotices(cycleNanos);
+    }
+    writer.beginResign().epoch(epoch);
     ReplicaSession.sendToAll(sessions, writer);
     candidacy.postpone(cycleNanos + settings.getSettleNanos());
     becomeStandby(reason);

@@ -3,6 +3,7 @@ package dev.novara.consensus;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.protocol.Limits;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the replicas that could vote, and explains in the log why a sequencer has to wait. */
 final class QuorumMonitor {
@@ -13,6 +14,10 @@ final class QuorumMonitor {
   private final ReplicaSession[] sessions;
   private final EventLog eventLog;
   private final ElectionQuorum quorum = new ElectionQuorum();
+
+  /** Those of {@link #quorum} whose votes arrive. */
+  private final ElectionQuorum voters = new ElectionQuorum();
+
   private final BackOffTimer waitingTimer;
   private boolean hasMember;
   private int syncedCount;
@@ -27,8 +32,10 @@ final class QuorumMonitor {
     waitingTimer = new BackOffTimer(settings.getProgressTimeoutNanos());
   }
 
-  void update(long nowNanos, boolean isEpochStartFinal) {
+  /** {@code replicator} is null unless this sequencer leads an epoch whose start is final. */
+  void update(long nowNanos, @Nullable Replicator replicator) {
     quorum.clear();
+    voters.clear();
     followingCount = 0;
     hasMember = false;
     for (ReplicaSession session : sessions) {
@@ -42,12 +49,15 @@ final class QuorumMonitor {
         } else {
           quorum.add(session.getState(), session.isVerified());
         }
+        if (replicator != null && !replicator.isVoteOverdue(session.getReplicaIndex(), nowNanos)) {
+          voters.add(session);
+        }
         followingCount +=
             session.getState() == ReplicaState.SYNCED && !session.isPreVoteGiven() ? 1 : 0;
       }
     }
     syncedCount = quorum.getSyncedCount();
-    if (syncedCount >= Limits.QUORUM_SIZE || !quorum.isSafe() || !isEpochStartFinal) {
+    if (voters.getSyncedCount() >= Limits.QUORUM_SIZE || !voters.isSafe()) {
       electionUnneededNanos = nowNanos;
     }
     isElectionRequired = nowNanos - electionUnneededNanos > settings.getStatusIntervalNanos();

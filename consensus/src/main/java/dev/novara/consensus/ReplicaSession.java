@@ -38,6 +38,11 @@ public final class ReplicaSession {
   private long connectNanos;
   private long retryDelayNanos;
 
+  /**
+   * By how much the replica's election timeout, and so its status interval, exceeds the own one.
+   */
+  private double timeoutFactor = 1;
+
   private EpochHistory history = EpochHistory.EMPTY;
   private ReplicaState state = ReplicaState.EMPTY;
   private int promisedEpoch;
@@ -75,7 +80,7 @@ public final class ReplicaSession {
         historySender = new HistorySender(connection, settings.getBatchBytes());
         historyReceiver = new HistoryReceiver();
       }
-    } else if (nowNanos - lastMessageNanos > settings.getConnectionTimeoutNanos()) {
+    } else if (nowNanos - lastMessageNanos > timeoutFactor * settings.getConnectionTimeoutNanos()) {
       disconnect(nowNanos);
     }
   }
@@ -162,6 +167,8 @@ public final class ReplicaSession {
     isConflicting = status.conflictingRaw() == Flag.TRUE.value();
     isVerified = status.verifiedRaw() == Flag.TRUE.value();
     bootId = status.bootId();
+    timeoutFactor =
+        Math.max(1, (double) status.electionTimeoutNanos() / settings.electionTimeoutNanos());
     storedFinalBlockIndex = status.storedFinalBlockIndex();
     lastBlockIndex = status.lastBlockIndex();
     lastStep = status.lastStep();
@@ -177,7 +184,8 @@ public final class ReplicaSession {
 
   /** Returns whether the replica is connected and has sent a message recently. */
   public boolean isPresent(long nowNanos) {
-    return hasStatus && nowNanos - lastMessageNanos <= settings.getPresenceTimeoutNanos();
+    return hasStatus
+        && nowNanos - lastMessageNanos <= timeoutFactor * settings.getPresenceTimeoutNanos();
   }
 
   int getReplicaIndex() {

@@ -34,6 +34,9 @@ final class Replicator {
     /** Is 0 while the replica is not streamed to. */
     long nextBlockIndex;
 
+    /** When the replica last voted, or had nothing to vote for. */
+    long voteNanos;
+
     long sentNanos;
     long sentFinalBlockIndex;
     int sentCatchUpRate;
@@ -70,7 +73,7 @@ final class Replicator {
   private long finalStep;
   private long requiredBlockIndex;
   private boolean isEnding;
-private long progressNanos;
+  private long progressNanos;
   private long rateNanos;
   private long ratePosition;
   private int catchUpBytesPerSecond = (int) MIN_CATCH_UP_BYTES_PER_SECOND;
@@ -126,6 +129,7 @@ private long progressNanos;
     stream.lastBlockIndex = vote.lastBlockIndex();
     session.setFlushedStep(vote.flushedStep());
     progressNanos = nowNanos;
+    stream.voteNanos = nowNanos;
     advanceFinalPosition();
   }
 
@@ -186,11 +190,16 @@ private long progressNanos;
       Stream stream = getCurrentStream(index);
       Connection connection = sessions[index].getConnection();
       if (stream == null && connection != null && sessions[index].sendHistory(history, writer)) {
-        streams[index] = createStream(sessions[index], connection);
-        writer.beginJoin().epoch(epoch);
+        Stream created = createStream(sessions[index], connection);
+        created.voteNanos = nowNanos;
+        streams[index] = created;
+        writer.beginJoin().epoch(epoch).electionTimeoutNanos(settings.electionTimeoutNanos());
         writer.sendTo(connection);
         messageCount++;
       } else if (stream != null && stream.hasVoted()) {
+        if (stream.flushedBlockIndex == tail.getLastBlockIndex()) {
+          stream.voteNanos = nowNanos;
+        }
         selectSource(stream);
         messageCount += sendAppend(stream, nowNanos);
       }
@@ -343,6 +352,14 @@ private long progressNanos;
   /** Returns whether a rejoining replica waits for a block that the log does not have yet. */
   boolean isBlockRequired() {
     return requiredBlockIndex > tail.getLastBlockIndex();
+  }
+
+  /**
+   * Returns whether the replica has owed a vote for the progress timeout, as with a blocked flush.
+   */
+  boolean isVoteOverdue(int replicaIndex, long nowNanos) {
+    Stream stream = getCurrentStream(replicaIndex);
+    return stream != null && nowNanos - stream.voteNanos > settings.getProgressTimeoutNanos();
   }
 
   /** Returns whether a quorum has answered the join. */

@@ -129,6 +129,7 @@ final class StatusPublisher {
         .bound(toFlag(sentBound))
         .conflicting(toFlag(voter.isConflicting()))
         .storedFinalBlockIndex(voter.getStoredFinalBlockIndex())
+        .electionTimeoutNanos(settings.electionTimeoutNanos())
         .verified(toFlag(voter.isVerified()));
   }
 }

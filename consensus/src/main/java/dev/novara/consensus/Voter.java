@@ -56,6 +56,10 @@ public final class Voter {
   private boolean isOfOtherIncarnation;
 
   private EpochHistory sequencerHistory = EpochHistory.EMPTY;
+
+  /** The longer of this replica's election timeout and that of its sequencer. */
+  private long silenceLimitNanos;
+
   private long silenceNanos;
   private long tickNanos;
   private long syncBlockIndex;
@@ -82,6 +86,7 @@ public final class Voter {
     tail = storage.getTail();
     lagMonitor = new LagMonitor(settings.getProgressTimeoutNanos(), nowNanos);
     tickNanos = nowNanos;
+    silenceLimitNanos = settings.electionTimeoutNanos();
     state = getBootState();
     promisedEpoch = Math.max(storage.getStoredPromise(), tail.getHistory().getLastEpoch());
     // A format or a restore replaces the directory on purpose, and its first election counts all
@@ -184,7 +189,8 @@ public final class Voter {
       return;
     }
     isOfOtherIncarnation = true;
-    if (state != ReplicaState.EMPTY && epoch > promisedEpoch) {
+    if (state != ReplicaState.EMPTY
+        && Incarnations.getGeneration(epoch) >= Incarnations.getGeneration(promisedEpoch)) {
       changeState(ReplicaState.RESTARTED);
     }
     eventLog.log(
@@ -280,6 +286,13 @@ public final class Voter {
     return sequencerHistory.getEpochOfBlock(blockIndex) == epoch;
   }
 
+  /** A sequencer sends heartbeats by its own timeout, which differs during a rolling change. */
+  void onSequencerTimeout(Connection connection, long timeoutNanos) {
+    if (connection == sequencer) {
+      silenceLimitNanos = Math.max(settings.electionTimeoutNanos(), timeoutNanos);
+    }
+  }
+
   void onHeartbeat(Connection connection, int epoch, long nowNanos) {
     if (isBoundTo(connection, epoch)) {
       silenceNanos = 0;
@@ -322,8 +335,8 @@ public final class Voter {
     tickNanos = nowNanos;
     lagMonitor.update(storage.getFlushedPosition().blockIndex(), nowNanos);
     updateHostRecord();
-storage.advanceFinalBlockIndex(finalBlockIndex);
-Connection connection = sequencer;
+    storage.advanceFinalBlockIndex(finalBlockIndex);
+    Connection connection = sequencer;
     if (!storage.isBusy()) {
       isEmptyMarkDue &= !storage.isMarkedEmpty();
       if (isEmptyMarkDue) {
@@ -462,7 +475,8 @@ Connection connection = sequencer;
   private void unbind() {
     sequencer = null;
     phase = Phase.UNBOUND;
-    silenceNanos = settings.electionTimeoutNanos();
+    silenceLimitNanos = settings.electionTimeoutNanos();
+    silenceNanos = silenceLimitNanos;
     syncBlockIndex = 0;
     catchUpBytesPerSecond = 0;
   }
@@ -472,7 +486,7 @@ Connection connection = sequencer;
   }
 
   private boolean isSequencerSilent() {
-    return silenceNanos >= settings.electionTimeoutNanos();
+    return silenceNanos >= silenceLimitNanos;
   }
 
   /** Returns whether this replica receives no heartbeats and could store a promise. */
@@ -498,6 +512,11 @@ Connection connection = sequencer;
   /** Returns the rate at which to fetch blocks from peers, or 0 while none should be fetched. */
   int getCatchUpBytesPerSecond() {
     return phase == Phase.JOINED ? catchUpBytesPerSecond : 0;
+  }
+
+  /** Returns whether this replica votes for {@code connection} and receives its heartbeats. */
+  boolean isFollowing(Connection connection) {
+    return connection == sequencer && hasSequencer();
   }
 
   /** Returns the connection of the sequencer that holds the promise, or null. */

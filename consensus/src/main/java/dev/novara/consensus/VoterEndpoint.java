@@ -1,5 +1,7 @@
 package dev.novara.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.novara.consensus.codec.AppendDecoder;
 import dev.novara.consensus.codec.ConfirmRequestDecoder;
 import dev.novara.consensus.codec.ControlRequestDecoder;
@@ -36,6 +38,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica's replication port. It checks each sender's role and routes the messages. */
 public final class VoterEndpoint implements Network.Handler {
+  private static final class SequencerLink {
+    final HistoryReceiver historyReceiver = new HistoryReceiver();
+    long reportNanos;
+
+    SequencerLink(long nowNanos) {
+      reportNanos = nowNanos;
+    }
+  }
+
+  private final ConsensusSettings settings;
+  private final BackOffTimer sharedKeyTimer = new BackOffTimer(0);
   private final NanoClock clock;
   private final EventLog eventLog;
   private final FetchHandler fetchHandler;
@@ -46,7 +59,7 @@ public final class VoterEndpoint implements Network.Handler {
   private final MessageWriter writer = new MessageWriter();
   private final List<Connection> connections = new ArrayList<>();
   private final List<Connection> controlClients = new ArrayList<>();
-  private final Map<Connection, HistoryReceiver> sequencerHistories = new HashMap<>();
+  private final Map<Connection, SequencerLink> sequencerLinks = new HashMap<>();
   private final MessageReader reader = new MessageReader();
   private final ElectionRequestDecoder electionRequest = new ElectionRequestDecoder();
   private final ConfirmRequestDecoder confirmRequest = new ConfirmRequestDecoder();
@@ -74,6 +87,7 @@ public final class VoterEndpoint implements Network.Handler {
       HostRecord hostRecord,
       FetchHandler fetchHandler,
       EventLog eventLog) {
+    this.settings = settings;
     this.clock = clock;
     this.eventLog = eventLog;
     this.fetchHandler = fetchHandler;
@@ -118,11 +132,8 @@ public final class VoterEndpoint implements Network.Handler {
   @Override
   public void onConnected(Connection connection) {
     if (connection.getPeer().role() == Role.SEQUENCER) {
-      // A sequencer reconnects only after it has abandoned its earlier connection.
-      connections.stream()
-          .filter(other -> other.getPeer().equals(connection.getPeer()))
-          .findAny()
-          .ifPresent(this::closeConnection);
+      closeAbandonedConnections(connection);
+      sequencerLinks.put(connection, new SequencerLink(clock.nanoTime()));
     }
     connections.add(connection);
     if (connection.getPeer().role() == Role.REPLICA) {
@@ -133,6 +144,41 @@ public final class VoterEndpoint implements Network.Handler {
     if (connection.getPeer().role() == Role.SEQUENCER) {
       reports.sendAll(connection, writer, clock.nanoTime());
     }
+  }
+
+  /**
+   * An earlier connection with the same key that still sends may be of a second process, as when a
+   * replaced host returns. It stays open, and epochs fence the two like any other sequencers.
+   */
+  private void closeAbandonedConnections(Connection opened) {
+    long nowNanos = clock.nanoTime();
+    for (Connection other : List.copyOf(connections)) {
+      if (other.getPeer().equals(opened.getPeer())
+          && !voter.isFollowing(other)
+          && nowNanos - getLink(other).reportNanos > settings.getConnectionTimeoutNanos()) {
+        closeConnection(other);
+      }
+    }
+  }
+
+  /** Reports name no process, so those of a second one would replace the active sequencer's. */
+  private void onReport(Connection connection) {
+    long nowNanos = clock.nanoTime();
+    getLink(connection).reportNanos = nowNanos;
+    Connection active = voter.getSequencerConnection();
+    if (active == null
+        || active == connection
+        || !voter.isFollowing(active)
+        || !active.getPeer().equals(connection.getPeer())) {
+      relayReport(reports.onReport(reader, nowNanos));
+    } else if (sharedKeyTimer.isDue(true, nowNanos)) {
+      eventLog.log(
+          "two processes use the key of sequencer%d: one leads epoch %d, and the other is fenced; stop that one", connection.getPeer().index(), voter.getPromisedEpoch());
+    }
+  }
+
+  private SequencerLink getLink(Connection connection) {
+    return requireNonNull(sequencerLinks.get(connection));
   }
 
   @Override
@@ -159,7 +205,7 @@ public final class VoterEndpoint implements Network.Handler {
   public void onClosed(Connection connection, boolean isRefused) {
     connections.remove(connection);
     controlClients.remove(connection);
-    sequencerHistories.remove(connection);
+    sequencerLinks.remove(connection);
     statusPublisher.removeSubscriber(connection);
     voter.onClosed(connection);
     catchUp.onClosed(connection, clock.nanoTime());
@@ -185,6 +231,7 @@ public final class VoterEndpoint implements Network.Handler {
             electionRequest.replacedEpoch(),
             electionRequest.firstElectionRaw() == Flag.TRUE.value(),
             clock.nanoTime());
+        voter.onSequencerTimeout(connection, electionRequest.electionTimeoutNanos());
       }
       case ConfirmRequestDecoder.TEMPLATE_ID ->
           voter.onConfirmRequest(connection, reader.readFields(confirmRequest).epoch());
@@ -196,10 +243,12 @@ public final class VoterEndpoint implements Network.Handler {
             reader.readFields(join).epoch(),
             getHistoryReceiver(connection).getHistory(),
             clock.nanoTime());
+        voter.onSequencerTimeout(connection, join.electionTimeoutNanos());
+
         // The first append may be the next frame, and is dropped unless the join is complete.
         voter.doWork(clock.nanoTime());
       }
-      case ReportDecoder.TEMPLATE_ID -> relayReport(reports.onReport(reader, clock.nanoTime()));
+      case ReportDecoder.TEMPLATE_ID -> onReport(connection);
       case PollReportDecoder.TEMPLATE_ID -> relayPollReport(connection);
       case ControlResponseDecoder.TEMPLATE_ID -> {
         reader.readFields(controlResponse);
@@ -220,7 +269,7 @@ public final class VoterEndpoint implements Network.Handler {
   }
 
   private HistoryReceiver getHistoryReceiver(Connection connection) {
-    return sequencerHistories.computeIfAbsent(connection, _ -> new HistoryReceiver());
+    return getLink(connection).historyReceiver;
   }
 
   private void relayPollReport(Connection source) {

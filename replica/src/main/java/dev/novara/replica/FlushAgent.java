@@ -46,7 +46,7 @@ final class FlushAgent implements Agent {
   private volatile boolean isDiscarding;
   private volatile boolean isDiskFull;
   private long writeNanos;
-  private long logEndNanos;
+  private long nextLogEndNanos;
   private boolean isTailSealed = true;
 
   FlushAgent(
@@ -62,7 +62,7 @@ final class FlushAgent implements Agent {
     this.progressListener = progressListener;
     this.eventLog = eventLog;
     log = directory.getLog();
-    logEndNanos = clock.nanoTime();
+    nextLogEndNanos = clock.nanoTime() + LOG_END_INTERVAL_NANOS;
     flushCount = counters.getCounter("flushes_total");
     flushNanos = counters.getCounter("flush_nanos_total");
     maxFlushNanos = counters.getCounter("flush_max_nanos");
@@ -111,9 +111,8 @@ final class FlushAgent implements Agent {
     }
     try {
       int workCount = flushLog(nowNanos) + runTask();
-      if (directory.hasUnrecordedSegment() || nowNanos - logEndNanos >= LOG_END_INTERVAL_NANOS) {
-        directory.recordLogEnd();
-        logEndNanos = nowNanos;
+      if (directory.hasUnrecordedSegment() || nowNanos - nextLogEndNanos >= 0) {
+        recordLogEnd();
       }
       if (isDiskFull) {
         isDiskFull = false;
@@ -129,6 +128,13 @@ final class FlushAgent implements Agent {
       }
       return 0;
     }
+  }
+
+  /** On a slow disk the interval grows, so that this takes at most a twentieth of the time. */
+  private void recordLogEnd() {
+    long startNanos = clock.nanoTime();
+    directory.recordLogEnd();
+    nextLogEndNanos = startNanos + Math.clamp(20 * (clock.nanoTime() - startNanos), LOG_END_INTERVAL_NANOS, 60 * LOG_END_INTERVAL_NANOS);
   }
 
   private int flushLog(long nowNanos) {

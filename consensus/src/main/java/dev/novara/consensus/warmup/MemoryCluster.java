@@ -59,10 +59,14 @@ class MemoryCluster {
   }
 
   void startReplica(int index, MemoryStorage storage) {
+    startReplica(index, storage, settings);
+  }
+
+  void startReplica(int index, MemoryStorage storage, ConsensusSettings ownSettings) {
     var network = new MemoryNetwork(Principal.ofReplica(index), listeners, this::isLinkUp);
     var endpoint =
         new VoterEndpoint(
-            settings,
+            ownSettings,
             index,
             nowNanos,
             () -> nowNanos,

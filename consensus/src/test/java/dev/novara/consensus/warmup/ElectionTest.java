@@ -265,7 +265,7 @@ class ElectionTest {
     cluster.killSequencer(0);
     for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
       cluster.cutPower(index);
-cluster.startReplica(index, storage.copyDurableState(MemoryCluster.TAIL_BYTES));
+      cluster.startReplica(index, storage.copyDurableState(MemoryCluster.TAIL_BYTES));
     }
 
     Proposer first = cluster.startSequencer(0);

@@ -120,7 +120,8 @@ class FinalityTest {
     cluster.runTimeouts(1);
 
     for (int index = 0; index < 5; index++) {
-      assertThat(cluster.replicas.get(index).storage().getFinalBlockIndex()).isEqualTo(proposer.getLog().getTail().getLastBlockIndex());
+      assertThat(cluster.replicas.get(index).storage().getFinalBlockIndex())
+          .isEqualTo(proposer.getLog().getTail().getLastBlockIndex());
     }
   }
 

@@ -3,11 +3,16 @@ package dev.novara.consensus.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.consensus.ControlClient;
 import dev.novara.consensus.KeptStepSelector;
 import dev.novara.consensus.Proposer;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.net.Principal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -91,6 +96,34 @@ class IncarnationTest {
     cluster.runTimeouts(50);
 
     assertThat(proposer.getElectionCount()).isZero();
+  }
+
+  @Test
+  void runningReplicaOfAnEarlierRestoreIsNotSyncedAndMisleadsNoOperator() {
+    createOldDisk(true);
+    cluster.killSequencer(0);
+    MemoryCluster.Replica paused = cluster.replicas.remove(0);
+    IntStream.range(1, 5).forEach(index -> replaceDisk(index, createRestoredDisk()));
+    cluster.replicas.put(0, paused);
+    startServing();
+    var network = new MemoryNetwork(Principal.OPERATOR, cluster.listeners, (_, _) -> true);
+    var client = new ControlClient(cluster.settings, network, () -> 0);
+    var requestedEpochs = new ArrayList<Integer>();
+    cluster
+        .sequencers
+        .get(0)
+        .endpoint()
+        .setControlHandler((_, epoch, _) -> requestedEpochs.add(epoch));
+
+    client.doWork();
+    cluster.runTimeouts(1);
+    network.poll(client, 0);
+    client.submit(1, new ControlStep(ControlKind.HALT, 0, 0, 0));
+    client.doWork();
+    cluster.runTimeouts(1);
+
+    assertThat(cluster.isSynced(0)).isFalse();
+    assertThat(requestedEpochs).containsOnly(cluster.getProposer(0).getEpoch());
   }
 
   @Test

@@ -8,8 +8,10 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Principal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -19,6 +21,11 @@ final class ScriptedCluster extends MemoryCluster {
 
   final List<String> messages;
   final Set<Integer> stalledDisks = new HashSet<>();
+
+  /** By replica, the cycles that one flush takes. */
+  final Map<Integer, Integer> flushCycles = new HashMap<>();
+
+  private int cycleCount;
   private final Set<Link> heldLinks = new HashSet<>();
 
   private ScriptedCluster(List<String> messages) {
@@ -51,7 +58,14 @@ final class ScriptedCluster extends MemoryCluster {
 
   @Override
   boolean isDiskRunning(int replicaIndex) {
-    return !stalledDisks.contains(replicaIndex);
+    return !stalledDisks.contains(replicaIndex)
+        && cycleCount % flushCycles.getOrDefault(replicaIndex, 1) == 0;
+  }
+
+  @Override
+  void runCycle() {
+    cycleCount++;
+    super.runCycle();
   }
 
   void holdRequests(int sequencerIndex, int... replicaIndexes) {

@@ -1,0 +1,88 @@
+package dev.novara.consensus.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.Proposer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster that can safely serve does so by itself. */
+class ProgressTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createServing();
+
+  @Test
+  void aReplicaWithABlockedFlushPreventsNoElection() {
+    cluster.stalledDisks.add(2);
+    List.of(0, 1).forEach(cluster::restartReplica);
+    cluster.addSteps(0, 5);
+
+    cluster.runUntil(() -> cluster.getFinalStep(0) == 5);
+
+    assertThat(cluster.isSynced(0) && cluster.isSynced(1)).isTrue();
+  }
+
+  @Test
+  void aFailoverCompletesWithFlushesOfThirtyTimeouts() {
+    List.of(0, 1, 2)
+        .forEach(index -> cluster.flushCycles.put(index, 30 * MemoryCluster.CYCLES_PER_TIMEOUT));
+    Proposer standby = cluster.startSequencer(1);
+    cluster.killSequencer(0);
+
+    cluster.runTimeouts(400);
+
+    assertThat(standby.isServing()).isTrue();
+  }
+
+  @Test
+  void aSecondProcessWithTheKeyOfTheActiveSequencerDisturbsNothing() {
+    MemoryCluster.Sequencer paused = cluster.sequencers.remove(0);
+    Proposer replacement = cluster.startSequencer(0);
+    cluster.runUntil(replacement::isServing);
+    int epoch = replacement.getEpoch();
+
+    cluster.sequencers.put(2, paused);
+    cluster.runTimeouts(30);
+    cluster.messages.removeIf(message -> message.contains("closed"));
+    cluster.addSteps(0, 200);
+    cluster.runTimeouts(30);
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(200);
+    assertThat(replacement.getEpoch()).isEqualTo(epoch);
+    assertThat(paused.getProposer().getRole()).isEqualTo(Proposer.Role.STANDBY);
+    assertThat(cluster.messages)
+        .anyMatch(message -> message.startsWith("two processes use the key of sequencer0"))
+        .noneMatch(message -> message.contains("closed"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 20})
+  void replicasWithAnotherElectionTimeoutCauseNoElection(double factor) {
+    Proposer standby = cluster.startSequencer(1);
+    ConsensusSettings old = cluster.settings;
+    var changed =
+        new ConsensusSettings(
+            old.venue(),
+            old.replicaAddresses(),
+            old.sequencerCount(),
+            (long) (factor * old.electionTimeoutNanos()),
+            old.startDelayNanos(),
+            old.finalityBoundNanos(),
+            old.sealNanos(),
+            old.maxBlockSteps(),
+            old.tailBytes());
+    for (int index : List.of(0, 1, 2, 3, 4)) {
+      cluster.startReplica(index, cluster.killReplica(index), changed);
+      cluster.runUntil(() -> cluster.isSynced(index));
+      cluster.runTimeouts(5);
+    }
+
+    for (int count = 0; count < 100; count++) {
+      cluster.runTimeouts(1);
+      assertThat(cluster.getProposer(0).isServing()).isTrue();
+    }
+    assertThat(standby.getElectionCount()).isZero();
+  }
+}
