@@ -1,4 +1,5 @@
 package dev.novara.simulator;
+import dev.novara.consensus.HostRecord;
 
 import static java.util.Objects.requireNonNull;
 
@@ -50,7 +51,8 @@ final class ReplicaService extends Service {
   private final QuorumCheck quorumCheck;
   private final ReplicaIdentity identity;
   private final SimulatedDisk disk;
-  private @Nullable Instance instance;
+  private HostRecord hostRecord = HostRecord.createInMemory();
+private @Nullable Instance instance;
   private long recordedBlockIndex;
   private long extraFlushNanos;
   private int bootCount;
@@ -58,7 +60,7 @@ final class ReplicaService extends Service {
   /** The first boot that follows the last loss of data, or 0 once such a boot has become synced. */
   private int firstRepairingBoot;
 
-  private boolean mayBeRolledBack;
+  
   private boolean hasFlippedBit;
   private boolean hasOldDisk;
 
@@ -126,9 +128,7 @@ final class ReplicaService extends Service {
             process,
             host::getUtcMicros,
             createNetwork(process, principal),
-            directory,
-            counters,
-            (format, arguments) -> {
+            directory, hostRecord, counters, (format, arguments) -> {
               observeEvent(format);
               eventLog.log(format, arguments);
             });
@@ -154,6 +154,17 @@ final class ReplicaService extends Service {
     process.addExitAction(this::closeInstance);
     node.getAgents().forEach(agent -> startAgent(process, agent));
     feed.getAgents().forEach(agent -> startAgent(process, agent));
+  }
+
+  /** Loses the unflushed writes and the shared memory. The process must have been killed. */
+  void losePower() {
+    disk.losePower();
+    hostRecord = HostRecord.createInMemory();
+  }
+
+  /** Returns whether the replica is restarted, and has no host record that vouches for its disk. */
+  boolean isUnverified() {
+    return hasState(ReplicaState.RESTARTED) && !requireNonNull(instance).node.isVerified();
   }
 
   SimulatedDisk getDisk() {
@@ -185,7 +196,7 @@ final class ReplicaService extends Service {
     }
     if (bootCount >= firstRepairingBoot && hasState(ReplicaState.SYNCED)) {
       firstRepairingBoot = 0;
-      mayBeRolledBack = false;
+      
     }
     long finalIndex = getLog().getFinalBlockIndex();
     LogReader reader = instance.reader;
@@ -240,23 +251,21 @@ final class ReplicaService extends Service {
     return firstRepairingBoot > 0 || hasFlippedBit;
   }
 
-  boolean mayBeRolledBack() {
-    return mayBeRolledBack;
-  }
+  
 
   void wipeDisk() {
     kill();
     disk.wipe();
     hasOldDisk = false;
     oldFinalBlockIndex = 0;
-    recordDataLoss("is wiped", false);
+    recordDataLoss("is wiped");
   }
 
-  void formatDisk(boolean isHidden) {
+  void formatDisk() {
     kill();
     disk.wipe();
     ReplicaDirectory.format(disk, identity);
-    recordDataLoss("is formatted", isHidden);
+    recordDataLoss("is formatted");
   }
 
   ReplicaBackup.Contents restoreBackup(Disk backup) {
@@ -271,10 +280,10 @@ final class ReplicaService extends Service {
   }
 
   /** Replaces the disk with one of an earlier incarnation. */
-  void returnOldDisk(SimulatedDisk.Image image, boolean isHidden) {
+  void returnOldDisk(SimulatedDisk.Image image) {
     kill();
     disk.restoreImage(image);
-    recordDataLoss("is replaced by an old one", isHidden);
+    recordDataLoss("is replaced by an old one");
     hasOldDisk = true;
   }
 
@@ -321,19 +330,19 @@ final class ReplicaService extends Service {
   void restoreImage(SimulatedDisk.Image image) {
     kill();
     disk.restoreImage(image);
-    recordDataLoss("is rolled back", true);
+    recordDataLoss("is rolled back");
   }
 
   /** Damage in the last flush group passes for a torn write, which is a rollback. */
   void flipRandomBit() {
     hasFlippedBit = true;
-    recordDataLoss("has a flipped bit in " + disk.flipRandomBit(), true);
+    recordDataLoss("has a flipped bit in " + disk.flipRandomBit());
   }
 
   void flipBit(String fileName, long bitIndex) {
     hasFlippedBit = true;
     disk.flipBit(fileName, bitIndex);
-    recordDataLoss("has a flipped bit in " + fileName, true);
+    recordDataLoss("has a flipped bit in " + fileName);
   }
 
   /** Fills the disk after {@code operationCount} more writes, flushes or directory changes. */
@@ -368,10 +377,10 @@ final class ReplicaService extends Service {
         && instance.directory.archiveSegments(blockIndex) > 0;
   }
 
-  private void recordDataLoss(String description, boolean isHidden) {
+  private void recordDataLoss(String description) {
     environment.trace("the disk of " + getName() + " " + description);
     firstRepairingBoot = bootCount + 1;
-    mayBeRolledBack = isHidden;
+    
     isRefused = false;
   }
 

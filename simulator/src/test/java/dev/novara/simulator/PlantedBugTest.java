@@ -55,7 +55,8 @@ class PlantedBugTest {
     "RESTORE_UNFINALIZED_STEPS, Restore, restoreOmitsATailThatWasRevoked",
     "WIPED_REPLICA_VOTES, Replica, wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum",
     "COUNT_EMPTY_GRANTS, Replica, wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum",
-    "RESTARTED_REPLICA_VOTES, Replica, rolledBackReplicaFormsNoQuorumWithTwoLaggingOnes"
+    "COUNT_ONE_ROLLBACK, Replica, twoRolledBackReplicasFormNoQuorumWithTwoLaggingOnes",
+"RESTARTED_REPLICA_VOTES, Replica, rolledBackReplicaFormsNoQuorumWithTwoLaggingOnes"
   })
   void scenarioFindsTheBug(PlantedBug bug, String group, String methodName) throws Exception {
     PlantedBugLoader.enableBug(bug);

@@ -195,9 +195,31 @@ class ReplicaScenarioTest {
       finalizeOnFirstThreeReplicas(scenario);
 
       scenario.getReplica(2).restoreImage(image);
+scenario.getReplica(2).losePower();
       failOverAmongLastThreeReplicas(scenario);
 
       scenario.reconnect(scenario.getReplicaHosts(0, 1));
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
+  void twoRolledBackReplicasFormNoQuorumWithTwoLaggingOnes() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      var images = scenario.getReplicas(1, 2).stream().map(replica -> replica.getDisk().copyImage()).toList();
+      finalizeOnFirstThreeReplicas(scenario);
+
+      for (int index = 1; index <= 2; index++) {
+        scenario.getReplica(index).restoreImage(images.get(index - 1));
+        scenario.getReplica(index).losePower();
+      }
+      scenario.cluster.sequencers.forEach(Service::kill);
+      scenario.reconnect(scenario.getReplicaHosts(3, 4));
+      scenario.cluster.setPartitioned(scenario.getReplicaHosts(0), true);
+      scenario.runMillis(60);
+
+      assertThat(scenario.cluster.sequencers).noneMatch(SequencerService::holdsEpoch);
+      scenario.reconnect(scenario.getReplicaHosts(0));
       scenario.checkPromises();
     }
   }
@@ -290,15 +312,13 @@ class ReplicaScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void powerLossEverywhereTearsWritesAndLosesNoFinalStep(int seed) {
+  void powerLossEverywhereTearsWritesAndDestroysADiskButNoFinalStep(int seed) {
     try (var scenario = new Scenario(seed, Scenario.TWO_HOSTS)) {
       scenario.getReplica(0).runUntilSuspended();
       scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
-      scenario.cluster.hosts.subList(1, 7).forEach(scenario.cluster::restorePower);
+      scenario.getReplica(0).wipeDisk();
+      scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
 
-      scenario.waitForFinalResults();
-
-      scenario.cluster.restorePower(scenario.getReplica(0).getHost());
       scenario.checkPromises();
       assertThat(scenario.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isZero();
     }
