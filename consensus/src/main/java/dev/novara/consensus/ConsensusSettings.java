@@ -98,6 +98,11 @@ public record ConsensusSettings(
     return Math.min(getProgressTimeoutNanos(), MAX_SETTLE_NANOS);
   }
 
+  /** Returns how long a replica may delay a standby's request while it takes a fresh snapshot. */
+  public long getSnapshotWaitNanos() {
+    return 4 * getSettleNanos();
+  }
+
   public long getHeartbeatIntervalNanos() {
     return electionTimeoutNanos / 10;
   }

@@ -235,9 +235,20 @@ final class IncarnationSelector {
       return Membership.MEMBER;
     }
     if (disk.incarnation.generation <= incarnation.generation) {
-      return Membership.OBSOLETE;
+      return mayBeLastCopy(disk, incarnation) ? Membership.DISPUTED : Membership.OBSOLETE;
     }
     return disk.hasSteps ? Membership.SUPERSEDING : Membership.UNKNOWN;
+  }
+
+  /**
+   * Every replica grants the first election, so only rolled-back ones are unused afterwards. Unless
+   * three are, the steps of {@code disk} may be final ones of this restore, which two others lost.
+   */
+  private boolean mayBeLastCopy(Disk disk, Incarnation incarnation) {
+    return incarnation.firstEntry == null
+        && disk.incarnation.generation == incarnation.generation
+        && countDisks(other -> other.isUnused() && other.incarnation.equals(incarnation))
+            <= MINORITY_SIZE;
   }
 
   private boolean isMember(Disk disk, Incarnation incarnation) {

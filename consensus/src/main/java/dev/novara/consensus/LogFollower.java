@@ -34,6 +34,7 @@ final class LogFollower implements LogFetcher.Listener {
   private long nextRequestNanos;
   private long progressNanos;
   private long sourceCheckNanos;
+  private long responseDueNanos;
   private long expectedFinalIndex;
 
   LogFollower(
@@ -137,13 +138,21 @@ final class LogFollower implements LogFetcher.Listener {
 
   private boolean isSourceUseful(long nowNanos) {
     ReplicaSession source = sessions[sourceIndex];
+    // Each chunk of a snapshot has its own timeout, which grows with the pauses of this process.
     if (source.getConnection() != fetcher.getSource()
-        || !source.isPresent(nowNanos)
+        || (!source.isPresent(nowNanos) && !fetcher.isReceivingSnapshot())
         || !source.isMember()) {
       return false;
     }
     if (adopted != null || fetcher.isReceivingSnapshot()) {
       return !fetcher.checkTimeout(nowNanos);
+    }
+    if (source.getFinalBlockIndex() <= tail.getLastBlockIndex()) {
+      responseDueNanos = nowNanos;
+    } else if (nowNanos - responseDueNanos > settings.getSnapshotWaitNanos()
+        && fetcher.checkTimeout(nowNanos)) {
+      // The source reports its final block from memory, also while its reads block.
+      return false;
     }
     if (nowNanos - sourceCheckNanos < 2 * settings.getStatusIntervalNanos()) {
       return true;
@@ -162,6 +171,7 @@ final class LogFollower implements LogFetcher.Listener {
       Connection connection = sessions[index].getConnection();
       if (connection != null && sessions[index].isPresent(nowNanos) && canSupply(sessions[index])) {
         sourceIndex = index;
+        responseDueNanos = nowNanos;
         long lagSteps =
             (adopted == null ? log.getFinalStep() : adopted.lastStep()) - tail.getLastStep();
         fetcher.requestBlocks(

@@ -83,6 +83,13 @@ final class QuorumMonitor {
                 + session.getReplicaIndex()
                 + ": it has the steps of a later restore or forced election, up to step "
                 + session.getLastStep());
+      } else if (session.getMembership() == ReplicaSession.Membership.DISPUTED) {
+        causes.add(
+            "replica"
+                + session.getReplicaIndex()
+                + ": it alone has steps after the restored ones, up to step "
+                + session.getLastStep()
+                + ". If they are from an earlier restore, move its directory away; otherwise empty the other four and use --accept-data-loss");
       } else if (!session.isMember() && hasMember) {
         causes.add("replica" + session.getReplicaIndex() + ": it is of another incarnation");
       } else if (session.getState() != session.getReportedState()) {

@@ -173,7 +173,8 @@ public final class VoterEndpoint implements Network.Handler {
       relayReport(reports.onReport(reader, nowNanos));
     } else if (sharedKeyTimer.isDue(true, nowNanos)) {
       eventLog.log(
-          "two processes use the key of sequencer%d: one leads epoch %d, and the other is fenced; stop that one", connection.getPeer().index(), voter.getPromisedEpoch());
+          "two processes use the key of sequencer%d: one leads epoch %d, and the other is fenced; stop that one",
+          connection.getPeer().index(), voter.getPromisedEpoch());
     }
   }
 

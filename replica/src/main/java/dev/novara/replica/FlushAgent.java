@@ -134,7 +134,12 @@ final class FlushAgent implements Agent {
   private void recordLogEnd() {
     long startNanos = clock.nanoTime();
     directory.recordLogEnd();
-    nextLogEndNanos = startNanos + Math.clamp(20 * (clock.nanoTime() - startNanos), LOG_END_INTERVAL_NANOS, 60 * LOG_END_INTERVAL_NANOS);
+    nextLogEndNanos =
+        startNanos
+            + Math.clamp(
+                20 * (clock.nanoTime() - startNanos),
+                LOG_END_INTERVAL_NANOS,
+                60 * LOG_END_INTERVAL_NANOS);
   }
 
   private int flushLog(long nowNanos) {

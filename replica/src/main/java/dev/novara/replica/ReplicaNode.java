@@ -1,9 +1,9 @@
 package dev.novara.replica;
-import dev.novara.consensus.Voter;
-import dev.novara.consensus.HostRecord;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.HostRecord;
+import dev.novara.consensus.Voter;
 import dev.novara.consensus.VoterEndpoint;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.AgentThreads;
@@ -31,7 +31,7 @@ public final class ReplicaNode implements AutoCloseable {
   private final ReadAgent readAgent;
   private final FetchServer fetchServer;
   private final Voter voter;
-private final VoterAgent voterAgent;
+  private final VoterAgent voterAgent;
   private final Agent maintenanceAgent;
 
   /**
@@ -47,7 +47,9 @@ private final VoterAgent voterAgent;
       NanoClock clock,
       EpochMicroClock utcClock,
       Network network,
-      ReplicaDirectory directory, HostRecord hostRecord, Counters counters,
+      ReplicaDirectory directory,
+      HostRecord hostRecord,
+      Counters counters,
       EventLog eventLog) {
     this.settings = settings;
     this.clock = clock;
@@ -71,9 +73,12 @@ private final VoterAgent voterAgent;
             clock,
             utcClock,
             network,
-            storage, hostRecord, fetchServer, eventLog);
+            storage,
+            hostRecord,
+            fetchServer,
+            eventLog);
     voter = endpoint.getVoter();
-voterAgent = new VoterAgent(settings, network, endpoint, storage, fetchServer, counters);
+    voterAgent = new VoterAgent(settings, network, endpoint, storage, fetchServer, counters);
     eventLog.log(
         "%s at step %d: %s",
         voter.getState(),
@@ -92,11 +97,11 @@ voterAgent = new VoterAgent(settings, network, endpoint, storage, fetchServer, c
   }
 
   /** Returns whether the host record vouches for the disk. Call it on the voter's thread. */
-public boolean isVerified() {
-return voter.isVerified();
-}
+  public boolean isVerified() {
+    return voter.isVerified();
+  }
 
-public VoterView getVoterView() {
+  public VoterView getVoterView() {
     return voterAgent;
   }
 

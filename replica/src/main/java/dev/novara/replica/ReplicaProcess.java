@@ -1,5 +1,4 @@
 package dev.novara.replica;
-import dev.novara.protocol.runtime.KernelBootId;
 
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
@@ -14,6 +13,7 @@ import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.IdleMode;
+import dev.novara.protocol.runtime.KernelBootId;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.replica.feed.ApplierWarmUp;
 import dev.novara.replica.feed.FeedAgents;
@@ -71,7 +71,14 @@ public final class ReplicaProcess implements AutoCloseable {
                 new SecureRandom().nextLong(),
                 clock,
                 new SystemEpochMicroClock(),
-                network, directory, HostRecordFile.open(config.countersDirectory().resolve("replica" + index + ".host-record"), KernelBootId.read(), keys.getClusterId()), counters, eventLog));
+                network,
+                directory,
+                HostRecordFile.open(
+                    config.countersDirectory().resolve("replica" + index + ".host-record"),
+                    KernelBootId.read(),
+                    keys.getClusterId()),
+                counters,
+                eventLog));
     FeedAgents feed =
         resources.add(
             FeedAgents.create(

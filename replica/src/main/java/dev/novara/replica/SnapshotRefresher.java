@@ -10,8 +10,6 @@ final class SnapshotRefresher {
   /** A block of a few steps takes about as long to read and verify as this many steps to apply. */
   private static final int STEPS_PER_BLOCK = 40;
 
-  private static final int STANDBY_WAIT_FACTOR = 4;
-
   private final ConsensusSettings settings;
   private final NanoClock clock;
   private final SnapshotSource source;
@@ -39,9 +37,7 @@ final class SnapshotRefresher {
   /** Returns whether to delay a response. An elected sequencer soon asks another replica. */
   boolean isAwaited(boolean isForStandby) {
     long timeoutNanos =
-        isForStandby
-            ? STANDBY_WAIT_FACTOR * settings.getSettleNanos()
-            : settings.getSettleNanos() * 2 / 5;
+        isForStandby ? settings.getSnapshotWaitNanos() : settings.getSettleNanos() * 2 / 5;
     return !coversBlock(requestedBlockIndex) && clock.nanoTime() - requestNanos < timeoutNanos;
   }
 

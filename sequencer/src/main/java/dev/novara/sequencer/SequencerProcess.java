@@ -1,10 +1,10 @@
 package dev.novara.sequencer;
-import dev.novara.consensus.KeptStepSelector;
 
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.KeptStepSelector;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
@@ -67,12 +67,13 @@ public final class SequencerProcess implements AutoCloseable {
       int index,
       UnaryOperator<Network> networkDecorator,
       @Nullable KeptStepSelector dataLossOverride) {
-var process = new SequencerProcess(config, index);
+    var process = new SequencerProcess(config, index);
     process.resources.closeOnFailure(() -> process.open(networkDecorator, dataLossOverride));
     return process;
   }
 
-  private void open(UnaryOperator<Network> networkDecorator, @Nullable KeptStepSelector dataLossOverride) {
+  private void open(
+      UnaryOperator<Network> networkDecorator, @Nullable KeptStepSelector dataLossOverride) {
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     String name = "sequencer" + index;
     LaneDirectory laneDirectory = lockSeat();

@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Destroys stored data within the fault model. At most two replicas are suspect at a time, and
- * both can have lost data without knowing it. A run that prunes logs never harms the
- * last replica, so that one copy of the whole history remains for the feed.
+ * Destroys stored data within the fault model. At most two replicas are suspect at a time, and both
+ * can have lost data without knowing it. A run that prunes logs never harms the last replica, so
+ * that one copy of the whole history remains for the feed.
  */
 final class DiskFaultInjector {
   private static final int MAX_SUSPECT_COUNT = 2;
@@ -31,8 +31,9 @@ final class DiskFaultInjector {
   }
 
   boolean tryLoseData(Fault fault, ReplicaService replica) {
-    
-    if (!isWithinModel(replica) || (fault == Fault.FORMAT_DISK && replica.getHost().hasDiskFault())) {
+
+    if (!isWithinModel(replica)
+        || (fault == Fault.FORMAT_DISK && replica.getHost().hasDiskFault())) {
       return false;
     }
     if (fault == Fault.WIPE_DISK) {
@@ -60,11 +61,15 @@ final class DiskFaultInjector {
       return false;
     }
     BackupStore.OldDisk disk = disks.get(environment.random().nextInt(disks.size()));
-    if (!isWithinModel(replica)) {
+    // Two disks of an earlier restore of this backup look like the survivors of a rollback.
+    boolean isSecondOldDisk =
+        disk.generation() >= backups.getRestoredGeneration()
+            && replicas.stream().anyMatch(ReplicaService::hasOldDisk);
+    if (!isWithinModel(replica) || isSecondOldDisk) {
       return false;
     }
     replica.returnOldDisk(disk.image());
-rebootAtRandom(replica);
+    rebootAtRandom(replica);
     return true;
   }
 

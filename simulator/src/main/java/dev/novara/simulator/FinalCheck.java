@@ -11,10 +11,12 @@ import java.util.BitSet;
 /** Demands progress of a cluster whose faults have ended, drains it and compares all histories. */
 final class FinalCheck {
   private static final int OVERRIDE_DELAY_CHECKS = 10;
+  private static final int OLD_DISK_DELAY_CHECKS = 300;
 
   private final Cluster cluster;
   private final FinalLog log;
   private int waitingCount;
+  private int leaderlessCount;
   private boolean hasOverridden;
 
   FinalCheck(Cluster cluster) {
@@ -98,10 +100,19 @@ final class FinalCheck {
         .filter(
             replica -> replica.hasOldDisk() || (hasOverridden && replica.hasStepOutsideFinalLog()))
         .forEach(ReplicaService::wipeDisk);
+    // Only the operator knows whether a disk with other steps is from an earlier restore.
+    leaderlessCount = cluster.findActiveSequencer().isEmpty() ? leaderlessCount + 1 : 0;
+    if (leaderlessCount == OLD_DISK_DELAY_CHECKS) {
+      cluster.replicas.stream()
+          .filter(ReplicaService::hasOldDisk)
+          .forEach(ReplicaService::wipeDisk);
+    }
     boolean isWaiting =
         cluster.findActiveSequencer().isEmpty()
             && cluster.services.stream().allMatch(Service::isRunning)
-            && countLostReplicas() + (cluster.replicas.stream().anyMatch(ReplicaService::isUnverified) ? 1 : 0) > 2;
+            && countLostReplicas()
+                    + (cluster.replicas.stream().anyMatch(ReplicaService::isUnverified) ? 1 : 0)
+                > 2;
     waitingCount = isWaiting ? waitingCount + 1 : 0;
     if (waitingCount == OVERRIDE_DELAY_CHECKS) {
       cluster.environment.trace("the operator accepts data loss");
@@ -141,8 +152,6 @@ final class FinalCheck {
                         && (hasStarted || (isRestored && replica.getPromisedEpoch() == 0))))
         .count();
   }
-
-  
 
   /** Only the venue's own steps and the probes of moved clients belong to no request. */
   private void checkUnclaimedStep(Step step) {

@@ -1,10 +1,10 @@
 package dev.novara.simulator;
-import dev.novara.consensus.HostRecord;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.HostRecord;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.certificate.VoteSigner;
@@ -52,7 +52,7 @@ final class ReplicaService extends Service {
   private final ReplicaIdentity identity;
   private final SimulatedDisk disk;
   private HostRecord hostRecord = HostRecord.createInMemory();
-private @Nullable Instance instance;
+  private @Nullable Instance instance;
   private long recordedBlockIndex;
   private long extraFlushNanos;
   private int bootCount;
@@ -60,7 +60,6 @@ private @Nullable Instance instance;
   /** The first boot that follows the last loss of data, or 0 once such a boot has become synced. */
   private int firstRepairingBoot;
 
-  
   private boolean hasFlippedBit;
   private boolean hasOldDisk;
 
@@ -128,7 +127,10 @@ private @Nullable Instance instance;
             process,
             host::getUtcMicros,
             createNetwork(process, principal),
-            directory, hostRecord, counters, (format, arguments) -> {
+            directory,
+            hostRecord,
+            counters,
+            (format, arguments) -> {
               observeEvent(format);
               eventLog.log(format, arguments);
             });
@@ -196,7 +198,6 @@ private @Nullable Instance instance;
     }
     if (bootCount >= firstRepairingBoot && hasState(ReplicaState.SYNCED)) {
       firstRepairingBoot = 0;
-      
     }
     long finalIndex = getLog().getFinalBlockIndex();
     LogReader reader = instance.reader;
@@ -250,8 +251,6 @@ private @Nullable Instance instance;
   boolean isSuspect() {
     return firstRepairingBoot > 0 || hasFlippedBit;
   }
-
-  
 
   void wipeDisk() {
     kill();
@@ -380,7 +379,7 @@ private @Nullable Instance instance;
   private void recordDataLoss(String description) {
     environment.trace("the disk of " + getName() + " " + description);
     firstRepairingBoot = bootCount + 1;
-    
+
     isRefused = false;
   }
 

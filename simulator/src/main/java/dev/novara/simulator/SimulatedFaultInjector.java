@@ -234,7 +234,8 @@ final class SimulatedFaultInjector {
   }
 
   /**
-   * Lets three replicas run ahead of the other two, and then cuts off some of the three. Those that stay in contact may lose their data.
+   * Lets three replicas run ahead of the other two, and then cuts off some of the three. Those that
+   * stay in contact may lose their data.
    */
   private void swapMajority(SequencerService sequencer) {
     List<ReplicaService> order = new ArrayList<>(cluster.replicas);
@@ -251,7 +252,7 @@ final class SimulatedFaultInjector {
     hosts.subList(0, 2).forEach(cluster.network::resetConnections);
     cluster.setPartitioned(hosts.subList(0, 2), false);
     int firstCutOffIndex = environment.drawChance(0.6) ? 3 : 4;
-var side = new ArrayList<>(hosts.subList(firstCutOffIndex, 5));
+    var side = new ArrayList<>(hosts.subList(firstCutOffIndex, 5));
     if (isSequencerCutOff) {
       side.add(sequencer.getHost());
     }
@@ -259,7 +260,8 @@ var side = new ArrayList<>(hosts.subList(firstCutOffIndex, 5));
     if (environment.drawChance(0.8)) {
       // With only one of the three cut off, the other two can both lose their data.
       for (ReplicaService replica : order.subList(2, firstCutOffIndex)) {
-        diskFaults.tryLoseData(choose(List.of(Fault.WIPE_DISK, Fault.ROLL_BACK_DISK, Fault.FORMAT_DISK)), replica);
+        diskFaults.tryLoseData(
+            choose(List.of(Fault.WIPE_DISK, Fault.ROLL_BACK_DISK, Fault.FORMAT_DISK)), replica);
       }
     }
     cluster.runFor(environment.drawSkewedNanos(20 * MILLISECOND));

@@ -40,6 +40,18 @@ enum PlantedBug {
       "consensus.ElectionQuorum",
       "isSafe",
       replaceField("emptyCount", code -> code.pop().iconst_0())),
+  COUNT_ONE_ROLLBACK(
+      "consensus.ElectionQuorum",
+      "isSafe",
+      replaceCall(
+          "min",
+          code ->
+              code.pop()
+                  .iconst_1()
+                  .invokestatic(
+                      ClassDesc.of("java.lang.Math"),
+                      "min",
+                      MethodTypeDesc.ofDescriptor("(II)I")))),
   REJOIN_WITHOUT_BARRIER("consensus.Voter", "hasCaughtUp", replaceResult(1)),
   APPLY_BEFORE_INCARNATION_IS_FINAL("consensus.Proposer", "isIncarnationFinal", replaceResult(1)),
   ADMIT_OTHER_INCARNATION("consensus.IncarnationSelector", "isMember", replaceResult(1)),

@@ -56,7 +56,7 @@ class PlantedBugTest {
     "WIPED_REPLICA_VOTES, Replica, wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum",
     "COUNT_EMPTY_GRANTS, Replica, wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum",
     "COUNT_ONE_ROLLBACK, Replica, twoRolledBackReplicasFormNoQuorumWithTwoLaggingOnes",
-"RESTARTED_REPLICA_VOTES, Replica, rolledBackReplicaFormsNoQuorumWithTwoLaggingOnes"
+    "RESTARTED_REPLICA_VOTES, Replica, rolledBackReplicaFormsNoQuorumWithTwoLaggingOnes"
   })
   void scenarioFindsTheBug(PlantedBug bug, String group, String methodName) throws Exception {
     PlantedBugLoader.enableBug(bug);

@@ -195,7 +195,7 @@ class ReplicaScenarioTest {
       finalizeOnFirstThreeReplicas(scenario);
 
       scenario.getReplica(2).restoreImage(image);
-scenario.getReplica(2).losePower();
+      scenario.getReplica(2).losePower();
       failOverAmongLastThreeReplicas(scenario);
 
       scenario.reconnect(scenario.getReplicaHosts(0, 1));
@@ -206,7 +206,10 @@ scenario.getReplica(2).losePower();
   @Test
   void twoRolledBackReplicasFormNoQuorumWithTwoLaggingOnes() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
-      var images = scenario.getReplicas(1, 2).stream().map(replica -> replica.getDisk().copyImage()).toList();
+      var images =
+          scenario.getReplicas(1, 2).stream()
+              .map(replica -> replica.getDisk().copyImage())
+              .toList();
       finalizeOnFirstThreeReplicas(scenario);
 
       for (int index = 1; index <= 2; index++) {

@@ -1,12 +1,12 @@
 package dev.novara.cluster.command;
-import java.util.OptionalLong;
-import dev.novara.protocol.NovaraException;
-import org.jspecify.annotations.Nullable;
-import dev.novara.consensus.KeptStepSelector;
 
 import dev.novara.cluster.config.Role;
+import dev.novara.consensus.KeptStepSelector;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
 import dev.novara.sequencer.SequencerProcess;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -21,7 +21,8 @@ public class SequencerCommand extends ServeCommand {
   @Option(
       names = "--keep-through-step",
       paramLabel = "STEP",
-      description = "With --accept-data-loss: the last step to keep, if the remaining logs end with steps that they do not record as final.")
+      description =
+          "With --accept-data-loss: the last step to keep, if the remaining logs end with steps that they do not record as final.")
   private @Nullable Long keptStep;
 
   public SequencerCommand() {
@@ -34,6 +35,10 @@ public class SequencerCommand extends ServeCommand {
       throw new NovaraException("--keep-through-step needs --accept-data-loss");
     }
     OptionalLong option = keptStep == null ? OptionalLong.empty() : OptionalLong.of(keptStep);
-    return SequencerProcess.start(config, index, this::decorateNetwork, acceptsDataLoss ? KeptStepSelector.createForOption(option) : null);
+    return SequencerProcess.start(
+        config,
+        index,
+        this::decorateNetwork,
+        acceptsDataLoss ? KeptStepSelector.createForOption(option) : null);
   }
 }

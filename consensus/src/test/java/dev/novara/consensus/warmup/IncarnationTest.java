@@ -127,6 +127,32 @@ class IncarnationTest {
   }
 
   @Test
+  void twoRollbacksToTheRestoredDiskDoNotDropTheLastCopy() {
+    restoreBackup();
+    cluster.hostRecords.clear();
+    Proposer first = cluster.startSequencer(0);
+    cluster.runUntil(() -> first.getRole().compareTo(Proposer.Role.CANDIDATE) > 0);
+    cluster.partition(0, 3, 4);
+    cluster.runUntil(first::isServing);
+    addFinalSteps(1);
+    cluster.killSequencer(0);
+    List.of(0, 3, 4).forEach(index -> cluster.startReplica(index, cluster.cutPower(index)));
+    List.of(1, 2).forEach(index -> replaceDisk(index, createRestoredDisk()));
+    cluster.healLinks();
+
+    Proposer second = cluster.startSequencer(0);
+    cluster.runTimeouts(50);
+    assertThat(second.getElectionCount()).isZero();
+    assertThat(cluster.messages)
+        .anyMatch(message -> message.contains("replica0: it alone has steps"));
+
+    cluster.killSequencer(0);
+    List.of(1, 2, 3, 4).forEach(cluster::wipeReplica);
+    cluster.runUntil(cluster.startForcedSequencer(0, OptionalLong.empty())::isServing);
+    assertThat(cluster.getFinalStep(0)).isEqualTo(3);
+  }
+
+  @Test
   void oldDiskWithoutLostStepsIsRebuilt() {
     restoreBackup();
     startServing();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.Proposer;
+import dev.novara.protocol.net.Network.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,30 @@ class ProgressTest {
     assertThat(cluster.messages)
         .anyMatch(message -> message.startsWith("two processes use the key of sequencer0"))
         .noneMatch(message -> message.contains("closed"));
+  }
+
+  @Test
+  void aStandbyLeavesASourceWhoseReadsBlock() {
+    cluster.killReplica(3);
+    cluster.startReplica(
+        3,
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+          @Override
+          public void onFetchRequest(
+              Connection connection,
+              long requestId,
+              long firstBlockIndex,
+              boolean isFinalOnly,
+              boolean isSnapshotPreferred) {}
+        });
+    cluster.runUntil(() -> cluster.isSynced(3));
+    cluster.addSteps(0, 5);
+    cluster.runTimeouts(1);
+
+    Proposer standby = cluster.startSequencer(1);
+    cluster.runTimeouts(60);
+
+    assertThat(standby.getLog().getTail().getLastStep()).isEqualTo(5);
   }
 
   @ParameterizedTest
