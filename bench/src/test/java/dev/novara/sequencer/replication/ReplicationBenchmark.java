@@ -1,4 +1,5 @@
 package dev.novara.sequencer.replication;
+import dev.novara.consensus.HostRecord;
 
 import dev.novara.bench.component.StepTrace;
 import dev.novara.book.VenueControls;
@@ -141,7 +142,7 @@ final class ReplicationBenchmark {
               new SystemEpochMicroClock(),
               resources.add(openNetwork(keys, Principal.ofReplica(index))),
               resources.add(ReplicaDirectory.open(disk, identity, StorageSettings.DEFAULT, CLOCK)),
-              index == 0 ? replicaCounters : Counters.createInMemory(),
+              HostRecord.createInMemory(), index == 0 ? replicaCounters : Counters.createInMemory(),
               EventLog.DISABLED));
     }
     Network network = resources.add(openNetwork(keys, Principal.ofSequencer(0)));
