@@ -56,7 +56,9 @@ enum PlantedBug {
   APPLY_BEFORE_INCARNATION_IS_FINAL("consensus.Proposer", "isIncarnationFinal", replaceResult(1)),
   ADMIT_OTHER_INCARNATION("consensus.IncarnationSelector", "isMember", replaceResult(1)),
   RESTORE_UNFINALIZED_STEPS(
-      "replica.storage.StoredLog", "findFinalBlockIndex", replaceCall("findFinalBlockIndex", code -> code.pop2().loadConstant(Long.MAX_VALUE))),
+      "replica.storage.StoredLog",
+      "findFinalBlockIndex",
+      replaceCall("findFinalBlockIndex", code -> code.pop2().loadConstant(Long.MAX_VALUE))),
   KEEP_REVOKED_STEPS(
       "consensus.LogFollower", "discardAfter", replaceCall("restartAfter", CodeBuilder::pop2)),
   SKIP_BOOK_ROLLBACK(

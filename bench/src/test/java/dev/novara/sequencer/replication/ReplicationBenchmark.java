@@ -1,10 +1,10 @@
 package dev.novara.sequencer.replication;
-import dev.novara.consensus.HostRecord;
 
 import dev.novara.bench.component.StepTrace;
 import dev.novara.book.VenueControls;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.HostRecord;
 import dev.novara.consensus.ProposerEndpoint;
 import dev.novara.consensus.QuorumClock;
 import dev.novara.protocol.ClusterConfig;
@@ -142,7 +142,8 @@ final class ReplicationBenchmark {
               new SystemEpochMicroClock(),
               resources.add(openNetwork(keys, Principal.ofReplica(index))),
               resources.add(ReplicaDirectory.open(disk, identity, StorageSettings.DEFAULT, CLOCK)),
-              HostRecord.createInMemory(), index == 0 ? replicaCounters : Counters.createInMemory(),
+              HostRecord.createInMemory(),
+              index == 0 ? replicaCounters : Counters.createInMemory(),
               EventLog.DISABLED));
     }
     Network network = resources.add(openNetwork(keys, Principal.ofSequencer(0)));
