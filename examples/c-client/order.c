@@ -18,6 +18,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <time.h>
+#include <unistd.h>
 
 #define CONTROL_SIGNATURE UINT64_C(0x000000024C54434E)
 #define FINALITY_MAGIC UINT64_C(0x544E564541564F4E)

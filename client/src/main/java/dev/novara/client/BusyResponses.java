@@ -1,5 +1,7 @@
 package dev.novara.client;
 
+import java.util.function.Consumer;
+
 /**
  * The BUSY responses to requests with consecutive sequence numbers. The object is reused, and valid
  * only during a callback.
@@ -23,6 +25,12 @@ public final class BusyResponses {
     return this;
   }
 
+  /** Makes this run empty, and its response that of {@code entry}. */
+  void detach(long entry) {
+    wrap(0, 0);
+    response.wrap(entry);
+  }
+
   /** Returns the {@link Response#getSequence} of the first response. */
   public long getFirstSequence() {
     return firstSequence;
@@ -35,9 +43,19 @@ public final class BusyResponses {
 
   /** Returns the {@link Response#getBusyCause} of the last response. */
   public BusyCause getCause() {
+    if (endSequence == 0) {
+      throw new IllegalStateException("the client is closed");
+    }
     return response
         .wrapBusy(endSequence - 1, state.getRequestAddress(endSequence - 1))
         .getBusyCause();
+  }
+
+  /** Passes each response to {@code observer}, and does not count that as its delivery. */
+  void peekEach(Consumer<Response> observer) {
+    for (long sequence = nextSequence; sequence < endSequence; sequence++) {
+      observer.accept(response.wrapBusy(sequence, state.getRequestAddress(sequence)));
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.client.FinalityView.Outcome;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.ControlBlock;
+import java.lang.foreign.Arena;
 import org.agrona.UnsafeApi;
 
 /**
@@ -10,7 +11,16 @@ import org.agrona.UnsafeApi;
  * moves only after its callback has returned.
  */
 final class CallbackDispatcher implements RequestChannel.ResponseHandler {
+  /** An entry that no close unmaps. Its sequence number precedes every request. */
+  private static final long DETACHED_ENTRY =
+      Arena.global().allocate(Response.ENTRY_BYTES, Long.BYTES).address();
+
+  static {
+    UnsafeApi.putLong(DETACHED_ENTRY + Response.SEQUENCE_OFFSET, -1);
+  }
+
   private final ClientState state;
+  private final RequestChannel channel;
   private final OpenQueue results;
   private final OpenQueue events;
   private final FinalityView finality;
@@ -19,10 +29,20 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
   private final BusyResponses busyResponses;
   private final OrderEvent event = new OrderEvent();
   private final LaneListener listener;
+
+  // The ends of the entries whose outcome the interrupted poll of an earlier client had decided.
+  private final long decidedResultEnd;
+  private final long decidedEventEnd;
+
   private long callbackCount;
 
   CallbackDispatcher(
-      ClientState state, FinalityView finality, ControlBlock control, LaneListener listener) {
+      ClientState state,
+      FinalityView finality,
+      ControlBlock control,
+      RequestChannel channel,
+      LaneListener listener) {
+    this.channel = channel;
     this.state = state;
     this.finality = finality;
     finalityBoundNanos = control.getSettings().finalityBoundNanos();
@@ -32,6 +52,15 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
     busyResponses = new BusyResponses(state, causeReader);
     results = state.results;
     events = state.events;
+    decidedResultEnd = results.getOutcomeEnd();
+    decidedEventEnd = events.getOutcomeEnd();
+  }
+
+  /** Keeps a program that has retained a callback's argument from reading unmapped memory. */
+  void detachArguments() {
+    response.wrap(DETACHED_ENTRY);
+    event.wrap(DETACHED_ENTRY);
+    busyResponses.detach(DETACHED_ENTRY);
   }
 
   long getCallbackCount() {
@@ -44,7 +73,10 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
    */
   @Override
   public void onResponse(long laneSequence, int resultCode, int epoch, long step, long detail) {
-    receiveResponse(laneSequence + state.sequenceOffset, resultCode, epoch, step, detail);
+    // The state has the time of the staging, which publishNow replaces.
+    long enqueueNanos = channel.getEnqueueNanos(laneSequence);
+    receiveResponse(
+        laneSequence + state.sequenceOffset, enqueueNanos, resultCode, epoch, step, detail);
   }
 
   @Override
@@ -53,14 +85,15 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
   }
 
   /** Stores and delivers the result of request {@code sequence}, unless it was received. */
-  void receiveResponse(long sequence, int resultCode, int epoch, long step, long detail) {
+  void receiveResponse(
+      long sequence, long enqueueNanos, int resultCode, int epoch, long step, long detail) {
     if (sequence >= state.getReceivedEnd()) {
       if (epoch > finality.getLastEpoch()) {
         // The state needs the epoch's id first, because another restore can use its number again.
         finality.readRecords();
       }
       long entry = results.getEntryAddress(results.deliveredEnd);
-      writeEntry(entry, sequence, resultCode, epoch, step, detail);
+      writeEntry(entry, sequence, enqueueNanos, resultCode, epoch, step, detail);
       state.storeReceivedEnd(sequence + 1);
       state.storeResultEnd(results.deliveredEnd + 1);
       deliverResult(response.wrap(entry));
@@ -102,14 +135,19 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
     }
   }
 
-  /** Reports at most {@code limit} outcomes of events, and as many of results. */
-  void deliverOutcomes(int limit) {
+  /**
+   * Reports at most {@code limit} outcomes of events, and as many of results. Returns true if the
+   * results have reached that limit.
+   */
+  boolean deliverOutcomes(int limit) {
     if (events.head != events.deliveredEnd) {
       deliverEventOutcomes(Math.min(events.deliveredEnd, events.head + limit));
     }
+    long limitEnd = results.head + limit;
     if (results.head != results.deliveredEnd) {
-      deliverResultOutcomes(Math.min(results.deliveredEnd, results.head + limit));
+      deliverResultOutcomes(Math.min(results.deliveredEnd, limitEnd));
     }
+    return results.head == limitEnd;
   }
 
   /**
@@ -169,9 +207,14 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
 
   /** Stores the sequence number last, so that an entry that has it is complete. */
   private void writeEntry(
-      long entry, long sequence, int resultCode, int epoch, long step, long detail) {
+      long entry,
+      long sequence,
+      long enqueueNanos,
+      int resultCode,
+      int epoch,
+      long step,
+      long detail) {
     long header = state.getRequestWord(sequence, 0) & Response.REQUEST_HEADER_MASK;
-    long enqueueNanos = state.getRequestWord(sequence, ClientState.REQUEST_TIME_WORD);
     UnsafeApi.putLong(
         entry + OpenQueue.HEADER_OFFSET,
         (long) epoch << 32 | (long) resultCode << Response.CODE_SHIFT | header);
@@ -187,6 +230,9 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
   private void deliverEventOutcomes(long end) {
     while (events.head < end) {
       Outcome outcome = getOutcome(events, events.head);
+      if (outcome == Outcome.OPEN && events.head < decidedEventEnd) {
+        outcome = findStoredOutcome(events);
+      }
       if (outcome == Outcome.OPEN) {
         return;
       }
@@ -216,6 +262,8 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
         isFinal = false;
       } else if (epoch < eventEpoch && epoch < finality.getLastEpoch()) {
         isFinal = true;
+      } else if (index < decidedResultEnd && findStoredOutcome(results) != Outcome.OPEN) {
+        isFinal = findStoredOutcome(results) == Outcome.FINAL;
       } else {
         return;
       }
@@ -227,6 +275,11 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
       }
       removeHead(results);
     }
+  }
+
+  /** A new lane directory may not know the outcome, and no delay notice may replace it. */
+  private Outcome findStoredOutcome(OpenQueue queue) {
+    return state.history.findOutcome(queue.getEpoch(queue.head), queue.getStep(queue.head));
   }
 
   private void removeHead(OpenQueue queue) {

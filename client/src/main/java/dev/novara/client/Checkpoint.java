@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The final positions of a lane's firms before the step of {@code point}. Any earlier checkpoint is
  * as right as the newest, because the feed has the fills since. Its file holds Java properties:
- * {@code lane}, {@code step}, {@code position.FIRM} and, optionally, {@code history} and {@code
- * firms}.
+ * {@code lane}, {@code step}, {@code position.FIRM} and, optionally, {@code history}, {@code
+ * incarnation} and {@code firms}.
  *
  * @param firms the firms whose positions it knows, or null for all firms of the lane
  */
@@ -123,6 +123,9 @@ record Checkpoint(
         properties.remove("history") instanceof String history
             ? ResumePoint.decode(Base64.getDecoder().decode(history.strip())).withStep(step)
             : ResumePoint.ofStep(step);
+    if (properties.containsKey("incarnation")) {
+      point = ResumePoint.ofStep(step, takeNumber(properties, "incarnation"));
+    }
     Set<Integer> firms =
         properties.remove("firms") instanceof String list
             ? Arrays.stream(list.split(",", -1))

@@ -2,7 +2,6 @@ package dev.novara.client;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /** Writes checkpoints on another thread, so that the trading thread never waits for the disk. */
 final class CheckpointWriter {
@@ -29,11 +28,8 @@ final class CheckpointWriter {
 
   /** Waits for the last write, and throws its failure once. */
   void finishWrite() {
-    try {
-      lastWrite.join();
-    } catch (CompletionException exception) {
-      lastWrite = CompletableFuture.completedFuture(null);
-      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-    }
+    CompletableFuture<Void> write = lastWrite;
+    lastWrite = CompletableFuture.completedFuture(null);
+    Futures.joinUnwrapped(write);
   }
 }

@@ -22,6 +22,9 @@ import org.agrona.UnsafeApi;
  * offset 128  two blocks of cursors; the commit count's lowest bit selects the valid one
  * offset 384  first and last step of the unreported gap before the first position, or 0
  * offset 400  boot id of the host on which the state was last opened
+ * offset 408  the sequence floor, or 0: see {@link #reserveSequences}
+ * offset 416  the {@link ResumeCheck}
+ * offset 440  end of the requests that a release before 0.3.0 published, or 0
  * offset 448  open results, open events, unanswered requests, then the {@link KnownHistory}
  * </pre>
  */
@@ -47,7 +50,13 @@ final class ClientState {
   private static final int CURSOR_BLOCK_BYTES = 128;
   private static final int START_GAP_OFFSET = 384;
   private static final int BOOT_ID_OFFSET = 400;
+  private static final int SEQUENCE_FLOOR_OFFSET = 408;
+  private static final int RESUME_CHECK_OFFSET = 416;
+  private static final int UPGRADED_END_OFFSET = 440;
   private static final int QUEUES_OFFSET = 448;
+
+  /** A lane takes hours for this many sequence numbers, so no write-back lacks more. */
+  private static final long SEQUENCE_SKIP = Response.SEQUENCE_COUNT_MASK + 1;
 
   /**
    * A saved request is its {@link StepBatch} words, then its enqueue time. The high half of its
@@ -60,6 +69,7 @@ final class ClientState {
   final OpenQueue results;
   final OpenQueue events;
   final KnownHistory history;
+  final ResumeCheck resumeCheck;
   final int requestCapacity;
   private final long address;
   private final long requestsAddress;
@@ -101,6 +111,7 @@ final class ClientState {
   private long commitCount;
   private long publishedEnd;
   private long receivedEnd;
+  private long sequenceFloor;
 
   /** Loads the state at {@code address}, or initializes it if the memory is zeroed. */
   ClientState(long address, long sizeBytes, int lane, int requestCapacity, int openCapacity) {
@@ -129,10 +140,12 @@ final class ClientState {
             eventsAddress, capacity, OrderEvent.ENTRY_BYTES, address + EVENT_OUTCOME_END_OFFSET);
     requestsAddress = eventsAddress + (long) capacity * OrderEvent.ENTRY_BYTES;
     history = new KnownHistory(address + sizeBytes - KnownHistory.SIZE_BYTES);
+    resumeCheck = new ResumeCheck(address + RESUME_CHECK_OFFSET, history);
     commitCount = getWord(COMMIT_COUNT_OFFSET);
-    publishedEnd = getWord(PUBLISHED_END_OFFSET);
+    sequenceFloor = getWord(SEQUENCE_FLOOR_OFFSET);
     loadCursors();
-    // An interrupted resumeAt has moved only answeredEnd.
+    // An interrupted resumeAt or skipRequestSequences has moved only answeredEnd.
+    publishedEnd = Math.max(getWord(PUBLISHED_END_OFFSET), answeredEnd);
     receivedEnd = Math.max(getWord(RECEIVED_END_OFFSET), answeredEnd);
   }
 
@@ -162,7 +175,7 @@ final class ClientState {
               UnsafeApi.putLong(newFile.getAddress() + VERSION_OFFSET, FORMAT_VERSION);
               int lane = (int) UnsafeApi.getLong(newFile.getAddress() + LANE_OFFSET);
               new ClientState(newFile.getAddress(), newFile.getSizeBytes(), lane, 0, 0)
-                  .addRequestChecks();
+                  .upgradeRequests();
             });
       }
     }
@@ -204,12 +217,18 @@ final class ClientState {
         .allMatch(sequence -> getRequestWord(sequence, 0) == computeCheckedHeader(sequence));
   }
 
-  private void addRequestChecks() {
+  private void upgradeRequests() {
+    UnsafeApi.putLong(address + UPGRADED_END_OFFSET, publishedEnd);
     for (long sequence = Math.max(answeredEnd, publishedEnd - requestCapacity);
         sequence < publishedEnd;
         sequence++) {
       UnsafeApi.putLong(getRequestAddress(sequence), computeCheckedHeader(sequence));
     }
+  }
+
+  /** Returns the end of the requests whose slots were written without a mark of integrity. */
+  long getUpgradedEnd() {
+    return getWord(UPGRADED_END_OFFSET);
   }
 
   private long computeCheckedHeader(long sequence) {
@@ -239,13 +258,11 @@ final class ClientState {
           "the resume point belongs to cluster %x, not to %x".formatted(point.clusterId, boundId));
     }
     bindCluster(point.clusterId);
-    if (point.history.length > 0) {
-      history.load(point.history);
-    }
-    history.truncate(point.getStep() - 1);
+    resumeCheck.resumeAt(point, eventStep != 0);
     storeResultEnd(results.deliveredEnd);
     results.dropEntriesBelow(results.deliveredEnd);
     events.dropEntriesBelow(receivedEventEnd);
+    skipEventSequences();
     answeredEnd = publishedEnd;
     answeredEpoch = 0;
     answeredStep = 0;
@@ -260,14 +277,62 @@ final class ClientState {
     storeStartGap(0, 0);
   }
 
+  /** Returns true if the state is new, or the host was booted since its last client. */
+  boolean isOfOtherBoot(ControlBlock control) {
+    return getWord(BOOT_ID_OFFSET) != control.getBootId();
+  }
+
   /**
-   * Starts a replay if the host was booted since the last client. A power loss can leave an older
-   * state, which lacks requests that were sent and became final.
+   * Raises the sequence floor above every number that a newer version of this state, which a power
+   * loss removed, can have used. Requests and events that the state holds keep their numbers.
+   */
+  void reserveSequences(ControlBlock control) {
+    if (commitCount > 0 && generation != control.getGeneration()) {
+      long usedEnd = Math.max(getSequenceFloor(), Math.max(publishedEnd, receivedEventEnd));
+      sequenceFloor = (usedEnd & -SEQUENCE_SKIP) + SEQUENCE_SKIP;
+      UnsafeApi.putLongRelease(null, address + SEQUENCE_FLOOR_OFFSET, sequenceFloor);
+    }
+  }
+
+  long getSequenceFloor() {
+    return sequenceFloor;
+  }
+
+  /** Returns {@code sequence}, or the number above the floor with the same count if it is below. */
+  long raiseToFloor(long sequence) {
+    return Math.max(sequence, sequenceFloor | (sequence & Response.SEQUENCE_COUNT_MASK));
+  }
+
+  /** Returns true until {@link #skipRequestSequences} has made the next request's number unique. */
+  boolean isBelowSequenceFloor() {
+    return publishedEnd < sequenceFloor;
+  }
+
+  /**
+   * Continues the requests above the sequence floor. It waits until all have had their response.
+   */
+  void skipRequestSequences() {
+    if (isBelowSequenceFloor() && answeredEnd == publishedEnd) {
+      answeredEnd = raiseToFloor(publishedEnd);
+      commit();
+      storePublishedEnd(answeredEnd);
+      storeReceivedEnd(answeredEnd);
+    }
+  }
+
+  /** Continues the events above the sequence floor. If they are below it, none may be open. */
+  void skipEventSequences() {
+    if (receivedEventEnd < getSequenceFloor()) {
+      receivedEventEnd = raiseToFloor(receivedEventEnd);
+      events.dropEntriesBelow(receivedEventEnd);
+    }
+  }
+
+  /**
+   * Starts a replay after a boot. A power loss can leave an older state, which lacks requests that
+   * were sent and became final.
    */
   void replayAfterBoot(ControlBlock control, boolean hasFeed) {
-    if (getWord(BOOT_ID_OFFSET) == control.getBootId()) {
-      return;
-    }
     // Without a feed, the same steps are reported as an event gap.
     if (hasFeed && eventStep != 0 && replayStep == 0 && generation != control.getGeneration()) {
       replayStep = 1;
@@ -285,7 +350,7 @@ final class ClientState {
     if (getStartGapFirstStep() != 0) {
       step = Math.min(step, getStartGapFirstStep());
     }
-    return new ResumePoint(Math.max(1, step), getWord(CLUSTER_ID_OFFSET), history.encode());
+    return resumeCheck.createPoint(Math.max(1, step), getWord(CLUSTER_ID_OFFSET));
   }
 
   long getStartGapFirstStep() {

@@ -49,6 +49,11 @@ final class EventReceiver {
     }
   }
 
+  /** Delivers events although requests stay unanswered, as they do without a responder. */
+  void releaseAwaitedStep() {
+    barrier.releaseAwaitedStep();
+  }
+
   /** Returns true if the events of final steps have to come from the feed. */
   boolean isRefilling() {
     return feedSource != null && feedSource.isRefilling();
@@ -95,8 +100,13 @@ final class EventReceiver {
       readSource(source, nowNanos, finalStep, hasEpochEnded ? finalStep : Long.MAX_VALUE, limit);
     } else if (step <= finalStep) {
       long lastStep = limitToSafeStep(finalStep, finalStep);
-      if (lastStep >= step) {
+      // A client before a power loss may have numbered the events of the gap.
+      boolean isSkipBlocked =
+          state.receivedEventEnd < state.getSequenceFloor()
+              && state.events.head < state.receivedEventEnd;
+      if (lastStep >= step && !isSkipBlocked) {
         listener.onEventGap(step, lastStep);
+        state.skipEventSequences();
         advancePast(lastStep);
       }
     }
@@ -111,6 +121,8 @@ final class EventReceiver {
     state.eventStep = finality.getNextFirstStep(state.eventEpoch);
     state.eventEpoch = finality.getNextEpoch(state.eventEpoch);
     state.eventIndex = 0;
+    // A client before a power loss may have numbered revoked events of the ended epoch.
+    state.skipEventSequences();
     ringSource.detach();
     return true;
   }

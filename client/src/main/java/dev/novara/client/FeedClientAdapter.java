@@ -15,25 +15,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link FeedClient}'s records into the words that the lane's rings would have held. */
 final class FeedClientAdapter implements ReplicaFeed, FeedListener {
-  private final FeedClient client;
+  private final Function<FeedListener, FeedClient> clientFactory;
   private final EventBatch singleEvent = new EventBatch(1);
   private final EventWords.Consumer ownEventFilter = this::forwardOwnEvent;
+  private FeedClient client;
   private @Nullable Handler handler;
 
   FeedClientAdapter(Function<FeedListener, FeedClient> clientFactory) {
+    this.clientFactory = clientFactory;
     client = clientFactory.apply(this);
   }
 
   @Override
   public void subscribe(long firstStep, Handler handler) {
-    this.handler = handler;
-    client.subscribe(firstStep, FeedFilter.OWN_LANE);
+    startSubscription(firstStep, FeedFilter.OWN_LANE, handler);
   }
 
   @Override
   public void subscribeToFinality(Handler handler) {
-    this.handler = handler;
-    client.subscribe(1, FeedFilter.FINALITY_ONLY);
+    startSubscription(1, FeedFilter.FINALITY_ONLY, handler);
   }
 
   @Override
@@ -69,6 +69,14 @@ final class FeedClientAdapter implements ReplicaFeed, FeedListener {
   @Override
   public void onFinality(long finalStep, EpochHistory history) {
     getHandler().onFinality(finalStep, history);
+  }
+
+  private void startSubscription(long firstStep, FeedFilter filter, Handler newHandler) {
+    if (client.isClosed()) {
+      client = clientFactory.apply(this);
+    }
+    handler = newHandler;
+    client.subscribe(firstStep, filter);
   }
 
   private void forwardOwnEvent(long header, long step, long orderId, long priceQuantity) {

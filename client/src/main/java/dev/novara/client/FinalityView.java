@@ -5,6 +5,7 @@ import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.FinalityRecord;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -26,14 +27,20 @@ final class FinalityView {
   private final KnownHistory knownHistory;
   private final IntArrayList epochs = new IntArrayList(INITIAL_EPOCH_CAPACITY, -1);
   private final LongArrayList firstSteps = new LongArrayList(INITIAL_EPOCH_CAPACITY, -1);
-  private final LongArrayList incarnations = new LongArrayList(INITIAL_EPOCH_CAPACITY, -1);
+  private final ResumeCheck resumeCheck;
+  private final Long2LongHashMap incarnationsByGeneration = new Long2LongHashMap(-1);
+  private long lastIncarnation;
   private EpochHistory feedHistory = EpochHistory.EMPTY;
   private boolean isCurrent;
   private int lastEpoch;
   private long finalStep;
 
-  FinalityView(EventFiles files, KnownHistory knownHistory) {
-    this.knownHistory = knownHistory;
+  FinalityView(EventFiles files, ClientState state) {
+    knownHistory = state.history;
+    resumeCheck = state.resumeCheck;
+    incarnationsByGeneration.put(0, 0);
+    // A result of an earlier client can be reported before any source has its incarnation.
+    knownHistory.copyIncarnations(incarnationsByGeneration);
     records = new FinalityRecord[files.getSettings().seatCount()];
     for (int seat = 0; seat < records.length; seat++) {
       records[seat] = files.getFinalityRecord(seat);
@@ -71,7 +78,10 @@ final class FinalityView {
     for (int seat = 0; seat < records.length && !isCurrent; seat++) {
       boolean isSeatCurrent = isRecent(records[seat].getCurrentNanos(), nowNanos, timeoutNanos);
       readRecords();
-      isCurrent = isSeatCurrent && epochs.size() >= Math.max(1, knownHistory.getEpochCount());
+      if (isSeatCurrent && epochs.size() >= Math.max(1, knownHistory.getEpochCount())) {
+        resumeCheck.verifyLastIncarnation(lastIncarnation);
+        isCurrent = true;
+      }
     }
   }
 
@@ -100,13 +110,13 @@ final class FinalityView {
     return lastEpoch;
   }
 
-  /** Returns the id of the incarnation of {@code epoch}, whose start must be final. */
+  /** Returns the id of the incarnation of {@code epoch}, whose own start need not be final. */
   long getIncarnation(int epoch) {
-    int index = epoch >= lastEpoch ? epochs.size() - 1 : findNextIndex(epoch) - 1;
-    if (index < 0 || epochs.getInt(index) != epoch) {
-      throw new IllegalArgumentException("epoch " + epoch + " is not in the final history");
+    long incarnation = incarnationsByGeneration.get(Incarnations.getGeneration(epoch));
+    if (incarnation < 0) {
+      throw new IllegalArgumentException("epoch " + epoch + " is of no known incarnation");
     }
-    return incarnations.getLong(index);
+    return incarnation;
   }
 
   long getFinalStep() {
@@ -168,6 +178,16 @@ final class FinalityView {
     return false;
   }
 
+  /** Returns true if some seat had the running venue's position within {@code timeoutNanos}. */
+  boolean hasCurrentSeat(long nowNanos, long timeoutNanos) {
+    for (FinalityRecord record : records) {
+      if (isRecent(record.getCurrentNanos(), nowNanos, timeoutNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns true if the heartbeat of {@code seat} is at most {@code timeoutNanos} old. */
   boolean hasHeartbeat(int seat, long nowNanos, long timeoutNanos) {
     return isRecent(records[seat].getHeartbeatNanos(), nowNanos, timeoutNanos);
@@ -178,13 +198,19 @@ final class FinalityView {
   }
 
   private void addEpoch(int index, long epochWord, long firstStep) {
+    int epoch = (int) epochWord;
+    int generation = Incarnations.getGeneration(epoch);
+    long incarnation =
+        index < epochs.size() || generation == Incarnations.getGeneration(lastEpoch)
+            ? lastIncarnation
+            : Incarnations.getId(epoch, (int) (epochWord >>> Integer.SIZE));
+    if (incarnation != lastIncarnation && index >= knownHistory.getEpochCount()) {
+      resumeCheck.verifyIncarnation(lastIncarnation, incarnation, firstStep);
+    }
     knownHistory.verifyEpoch(index, epochWord, firstStep);
     if (index == epochs.size()) {
-      int epoch = (int) epochWord;
-      incarnations.addLong(
-          index > 0 && Incarnations.getGeneration(epoch) == Incarnations.getGeneration(lastEpoch)
-              ? incarnations.getLong(index - 1)
-              : Incarnations.getId(epoch, (int) (epochWord >>> Integer.SIZE)));
+      incarnationsByGeneration.put(generation, incarnation);
+      lastIncarnation = incarnation;
       lastEpoch = epoch;
       epochs.addInt(lastEpoch);
       firstSteps.addLong(firstStep);

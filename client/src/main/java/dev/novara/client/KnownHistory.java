@@ -1,9 +1,12 @@
 package dev.novara.client;
 
+import dev.novara.client.FinalityView.Outcome;
 import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.lane.FinalityRecord;
 import java.nio.ByteBuffer;
 import org.agrona.UnsafeApi;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The final history that this client and its predecessors on the state file were told. Every source
@@ -53,10 +56,11 @@ final class KnownHistory {
       UnsafeApi.putLong(entry + Long.BYTES, firstStep);
       UnsafeApi.putLongRelease(null, address, index + 1L);
       advanceFinalStep(firstStep - 1);
-    } else if (index >= getOldestIndex()
-        && (UnsafeApi.getLong(entry) != epochWord || getFirstStep(index) != firstStep)) {
+    } else if (index < getOldestIndex()
+        ? (int) epochWord >= getEpoch(getOldestIndex())
+        : UnsafeApi.getLong(entry) != epochWord || getFirstStep(index) != firstStep) {
       // The histories may differ before the oldest entry too.
-      boolean isPrefixVerified = index == 0 || index > getOldestIndex();
+      boolean isPrefixVerified = getOldestIndex() == 0 || index > getOldestIndex();
       throw new HistoryDivergedException(
           isPrefixVerified ? Math.min(firstStep, getFirstStep(index)) - 1 : 0, getFinalStep());
     }
@@ -77,11 +81,47 @@ final class KnownHistory {
   long getFinalStep(int epoch) {
     long step = getFinalStep();
     for (long index = getEpochCount() - 1;
-        index >= getOldestIndex() && (int) UnsafeApi.getLong(getEntryAddress(index)) > epoch;
+        index >= getOldestIndex() && getEpoch(index) > epoch;
         index--) {
       step = getFirstStep(index) - 1;
     }
     return step;
+  }
+
+  /** Returns the outcome of a step as far as this history shows it. */
+  Outcome findOutcome(int epoch, long step) {
+    long index = getEpochCount() - 1;
+    while (index >= getOldestIndex() && getEpoch(index) > epoch) {
+      index--;
+    }
+    if (index < getOldestIndex()) {
+      return Outcome.OPEN;
+    }
+    if (getEpoch(index) == epoch && step <= getFinalStep(epoch)) {
+      return Outcome.FINAL;
+    }
+    return index < getEpochCount() - 1 ? Outcome.REVOKED : Outcome.OPEN;
+  }
+
+  /** Returns the generation of the last epoch that begins at or before {@code step}, or 0. */
+  int findGeneration(long step) {
+    for (long index = getEpochCount() - 1; index >= getOldestIndex(); index--) {
+      if (getFirstStep(index) <= step) {
+        return Incarnations.getGeneration(getEpoch(index));
+      }
+    }
+    return 0;
+  }
+
+  /** Adds the id of each incarnation whose first epoch is in the ring, by generation. */
+  void copyIncarnations(Long2LongHashMap incarnations) {
+    for (long index = getOldestIndex() + 1; index < getEpochCount(); index++) {
+      int generation = Incarnations.getGeneration(getEpoch(index));
+      if (generation != Incarnations.getGeneration(getEpoch(index - 1))) {
+        int id = (int) (UnsafeApi.getLong(getEntryAddress(index)) >>> Integer.SIZE);
+        incarnations.put(generation, Incarnations.getId(getEpoch(index), id));
+      }
+    }
   }
 
   /** Forgets the steps after {@code lastStep}, and the epochs that begin after it. */
@@ -123,12 +163,16 @@ final class KnownHistory {
     return EPOCHS_OFFSET + (int) Math.min(epochCount, EPOCH_CAPACITY) * EPOCH_BYTES;
   }
 
-  private long getFinalStep() {
+  long getFinalStep() {
     return UnsafeApi.getLong(address + FINAL_STEP_OFFSET);
   }
 
   private long getOldestIndex() {
     return Math.max(0, getEpochCount() - EPOCH_CAPACITY);
+  }
+
+  private int getEpoch(long index) {
+    return (int) UnsafeApi.getLong(getEntryAddress(index));
   }
 
   private long getFirstStep(long index) {

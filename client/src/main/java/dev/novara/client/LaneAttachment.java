@@ -3,6 +3,8 @@ package dev.novara.client;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SharedMemory;
 import java.util.stream.LongStream;
 
 /** Relates the sequence numbers of a state file, new or used, to those of the lane it opens. */
@@ -24,6 +26,9 @@ final class LaneAttachment {
             && ((state.getPublishedEnd() - state.sequenceOffset - newChannel.getNextSequence())
                     & LaneLayout.TAG_MASK)
                 <= unreceivedCount;
+    if (isResuming) {
+      markUpgradedSlots(memory);
+    }
     RequestChannel resumedChannel =
         isResuming ? createChannel(memory, state.getReceivedEnd() - state.sequenceOffset) : null;
     if (resumedChannel != null && holdsUnreceivedRequests(resumedChannel)) {
@@ -56,8 +61,27 @@ final class LaneAttachment {
 
   /** Makes the state's next request the lane's next. All earlier ones must have a response. */
   void bindStateToLane() {
+    state.skipRequestSequences();
     state.generation = generation;
     state.sequenceOffset = state.getPublishedEnd() - channel.getNextSequence();
+  }
+
+  /** Before release 0.3.0, a request without a handle left the word 0 that now shows damage. */
+  private void markUpgradedSlots(LaneMemory memory) {
+    LaneSettings settings = memory.control().getSettings();
+    SharedMemory slots = memory.control().getMemory();
+    for (long sequence = state.getReceivedEnd(); sequence < state.getUpgradedEnd(); sequence++) {
+      long index = (sequence - state.sequenceOffset) & (settings.ringCapacity() - 1);
+      for (int seat = 0; seat < settings.seatCount(); seat++) {
+        long slot =
+            memory.laneAddress()
+                + LaneLayout.getRingOffset(settings, seat)
+                + index * LaneLayout.SLOT_BYTES;
+        if (slots.getLong(slot + LaneLayout.RESPONSE_OFFSET) == 0) {
+          var unused = slots.compareAndExchange(slot + LaneLayout.HANDLE_OFFSET, 0, Long.MIN_VALUE);
+        }
+      }
+    }
   }
 
   private boolean holdsUnreceivedRequests(RequestChannel lane) {
@@ -65,7 +89,11 @@ final class LaneAttachment {
         .allMatch(
             sequence ->
                 lane.holdsRequest(
-                    sequence - state.sequenceOffset, state.getRequestWord(sequence, 1)));
+                    sequence - state.sequenceOffset,
+                    state.getRequestWord(sequence, 0),
+                    state.getRequestWord(sequence, 1),
+                    state.getRequestWord(sequence, 2),
+                    state.getRequestWord(sequence, 3)));
   }
 
   private static RequestChannel createChannel(LaneMemory memory, long firstUndelivered) {

@@ -54,6 +54,7 @@ public final class LaneClient implements AutoCloseable {
   private @Nullable RequestRecovery recovery;
   private @Nullable HistoryDivergedException divergence;
   private long committedCallbackCount;
+  private int flushedEpoch;
 
   /** Whether only new input, or the time {@link #idleEndNanos}, can cause another callback. */
   private boolean isIdle;
@@ -88,9 +89,8 @@ public final class LaneClient implements AutoCloseable {
             lane,
             settings.ringCapacity(),
             options.openCapacity);
-    finality = new FinalityView(memory.eventFiles(), state.history);
+    finality = new FinalityView(memory.eventFiles(), state);
     receiver = new EventReceiver(state, finality, memory.eventFiles(), lane, feed);
-    dispatcher = new CallbackDispatcher(state, finality, memory.control(), listener);
     session =
         new LaneSession(
             memory.eventFiles().getSessionRecord(lane),
@@ -100,6 +100,10 @@ public final class LaneClient implements AutoCloseable {
             files == null ? () -> false : files::isDirectoryReplaced,
             nowNanos);
     state.bindCluster(finality.readClusterId());
+    boolean isOfOtherBoot = state.isOfOtherBoot(memory.control());
+    if (isOfOtherBoot) {
+      state.reserveSequences(memory.control());
+    }
     if (options.resumePoint != null) {
       if (feed == null) {
         throw new NovaraException("a resume step needs a feed: call setFeed");
@@ -107,7 +111,9 @@ public final class LaneClient implements AutoCloseable {
       state.resumeAt(options.resumePoint);
     }
     state.checkOpenEntries();
-    state.replayAfterBoot(memory.control(), feed != null);
+    if (isOfOtherBoot) {
+      state.replayAfterBoot(memory.control(), feed != null);
+    }
     try {
       finality.readRecords();
     } catch (HistoryDivergedException exception) {
@@ -115,12 +121,14 @@ public final class LaneClient implements AutoCloseable {
     }
     attachment = new LaneAttachment(state, memory);
     channel = attachment.getChannel();
+    dispatcher = new CallbackDispatcher(state, finality, memory.control(), channel, listener);
     sender = new RequestSender(state, channel, session.getRegistration(), settings.ringCapacity());
     if (attachment.needsRecovery() || state.replayStep != 0) {
       startRecovery(lane, nowNanos);
     }
     session.getRegistration().initialize(options);
     exchangeHeartbeats(nowNanos);
+    flushState();
   }
 
   /** Returns the venue's limits and bounds, which name a firm's lane, without opening a lane. */
@@ -266,7 +274,9 @@ public final class LaneClient implements AutoCloseable {
       return ConnectionState.DISCONNECTED;
     }
     return sessionState == ConnectionState.CONNECTED
-            && (recovery != null || session.getRegistration().isInitialRequestPending())
+            && (recovery != null
+                || state.isBelowSequenceFloor()
+                || session.getRegistration().isInitialRequestPending())
         ? ConnectionState.RECOVERING
         : sessionState;
   }
@@ -320,7 +330,7 @@ public final class LaneClient implements AutoCloseable {
 
   /** Returns the {@link Response#getSequence} of the next request that is enqueued. */
   public long getNextSequence() {
-    return sender.getNextSequence();
+    return state.raiseToFloor(sender.getNextSequence());
   }
 
   /** Returns how many requests can be staged before the next poll, closed intervals aside. */
@@ -330,7 +340,7 @@ public final class LaneClient implements AutoCloseable {
 
   /** Returns the count of requests that have had no first response. */
   public int getUnansweredCount() {
-    return (int) (getNextSequence() - state.answeredEnd);
+    return (int) (sender.getNextSequence() - state.answeredEnd);
   }
 
   /** Returns true if a request is unanswered, or a result or event is neither final nor revoked. */
@@ -381,6 +391,7 @@ public final class LaneClient implements AutoCloseable {
       isClosed = true;
       commitState();
       session.publishExit();
+      dispatcher.detachArguments();
       CloseHelper.closeAll(feed, files);
     }
   }
@@ -422,19 +433,22 @@ public final class LaneClient implements AutoCloseable {
     if (recovery != null && recovery.poll(nowNanos)) {
       recovery = null;
       receiver.setRecovery(null);
-      attachment.bindStateToLane();
-      commitState();
+      bindStateToLane();
+    } else if (recovery == null && state.isBelowSequenceFloor()) {
+      // The responses of an interrupted poll had to be repeated first.
+      bindStateToLane();
     }
     dispatcher.deliverEvents();
     if (receiver.receiveEvents(nowNanos, listener, limit)) {
       // An event is stored before its callback, so that a crash cannot lose its revocation.
       commitState();
+      if (state.eventEpoch != flushedEpoch) {
+        flushState();
+      }
       dispatcher.deliverEvents();
     }
-    dispatcher.deliverOutcomes(limit);
     // A decided result can wait several polls for its events, for example one for each new epoch.
-    boolean isWaitingForEvents =
-        receiver.isRefilling() || dispatcher.getCallbackCount() == initialCallbackCount;
+    boolean isWaitingForEvents = !dispatcher.deliverOutcomes(limit) || receiver.isRefilling();
     dispatcher.deliverDelays(nowNanos, isWaitingForEvents, limit);
     if (dispatcher.getCallbackCount() != committedCallbackCount) {
       commitState();
@@ -445,13 +459,23 @@ public final class LaneClient implements AutoCloseable {
     return callbackCount;
   }
 
+  private void bindStateToLane() {
+    attachment.bindStateToLane();
+    sender.discardStaged();
+    commitState();
+  }
+
   private void exchangeHeartbeats(long nowNanos) {
     state.bindCluster(finality.readClusterId());
     finality.updateIsCurrent(nowNanos, session.getHeartbeatTimeoutNanos());
     receiver.getStartPosition().initialize();
     session.exchangeHeartbeats(nowNanos, state.eventStep);
+    if (recovery == null && channel.hasOnlyUnappliedRequests(nowNanos)) {
+      receiver.releaseAwaitedStep();
+    }
     receiver.setSeatsStale(
         session.getConnectionState() != ConnectionState.CONNECTED
+            || !finality.hasCurrentSeat(nowNanos, session.getStaleFinalityNanos())
             || dispatcher.hasOpenEntryOlderThan(nowNanos, session.getStaleFinalityNanos()));
     commitState();
   }
@@ -465,6 +489,17 @@ public final class LaneClient implements AutoCloseable {
       LockSupport.parkNanos(session.getHeartbeatIntervalNanos() / 4);
       exchangeHeartbeats(clock.nanoTime());
     }
+  }
+
+  /**
+   * Makes the sequence floor and the event epoch survive a power loss. Events that are repeated
+   * after one keep their sequence numbers only within the epoch that the file names.
+   */
+  private void flushState() {
+    if (files != null) {
+      files.flushState();
+    }
+    flushedEpoch = state.eventEpoch;
   }
 
   private void commitState() {

@@ -27,7 +27,10 @@ public final class LaneClientOptions {
     return this;
   }
 
-  /** Sets the source of events that no ring holds. The client closes it. */
+  /**
+   * Sets the source of events that no ring holds. The client closes it, and a later one can use it
+   * again.
+   */
   public LaneClientOptions setFeed(ReplicaFeed feed) {
     this.feed = feed;
     return this;
@@ -38,9 +41,21 @@ public final class LaneClientOptions {
    * its state file says. It needs a feed. The open results of the state file are dropped, since
    * those that became final are replayed. The client is {@link ConnectionState#RECOVERING} until no
    * request of an earlier client can still become final.
+   *
+   * <p>A number cannot show whether a restore came before or after it. So the client throws {@link
+   * dev.novara.client.feed.HistoryDivergedException} if one replaced earlier steps, unless its
+   * state file has followed that restore.
    */
   public LaneClientOptions setResumeStep(long step) {
     return setResumePoint(ResumePoint.ofStep(step));
+  }
+
+  /**
+   * Like {@link #setResumeStep(long)}, for a firm that has the steps before {@code step} from the
+   * {@linkplain LaneClient#getIncarnation incarnation} {@code incarnation}.
+   */
+  public LaneClientOptions setResumeStep(long step, long incarnation) {
+    return setResumePoint(ResumePoint.ofStep(step, incarnation));
   }
 
   /** Like {@link #setResumeStep}, and checks the venue's history against that of {@code point}. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** The locks and mappings of one client. */
 final class LaneFiles implements AutoCloseable {
@@ -19,6 +20,7 @@ final class LaneFiles implements AutoCloseable {
   private final List<AutoCloseable> resources = new ArrayList<>();
   private final LaneMemory memory;
   private final long generation;
+  private final @Nullable MappedFile durableStateFile;
 
   LaneFiles(Path directory, int lane, LaneClientOptions options) {
     this.directory = directory;
@@ -40,6 +42,7 @@ final class LaneFiles implements AutoCloseable {
       }
       ClientState.upgradeFile(statePath);
       MappedFile stateFile = register(MappedFile.open(statePath, true));
+      durableStateFile = options.stateFile == null ? null : stateFile;
       memory =
           new LaneMemory(
               control,
@@ -56,6 +59,13 @@ final class LaneFiles implements AutoCloseable {
 
   LaneMemory getMemory() {
     return memory;
+  }
+
+  /** Writes the state to its disk, unless it is the default file, which no boot keeps. */
+  void flushState() {
+    if (durableStateFile != null) {
+      durableStateFile.getSegment().force();
+    }
   }
 
   /** Returns true if the directory now holds a complete control file of another generation. */

@@ -3,9 +3,14 @@ package dev.novara.client;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +27,21 @@ final class LaneTracker implements LaneListener {
   }
 
   /** What one response or event did to one order, if it concerned any. */
-  private record Change(@Nullable TrackedOrder order, long quantityDelta) {}
+  private static final class Change {
+    final long quantityDelta;
+    @Nullable TrackedOrder order;
+    boolean isOpen = true;
+    boolean isRevoked;
+
+    Change(long quantityDelta) {
+      this.quantityDelta = quantityDelta;
+    }
+  }
+
+  /** An event that arrived before the orders, which may not include it. */
+  private record EarlyEvent(int firm, long orderId, long step, Change change) {}
 
   private record FinalFill(long step, int firm, long positionChange) {}
-
-  private static final Change NO_CHANGE = new Change(null, 0);
 
   private final int lane;
   private final int[] firms;
@@ -47,7 +62,14 @@ final class LaneTracker implements LaneListener {
   /** Events can become final before the results that hold the resume point back. */
   private final ArrayDeque<FinalFill> fillsSinceCheckpoint = new ArrayDeque<>();
 
+  private final List<EarlyEvent> earlyEvents = new ArrayList<>();
   private long checkpointStep;
+
+  /** The pages of each firm, while a query is in progress. */
+  private @Nullable CompletableFuture<List<List<OpenOrders>>> pendingQuery;
+
+  /** The lane's next request when that query started. */
+  private long querySequence;
 
   /** The highest step of the queried orders, or -1 before the query. */
   private long queryStep = -1;
@@ -67,21 +89,65 @@ final class LaneTracker implements LaneListener {
     return trackers.computeIfAbsent(firm, _ -> new OrderTracker(0));
   }
 
-  /** Queries the orders once no request of this lane, old or new, can still change them. */
-  void loadOrdersIfDue(LaneClient client, OrderQuery query) {
-    if (queryStep < 0
-        && client.getConnectionState() == ConnectionState.CONNECTED
-        && !client.hasOpenResults()) {
-      long minStep = client.getFinalStep();
-      long lastStep = minStep;
-      for (int firm : firms) {
-        lastStep =
-            Math.max(
-                lastStep,
-                getTracker(firm).loadOrders(id -> query.getOpenOrders(firm, id, minStep)));
-      }
-      queryStep = lastStep;
+  /**
+   * Starts the query of the orders on {@code executor} once no request of this lane, old or new,
+   * can still change them, and applies its result. Events may continue meanwhile.
+   */
+  void loadOrdersIfDue(LaneClient client, OrderQuery query, Executor executor) {
+    if (queryStep >= 0) {
+      return;
     }
+    if (pendingQuery == null) {
+      // The next query includes the final events, so a long replay does not accumulate.
+      earlyEvents.removeIf(event -> !event.change.isOpen);
+    }
+    if (pendingQuery == null
+        && client.getConnectionState() == ConnectionState.CONNECTED
+        && client.getUnansweredCount() == 0
+        && resultChanges.isEmpty()) {
+      long minStep = client.getFinalStep();
+      querySequence = client.getNextSequence();
+      pendingQuery =
+          CompletableFuture.supplyAsync(
+              () -> Arrays.stream(firms).mapToObj(firm -> readPages(query, firm, minStep)).toList(),
+              executor);
+    }
+    CompletableFuture<List<List<OpenOrders>>> result = pendingQuery;
+    if (result != null && result.isDone()) {
+      pendingQuery = null;
+      List<List<OpenOrders>> pages = Futures.joinUnwrapped(result);
+      // The pages may or may not include a request that was sent meanwhile.
+      if (client.getNextSequence() == querySequence) {
+        loadOrders(pages);
+      }
+    }
+  }
+
+  private static List<OpenOrders> readPages(OrderQuery query, int firm, long minStep) {
+    List<OpenOrders> pages = new ArrayList<>(List.of(query.getOpenOrders(firm, 0, minStep)));
+    while (pages.getLast().hasMore()) {
+      long lastId = pages.getLast().orders().getLast().clientOrderId();
+      pages.add(query.getOpenOrders(firm, lastId, minStep));
+    }
+    return pages;
+  }
+
+  private void loadOrders(List<List<OpenOrders>> pages) {
+    for (int index = 0; index < firms.length; index++) {
+      getTracker(firms[index]).loadOrders(pages.get(index));
+    }
+    queryStep = pages.stream().flatMap(List::stream).mapToLong(OpenOrders::step).max().orElse(0);
+    for (EarlyEvent event : earlyEvents) {
+      OrderTracker tracker = getTracker(event.firm);
+      Change change = event.change;
+      if (!change.isRevoked && Arrays.stream(firms).anyMatch(firm -> firm == event.firm)) {
+        applyChange(tracker.findOrder(event.orderId, event.step), change);
+        if (!change.isOpen) {
+          endChange(tracker, change, false);
+        }
+      }
+    }
+    earlyEvents.clear();
   }
 
   /** Returns true once the orders are loaded, and the positions have caught up with them. */
@@ -117,7 +183,7 @@ final class LaneTracker implements LaneListener {
         removedQuantity == 0
             ? null
             : tracker.findOrder(response.getTargetOrderId(), Long.MAX_VALUE);
-    resultChanges.add(applyChange(target, -removedQuantity));
+    resultChanges.add(applyChange(target, new Change(-removedQuantity)));
     TrackedOrder order = null;
     if (response.getResultCode() == ResultCode.RESTING || response.isPending()) {
       Side side = target == null ? response.getSide() : target.getSide();
@@ -125,7 +191,7 @@ final class LaneTracker implements LaneListener {
           tracker.addOrder(
               response.getClientOrderId(), side, response.getPrice(), response.getStep());
     }
-    resultChanges.add(applyChange(order, response.getRestingQuantity()));
+    resultChanges.add(applyChange(order, new Change(response.getRestingQuantity())));
   }
 
   @Override
@@ -152,8 +218,13 @@ final class LaneTracker implements LaneListener {
           case TAKER_FILL -> 0;
           case COMPLETE -> event.getRestingQuantity();
         };
+    var change = new Change(quantityDelta);
     eventChanges.add(
-        applyChange(tracker.findOrder(event.getClientOrderId(), event.getStep()), quantityDelta));
+        applyChange(tracker.findOrder(event.getClientOrderId(), event.getStep()), change));
+    if (queryStep < 0) {
+      earlyEvents.add(
+          new EarlyEvent(event.getFirm(), event.getClientOrderId(), event.getStep(), change));
+    }
   }
 
   @Override
@@ -171,7 +242,11 @@ final class LaneTracker implements LaneListener {
       lastResultOutcomeSequence = response.getSequence();
       OrderTracker tracker = getTracker(response.getFirm());
       endChange(tracker, resultChanges.removeFirst(), isRevoked);
-      endChange(tracker, resultChanges.removeFirst(), isRevoked);
+      Change creation = resultChanges.removeFirst();
+      endChange(tracker, creation, isRevoked);
+      if (isRevoked && creation.order != null) {
+        tracker.revokeOrder(creation.order);
+      }
     }
   }
 
@@ -191,17 +266,22 @@ final class LaneTracker implements LaneListener {
     }
   }
 
-  private static Change applyChange(@Nullable TrackedOrder order, long quantityDelta) {
-    if (order == null) {
-      return NO_CHANGE;
+  private static Change applyChange(@Nullable TrackedOrder order, Change change) {
+    change.order = order;
+    if (order != null) {
+      order.quantity += change.quantityDelta;
+      order.openChangeCount++;
     }
-    order.quantity += quantityDelta;
-    order.openChangeCount++;
-    return new Change(order, quantityDelta);
+    return change;
   }
 
   private static void endChange(OrderTracker tracker, Change change, boolean isRevoked) {
+    change.isOpen = false;
+    change.isRevoked = isRevoked;
     TrackedOrder order = change.order;
+    while (order != null && order.replacement != null) {
+      order = order.replacement;
+    }
     if (order != null) {
       order.quantity -= isRevoked ? change.quantityDelta : 0;
       order.openChangeCount--;

@@ -1,10 +1,10 @@
 package dev.novara.client;
 
 import dev.novara.protocol.feed.OpenOrders;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  * quantity bought minus the quantity sold.
  */
 public final class OrderTracker {
-  /** An order stays here without quantity while a revocation can bring it back. */
+  /**
+   * The newest order of each id. It stays without quantity while a revocation can bring it back.
+   */
   private final Map<Long, TrackedOrder> orders = new LinkedHashMap<>();
 
   private long provisionalPosition;
   private long finalPosition;
   private long lastOrderId;
+  private long orderCount;
 
   OrderTracker(long position) {
     provisionalPosition = position;
@@ -36,7 +39,10 @@ public final class OrderTracker {
 
   /** Returns the resting orders after all responses and events, final or not, oldest first. */
   public List<TrackedOrder> getOpenOrders() {
-    return orders.values().stream().filter(order -> order.quantity > 0).toList();
+    return orders.values().stream()
+        .filter(order -> order.quantity > 0)
+        .sorted(Comparator.comparingLong(order -> order.creationIndex))
+        .toList();
   }
 
   /** Returns the resting order with {@code clientOrderId}, or null. */
@@ -55,46 +61,68 @@ public final class OrderTracker {
     lastOrderId = Math.max(lastOrderId, clientOrderId);
   }
 
-  /**
-   * Replaces the orders with the pages that {@code pageAfterId} returns, and returns the highest of
-   * their steps. No change may be open.
-   */
-  long loadOrders(LongFunction<OpenOrders> pageAfterId) {
+  /** Replaces the orders with those of {@code pages}. No open change may refer to an order. */
+  void loadOrders(List<OpenOrders> pages) {
     orders.clear();
-    long afterOrderId = 0;
-    long lastStep = 0;
-    OpenOrders page;
-    do {
-      page = pageAfterId.apply(afterOrderId);
+    for (OpenOrders page : pages) {
       for (OpenOrders.Order order : page.orders()) {
-        afterOrderId = order.clientOrderId();
-        addOrder(afterOrderId, Side.fromFlags(order.side()), order.price(), page.step() + 1)
-                .quantity =
+        Side side = Side.fromFlags(order.side());
+        addOrder(order.clientOrderId(), side, order.price(), page.step() + 1).quantity =
             order.quantity();
       }
       recordUsedId(page.lastOrderId());
-      lastStep = Math.max(lastStep, page.step());
-    } while (page.hasMore());
-    return lastStep;
+    }
   }
 
-  /** Adds an order without quantity. It replaces one whose id was revoked or reset. */
+  /** Adds an order without quantity. It hides one whose id was revoked or reset. */
   TrackedOrder addOrder(long clientOrderId, Side side, int price, long firstEventStep) {
-    var order = new TrackedOrder(clientOrderId, side, price, firstEventStep);
-    orders.remove(clientOrderId);
-    orders.put(clientOrderId, order);
+    var order = new TrackedOrder(clientOrderId, side, price, firstEventStep, orderCount++);
+    order.previous = orders.put(clientOrderId, order);
     return order;
   }
 
   /** Returns the order that a response or an event of {@code step} can change, or null. */
   @Nullable TrackedOrder findOrder(long clientOrderId, long step) {
     TrackedOrder order = orders.get(clientOrderId);
-    return order != null && step >= order.firstEventStep ? order : null;
+    while (order != null && step < order.firstEventStep) {
+      order = order.previous;
+    }
+    return order;
+  }
+
+  /**
+   * Removes an order whose request was revoked. What the next epoch did to its id concerned the
+   * previous order, and the other changes are about to be reverted, so that one takes them all.
+   */
+  void revokeOrder(TrackedOrder order) {
+    TrackedOrder previous = order.previous;
+    removeOrder(order);
+    if (previous != null) {
+      previous.quantity += order.quantity;
+      previous.openChangeCount += order.openChangeCount;
+      order.replacement = previous;
+      removeIfClosed(previous);
+    }
   }
 
   void removeIfClosed(TrackedOrder order) {
     if (order.openChangeCount == 0 && order.quantity <= 0) {
-      orders.remove(order.getClientOrderId(), order);
+      removeOrder(order);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each order is one object.
+  private void removeOrder(TrackedOrder order) {
+    TrackedOrder newer = orders.get(order.getClientOrderId());
+    if (newer == order) {
+      orders.compute(order.getClientOrderId(), (_, _) -> order.previous);
+      return;
+    }
+    while (newer != null && newer.previous != order) {
+      newer = newer.previous;
+    }
+    if (newer != null) {
+      newer.previous = order.previous;
     }
   }
 

@@ -13,7 +13,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 
-/** One lane's share of the final steps, from the replicas. No method blocks. */
+/**
+ * One lane's share of the final steps, from the replicas. It waits only as {@link FeedClient#poll}
+ * does.
+ */
 public interface ReplicaFeed extends AutoCloseable {
   /**
    * Returns a feed that connects only while it is needed.
@@ -44,6 +47,7 @@ public interface ReplicaFeed extends AutoCloseable {
   /** Delivers a bounded amount of what has arrived, in step order and without repeats. */
   void poll();
 
+  /** Releases the connection and its resources. A later subscription acquires them again. */
   @Override
   void close();
 

@@ -270,13 +270,52 @@ final class RequestChannel {
    * Returns true if the lane holds what an earlier process staged as {@code sequence}: intact, and
    * without a response unless the tail word counts it. Call it before any request is staged.
    */
-  boolean holdsRequest(long sequence, long clientOrderId) {
+  boolean holdsRequest(
+      long sequence, long header, long clientOrderId, long targetOrderId, long priceQuantity) {
     recoverRequest(sequence, control.getSettings().seatCount());
     long slot = getSlotAddress(sequence);
     long response = memory.getLong(slot + RESPONSE_OFFSET);
+    long slotHeader = memory.getLong(slot + HEADER_OFFSET) & LaneLayout.STEP_HEADER_MASK;
+    // After an interrupted publish, another program can have used the sequence number and the id.
+    boolean isSameRequest =
+        slotHeader == (header & LaneLayout.STEP_HEADER_MASK)
+            && memory.getLong(slot + LaneLayout.TARGET_ORDER_ID_OFFSET) == targetOrderId
+            && memory.getLong(slot + LaneLayout.PRICE_QUANTITY_OFFSET) == priceQuantity;
+    // A slot that an earlier client filled for such a publish has the header 0.
+    boolean isUnapplied =
+        (sequence >= publishedEnd || slotHeader == 0) && !isResponseTo(sequence, response);
     return SlotChecker.isIntact(memory, slot, timestamps[(int) sequence & indexMask])
         && memory.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET) == clientOrderId
-        && (sequence < publishedEnd || !isResponseTo(sequence, response));
+        && (isUnapplied || (sequence < publishedEnd && isSameRequest));
+  }
+
+  /** Returns the time from which the bounds of a staged or undelivered request run. */
+  long getEnqueueNanos(long sequence) {
+    return timestamps[(int) sequence & indexMask];
+  }
+
+  /**
+   * Returns true if the undelivered requests have waited a finality bound for a responder, and no
+   * step that was committed before this call is one of them. It lets {@link #poll} deliver any that
+   * a responder committed just before it stopped.
+   */
+  boolean hasOnlyUnappliedRequests(long nowNanos) {
+    if (deliveredEnd == publishedEnd
+        || nowNanos - getEnqueueNanos(publishedEnd - 1)
+            <= control.getSettings().finalityBoundNanos()) {
+      return false;
+    }
+    decision.readDecision();
+    for (long sequence = publishedEnd - 1; sequence >= deliveredEnd; sequence--) {
+      long slot = getSlotAddress(sequence);
+      long response = memory.getLongAcquire(slot + RESPONSE_OFFSET);
+      if (isCommitted(sequence, response, checker.readStep(slot, response))) {
+        // No later epoch can admit a request of this age again.
+        decidedEnd = Math.max(decidedEnd, sequence + 1);
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns how many requests can be staged at {@code nowNanos}, or a negative refusal. */

@@ -4,6 +4,7 @@ import dev.novara.client.FinalityView.Outcome;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.block.StepFormat;
 import dev.novara.protocol.feed.FeedStep;
 
 /**
@@ -91,6 +92,7 @@ final class RequestRecovery {
         dispatcher.receiveBusyResponses(sequence);
         dispatcher.receiveResponse(
             sequence,
+            state.getRequestWord(sequence, ClientState.REQUEST_TIME_WORD),
             step.getResultCode(),
             step.getEpoch(),
             step.getStep(),
@@ -108,24 +110,26 @@ final class RequestRecovery {
   private boolean isRequestOf(FeedStep step, long sequence) {
     long header = state.getRequestWord(sequence, 0);
     long priceQuantity = state.getRequestWord(sequence, 3);
-    if (StepBatch.unpackType(header) == OrderType.AMEND) {
-      // Its step has another type and quantity.
-      return StepBatch.unpackFirm(header) == step.getFirm()
-          && state.getRequestWord(sequence, 1) == step.getClientOrderId()
-          && state.getRequestWord(sequence, 2) == step.getTargetOrderId()
-          && isLoggedAs(priceQuantity << 32, (long) step.getPrice() << 32);
+    int type = step.getType();
+    int quantity = (int) (priceQuantity >> Integer.SIZE);
+    boolean isAmend = StepBatch.unpackType(header) == OrderType.AMEND;
+    // The log holds 0 for a field that the type does not use.
+    if (StepBatch.unpackFirm(header) != step.getFirm()
+        || state.getRequestWord(sequence, 1) != step.getClientOrderId()
+        || (StepFormat.hasTarget(type)
+            && state.getRequestWord(sequence, 2) != step.getTargetOrderId())
+        || (StepFormat.hasPrice(type) && (int) priceQuantity != step.getPrice())) {
+      return false;
     }
-    return StepBatch.unpackFirm(header) == step.getFirm()
-        && StepBatch.unpackType(header) == step.getType()
-        && state.getRequestWord(sequence, 1) == step.getClientOrderId()
-        && isLoggedAs(StepBatch.unpackFlags(header), step.getFlags())
-        && isLoggedAs(state.getRequestWord(sequence, 2), step.getTargetOrderId())
-        && isLoggedAs(priceQuantity << 32, (long) step.getPrice() << 32)
-        && isLoggedAs(priceQuantity >> 32, step.getQuantity());
-  }
-
-  /** The log holds 0 for a field that the request's type does not use. */
-  private static boolean isLoggedAs(long sentValue, long loggedValue) {
-    return loggedValue == 0 || loggedValue == sentValue;
+    boolean hasSameFlags = StepBatch.unpackFlags(header) == step.getFlags();
+    if (isAmend) {
+      // It is logged as a replace with the resulting quantity, or as a cancel if none remains.
+      return type == OrderType.CANCEL
+          ? quantity < 0 && step.getFlags() == 0
+          : type == OrderType.REPLACE && hasSameFlags;
+    }
+    return StepBatch.unpackType(header) == type
+        && hasSameFlags
+        && (!StepFormat.hasQuantity(type) || quantity == step.getQuantity());
   }
 }

@@ -83,8 +83,25 @@ public final class RequestRetrier {
     return isIdle() && orderBackOff.isDue(nowNanos) && cancelBackOff.isDue(nowNanos);
   }
 
-  /** Offers the requests that are due to {@code client}, and reports those that have timed out. */
+  /**
+   * Offers the requests that are due to {@code client}, and reports those that have timed out. An
+   * exception from the timeout handler is passed on, and the next poll repeats that call.
+   */
   public void poll(LaneClient client) {
+    sendDueRequests(client);
+    while (!timedOutRequests.isEmpty()) {
+      // The handler may submit, and may decide by isReady.
+      OrderRequest request = timedOutRequests.removeFirst();
+      try {
+        timeoutHandler.accept(request);
+      } catch (Throwable failure) {
+        timedOutRequests.addFirst(request);
+        throw failure;
+      }
+    }
+  }
+
+  void sendDueRequests(LaneClient client) {
     if (isIdle()) {
       return;
     }
@@ -103,9 +120,6 @@ public final class RequestRetrier {
         && orderBackOff.isDue(nowNanos)
         && !trySend(client, entries.getFirst())) {
       orderBackOff.onFailure(nowNanos);
-    }
-    while (!timedOutRequests.isEmpty()) {
-      timeoutHandler.accept(timedOutRequests.removeFirst());
     }
   }
 

@@ -63,6 +63,10 @@ final class RequestSender {
     if (registration.isPending()) {
       maxCount = countUnblockedRequests(words, maxCount);
     }
+    if (maxCount == 0) {
+      // The lane of a closed client is no longer mapped.
+      return 0;
+    }
     int count = (int) Math.max(0, channel.stageBatch(nowNanos, words, maxCount));
     state.saveRequests(nextSequence, nowNanos, words, count);
     nextSequence += count;

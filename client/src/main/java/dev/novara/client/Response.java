@@ -11,6 +11,9 @@ import org.agrona.UnsafeApi;
  * result is named by its epoch and step.
  */
 public final class Response {
+  /** The bits of a response's or event's sequence number that stay consecutive across a boot. */
+  public static final long SEQUENCE_COUNT_MASK = (1L << 36) - 1;
+
   /** The result code of a BUSY response. */
   public static final int BUSY_CODE = 0;
 

@@ -34,6 +34,11 @@ final class ResponseBarrier {
         state.answeredEpoch == epoch ? state.answeredStep : 0, safeEpoch == epoch ? safeStep : 0);
   }
 
+  /** Makes the awaited step safe, because no unanswered request was applied up to it. */
+  void releaseAwaitedStep() {
+    waitingEnd = 0;
+  }
+
   /**
    * Makes a step that is known to be committed safe once all requests published so far are
    * answered. Without it, a lane that always has a request in flight and gets only BUSY would

@@ -26,6 +26,7 @@ final class StartPosition {
     if (state.eventStep == 0) {
       state.storeStartGap(findFirstPossibleEventStep(), finalStep);
       state.eventStep = finalStep + 1;
+      state.resumeCheck.storeStartStep(state.eventStep);
     }
     state.eventEpoch = finality.findEpoch(state.eventStep);
   }

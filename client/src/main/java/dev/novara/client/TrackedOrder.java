@@ -1,9 +1,14 @@
 package dev.novara.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** A resting order of an {@link OrderTracker}. Its quantity changes as the tracker is updated. */
 public final class TrackedOrder {
   /** Events of earlier steps are included in the first quantity, or concern another order. */
   final long firstEventStep;
+
+  /** Ascends with the age of the tracker. */
+  final long creationIndex;
 
   private final long clientOrderId;
   private final Side side;
@@ -15,7 +20,14 @@ public final class TrackedOrder {
   /** The count of changes that are neither final nor revoked. */
   int openChangeCount;
 
-  TrackedOrder(long clientOrderId, Side side, int price, long firstEventStep) {
+  /** An older order with the same id, which was reset or revoked, until that one is closed. */
+  @Nullable TrackedOrder previous;
+
+  /** The {@link #previous} order once this one was revoked. It has taken over the changes. */
+  @Nullable TrackedOrder replacement;
+
+  TrackedOrder(long clientOrderId, Side side, int price, long firstEventStep, long creationIndex) {
+    this.creationIndex = creationIndex;
     this.clientOrderId = clientOrderId;
     this.side = side;
     this.price = price;

@@ -13,6 +13,12 @@ record TrackingListener(LaneTracker tracker, RequestRetrier retrier, LaneListene
   }
 
   @Override
+  public void onBusyResponses(BusyResponses responses) {
+    responses.peekEach(retrier::onResponse);
+    listener.onBusyResponses(responses);
+  }
+
+  @Override
   public void onFinal(Response response) {
     tracker.onFinal(response);
     listener.onFinal(response);

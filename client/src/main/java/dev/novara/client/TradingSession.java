@@ -4,11 +4,13 @@ import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 
@@ -23,6 +25,9 @@ import org.agrona.CloseHelper;
 public final class TradingSession implements AutoCloseable {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
   private static final long QUERY_RETRY_NANOS = 100_000_000;
+
+  private static final Executor QUERY_EXECUTOR =
+      task -> Thread.ofPlatform().name("novara-order-query").daemon().start(task);
 
   private final TradingConfig config;
   private final int[] firms;
@@ -78,9 +83,8 @@ public final class TradingSession implements AutoCloseable {
   }
 
   /**
-   * Calls the listener, sends what is due, and returns the count of callbacks. One of the first
-   * calls waits for the replicas' answer about the resting orders. If none is available, a later
-   * call asks again.
+   * Calls the listener, sends what is due, and returns the count of callbacks. Another thread asks
+   * the replicas for the resting orders, until they answer.
    *
    * @throws NovaraException as {@link LaneClient#poll} does, if the checkpoint cannot be written,
    *     or if the lane directory was replaced
@@ -131,12 +135,15 @@ public final class TradingSession implements AutoCloseable {
 
   /** Sends a copy of {@code request} until it is applied, or for {@code timeout}. */
   public void submit(OrderRequest request, Duration timeout) {
+    if (isClosed) {
+      throw new IllegalStateException("the session is closed");
+    }
     if (!isLoaded) {
       throw new IllegalStateException("the session has not been ready yet: poll until isReady");
     }
     getTracker(request.getFirm()).recordUsedId(request.getClientOrderId());
     retrier.submit(request, timeout);
-    retrier.poll(client);
+    retrier.sendDueRequests(client);
   }
 
   /** Returns the client, to offer requests without retries. The trackers follow those too. */
@@ -167,13 +174,20 @@ public final class TradingSession implements AutoCloseable {
 
   private void loadOrders() {
     try {
-      tracker.loadOrdersIfDue(client, queries::getOpenOrders);
+      tracker.loadOrdersIfDue(client, this::queryOpenOrders, QUERY_EXECUTOR);
       isLoaded = tracker.isLoaded(client);
     } catch (FeedException exception) {
       if (!exception.isOutage()) {
         throw exception;
       }
       nextQueryNanos = System.nanoTime() + QUERY_RETRY_NANOS;
+    }
+  }
+
+  /** Runs on another thread, so it has its own connections. */
+  private OpenOrders queryOpenOrders(int firm, long afterOrderId, long minStep) {
+    try (var ownQueries = FeedQueries.create(credentials, config.feedAddresses(), QUERY_TIMEOUT)) {
+      return ownQueries.getOpenOrders(firm, afterOrderId, minStep);
     }
   }
 

@@ -84,6 +84,18 @@ final class ClientIncarnationTest implements LaneListener {
     assertThat(outcomes).containsExactly("REVOKED 1 of epoch 2", "FINAL 1 of epoch 10000001");
   }
 
+  @Test
+  void knowsTheIncarnationOfAnEpochWhoseStartIsNotFinal() {
+    restoreBackup();
+    LaneClient client = openClient(state);
+    venue.failOver(0, 1, 0);
+    int epoch = venue.getHistory().getLastEpoch();
+    long incarnation = venue.getHistory().getIncarnation(epoch);
+    assertThat(client.getIncarnation(epoch)).isEqualTo(incarnation);
+    venue.reboot(0);
+    assertThat(openClient(state).getIncarnation(epoch)).isEqualTo(incarnation);
+  }
+
   @Override
   public void onResponse(Response response) {
     if (isCrashDue) {

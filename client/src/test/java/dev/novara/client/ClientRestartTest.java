@@ -109,6 +109,41 @@ final class ClientRestartTest extends MakerTakerFixture {
   }
 
   @Test
+  void repeatsAnOutcomeWhosePollCrashedAlthoughTheNewHostDoesNotKnowIt() {
+    send(maker, createOrder(1, SELL));
+    maker.checker.scheduleCrash(0);
+    venue.setHostRunning(1, false);
+    venue.finalizeAll();
+    assertThatThrownBy(maker.getClient()::poll).isInstanceOf(CallbackChecker.SimulatedCrash.class);
+    maker.checker.abandonPoll();
+    maker.takeLines();
+    makerFeed.setReachable(false);
+    maker.restart(1);
+    runTicks(1, maker);
+    assertThat(maker.takeLines()).containsExactly("FINAL 1");
+  }
+
+  @Test
+  void doesNotTakeAnotherProgramsResultWithTheSameIdForItsOwn() {
+    venue.runWithoutTailStore(0, () -> maker.offer(createOrder(1, SELL)));
+    send(new RecordedClient(venue, 0, createOptions()), createOrder(1, BUY));
+    maker.restart(0);
+    for (int round = 0; round < 10; round++) {
+      finalizeAndPoll(maker);
+    }
+    assertThat(maker.takeLines()).containsExactly("BUSY 1");
+  }
+
+  @Test
+  void answersBusyWithoutAFeedAfterTwoRestartsInAnInterruptedPublication() {
+    venue.runWithoutTailStore(1, () -> taker.offer(request.setOrder(1, 1, LIMIT, SELL, 100, 5)));
+    taker.restart(0);
+    taker.restart(0);
+    runTicks(2, taker);
+    assertThat(taker.takeLines()).containsExactly("BUSY 1");
+  }
+
+  @Test
   void answersBusyForARequestWhosePublicationWasInterrupted() {
     venue.runWithoutTailStore(0, () -> maker.offer(createOrder(1, SELL)));
     maker.restart(0);

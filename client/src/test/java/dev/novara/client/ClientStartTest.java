@@ -7,6 +7,7 @@ import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.lane.LaneLayout;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -14,20 +15,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
+import org.agrona.UnsafeApi;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a client starts after a lost state file, a named step or a restore. It is firm 0's. */
 final class ClientStartTest implements LaneListener {
   private static final int SETTLE_TICKS = 60;
+  private static final int BOOT_ID_OFFSET = 400;
 
   private final ScriptedVenue venue = new ScriptedVenue(64);
   private final OrderRequest request = new OrderRequest();
   private final List<String> lines = new ArrayList<>();
+  private final Map<Long, Set<String>> namesByResponse = new HashMap<>();
+  private final Map<Long, Set<String>> namesByEvent = new HashMap<>();
   private MemorySegment state = venue.allocateState(createOptions());
   private LaneClient client = openClient(createOptions());
   private long lastId;
@@ -165,8 +176,7 @@ final class ClientStartTest implements LaneListener {
     fillOrder();
     venue.reboot(3);
     state.copyFrom(MemorySegment.ofArray(flushedBytes));
-    int bootIdOffset = 400;
-    state.set(ValueLayout.JAVA_LONG, bootIdOffset, 1);
+    state.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, 1);
     lines.clear();
     openClient(createOptions().setFeed(createFeed())).close();
     client = openClient(createOptions().setFeed(createFeed()));
@@ -324,6 +334,95 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
+  void bareResumeStepAfterARestoreNeedsItsIncarnation() {
+    restOrder();
+    restOrder();
+    restOrder();
+    venue.restoreBackup(venue.getHistory(), 1);
+    for (int count = 0; count < 4; count++) {
+      fillOrder();
+    }
+    long incarnation = venue.getHistory().getIncarnation(venue.getHistory().getLastEpoch());
+    loseState();
+    assertRefusal(ResumePoint.ofStep(4), 1);
+    assertRefusal(ResumePoint.ofStep(4), 1);
+    loseState();
+    // A client that starts at the present learns the history, but has not followed the restore.
+    openClient(createOptions()).close();
+    assertRefusal(ResumePoint.ofStep(4), 1);
+    assertRefusal(ResumePoint.ofStep(4, incarnation + 1), 0);
+    assertRefusal(ResumePoint.ofStep(4, incarnation + (1L << Integer.SIZE)), 0);
+    assertThat(lines).isEmpty();
+
+    loseState();
+    resumeClient(ResumePoint.decode(ResumePoint.ofStep(4, incarnation).encode()));
+    assertThat(lines).containsExactly("FILL at 4", "FILL at 5");
+    loseState();
+    resumeClient(ResumePoint.ofStep(2));
+    lines.clear();
+    resumeClient(ResumePoint.ofStep(5));
+    assertThat(lines).containsExactly("FILL at 5");
+  }
+
+  @Test
+  void resumePointOfAnUncheckedBareStepIsCheckedToo() {
+    restOrder();
+    restOrder();
+    venue.restoreBackup(venue.getHistory(), 1);
+    loseState();
+    ResumePoint point =
+        openClient(createOptions().setFeed(createFeed()).setResumeStep(3)).getResumePoint();
+    loseState();
+    assertRefusal(ResumePoint.decode(point.encode()), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noSequenceNumberNamesTwoThingsAfterAPowerLoss(boolean hasFeed) {
+    restOrder();
+    byte[] flushedBytes = state.toArray(ValueLayout.JAVA_BYTE);
+    restOrder();
+    fillOrder();
+    settle();
+    sendFill();
+    pollClient();
+    venue.reboot(3);
+    state.copyFrom(MemorySegment.ofArray(flushedBytes));
+    state.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, 1);
+    // The first client after the boot ends before its first poll.
+    for (int count = 0; count < 2; count++) {
+      client = openClient(hasFeed ? createOptions().setFeed(createFeed()) : createOptions());
+    }
+    long nextSequence = client.getNextSequence();
+    restOrder();
+    fillOrder();
+    fillOrder();
+    settle();
+    assertThat(namesByResponse).hasSize(3).containsKey(nextSequence);
+    assertThat(namesByResponse.values()).allMatch(names -> names.size() == 1);
+    assertThat(namesByEvent).hasSize(4);
+    assertThat(namesByEvent.values()).allMatch(names -> names.size() == 1);
+  }
+
+  @Test
+  void answersARequestThatRelease2LeftInTheLane(@TempDir Path directory) throws IOException {
+    settle();
+    venue.setSequencerStopped(true);
+    client.offer(createOrder());
+    long slot = venue.getLaneAddress(0) + LaneLayout.getRingOffset(ScriptedVenue.SETTINGS, 0);
+    UnsafeApi.putLong(slot + LaneLayout.RESPONSE_OFFSET, 0);
+    UnsafeApi.putLong(slot + LaneLayout.HANDLE_OFFSET, 0);
+    int versionOffset = 8;
+    state.set(ValueLayout.JAVA_LONG, versionOffset, 2);
+    Path file = Files.write(directory.resolve("state"), state.toArray(ValueLayout.JAVA_BYTE));
+    ClientState.upgradeFile(file);
+    state.copyFrom(MemorySegment.ofArray(Files.readAllBytes(file)));
+    client = openClient(createOptions());
+    pollClient();
+    assertThat(namesByResponse).containsExactly(Map.entry(0L, Set.of("BUSY 1")));
+  }
+
+  @Test
   void refusesADamagedResumePoint() {
     byte[] bytes = client.getResumePoint().encode();
     for (int length : new int[] {0, 16, 18, bytes.length - 1, bytes.length + 16}) {
@@ -333,7 +432,18 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Override
-  public void onResponse(Response response) {}
+  public void onResponse(Response response) {
+    namesByResponse
+        .computeIfAbsent(response.getSequence(), _ -> new HashSet<>())
+        .add(response.getStatus() + " " + response.getClientOrderId());
+  }
+
+  @Override
+  public void onEvent(OrderEvent event) {
+    namesByEvent
+        .computeIfAbsent(event.getSequence(), _ -> new HashSet<>())
+        .add(event.getEpoch() + " " + event.getStep());
+  }
 
   @Override
   public void onFinal(Response response) {
@@ -358,6 +468,14 @@ final class ClientStartTest implements LaneListener {
   private static void assertDivergence(ThrowingCallable action, long expectedStep) {
     assertThatThrownBy(action)
         .hasMessageContaining("the last common step is " + expectedStep)
+        .isInstanceOfSatisfying(
+            HistoryDivergedException.class,
+            exception -> assertThat(exception.getLastCommonStep()).isEqualTo(expectedStep));
+  }
+
+  private void assertRefusal(ResumePoint point, long expectedStep) {
+    assertThatThrownBy(() -> resumeClient(point))
+        .hasMessageContaining("resume from step " + (expectedStep + 1))
         .isInstanceOfSatisfying(
             HistoryDivergedException.class,
             exception -> assertThat(exception.getLastCommonStep()).isEqualTo(expectedStep));
@@ -397,6 +515,11 @@ final class ClientStartTest implements LaneListener {
 
   /** Makes a fill by firm 1 final, without a poll of the client. */
   private void fillOrder() {
+    sendFill();
+    venue.finalizeAll();
+  }
+
+  private void sendFill() {
     venue.finalizeAll();
     runTicks();
     LaneClient taker =
@@ -404,7 +527,6 @@ final class ClientStartTest implements LaneListener {
     assertThat(taker.offer(request.setOrder(1, ++lastId, RequestType.MARKET, Side.BUY, 0, 1)))
         .isEqualTo(OfferResult.ENQUEUED);
     runTicks();
-    venue.finalizeAll();
   }
 
   private void runTicks() {

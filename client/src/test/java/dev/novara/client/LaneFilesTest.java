@@ -4,11 +4,17 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.net.KeyDirectory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -63,7 +69,29 @@ final class LaneFilesTest {
     LaneClient client = openLane(0);
     client.close();
     assertThat(client.offer(new OrderRequest())).isEqualTo(OfferResult.DISCONNECTED);
+    var batch = new StepBatch(1);
+    batch.add(0, OrderType.LIMIT, 0, 1, 100, 1, 0);
+    client.prepareBatch(batch);
+    assertThat(client.stageBatch(batch, System.nanoTime())).isZero();
+    client.discardStaged();
+    client.publish();
     assertThatThrownBy(client::poll).hasMessage("the client is closed");
+  }
+
+  @Test
+  void feedOfAFailedOpenServesTheNextClient() {
+    KeyDirectory.create(root.resolve("keys"), 1, 2);
+    var addresses = List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+    var options =
+        new LaneClientOptions().setFeed(ReplicaFeed.open(root.resolve("keys"), 0, addresses));
+    assertThatThrownBy(() -> LaneClient.open(root.resolve("missing"), 0, NO_LISTENER, options))
+        .isInstanceOf(NovaraException.class);
+    for (int count = 0; count < 2; count++) {
+      // Without a sequencer, the client polls its feed for finality.
+      try (LaneClient client = LaneClient.open(directory, 0, NO_LISTENER, options)) {
+        assertThat(client.poll()).isZero();
+      }
+    }
   }
 
   @Test

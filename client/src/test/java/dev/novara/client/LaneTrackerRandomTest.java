@@ -69,6 +69,7 @@ final class LaneTrackerRandomTest {
     private final boolean reportsRevocations;
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private final OrderRequest request = new OrderRequest();
+    private final List<Runnable> queryTasks = new ArrayList<>();
     private MemorySegment state;
     private LaneTracker tracker;
     private LaneClient client;
@@ -150,6 +151,7 @@ final class LaneTrackerRandomTest {
       Checkpoint checkpoint =
           checkpoints.get(Math.max(0, checkpoints.size() - 1 - random.nextInt(4)));
       checkpointStep = checkpoint.point().getStep();
+      queryTasks.clear();
       tracker = new LaneTracker(checkpoint, FIRMS);
       LaneListener listener = new TrackingListener(tracker, new RequestRetrier(_ -> {}), this);
       client =
@@ -209,7 +211,10 @@ final class LaneTrackerRandomTest {
         // The next poll repeats the callback.
         return;
       }
-      tracker.loadOrdersIfDue(client, this::queryOrders);
+      tracker.loadOrdersIfDue(client, this::queryOrders, queryTasks::add);
+      if (!queryTasks.isEmpty() && random.nextInt(3) == 0) {
+        queryTasks.removeFirst().run();
+      }
     }
 
     private OrderRequest createRequest(int firm) {

@@ -18,12 +18,17 @@ final class ScriptedFeed implements ReplicaFeed {
   private long nextStep;
   private int nextRecordIndex;
   private int refillCount;
+  private boolean isReachable = true;
 
   /** {@code recordLimits} gives the most records of each poll. */
   ScriptedFeed(ScriptedVenue venue, int lane, IntSupplier recordLimits) {
     this.venue = venue;
     this.lane = lane;
     this.recordLimits = recordLimits;
+  }
+
+  void setReachable(boolean isReachable) {
+    this.isReachable = isReachable;
   }
 
   int getRefillCount() {
@@ -55,7 +60,7 @@ final class ScriptedFeed implements ReplicaFeed {
 
   @Override
   public void poll() {
-    int limit = recordLimits.getAsInt();
+    int limit = isReachable ? recordLimits.getAsInt() : 0;
     for (int count = 0; count < limit && nextStep <= venue.getFinalStep(); count++) {
       deliverRecord();
     }

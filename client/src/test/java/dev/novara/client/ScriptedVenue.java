@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.book.OrderBook;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Incarnations;
@@ -181,6 +182,15 @@ final class ScriptedVenue implements AutoCloseable {
   /** Publishes an earlier position on host 0, as a sequencer does while it catches up. */
   void publishEarlierPosition(long step, EpochHistory earlierHistory) {
     hosts[0].publishers[0].publish(step, earlierHistory);
+  }
+
+  /** Publishes the heartbeat of a sequencer on {@code host} that reaches no replica. */
+  void publishCutOffHeartbeat(int host) {
+    hosts[host].publishers[0].publishHeartbeat(clock.nanoTime(), false);
+  }
+
+  void requestControlStep(ControlStep step) {
+    engine.requestVenueStep(step.getHeader(), 0, step.value(), step.getPriceQuantity());
   }
 
   /** Stops recording steps, so that the venue allocates nothing. */

@@ -36,7 +36,7 @@ public final class ResultCode {
 
   /** Returns whether {@code code} is in the range of the codes above. */
   public static boolean isValid(int code) {
-    return code >= ACCEPTED && code <= PRICE_BAND;
+    return (code >= ACCEPTED && code <= PENDING) || (code >= DUPLICATE_ID && code <= PRICE_BAND);
   }
 
   /** Returns whether the log holds only {@code code}, and not the request that got it. */

@@ -84,7 +84,7 @@ final class ClientHistory implements LaneListener {
 
   @Override
   public void onResponse(Response response) {
-    long sequence = response.getSequence();
+    long sequence = toCount(response.getSequence());
     var input =
         new Input(
             response.getHeader(),
@@ -106,7 +106,7 @@ final class ClientHistory implements LaneListener {
 
   @Override
   public void onFinal(Response response) {
-    lastFinalSequence = response.getSequence();
+    lastFinalSequence = toCount(response.getSequence());
     recordOutcome(response, true);
   }
 
@@ -122,7 +122,7 @@ final class ClientHistory implements LaneListener {
 
   @Override
   public void onEvent(OrderEvent event) {
-    events.add(event.getSequence(), copyEvent(event));
+    events.add(toCount(event.getSequence()), copyEvent(event));
     callbackHook.run();
   }
 
@@ -138,13 +138,13 @@ final class ClientHistory implements LaneListener {
 
   @Override
   public void onEventFinal(OrderEvent event) {
-    eventOutcomes.add(event.getSequence(), new Outcome<>(copyEvent(event), true));
+    eventOutcomes.add(toCount(event.getSequence()), new Outcome<>(copyEvent(event), true));
     callbackHook.run();
   }
 
   @Override
   public void onEventRevoked(OrderEvent event) {
-    eventOutcomes.add(event.getSequence(), new Outcome<>(copyEvent(event), false));
+    eventOutcomes.add(toCount(event.getSequence()), new Outcome<>(copyEvent(event), false));
     callbackHook.run();
   }
 
@@ -247,6 +247,11 @@ final class ClientHistory implements LaneListener {
     return false;
   }
 
+  /** Removes what a client adds to its sequence numbers after a boot. */
+  static long toCount(long sequence) {
+    return sequence & Response.SEQUENCE_COUNT_MASK;
+  }
+
   private void checkOutcome(FinalLog log, long sequence, Outcome<Result> outcome) {
     Result result = outcome.subject;
     if (outcome.isFinal != log.containsStep(result.epoch(), result.step())) {
@@ -303,9 +308,9 @@ final class ClientHistory implements LaneListener {
   }
 
   private void recordOutcome(Response response, boolean isFinal) {
-    Integer index = appliedIndexes.get(response.getSequence());
+    Integer index = appliedIndexes.get(toCount(response.getSequence()));
     Result result = copyResult(response);
-    if (index == null || !result.equals(getResponse(response.getSequence()))) {
+    if (index == null || !result.equals(getResponse(toCount(response.getSequence())))) {
       throw new Violation(
           Kind.OUTCOME, name + " got an outcome of " + result + " without that first response");
     }

@@ -150,7 +150,7 @@ final class ClientService extends Service {
     var newClient = new LaneClient(memory, process, clientHistory, createOptions().setFeed(feed));
     client = newClient;
     clientHistory.onClientOpened(
-        newClient.getNextSequence(),
+        ClientHistory.toCount(newClient.getNextSequence()),
         () -> process.reachPreemptionPoint(SimulatedProcess.WRITE_WEIGHT));
     process.startDutyCycle(() -> runDutyCycle(newClient, process), SimulatedProcess.POLLING_NANOS);
   }

@@ -71,7 +71,16 @@ final class ClientProgramsTest {
   void clientInCTradesAndRespectsTheLaneLock() {
     String program = directory.resolve("order").toString();
     String source = EXAMPLES.resolve("c-client/order.c").toString();
-    runProcess(new ProcessBuilder("cc", "-std=c11", "-O2", "-Wall", "-o", program, source))
+    runProcess(
+            new ProcessBuilder(
+                "cc",
+                "-std=c11",
+                "-O2",
+                "-Wall",
+                "-Werror=implicit-function-declaration",
+                "-o",
+                program,
+                source))
         .assertSuccess();
     String lanes = getLaneDirectory().toString();
     try (ClusterClient maker = openClient(2)) {

@@ -14,11 +14,18 @@ public final class HistoryDivergedException extends NovaraException {
 
   /** {@code knownFinalStep} is the last step that the client knew to be final. */
   public HistoryDivergedException(long lastCommonStep, long knownFinalStep) {
-    super(
+    this(
         ("the venue's history differs from this client's, which was final up to step %d: the last"
                 + " common step is %d. The venue was restored from a backup or lost data. Discard"
                 + " every result after step %d, and resume from step %d")
-            .formatted(knownFinalStep, lastCommonStep, lastCommonStep, lastCommonStep + 1));
+            .formatted(knownFinalStep, lastCommonStep, lastCommonStep, lastCommonStep + 1),
+        lastCommonStep,
+        knownFinalStep);
+  }
+
+  /** As the other constructor, with a {@code message} that names a more specific cause. */
+  public HistoryDivergedException(String message, long lastCommonStep, long knownFinalStep) {
+    super(message);
     this.lastCommonStep = lastCommonStep;
     this.knownFinalStep = knownFinalStep;
   }

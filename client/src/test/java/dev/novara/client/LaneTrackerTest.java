@@ -1,0 +1,146 @@
+package dev.novara.client;
+
+import static dev.novara.client.RequestType.LIMIT;
+import static dev.novara.client.RequestType.MARKET;
+import static dev.novara.client.Side.BUY;
+import static dev.novara.client.Side.SELL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.feed.OpenOrders;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session's parts for firm 0, whose order 1 sells 50 at 100 from the final step 1 on. */
+final class LaneTrackerTest extends MakerTakerFixture implements TradingListener {
+  private final LaneTracker tracker =
+      new LaneTracker(new Checkpoint(0, ResumePoint.ofStep(1), Map.of()), 0);
+  private final RequestRetrier retrier = new RequestRetrier(venue.clock, this::onTimeout);
+  private final List<Runnable> queryTasks = new ArrayList<>();
+  private final List<String> lines = new ArrayList<>();
+  private LaneClient client;
+
+  @BeforeEach
+  void restOrder() {
+    send(maker, request.setOrder(0, 1, LIMIT, SELL, 100, 50));
+    finalizeAndPoll(maker);
+    var listener = new TrackingListener(tracker, retrier, this);
+    client =
+        venue.openClient(0, 0, venue.allocateState(createOptions()), listener, createOptions());
+  }
+
+  @Test
+  void loadsTheOrdersWhileFillsAreOpenAndNeverWaitsForTheQuery() {
+    for (int id = 1; id <= 6; id++) {
+      long lastStep = venue.log.getLastStep();
+      send(taker, request.setOrder(1, id, MARKET, BUY, 0, 1));
+      venue.finalizeStep(Math.max(1, lastStep - 1));
+      venue.publishFinality();
+      if (id == 5) {
+        queryTasks.removeFirst().run();
+      }
+      pollTracker();
+      assertThat(client.hasOpenResults()).isTrue();
+      assertThat(tracker.isLoaded(client)).isEqualTo(id >= 5);
+    }
+    assertOrders("SELL 44@100 with id 1");
+    venue.failOver(0, 1, 5);
+    venue.publishFinality();
+    pollTracker();
+    assertOrders("SELL 46@100 with id 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoresAnOrderWhoseIdWasReusedAfterARevokedReset(boolean isReducedEarly) {
+    resetAndReuseId();
+    venue.failOver(0, 1, 1);
+    pollTracker();
+    if (isReducedEarly) {
+      // Its response precedes the revocations.
+      client.offer(request.setReduce(0, 2, 1, 10));
+      pollTracker();
+    }
+    venue.finalizeAll();
+    pollTracker();
+    assertOrders("SELL %d@100 with id 1".formatted(isReducedEarly ? 40 : 50));
+  }
+
+  @Test
+  void keepsOnlyTheNewOrderAfterAFinalReset() {
+    resetAndReuseId();
+    venue.finalizeAll();
+    pollTracker();
+    client.offer(request.setCancel(0, 2, 1));
+    pollTracker();
+    venue.finalizeAll();
+    pollTracker();
+    assertOrders();
+  }
+
+  @Test
+  void passesBusyRunsOnAndRepeatsATimeoutThatThrew() {
+    venue.setSequencerStopped(true);
+    retrier.submit(createOrder(2, SELL), Duration.ofNanos(1));
+    retrier.poll(client);
+    pollTracker();
+    assertThatThrownBy(() -> retrier.poll(client)).hasMessage("the first timeout fails");
+    retrier.poll(client);
+    assertThat(lines).containsExactly("BUSY RUN", "TIMEOUT 2", "TIMEOUT 2");
+    assertThat(retrier.isIdle()).isTrue();
+  }
+
+  @Override
+  public void onBusyResponses(BusyResponses responses) {
+    lines.add("BUSY RUN");
+  }
+
+  @Override
+  public void onTimeout(OrderRequest timedOut) {
+    lines.add("TIMEOUT " + timedOut.getClientOrderId());
+    if (lines.size() == 2) {
+      throw new IllegalStateException("the first timeout fails");
+    }
+  }
+
+  private void resetAndReuseId() {
+    pollTracker();
+    queryTasks.removeFirst().run();
+    pollTracker();
+    venue.requestControlStep(ControlStep.create(ControlKind.RESET_IDS, 0));
+    pollTracker();
+    assertOrders();
+    client.offer(request.setOrder(0, 1, LIMIT, SELL, 105, 7));
+    pollTracker();
+    assertOrders("SELL 7@105 with id 1");
+  }
+
+  private void pollTracker() {
+    for (int tick = 0; tick < 15; tick++) {
+      venue.tick();
+      client.poll();
+      tracker.loadOrdersIfDue(client, (_, _, _) -> queryOrders(), queryTasks::add);
+    }
+  }
+
+  /** Each final step after the first has filled 1. */
+  private OpenOrders queryOrders() {
+    long step = venue.getFinalStep();
+    var order = new OpenOrders.Order(1, SELL.getFlags(), 100, (int) (51 - step));
+    return new OpenOrders(step, 1, false, List.of(order));
+  }
+
+  private void assertOrders(String... expected) {
+    assertThat(tracker.getTracker(0).getOpenOrders())
+        .map(String::valueOf)
+        .containsExactly(expected);
+  }
+}

@@ -1,0 +1,11 @@
+# Sequence numbers were reused after a power loss
+
+- **Found by:** an independent model tester that followed up leads from reading the code.
+- **Symptom:** The numbers 2 to 4 named the responses to three orders before the loss, and to three others after it.
+- **Cause:** The client continued from the cursors of an old state file. The replay counts neither lost requests nor revoked events.
+- **Fix:** After a boot, `ClientState` raises a floor by 2^36 and flushes it. Requests continue there once the old ones are answered; events
+  at the next epoch, gap or resume, so that repeated fills keep their numbers. That needs a file of the last epoch, so a named state file is
+  flushed by `open` and at each new epoch: one `msync` in a poll after a failover.
+- **Simulator:** Its history required consecutive numbers across a boot. It now requires that of their low 36 bits.
+- **Test:** `ClientStartTest.noSequenceNumberNamesTwoThingsAfterAPowerLoss`.
+- **Reproduction:** Not yet rerun.

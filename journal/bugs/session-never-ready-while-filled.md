@@ -1,0 +1,9 @@
+# A restarted session never became ready while it got fills
+
+- **Found by:** an independent model tester of the client library.
+- **Symptom:** `isReady()` stayed false for 20 s, so the firm could not cancel.
+- **Cause:** The orders were queried only while no event was open.
+- **Fix:** Only own requests delay the query. `LaneTracker` keeps the events that arrive before its result, and applies those after the step
+  of each page.
+- **Test:** `LaneTrackerTest.loadsTheOrdersWhileFillsAreOpenAndNeverWaitsForTheQuery`; `LaneTrackerRandomTest` now delays the query.
+- **Reproduction:** Not yet rerun.
