@@ -14,6 +14,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueControlsTest {
   private static final int CAPACITY = 160;
@@ -110,6 +111,18 @@ class VenueControlsTest {
     assertThat(book.getOpenOrders(0)).isEmpty();
     assertThat(driver.applyStep(Step.createLimit(0, 1, BUY, 99, 5)).code())
         .isEqualTo(ResultCode.RESTING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a resent request equals a new one",
+      withExceptions = AssertionError.class)
+  void requestThatIsResentAfterAResetOfIdsIsNotAppliedAgain() {
+    Step order = Step.createLimit(0, 1, BUY, 99, 5);
+    driver.applyStep(order);
+    applyControl(ControlKind.RESET_IDS, 0);
+
+    assertThat(driver.applyStep(order).code()).isEqualTo(ResultCode.DUPLICATE_ID);
   }
 
   @Test
