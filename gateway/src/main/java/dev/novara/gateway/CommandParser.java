@@ -39,8 +39,25 @@ final class CommandParser {
           CashOrderQty.FIELD,
           OrderPercent.FIELD,
           PegOffsetValue.FIELD,
+          PegMoveType.FIELD,
+          PegOffsetType.FIELD,
+          PegLimitType.FIELD,
+          PegRoundDirection.FIELD,
+          PegScope.FIELD,
           DiscretionInst.FIELD,
+          DiscretionOffsetValue.FIELD,
+          DiscretionMoveType.FIELD,
+          DiscretionOffsetType.FIELD,
+          DiscretionLimitType.FIELD,
+          DiscretionRoundDirection.FIELD,
+          DiscretionScope.FIELD,
           TargetStrategy.FIELD,
+          TargetStrategyParameters.FIELD,
+          ParticipationRate.FIELD,
+          NoTradingSessions.FIELD,
+          NoStipulations.FIELD,
+          SettlDate.FIELD,
+          SettlDate2.FIELD,
           Yield.FIELD,
           Spread.FIELD,
           Price2.FIELD,
@@ -54,6 +71,10 @@ final class CommandParser {
           TradingSessionSubID.FIELD,
           UnderlyingSymbol.FIELD,
           UnderlyingSecurityID.FIELD);
+
+  /** Fields that would limit a mass cancel of all orders to a class of instruments. */
+  private static final List<Integer> INSTRUMENT_CLASS_TAGS =
+      List.of(Product.FIELD, CFICode.FIELD, SecurityType.FIELD);
 
   private final Message message;
   private final Instrument instrument;
@@ -163,10 +184,16 @@ final class CommandParser {
           OrdRejReason.UNKNOWN_SYMBOL);
     }
     rejectTags(UNSUPPORTED_MASS_CANCEL_TAGS);
+    if (type == '7') {
+      rejectTags(INSTRUMENT_CLASS_TAGS);
+    }
   }
 
   private RequestType parseType(Kind kind) throws FieldNotFound {
     rejectTags(UNSUPPORTED_ORDER_TAGS);
+    if (!getText(SettlType.FIELD, "0").equals("0")) {
+      rejectAsUnsupported("SettlType(63) must be 0");
+    }
     if (message.isSetField(PriceType.FIELD)
         && message.getInt(PriceType.FIELD) != PriceType.PER_UNIT) {
       rejectAsUnsupported("PriceType(423) must be 2");

@@ -46,15 +46,19 @@ final class Connection implements Responder {
   private boolean isCloseAwaited;
   private volatile long closeDeadlineNanos = System.nanoTime();
   private volatile boolean isClosedInReply;
+  private volatile boolean isInputRefused;
 
   Connection(Socket tcpSocket, SSLSocket tlsSocket) {
     this.tcpSocket = tcpSocket;
     this.tlsSocket = tlsSocket;
   }
 
-  /** Blocks the reading thread until it may queue one more message. */
-  void acquireInputPermit() {
-    inputPermits.acquireUninterruptibly();
+  /** Blocks the reading thread until it may queue one more message, or returns false for ever. */
+  boolean acquireInputPermit() {
+    if (!isInputRefused) {
+      inputPermits.acquireUninterruptibly();
+    }
+    return !isInputRefused;
   }
 
   /** Counts a message whose permit the next flush returns. */
@@ -114,15 +118,16 @@ final class Connection implements Responder {
    * Takes the staged output, and returns what releases it. Any thread runs that after the commit.
    */
   Runnable prepareFlush() {
-    // No flush follows a disconnection, and the reading thread must reach the end of the input.
+    // No flush follows a disconnection, so it wakes the reading thread.
     boolean isLast = isDisconnected;
-    int permitCount = isLast ? Integer.MAX_VALUE - MAX_QUEUED_INPUT_COUNT : processedInputCount;
+    int permitCount = isLast ? 1 : processedInputCount;
     byte[] bytes = removeStagedOutput();
     processedInputCount = 0;
     return () -> {
       if (isLast && isCloseAwaited) {
         closeDeadlineNanos = System.nanoTime() + LOGOUT_REPLY_NANOS;
       }
+      isInputRefused = isLast;
       inputPermits.release(permitCount);
       if (bytes.length > 0) {
         outputQueue.add(bytes);

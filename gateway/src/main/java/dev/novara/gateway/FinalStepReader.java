@@ -33,11 +33,22 @@ final class FinalStepReader implements FeedListener {
   private final LogMarker marker;
   private final Runnable closeListener;
   private final HistoryVerifier history;
+  private EpochHistory epochs = EpochHistory.EMPTY;
 
   FinalStepReader(LogMarker marker, HistoryVerifier history, Runnable closeListener) {
     this.history = history;
     this.marker = marker;
     this.closeListener = closeListener;
+  }
+
+  /** Returns the last epoch whose start is final, or 0. */
+  int getLastEpoch() {
+    return epochs.getLastEpoch();
+  }
+
+  /** There must be a {@linkplain #getLastEpoch last epoch}. */
+  long getLastEpochFirstStep() {
+    return epochs.entries().getLast().firstStep();
   }
 
   /** Removes and returns the steps before {@code endStep}, which the feed must have completed. */
@@ -53,6 +64,7 @@ final class FinalStepReader implements FeedListener {
   @Override
   public void onFinality(long finalStep, EpochHistory finalHistory) {
     history.verifyFinality(finalStep, finalHistory);
+    epochs = finalHistory;
   }
 
   @Override

@@ -3,8 +3,8 @@ package dev.novara.gateway;
 import dev.novara.gateway.FinalStep.Event;
 import dev.novara.gateway.ProvisionalNotices.ResultName;
 import dev.novara.gateway.Store.Counter;
-import java.util.function.Consumer;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** Joins one firm's session, orders and notices. The session thread alone uses it. */
 final class Firm implements FixSession.Listener {
@@ -17,8 +17,11 @@ final class Firm implements FixSession.Listener {
   final UpgradedOrders upgradedOrders;
 
   private final CommandHandler commands;
-  private final Counter cancelOnDisconnectFlag;
-  private final Consumer<Options> optionSink;
+  private final DisconnectState disconnectState;
+  private @Nullable Options publishedOptions;
+  private final Lane lane;
+  private @Nullable Logon waitingLogon;
+  private boolean areEarlierResultsReported;
   private boolean hasProvisionalResults;
 
   // The firm's position in the log, which can be ahead of its lane's resume point.
@@ -26,22 +29,26 @@ final class Firm implements FixSession.Listener {
   private final Counter appliedPartCount;
 
   /** What the lane thread must know of the firm's latest Logon. */
-  record Options(boolean cancelsOnDisconnect, boolean hasProvisionalResults) {}
+  record Options(DisconnectState.Change registration, boolean hasProvisionalResults) {}
+
+  /** The firm's lane. It gets requests and options after the next commit. */
+  interface Lane {
+    void submitRequest(LaneRequest request);
+
+    void setOptions(Options options);
+
+    /** Runs {@code action} once the results that the lane has passed on are reported. */
+    void runAfterResults(Runnable action);
+  }
 
   /** Loads the firm from {@code store}. */
-  Firm(
-      Store store,
-      int firm,
-      Instrument instrument,
-      NanoClock clock,
-      Consumer<LaneRequest> requestSink,
-      Consumer<Options> optionSink) {
-    this.optionSink = optionSink;
+  Firm(Store store, int firm, Instrument instrument, NanoClock clock, Lane lane) {
+    this.lane = lane;
 
     sessionStore = new SessionStore(store, firm);
     session = new FixSession(sessionStore, firm, instrument, clock, this);
     orders = new OrderTable(store, firm);
-    pendingRequests = new PendingRequests(store, firm, orders, requestSink);
+    pendingRequests = new PendingRequests(store, firm, orders, lane::submitRequest);
     var tickSizes =
         new TickSizes(
             store,
@@ -62,7 +69,7 @@ final class Firm implements FixSession.Listener {
         new ResultHandler(
             orders, pendingRequests, commands, upgradedOrders, reports, session::sendReport);
     notices = new ProvisionalNotices(store, firm, reports, session::sendReport);
-    cancelOnDisconnectFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
+    disconnectState = new DisconnectState(store, firm, pendingRequests);
     appliedStep = store.loadCounter(firm, "applied_step", 0);
     appliedPartCount = store.loadCounter(firm, "applied_part_count", 0);
   }
@@ -72,8 +79,17 @@ final class Firm implements FixSession.Listener {
     return appliedStep.getValue();
   }
 
-  Options getOptions() {
-    return new Options(cancelOnDisconnectFlag.getValue() != 0, hasProvisionalResults);
+  /** Passes the options to the lane if they have changed. */
+  void publishOptions() {
+    var options = new Options(disconnectState.updateMode(), hasProvisionalResults);
+    if (!options.equals(publishedOptions)) {
+      publishedOptions = options;
+      lane.setOptions(options);
+    }
+  }
+
+  void confirmRegistration(DisconnectState.Change change) {
+    disconnectState.confirmChange(change);
   }
 
   void announceResponse(ResultName name, LaneRequest request, boolean isRejected) {
@@ -118,11 +134,43 @@ final class Firm implements FixSession.Listener {
     return true;
   }
 
+  /** A reset must not precede the end of an order that the venue completed before the Logon. */
+  @Override
+  public void prepareLogon(Logon logon) {
+    waitingLogon = logon;
+    areEarlierResultsReported = false;
+    disconnectState.setRequested(logon.cancelsOnDisconnect());
+    lane.runAfterResults(() -> areEarlierResultsReported |= logon.equals(waitingLogon));
+  }
+
+  @Override
+  public boolean isLogonReady() {
+    return areEarlierResultsReported && !lacksRegistration();
+  }
+
+  @Override
+  public @Nullable String findLogonRefusal() {
+    return areEarlierResultsReported && lacksRegistration()
+        ? "cancel on disconnect (7001=Y) cannot be registered: no sequencer serves the gateway's host"
+        : null;
+  }
+
+  @Override
+  public boolean isCancelingEarlierOrders() {
+    return pendingRequests.hasDisconnectCancel();
+  }
+
+  @Override
+  public void onLogonDropped() {
+    waitingLogon = null;
+    disconnectState.setRequested(false);
+  }
+
   @Override
   public void onLogon(Logon logon) {
+    waitingLogon = null;
     hasProvisionalResults = logon.hasProvisionalResults();
-    cancelOnDisconnectFlag.setValue(logon.cancelsOnDisconnect() ? 1 : 0);
-    optionSink.accept(getOptions());
+    disconnectState.startSession(logon.cancelsOnDisconnect());
   }
 
   @Override
@@ -132,6 +180,8 @@ final class Firm implements FixSession.Listener {
 
   @Override
   public void onCommand(Command command) {
+    // The lane must know of a change before it gets the request.
+    publishOptions();
     commands.executeCommand(command);
   }
 
@@ -143,9 +193,14 @@ final class Firm implements FixSession.Listener {
   @Override
   public void onLogout() {
     hasProvisionalResults = false;
-    optionSink.accept(getOptions());
-    if (getOptions().cancelsOnDisconnect) {
+    if (disconnectState.endSession()) {
       commands.executeCommand(Command.DISCONNECT_CANCEL);
     }
+  }
+
+  private boolean lacksRegistration() {
+    return waitingLogon != null
+        && waitingLogon.cancelsOnDisconnect()
+        && !disconnectState.isRegistered();
   }
 }

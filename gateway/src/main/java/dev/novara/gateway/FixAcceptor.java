@@ -1,11 +1,13 @@
 package dev.novara.gateway;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.novara.protocol.IoErrors;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
@@ -34,6 +36,11 @@ import quickfix.Message;
 final class FixAcceptor implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(FixAcceptor.class.getName());
   private static final int MAX_UNAUTHENTICATED_COUNT = 4096;
+
+  /** One of them is the session. The others are being refused or closed. */
+  private static final int MAX_CONNECTIONS_PER_FIRM = 8;
+
+  private static final long DISCARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_WARNINGS_PER_SECOND = 20;
@@ -42,6 +49,15 @@ final class FixAcceptor implements AutoCloseable {
   private final Passwords passwords;
   private final SessionAgent sessions;
   private final ServerSocket serverSocket;
+
+  /** It leaves most file descriptors to the sessions, the store and the lanes. */
+  private final long maxUnauthenticatedCount =
+      Math.min(
+          MAX_UNAUTHENTICATED_COUNT,
+          ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+                  .getMaxFileDescriptorCount()
+              / 4);
+
   private final SequencedSet<Socket> unauthenticatedSockets = new LinkedHashSet<>();
   private final Map<Connection, Logon> logons = new ConcurrentHashMap<>();
   private final AtomicInteger warningCount = new AtomicInteger();
@@ -94,7 +110,7 @@ final class FixAcceptor implements AutoCloseable {
   }
 
   private synchronized void addUnauthenticatedSocket(Socket socket) {
-    if (unauthenticatedSockets.size() == MAX_UNAUTHENTICATED_COUNT) {
+    if (unauthenticatedSockets.size() == maxUnauthenticatedCount) {
       closeIfUnauthenticated(unauthenticatedSockets.getFirst());
     }
     unauthenticatedSockets.add(socket);
@@ -117,11 +133,42 @@ final class FixAcceptor implements AutoCloseable {
     warningCount.set(0);
     logons.forEach(
         (connection, logon) -> {
-          if (!passwords.isValid(logon.firm(), logon.password())) {
+          if (isRevoked(logon)) {
             LOGGER.log(Level.WARNING, "the password of firm " + logon.firm() + " was revoked");
             connection.abort();
           }
         });
+  }
+
+  private boolean isRevoked(Logon logon) {
+    try {
+      return !passwords.isValid(logon.firm(), logon.password());
+    } catch (IOException exception) {
+      logWarning("cannot check the password of firm " + logon.firm() + ": " + exception);
+      return false;
+    }
+  }
+
+  private void checkPassword(Logon logon) throws ProtocolException {
+    String failure = "firm " + logon.firm() + " is not served here, or its Password(554) is wrong";
+    try {
+      if (sessions.isServed(logon.firm()) && passwords.isValid(logon.firm(), logon.password())) {
+        return;
+      }
+    } catch (IOException exception) {
+      failure = "cannot check the password of firm " + logon.firm() + ": " + exception;
+    }
+    throw new ProtocolException(failure);
+  }
+
+  private synchronized void addConnection(Connection connection, Logon logon)
+      throws ProtocolException {
+    if (logons.values().stream().filter(other -> other.firm() == logon.firm()).count()
+        == MAX_CONNECTIONS_PER_FIRM) {
+      throw new ProtocolException(
+          "firm " + logon.firm() + " has " + MAX_CONNECTIONS_PER_FIRM + " connections");
+    }
+    logons.put(connection, logon);
   }
 
   private void serveSocket(Socket socket) {
@@ -134,15 +181,14 @@ final class FixAcceptor implements AutoCloseable {
         throw new ProtocolException("the first message is garbled");
       }
       Logon logon = Logon.parse(message, System.nanoTime());
-      if (!sessions.isServed(logon.firm()) || !passwords.isValid(logon.firm(), logon.password())) {
-        throw new ProtocolException(
-            "firm " + logon.firm() + " is not served here, or its Password(554) is wrong");
-      }
+      checkPassword(logon);
       if (!sessions.waitForLane(logon.firm(), LOGON_TIMEOUT)) {
         throw new ProtocolException("the lane of firm " + logon.firm() + " is not available");
       }
+      var connection = new Connection(socket, tlsSocket);
+      addConnection(connection, logon);
       removeUnauthenticatedSocket(socket);
-      serveSession(new Connection(socket, tlsSocket), logon, input);
+      serveSession(connection, logon, input);
     } catch (ProtocolException exception) {
       logWarning("refused " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
     } catch (SSLException exception) {
@@ -157,14 +203,15 @@ final class FixAcceptor implements AutoCloseable {
 
   private void serveSession(Connection connection, Logon logon, InputStream input) {
     String reason = "the reading thread failed";
-    logons.put(connection, logon);
     Thread.startVirtualThread(connection::runWriter);
     try {
       sessions.postConnect(connection, logon);
       for (boolean hasWarned = false; ; ) {
         Message message = MessageReader.readMessage(input);
         if (message != null) {
-          connection.acquireInputPermit();
+          if (!connection.acquireInputPermit()) {
+            discardInput(input);
+          }
           sessions.postMessage(logon.firm(), connection, message);
         } else if (hasWarned) {
           // No permit limits garbled input, and nothing preempts a virtual thread.
@@ -182,6 +229,14 @@ final class FixAcceptor implements AutoCloseable {
     } finally {
       logons.remove(connection);
       sessions.postEndOfInput(logon.firm(), connection, reason);
+    }
+  }
+
+  /** Reads slowly until an exception. A close with unread input could destroy the last output. */
+  private static void discardInput(InputStream input) throws IOException {
+    while (true) {
+      input.skipNBytes(MessageReader.MAX_BODY_BYTES);
+      LockSupport.parkNanos(DISCARD_INTERVAL_NANOS);
     }
   }
 

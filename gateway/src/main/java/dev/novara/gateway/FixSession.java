@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +11,6 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
-import quickfix.DataDictionary;
 import quickfix.DefaultMessageFactory;
 import quickfix.DefaultSessionFactory;
 import quickfix.FieldException;
@@ -32,7 +32,6 @@ import quickfix.field.*;
  * and the disk space that the firm can cause, so it handles gaps and resends itself.
  */
 final class FixSession {
-  static final DataDictionary DICTIONARY = loadDictionary();
 
   /** After this many requests whose answers wait in the store, the firm's input waits too. */
   static final int MAX_UNREAD_REQUEST_COUNT = 50_000;
@@ -42,6 +41,11 @@ final class FixSession {
 
   /** How long a Logout waits for the confirmation of the last reports. */
   static final long LOGOUT_CONFIRMATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** How long after its Logon a session's requests wait for the last one's cancel on disconnect. */
+  static final long EARLIER_CANCEL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
   private static final Set<String> REQUEST_TYPES =
@@ -59,6 +63,20 @@ final class FixSession {
 
   /** Receives what the firm does, after QuickFIX/J has returned. */
   interface Listener {
+    /** {@code logon} has arrived, and waits until {@link #isLogonReady}. */
+    void prepareLogon(Logon logon);
+
+    boolean isLogonReady();
+
+    /** Returns why the waiting Logon must be refused once it has timed out, or null to wait on. */
+    @Nullable String findLogonRefusal();
+
+    /** Returns whether orders would get {@code busy}, because of an earlier session's end. */
+    boolean isCancelingEarlierOrders();
+
+    /** The waiting Logon was refused, or its connection has ended. */
+    void onLogonDropped();
+
     void onLogon(Logon logon);
 
     void onSequenceReset();
@@ -86,6 +104,11 @@ final class FixSession {
   private final Queue<Runnable> callbacks = new ArrayDeque<>();
   private @Nullable Connection connection;
   private @Nullable String endOfInputReason;
+
+  /** The firm's Logon, until the listener is ready for it. Later messages wait behind it. */
+  private @Nullable Logon heldLogon;
+
+  private long logonNanos;
 
   /** The firm's Logout, until the resends in both directions have ended. */
   private @Nullable Message heldLogout;
@@ -158,16 +181,7 @@ final class FixSession {
     clearRecoveryState();
     log.resetErrorCount();
     session.setResponder(newConnection);
-    callSession(
-        () -> {
-          receiveLogon(logon.message());
-          if (!session.isLoggedOn()) {
-            throw new IOException("the Logon was not accepted");
-          }
-          firmClock.synchronize(logon.message(), logon.receiveNanos());
-          log.logInfo("logged on from " + newConnection.getRemoteAddress());
-          callbacks.add(() -> listener.onLogon(logon));
-        });
+    holdLogon(logon);
   }
 
   void addInput(Connection source, Message message) {
@@ -200,6 +214,12 @@ final class FixSession {
     unreadRequestCount = store.hasUnsentReports() ? unreadRequestCount : 0;
     int count = 0;
     for (; receiveBudget > 0 && session.hasResponder(); receiveBudget--, count++) {
+      if (heldLogon != null) {
+        if (!tryReleaseLogon(heldLogon, source)) {
+          break;
+        }
+        continue;
+      }
       Message message = removeNextMessage(source);
       if (message == null) {
         if (endOfInputReason != null || (source.isAborted() && !input.isEmpty())) {
@@ -246,7 +266,7 @@ final class FixSession {
     callSession(
         () -> {
           session.next();
-          if (!session.isLoggedOn()) {
+          if (!session.isLoggedOn() || heldLogon != null) {
             return;
           }
           if (timer.isTimedOut()) {
@@ -289,13 +309,17 @@ final class FixSession {
 
   private @Nullable Message removeNextMessage(Connection source) {
     Message message = gapBuffer.removeNextMessage();
-    if (message != null
-        || input.isEmpty()
-        || (unreadRequestCount >= MAX_UNREAD_REQUEST_COUNT && input.element().isApp())) {
+    if (message != null || input.isEmpty() || (input.element().isApp() && mustRequestsWait())) {
       return message;
     }
     source.countProcessedInput();
     return input.remove();
+  }
+
+  private boolean mustRequestsWait() {
+    return unreadRequestCount >= MAX_UNREAD_REQUEST_COUNT
+        || (listener.isCancelingEarlierOrders()
+            && clock.nanoTime() - logonNanos < EARLIER_CANCEL_TIMEOUT_NANOS);
   }
 
   private void receiveMessage(Message message) throws Exception {
@@ -313,7 +337,7 @@ final class FixSession {
     if (!message.getHeader().getString(BeginString.FIELD).equals(FixVersions.BEGINSTRING_FIX44)) {
       session.next(message);
     } else if (type.equals(MsgType.LOGON)) {
-      receiveLogon(message);
+      holdLogon(Logon.parse(message, clock.nanoTime()));
     } else if (type.equals(MsgType.LOGOUT) && number >= expectedNumber && !session.sentLogout()) {
       heldLogout = message;
       logoutDeadlineNanos = clock.nanoTime() + LOGOUT_GAP_TIMEOUT_NANOS;
@@ -344,6 +368,44 @@ final class FixSession {
       message
           .getOptionalString(ClOrdID.FIELD)
           .ifPresent(clOrdId -> callbacks.add(() -> listener.onInvalidRequest(clOrdId)));
+    }
+  }
+
+  private void holdLogon(Logon logon) {
+    heldLogon = logon;
+    logonNanos = clock.nanoTime();
+    listener.prepareLogon(logon);
+  }
+
+  /** Returns false while {@code logon} waits. One that the firm has abandoned changes nothing. */
+  private boolean tryReleaseLogon(Logon logon, Connection source) {
+    boolean isAbandoned = source.isAborted() || (endOfInputReason != null && input.isEmpty());
+    boolean isTimedOut = clock.nanoTime() - logonNanos >= LOGON_TIMEOUT_NANOS;
+    String refusal = isTimedOut ? listener.findLogonRefusal() : null;
+    if (!isAbandoned && refusal == null && !listener.isLogonReady()) {
+      return false;
+    }
+    callSession(
+        () -> {
+          if (isAbandoned) {
+            throw new IOException("the connection ended before the reply to its Logon");
+          }
+          if (refusal != null) {
+            refuseSession(refusal);
+          }
+          receiveLogon(logon.message());
+          if (!session.isLoggedOn()) {
+            throw new IOException("the Logon was not accepted");
+          }
+        });
+    dropLogon();
+    return true;
+  }
+
+  private void dropLogon() {
+    if (heldLogon != null) {
+      heldLogon = null;
+      listener.onLogonDropped();
     }
   }
 
@@ -498,6 +560,9 @@ final class FixSession {
         throw new UncheckedIOException(failure);
       }
     }
+    if (!session.hasResponder()) {
+      callbacks.add(this::dropLogon);
+    }
     for (Runnable callback = callbacks.poll(); callback != null; callback = callbacks.poll()) {
       callback.run();
     }
@@ -511,6 +576,7 @@ final class FixSession {
     return connection != null
         && session.isLoggedOn()
         && !session.sentLogout()
+        && heldLogon == null
         && !isConfirmingLogout
         && !connection.isCongested()
         && store.getUnconfirmedCount() < MAX_UNCONFIRMED_REPORT_COUNT;
@@ -537,14 +603,6 @@ final class FixSession {
 
   private static boolean isSet(FieldMap fields, int flagTag) {
     return fields.getOptionalString(flagTag).orElse("").equals("Y");
-  }
-
-  private static DataDictionary loadDictionary() {
-    try {
-      return new DataDictionary("FIX44.xml");
-    } catch (ConfigError error) {
-      throw new IllegalStateException(error);
-    }
   }
 
   private final class Callbacks extends ApplicationAdapter {
@@ -584,9 +642,16 @@ final class FixSession {
         // QuickFIX/J would count from 1 to the new number, to clear a queue that is empty here.
         store.setNextTargetMsgSeqNum(
             Math.max(store.getNextTargetMsgSeqNum(), message.getInt(NewSeqNo.FIELD)));
-      } else if (type.equals(MsgType.LOGON) && isSet(message, ResetSeqNumFlag.FIELD)) {
-        firmClock.recordReset(message);
-        callbacks.add(listener::onSequenceReset);
+      } else if (type.equals(MsgType.LOGON)) {
+        Logon logon = Objects.requireNonNull(heldLogon);
+        heldLogon = null;
+        firmClock.synchronize(message, logon.receiveNanos());
+        log.logInfo("logged on from " + session.getRemoteAddress());
+        callbacks.add(() -> listener.onLogon(logon));
+        if (isSet(message, ResetSeqNumFlag.FIELD)) {
+          firmClock.recordReset(message);
+          callbacks.add(listener::onSequenceReset);
+        }
       }
     }
 

@@ -15,7 +15,10 @@ import dev.novara.client.ResponseStatus;
 import dev.novara.client.ResumePoint;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.gateway.DisconnectState.Change;
+import dev.novara.gateway.DisconnectState.Mode;
 import dev.novara.gateway.FinalStep.Event;
+import dev.novara.gateway.LeaderLocation.RemotePosition;
 import dev.novara.gateway.ProvisionalNotices.ResultName;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.IoErrors;
@@ -26,16 +29,22 @@ import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +72,21 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private final ClusterConfig config;
   private final ClusterConfig.Gateway gateway;
   private final int lane;
+
+  /** They are resolved before the lane thread starts, which a slow name service must not block. */
+  private final List<InetSocketAddress> feedAddresses;
+
   private final SessionAgent sessions;
   private final RequestScheduler scheduler;
   private final LogMarker marker;
+  private final LeaderLocation leaders;
+
+  /** The firms of the lane, beginning with the one whose last request is the oldest. */
+  private final SequencedSet<Integer> firmsByIdleness = new LinkedHashSet<>();
+
   private final OrderRequest orderRequest = new OrderRequest();
   private final Map<Integer, Firm.Options> optionsByFirm = new HashMap<>();
+  private final Map<Integer, Change> unconfirmedChangesByFirm = new HashMap<>();
 
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
@@ -101,6 +120,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** Every result of an earlier client is at or before this step, or revoked; -1 if unknown. */
   private long recoveryEndStep = -1;
 
+  private @Nullable CompletableFuture<Optional<RemotePosition>> remotePositionQuery;
+  private long nextQueryNanos = System.nanoTime() + LOCAL_SEQUENCER_TIMEOUT_NANOS;
+  private boolean mayHaveOpenNotices;
   private boolean isClaimed;
   private boolean isCaughtUp;
 
@@ -124,9 +146,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
     this.config = config;
     this.gateway = gateway;
     this.lane = lane;
+    feedAddresses = config.getFeedAddresses();
 
     this.sessions = sessions;
     isClaimed = resumePoint != null;
+    leaders = new LeaderLocation(config, gateway);
+    IntStream.range(0, config.venue().firmCount())
+        .filter(firm -> config.venue().getLane(firm) == lane)
+        .forEach(firmsByIdleness::add);
     marker = new LogMarker(gateway.directory().resolve("store"), markerMillis);
     nextStep = resumePoint == null ? 0 : resumePoint.getStep();
     history =
@@ -160,15 +187,20 @@ final class LaneLink implements LaneListener, AutoCloseable {
     scheduler.addRequest(request, creationNanos, System.nanoTime());
   }
 
-  void scheduleMarker(int firm, long timeMillis) {
-    marker.scheduleMarker(firm, timeMillis);
+  /** Records that an earlier process has left a notice open. */
+  void markOpenNotices() {
+    mayHaveOpenNotices = true;
+  }
+
+  void scheduleMarker(long timeMillis) {
+    marker.scheduleMarker(timeMillis);
   }
 
   void setOptions(int firm, Firm.Options options) {
     Firm.Options oldOptions = optionsByFirm.put(firm, options);
-    boolean wasRegistered = oldOptions != null && oldOptions.cancelsOnDisconnect();
-    if (options.cancelsOnDisconnect() != wasRegistered && client != null) {
-      client.setCancelOnDisconnect(DISCONNECT_TIMEOUT, listFirms(true));
+    if (client != null
+        && (oldOptions == null || !oldOptions.registration().equals(options.registration()))) {
+      applyRegistration(client, firm, options.registration());
     }
   }
 
@@ -182,8 +214,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
         closeClient();
       } else {
         workCount = client.poll();
-        if (isRecovered) {
-          marker.offerIfDue(client);
+        confirmRegistrations(client);
+        // While another host leads, a marker would only count towards a move of the lead.
+        if (isRecovered
+            && marker.isDue()
+            && !firmsByIdleness.isEmpty()
+            && leaders.isLocalEpoch(finalSteps.getLastEpoch())
+            && !scheduler.hasRequests(firmsByIdleness.getFirst())) {
+          marker.offerMarker(client, firmsByIdleness.getFirst());
         }
       }
       if (client != null || nextStep != 0) {
@@ -201,7 +239,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   @Override
   public void onResponse(Response response) {
     if (response.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
-      if (response.isBusy()) {
+      if (response.isBusy() || ResultCode.isLoggedWithoutFirm(response.getResultCode())) {
         marker.handleFailure();
       }
       return;
@@ -263,7 +301,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     LaneRequest request =
         openRequests.remove(new RequestName(response.getFirm(), response.getClientOrderId()));
     if (request != null) {
-      failRequest(request);
+      scheduler.handleRevocation(request, System.nanoTime());
     }
   }
 
@@ -286,6 +324,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     client = null;
     isRecovered = false;
     recoveryEndStep = -1;
+    remotePositionQuery = null;
     scheduler.dropOfferedRequests();
   }
 
@@ -313,6 +352,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     boolean isEnqueued =
         client.offer(request.copyTo(orderRequest, targetId)) == OfferResult.ENQUEUED;
     if (isEnqueued) {
+      firmsByIdleness.addLast(request.firm());
       addOpenRequest(request);
     }
     return isEnqueued;
@@ -324,12 +364,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
     nextOpenNanos = System.nanoTime() + OPEN_INTERVAL_NANOS;
     Path stateFile = gateway.laneDirectory().resolve("lane-" + lane + ".gateway-state");
-    var options =
-        new LaneClientOptions()
-            .setStateFile(stateFile)
-            .setOpenCapacity(OPEN_CAPACITY)
-            .setCancelOnDisconnect(DISCONNECT_TIMEOUT, listFirms(true))
-            .disableCancelOnDisconnect(listFirms(false));
+    var options = new LaneClientOptions().setStateFile(stateFile).setOpenCapacity(OPEN_CAPACITY);
     if (nextStep != 0) {
       options.setResumePoint(history.getResumePoint(nextStep));
     }
@@ -341,10 +376,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
     options.setFeed(
         new DeferredFeed(
-            ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()),
+            ReplicaFeed.open(config.keyDirectory(), lane, feedAddresses),
             this::isAwaitingFinalStep));
     try {
-      client = LaneClient.open(gateway.laneDirectory(), lane, this, options);
+      // With firms in its options, the call would block until the venue has confirmed them.
+      LaneClient newClient = LaneClient.open(gateway.laneDirectory(), lane, this, options);
+      client = newClient;
+      optionsByFirm.forEach(
+          (firm, firmOptions) -> applyRegistration(newClient, firm, firmOptions.registration()));
     } catch (HistoryDivergedException exception) {
       throw exception;
     } catch (NovaraException exception) {
@@ -361,7 +400,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     if (feed == null) {
       var credentials =
           KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
-      feed = FeedClient.create(credentials, config.getFeedAddresses(), finalSteps);
+      feed = FeedClient.create(credentials, feedAddresses, finalSteps);
       feed.subscribe(Math.max(1, nextStep), nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter);
       feedOpenNanos = nowNanos;
     }
@@ -419,10 +458,43 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
     if (isCaughtUp && !isRecovered && recoveryEndStep >= 0 && endStep > recoveryEndStep) {
       isRecovered = true;
-      openRequests.values().forEach(this::failRequest);
-      openRequests.clear();
+      failEarlierResults();
       sessions.postRecovery(lane);
+    } else if (!isRecovered
+        && (mayHaveOpenNotices || !openRequests.isEmpty())
+        && isPastRemotePosition(nowNanos)) {
+      failEarlierResults();
     }
+  }
+
+  /** Ends the requests and notices of earlier clients that the final steps have not ended. */
+  private void failEarlierResults() {
+    openRequests.values().forEach(this::failRequest);
+    openRequests.clear();
+    mayHaveOpenNotices = false;
+    sessions.postEarlierResults(lane);
+  }
+
+  /** While another host leads, the lane client cannot recover, so the replicas are asked. */
+  private boolean isPastRemotePosition(long nowNanos) {
+    if (remotePositionQuery != null) {
+      if (!remotePositionQuery.isDone()) {
+        return false;
+      }
+      RemotePosition position = remotePositionQuery.join().orElse(null);
+      if (position != null
+          && finalSteps.getLastEpoch() >= position.epoch()
+          && isPassedOn(Math.max(position.step(), finalSteps.getLastEpochFirstStep() - 1))) {
+        return true;
+      }
+    }
+    if (nowNanos - nextQueryNanos >= 0) {
+      nextQueryNanos = nowNanos + LOCAL_SEQUENCER_TIMEOUT_NANOS;
+      remotePositionQuery =
+          CompletableFuture.supplyAsync(
+              () -> leaders.queryRemotePosition(lane), Thread.ofPlatform().daemon()::start);
+    }
+    return false;
   }
 
   private void postSteps(long endStep, boolean postsEmptyList) {
@@ -470,6 +542,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   private void postNotice(int number, Consumer<Firm> announcement) {
+    mayHaveOpenNotices = true;
     sessions.postResult(
         number,
         firm -> {
@@ -482,9 +555,28 @@ final class LaneLink implements LaneListener, AutoCloseable {
     sessions.postResult(number, firm -> !firm.notices.closeNextNotice(name, false));
   }
 
-  private int[] listFirms(boolean isRegistered) {
+  private void applyRegistration(LaneClient client, int firm, Change change) {
+    switch (change.mode()) {
+      case RELEASED -> client.releaseCancelOnDisconnect(firm);
+      case REGISTERED -> client.setCancelOnDisconnect(DISCONNECT_TIMEOUT, listRegisteredFirms());
+      case DISABLED -> client.disableCancelOnDisconnect(firm);
+    }
+    unconfirmedChangesByFirm.put(firm, change);
+  }
+
+  private void confirmRegistrations(LaneClient client) {
+    for (var entries = unconfirmedChangesByFirm.entrySet().iterator(); entries.hasNext(); ) {
+      var entry = entries.next();
+      if (!client.isCancelOnDisconnectPending(entry.getKey())) {
+        sessions.postRegistration(entry.getKey(), entry.getValue());
+        entries.remove();
+      }
+    }
+  }
+
+  private int[] listRegisteredFirms() {
     return optionsByFirm.entrySet().stream()
-        .filter(entry -> entry.getValue().cancelsOnDisconnect() == isRegistered)
+        .filter(entry -> entry.getValue().registration().mode() == Mode.REGISTERED)
         .mapToInt(Map.Entry::getKey)
         .toArray();
   }

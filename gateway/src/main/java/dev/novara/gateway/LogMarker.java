@@ -21,7 +21,10 @@ final class LogMarker {
   static final long CLIENT_ORDER_ID = 1;
 
   /** A lane logs a marker when it starts, and then with its requests at most this often. */
-  static final Duration INTERVAL = Duration.ofSeconds(10);
+  static final Duration REQUEST_INTERVAL = Duration.ofSeconds(10);
+
+  /** It also logs one after each reported fill or removal, at most this often. */
+  static final Duration EVENT_INTERVAL = Duration.ofSeconds(1);
 
   private static final long TAG = 0x4604L << 48;
   private static final long TIME_MASK = (1L << 48) - 1;
@@ -29,7 +32,7 @@ final class LogMarker {
   private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Path storeDirectory;
-  private int firm;
+
   private long storedMillis;
   private int remainingAttemptCount;
   private boolean isOffered;
@@ -41,23 +44,25 @@ final class LogMarker {
   }
 
   /** Schedules a marker of {@code timeMillis}, which the store has committed. */
-  void scheduleMarker(int firm, long timeMillis) {
-    this.firm = firm;
+  void scheduleMarker(long timeMillis) {
     storedMillis = timeMillis;
     remainingAttemptCount = MAX_ATTEMPT_COUNT;
     isOffered = false;
   }
 
-  void offerIfDue(LaneClient client) {
-    if (remainingAttemptCount > 0 && !isOffered && System.nanoTime() - nextOfferNanos >= 0) {
-      var request = new OrderRequest().setCancel(firm, CLIENT_ORDER_ID, TAG | storedMillis);
-      isOffered = client.offer(request) == OfferResult.ENQUEUED;
-      remainingAttemptCount--;
-      nextOfferNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
-    }
+  boolean isDue() {
+    return remainingAttemptCount > 0 && !isOffered && System.nanoTime() - nextOfferNanos >= 0;
   }
 
-  /** Repeats the marker, which got BUSY or was revoked. */
+  /** The marker counts towards the request rate of {@code firm}. */
+  void offerMarker(LaneClient client, int firm) {
+    var request = new OrderRequest().setCancel(firm, CLIENT_ORDER_ID, TAG | storedMillis);
+    isOffered = client.offer(request) == OfferResult.ENQUEUED;
+    remainingAttemptCount--;
+    nextOfferNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
+  }
+
+  /** Repeats the marker, which got BUSY, was revoked, or is logged without its target. */
   void handleFailure() {
     isOffered = false;
   }

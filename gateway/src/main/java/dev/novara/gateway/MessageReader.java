@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.net.ProtocolException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quickfix.DataDictionary;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 
@@ -15,6 +16,7 @@ import quickfix.Message;
 final class MessageReader {
   static final int MAX_BODY_BYTES = 4096;
 
+  private static final DataDictionary DICTIONARY = Dictionaries.loadWithUserTags();
   private static final String PREFIX = "8=FIX";
   private static final Pattern LENGTH_FIELD = Pattern.compile("9=[0-9]{1,9}\u0001");
   private static final int MAX_FIELD_BYTES = "9=123456789\u0001".length();
@@ -49,7 +51,7 @@ final class MessageReader {
   static @Nullable Message parseMessage(String text) {
     try {
       boolean hasTrailer = text.startsWith("\u000110=", text.length() - TRAILER_BYTES - 1);
-      return hasTrailer ? new Message(text, FixSession.DICTIONARY, true) : null;
+      return hasTrailer ? new Message(text, DICTIONARY, true) : null;
     } catch (InvalidMessage | RuntimeException _) {
       // The exception's text would quote the message, which can hold a password.
       return null;

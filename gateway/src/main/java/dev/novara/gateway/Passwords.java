@@ -3,7 +3,9 @@ package dev.novara.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -28,13 +30,17 @@ final class Passwords {
     }
   }
 
-  /** Returns false for every password if the firm's file is missing, unreadable or blank. */
-  boolean isValid(int firm, String password) {
+  /**
+   * Returns false for every password if the firm's file is missing, forbidden or blank.
+   *
+   * @throws IOException if the file cannot be read for another cause, such as a lack of descriptors
+   */
+  boolean isValid(int firm, String password) throws IOException {
     try {
       String expected = Files.readString(getPath(firm), ISO_8859_1).strip();
       return !expected.isEmpty()
           && MessageDigest.isEqual(password.getBytes(ISO_8859_1), expected.getBytes(ISO_8859_1));
-    } catch (IOException _) {
+    } catch (NoSuchFileException | AccessDeniedException _) {
       return false;
     }
   }

@@ -25,6 +25,7 @@ final class PendingRequests {
   private final Map<Long, LaneRequest> requestsById = new LinkedHashMap<>();
   private final Map<String, LaneRequest> requestsByClOrdId = new HashMap<>();
   private int massCancelCount;
+  private int disconnectCancelCount;
 
   PendingRequests(Store store, int firm, OrderTable orders, Consumer<LaneRequest> requestSink) {
     this.store = store;
@@ -57,10 +58,20 @@ final class PendingRequests {
     return request == null ? orders.findOpenOrder(id) : orders.findOpenOrder(request);
   }
 
-  /** Orders leave the capacity for cancels untouched. An order has at most one pending cancel. */
+  boolean hasDisconnectCancel() {
+    return disconnectCancelCount > 0;
+  }
+
+  /**
+   * Orders leave the capacity for cancels untouched. An order has at most one pending cancel. No
+   * order follows a pending cancel on disconnect, which may have to be repeated.
+   */
   boolean hasCapacity(Kind kind) {
-    return kind == Kind.CANCEL
-        || (kind == Kind.MASS_CANCEL ? massCancelCount : requestsById.size()) < MAX_COUNT;
+    return switch (kind) {
+      case CANCEL -> true;
+      case MASS_CANCEL -> massCancelCount < MAX_COUNT;
+      default -> requestsById.size() < MAX_COUNT && !hasDisconnectCancel();
+    };
   }
 
   long getNextId() {
@@ -120,6 +131,8 @@ final class PendingRequests {
     Order order = orders.findOpenOrder(request);
     if (kind == Kind.MASS_CANCEL) {
       massCancelCount += isPending ? 1 : -1;
+    } else if (kind == Kind.DISCONNECT_CANCEL) {
+      disconnectCancelCount += isPending ? 1 : -1;
     } else if (order != null && kind == Kind.CANCEL) {
       order.hasPendingCancel = isPending;
     } else if (order != null && kind == Kind.REPLACE) {

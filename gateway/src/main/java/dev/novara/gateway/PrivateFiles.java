@@ -13,11 +13,15 @@ final class PrivateFiles {
 
   /** Writes {@code file} durably. After a crash it is either complete or as it was. */
   static void createFile(Path file, String text) throws IOException {
-    Path directory = file.resolveSibling("");
-    Path temporaryFile = Files.createTempFile(directory, null, null);
+    Path temporaryFile = Files.createTempFile(file.resolveSibling(""), null, null);
     Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel channel = FileChannel.open(directory)) {
+    moveFile(temporaryFile, file);
+  }
+
+  /** Renames {@code source} durably, within its directory. */
+  static void moveFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel channel = FileChannel.open(target.resolveSibling(""))) {
       channel.force(true);
     }
   }

@@ -77,6 +77,10 @@ final class ProvisionalNotices {
     return true;
   }
 
+  boolean hasOpenNotices() {
+    return !openNotices.isEmpty();
+  }
+
   /** Revokes the oldest open notice, and returns false if there was none. */
   boolean revokeNextNotice() {
     return !openNotices.isEmpty() && closeNextNotice(openNotices.firstEntry().getKey(), false);

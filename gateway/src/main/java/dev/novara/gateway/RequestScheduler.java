@@ -4,6 +4,7 @@ import dev.novara.client.BackOff;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +17,21 @@ final class RequestScheduler {
   /** After this many BUSY answers in a row, about 0.3 ms, orders give way to a waiting cancel. */
   static final int MAX_BUSY_COUNT_BEFORE_CANCEL = 8;
 
+  /** A cancel waits at least this long, so that it outlasts a failover. */
+  static final long MIN_CANCEL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A cancel that is long enough to cause its own revocation must not be repeated for ever. */
+  static final int MAX_REVOKED_RETRY_COUNT = 2;
+
   private final long timeoutNanos;
   private final Predicate<LaneRequest> lane;
   private final Consumer<LaneRequest> failureSink;
   private final Map<Integer, FirmQueue> queuesByFirm = new HashMap<>();
+
+  /** For each firm, the last request that was answered with a step. */
+  private final Map<Integer, AppliedRequest> lastAppliedByFirm = new HashMap<>();
+
+  private record AppliedRequest(long id, int retryCount) {}
 
   private record QueuedRequest(LaneRequest request, long deadlineNanos) {}
 
@@ -50,16 +62,22 @@ final class RequestScheduler {
 
   /** Queues {@code request}, unless it is an order that became stale while it was being stored. */
   void addRequest(LaneRequest request, long creationNanos, long nowNanos) {
-    if (!request.isCancel() && nowNanos - creationNanos > Command.MAX_AGE.toNanos()) {
+    long freshNanos = creationNanos + Command.MAX_AGE.toNanos() - nowNanos;
+    if (!request.isCancel() && freshNanos < 0) {
       failureSink.accept(request);
       return;
     }
-    // A cancel has a whole timeout after that of the orders before it.
-    long deadlineNanos = nowNanos + (request.isCancel() ? 2 : 1) * timeoutNanos;
+    long deadlineNanos =
+        nowNanos
+            + (request.isCancel() ? getCancelTimeoutNanos() : Math.min(timeoutNanos, freshNanos));
     queuesByFirm
         .computeIfAbsent(request.firm(), _ -> new FirmQueue())
         .requests
         .add(new QueuedRequest(request, deadlineNanos));
+  }
+
+  boolean hasRequests(int firm) {
+    return queuesByFirm.containsKey(firm);
   }
 
   /** Offers what is due, and returns the count of enqueued requests. */
@@ -98,13 +116,37 @@ final class RequestScheduler {
       queue.busyCount++;
     } else {
       queue.resetBackOff();
+      long id = queue.offeredRequest.request.id();
+      AppliedRequest last = lastAppliedByFirm.get(firm);
+      lastAppliedByFirm.put(
+          firm, new AppliedRequest(id, last != null && last.id == id ? last.retryCount + 1 : 0));
     }
     queue.offeredRequest = null;
+  }
+
+  /** Repeats {@code request} if it is a cancel that no later request has passed, or fails it. */
+  void handleRevocation(LaneRequest request, long nowNanos) {
+    AppliedRequest last = lastAppliedByFirm.get(request.firm());
+    FirmQueue queue = queuesByFirm.computeIfAbsent(request.firm(), _ -> new FirmQueue());
+    if (request.isCancel()
+        && last != null
+        && last.id == request.id()
+        && last.retryCount < MAX_REVOKED_RETRY_COUNT
+        && queue.offeredRequest == null) {
+      queue.requests.addFirst(new QueuedRequest(request, nowNanos + getCancelTimeoutNanos()));
+    } else {
+      failureSink.accept(request);
+    }
   }
 
   /** Stops waiting for the responses of a client that is closed. */
   void dropOfferedRequests() {
     queuesByFirm.values().forEach(queue -> queue.offeredRequest = null);
+  }
+
+  /** A cancel has a whole timeout after that of the orders before it. */
+  private long getCancelTimeoutNanos() {
+    return Math.max(2 * timeoutNanos, MIN_CANCEL_TIMEOUT_NANOS);
   }
 
   /** Ids must increase, so the orders that a cancel passes cannot be applied afterwards. */

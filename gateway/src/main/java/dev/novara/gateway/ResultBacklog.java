@@ -30,6 +30,10 @@ final class ResultBacklog {
     return tasksByFirm.isEmpty();
   }
 
+  boolean hasTasks(int firm) {
+    return tasksByFirm.containsKey(firm);
+  }
+
   int getFirmCount() {
     return tasksByFirm.size();
   }

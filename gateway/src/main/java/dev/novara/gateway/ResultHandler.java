@@ -173,7 +173,7 @@ final class ResultHandler {
     boolean isBusy = rejection.equals(Rejection.BUSY);
     Order order = orders.findOpenOrder(request);
     if (command.kind() == Kind.DISCONNECT_CANCEL) {
-      if (isBusy) {
+      if (isBusy && !pendingRequests.hasDisconnectCancel()) {
         commands.executeCommand(command);
       }
     } else if (command.kind() == Kind.EXPIRY) {

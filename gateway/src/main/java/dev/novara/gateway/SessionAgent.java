@@ -85,7 +85,46 @@ final class SessionAgent implements Agent {
     /** The time in the lane's last {@link LogMarker}. */
     long markerMillis;
 
-    long nextMarkerNanos;
+    long markerNanos;
+
+    /** Whether a fill or a removal was reported since that marker. */
+    boolean hasUnmarkedEvents;
+  }
+
+  private final class FirmLane implements Firm.Lane {
+    private final int firm;
+
+    FirmLane(int firm) {
+      this.firm = firm;
+    }
+
+    @Override
+    public void submitRequest(LaneRequest request) {
+      long creationNanos = System.nanoTime();
+      postAfterCommit(firm, link -> link.submitRequest(request, creationNanos));
+      markLogIfDue(getLane(firm), LogMarker.REQUEST_INTERVAL);
+    }
+
+    @Override
+    public void setOptions(Firm.Options options) {
+      postAfterCommit(firm, link -> link.setOptions(firm, options));
+    }
+
+    @Override
+    public void runAfterResults(Runnable action) {
+      if (!backlog.hasTasks(firm)) {
+        action.run();
+        return;
+      }
+      addResult(
+          firm,
+          getEndStep(getLane(firm)),
+          0,
+          _ -> {
+            action.run();
+            return true;
+          });
+    }
   }
 
   /** Loads the state of {@code store}, and adds the gateway's lanes to {@code lanes}. */
@@ -114,8 +153,8 @@ final class SessionAgent implements Agent {
               : Objects.requireNonNullElse(
                   store.findValue(Table.LOG_MARKER, lane, 0L, Long.class), 0L);
       store.putValue(Table.LOG_MARKER, lane, 0L, state.markerMillis);
-      state.nextMarkerNanos =
-          System.nanoTime() + (point == null ? LogMarker.INTERVAL.toNanos() : 0);
+      state.markerNanos =
+          System.nanoTime() - (point == null ? 0 : LogMarker.REQUEST_INTERVAL.toNanos());
       laneStates.put(lane, state);
       List<Integer> numbers = store.listValues(Table.FIRM, lane, Integer.class);
       long reportedStep =
@@ -127,7 +166,10 @@ final class SessionAgent implements Agent {
       for (int number : numbers) {
         Firm firm = getFirm(number);
         firm.pendingRequests.getRequests().forEach(link::addOpenRequest);
-        link.setOptions(number, firm.getOptions());
+        if (firm.notices.hasOpenNotices()) {
+          link.markOpenNotices();
+        }
+
         firm.onLogout();
         if (firm.orders.hasUpgradedOrders()) {
           link.watchCloses();
@@ -199,11 +241,22 @@ final class SessionAgent implements Agent {
     tasks.add(
         () -> {
           for (FinalStep step : steps) {
-            addResult(step.firm, step.step, step.getPartCount(), firm -> firm.continueStep(step));
+            addResult(
+                step.firm,
+                step.step,
+                step.getPartCount(),
+                firm -> {
+                  state.hasUnmarkedEvents |= !step.events.isEmpty();
+                  return firm.continueStep(step);
+                });
           }
           state.endPoint = point;
           state.hasAdvanced = true;
         });
+  }
+
+  void postRegistration(int firm, DisconnectState.Change change) {
+    tasks.add(() -> getFirm(firm).confirmRegistration(change));
   }
 
   /** Reports a close that follows the steps that {@code lane} has passed on. */
@@ -231,12 +284,16 @@ final class SessionAgent implements Agent {
   }
 
   /** Reports that {@code lane} has passed on every result of its earlier clients. */
+  void postEarlierResults(int lane) {
+    tasks.add(() -> addResultToFirms(lane, Firm::continueRecovery));
+  }
+
+  /** Reports that {@code lane} can send requests. */
   void postRecovery(int lane) {
     tasks.add(
         () -> {
           getLaneState(lane).isRecovered = true;
-          addResultToFirms(lane, Firm::continueRecovery);
-          listFirms(lane).forEach(this::markLogIfDue);
+          markLogIfDue(lane, LogMarker.REQUEST_INTERVAL);
         });
   }
 
@@ -284,6 +341,13 @@ final class SessionAgent implements Agent {
   }
 
   private void startCommit() throws IOException {
+    firms.values().forEach(Firm::publishOptions);
+    laneStates.forEach(
+        (lane, state) -> {
+          if (state.hasUnmarkedEvents) {
+            markLogIfDue(lane, LogMarker.EVENT_INTERVAL);
+          }
+        });
     if (store.hasChanges() || System.nanoTime() - nextResumePointNanos >= 0) {
       saveResumePoints();
     }
@@ -338,15 +402,15 @@ final class SessionAgent implements Agent {
   }
 
   /** Until the lane has recovered, a new time could hide the marker of a later store. */
-  private void markLogIfDue(int firm) {
-    int lane = getLane(firm);
+  private void markLogIfDue(int lane, Duration interval) {
     LaneState state = getLaneState(lane);
-    if (state.isRecovered && System.nanoTime() - state.nextMarkerNanos >= 0) {
-      state.nextMarkerNanos = System.nanoTime() + LogMarker.INTERVAL.toNanos();
+    if (state.isRecovered && System.nanoTime() - state.markerNanos >= interval.toNanos()) {
+      state.markerNanos = System.nanoTime();
+      state.hasUnmarkedEvents = false;
       long timeMillis = Math.max(state.markerMillis + 1, System.currentTimeMillis());
       state.markerMillis = timeMillis;
       store.putValue(Table.LOG_MARKER, lane, 0L, timeMillis);
-      postAfterCommit(firm, link -> link.scheduleMarker(firm, timeMillis));
+      committedActions.add(() -> lanes.postToLane(lane, link -> link.scheduleMarker(timeMillis)));
     }
   }
 
@@ -369,18 +433,7 @@ final class SessionAgent implements Agent {
 
   private Firm loadFirm(int number) {
     store.putValue(Table.FIRM, getLane(number), (long) number, number);
-    var firm =
-        new Firm(
-            store,
-            number,
-            instrument,
-            SystemNanoClock.INSTANCE,
-            request -> {
-              long creationNanos = System.nanoTime();
-              markLogIfDue(number);
-              postAfterCommit(number, link -> link.submitRequest(request, creationNanos));
-            },
-            options -> postAfterCommit(number, link -> link.setOptions(number, options)));
+    var firm = new Firm(store, number, instrument, SystemNanoClock.INSTANCE, new FirmLane(number));
     if (getLaneState(getLane(number)).mayRepeatReports) {
       firm.sessionStore.startPossibleResends();
     }

@@ -100,7 +100,7 @@ final class Store implements AutoCloseable {
 
   private record FirmCounters(Map<String, Long> values) {}
 
-  /** {@code storeId} is random, and 0 in version 1. */
+  /** {@code storeId} is random, and 0 in version 1. {@link LastLogFile} reads it and the count. */
   private record Identity(
       int version, long clusterId, long storeId, long commitCount, boolean replacesLostStore) {}
 
@@ -146,13 +146,12 @@ final class Store implements AutoCloseable {
     config.setCacheSize(CACHE_BYTES).setCacheMode(CacheMode.EVICT_LN);
     config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
     config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
-    // Without this, recovery would discard the transactions that follow a damaged record.
-    config.setConfigParam(EnvironmentConfig.HALT_ON_COMMIT_AFTER_CHECKSUMEXCEPTION, "true");
     try {
+      LastLogFile.checkDamage(directory, diskMarkerFile, memoryMarkerFile);
       environment = new Environment(directory.toFile(), config);
     } catch (EnvironmentLockedException exception) {
       throw new NovaraException("another gateway is running on " + directory, exception);
-    } catch (DatabaseException exception) {
+    } catch (DatabaseException | IOException exception) {
       throw new NovaraException(
           "cannot open " + directory + ": " + exception.getMessage(), exception);
     }

@@ -49,8 +49,12 @@ final class TlsFiles {
     Path certificateFile = directory.resolve("tls.crt");
     Path keyFile = directory.resolve("tls.key");
     try {
-      if (Files.notExists(certificateFile) && Files.notExists(keyFile)) {
-        createFiles(certificateFile, keyFile, host);
+      // It shows that the key is the gateway's own, from a start that was interrupted.
+      Path newCertificateFile = directory.resolve("tls.crt.new");
+      if (Files.notExists(certificateFile)
+          && (Files.notExists(keyFile) || Files.exists(newCertificateFile))) {
+        createFiles(newCertificateFile, keyFile, host);
+        PrivateFiles.moveFile(newCertificateFile, certificateFile);
       }
       Certificate[] chain;
       try (InputStream input = Files.newInputStream(certificateFile)) {
@@ -128,8 +132,8 @@ final class TlsFiles {
                 false,
                 new GeneralNames(new GeneralName(hostType, host)));
     var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
-    writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null).generate());
     writePem(certificateFile, builder.build(signer));
+    writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null).generate());
   }
 
   private static void writePem(Path file, Object value) throws IOException {

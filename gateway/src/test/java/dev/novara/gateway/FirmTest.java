@@ -17,6 +17,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quickfix.Message;
 
 /** The cases that need a request to stay pending, or a cycle to end at a chosen point. */
 final class FirmTest {
@@ -57,6 +60,38 @@ final class FirmTest {
     subject.exchange("35=F 11=b 41=7 54=1");
     subject.exchange("35=q 11=c 530=7");
     assertThat(subject.requests).hasSize(PendingRequests.MAX_COUNT + 2);
+  }
+
+  @Test
+  void selfTradePreventionMayFollowARepeatingGroup() throws Exception {
+    String body =
+        "35=D|34=2|49=FIRM1|56=NOVARA|11=a|55=NOVARA|54=1|40=2|44=90|38=1|453=1|448=T|447=D|452=11|7003=Y|";
+    String text = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\u0001');
+    Message message =
+        MessageReader.parseMessage(text + "10=%03d\u0001".formatted(text.chars().sum() % 256));
+    assertThat(message.getException()).isNull();
+    assertThat(CommandParser.parse(message, INSTRUMENT, false, false).preventsSelfTrade()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"386=1", "849=0.1", "389=1", "835=0", "63=2"})
+  void anInstructionThatTheVenueLacksIsRejected(String field) throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=1 " + field, "150=8 58=unsupported");
+  }
+
+  @Test
+  void aMassCancelOfAClassOfInstrumentsIsRejected() throws Exception {
+    subject.exchange("35=q 11=a 530=7 167=OPT", "35=r 531=0 58=unsupported");
+  }
+
+  @Test
+  void aRefusedConnectionGetsNoFurtherInputPermit() throws Exception {
+    subject.logOn("34=1", "35=A");
+    var second = new Connection(new Socket(), null);
+    subject.firm.session.connect(
+        second, Logon.parse(createReceivedMessage("35=A 34=1 49=FIRM1 98=0 108=30"), 0));
+    second.prepareFlush().run();
+    assertThat(second.acquireInputPermit()).isFalse();
   }
 
   @Test

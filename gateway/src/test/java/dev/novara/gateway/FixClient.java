@@ -36,7 +36,7 @@ import quickfix.Message;
 final class FixClient implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 60_000;
   private static final DataDictionary LENIENT_DICTIONARY =
-      new DataDictionary(FixSession.DICTIONARY);
+      new DataDictionary(FixMessages.DICTIONARY);
 
   static {
     LENIENT_DICTIONARY.setCheckUserDefinedFields(false);
@@ -203,7 +203,7 @@ final class FixClient implements AutoCloseable {
   /** Returns the next message of any type, without regard to its sequence number. */
   Message readMessage() throws Exception {
     Message message = Objects.requireNonNull(MessageReader.readMessage(input), "garbled message");
-    (allowsUserDefinedFields ? LENIENT_DICTIONARY : FixSession.DICTIONARY).validate(message);
+    (allowsUserDefinedFields ? LENIENT_DICTIONARY : FixMessages.DICTIONARY).validate(message);
     return message;
   }
 

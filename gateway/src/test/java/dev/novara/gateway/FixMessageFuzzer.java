@@ -61,7 +61,7 @@ public final class FixMessageFuzzer {
         // The session logs out for it.
         return;
       }
-      FixSession.DICTIONARY.validate(message);
+      FixMessages.DICTIONARY.validate(message);
       command = CommandParser.parse(message, INSTRUMENT, false, false);
     } catch (IOException
         | FieldException

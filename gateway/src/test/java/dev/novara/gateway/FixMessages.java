@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import quickfix.ConfigError;
+import quickfix.DataDictionary;
 import quickfix.FieldMap;
 import quickfix.Message;
 import quickfix.UtcTimestampPrecision;
@@ -14,6 +16,8 @@ import quickfix.field.converter.UtcTimestampConverter;
 
 /** Creates and compares messages that are written as {@code tag=value} pairs between spaces. */
 final class FixMessages {
+  static final DataDictionary DICTIONARY = loadStandardDictionary();
+
   private FixMessages() {}
 
   /** Returns a message with {@code fields}, and with the fields that its type always needs. */
@@ -69,7 +73,15 @@ final class FixMessages {
     return message;
   }
 
+  private static DataDictionary loadStandardDictionary() {
+    try {
+      return new DataDictionary("FIX44.xml");
+    } catch (ConfigError error) {
+      throw new IllegalStateException(error);
+    }
+  }
+
   private static FieldMap selectFields(Message message, int tag) {
-    return FixSession.DICTIONARY.isHeaderField(tag) ? message.getHeader() : message;
+    return DICTIONARY.isHeaderField(tag) ? message.getHeader() : message;
   }
 }

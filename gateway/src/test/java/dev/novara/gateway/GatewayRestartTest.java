@@ -12,6 +12,8 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Response;
 import dev.novara.client.Side;
 import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.ClusterFormatter;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.gateway.Store.Table;
@@ -112,6 +114,69 @@ final class GatewayRestartTest {
     }
   }
 
+  @Test
+  void theLogExposesACopyThatLacksOnlyAFill() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      venue.cluster.pause(GATEWAY);
+      copyDirectory(gatewayDirectory, directory.resolve("copy"));
+      venue.cluster.resume(GATEWAY);
+      venue.runCommand("order", "--side=buy", "--price=100", "--quantity=1");
+      long fillStep = Long.parseLong(getValue(client.expect("150=F"), 17).split("-", -1)[0]);
+      waitUntil(() -> venue.runCommand("tail", "--from", fillStep).contains(",cancel,"));
+      venue.cluster.kill(GATEWAY);
+
+      IoUtil.delete(gatewayDirectory.toFile(), false);
+      copyDirectory(directory.resolve("copy"), gatewayDirectory);
+      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+      venue.cluster.restart(GATEWAY);
+      waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+      assertThat(venue.cluster.getProcess(GATEWAY).describeExit()).contains("is an old copy");
+    }
+  }
+
+  @Test
+  void answersAndReportsWithoutASequencerOnItsHost() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient().logOn("")) {
+      sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+      venue.cluster.kill(GATEWAY);
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      venue.cluster.kill(new Member(Role.GUARD, 0));
+      IoUtil.delete(venue.config.gateways().getFirst().laneDirectory().toFile(), false);
+      storePendingOrder(venue.config, client.firm);
+      waitUntil(() -> venue.cluster.findActiveSequencer().equals(OptionalInt.of(1)));
+      venue.restartGateway();
+
+      client.logOn("").expect("150=8 11=pending 58=busy");
+      venue.runCommand("firm", "cancel-all", "--firm", client.firm);
+      client.expect("150=4 11=a");
+      client.logOut();
+      client.connect().exchangeRaw(client.getLogonFields() + " 34=1 141=Y 7001=Y", "35=5");
+    }
+  }
+
+  private void storePendingOrder(ClusterConfig config, int firm) throws Exception {
+    try (var store = openStore(config)) {
+      var orders = new OrderTable(store, firm);
+      var requests = new PendingRequests(store, firm, orders, _ -> {});
+      new CommandHandler(
+              firm, orders, requests, new Reports(_ -> InProcessFirm.INSTRUMENT), _ -> {})
+          .executeCommand(InProcessFirm.parseCommand("35=D 11=pending 54=1 44=1 38=1"));
+      store.commit(() -> {}).join();
+    }
+  }
+
+  private Store openStore(ClusterConfig config) {
+    return new Store(
+        config.gateways().getFirst().directory().resolve("store"),
+        KeyDirectory.open(config.keyDirectory()).getClusterId(),
+        directory.resolve("disk-marker"),
+        directory.resolve("memory-marker"));
+  }
+
   /** Sequencer 1 and guard 1 have a lane directory of their own, as on a second host. */
   private GatewayCluster startTwoHosts() throws IOException {
     ClusterConfig config = GatewayCluster.createOptions().createConfig(directory, directory);
@@ -160,12 +225,7 @@ final class GatewayRestartTest {
 
   /** Gives the firm's open orders the form that they have in store version 1. */
   private void eraseTimeInForce(ClusterConfig config, int firm) throws IOException {
-    try (var store =
-        new Store(
-            config.gateways().getFirst().directory().resolve("store"),
-            KeyDirectory.open(config.keyDirectory()).getClusterId(),
-            directory.resolve("disk-marker"),
-            directory.resolve("memory-marker"))) {
+    try (var store = openStore(config)) {
       for (Order order : store.listValues(Table.OPEN_ORDER, firm, Order.class)) {
         order.timeInForce = 0;
         store.putValue(Table.OPEN_ORDER, firm, order.orderId, order);

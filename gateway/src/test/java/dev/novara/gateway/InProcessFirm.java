@@ -20,7 +20,7 @@ import java.util.List;
 import quickfix.Message;
 
 /** One firm on a real store. The test plays its lane, and reads its unsent reports. */
-final class InProcessFirm implements AutoCloseable {
+final class InProcessFirm implements Firm.Lane, AutoCloseable {
   static final int NUMBER = 1;
   static final long CLUSTER_ID = 7;
   static final Instrument INSTRUMENT = new Instrument("NOVARA", new BigDecimal("0.05"));
@@ -30,6 +30,11 @@ final class InProcessFirm implements AutoCloseable {
   final Firm firm;
 
   Connection connection;
+  Firm.Options options;
+
+  /** While it is not null, it collects the actions that wait for earlier results. */
+  List<Runnable> waitingActions;
+
   long nowNanos = 1_000_000_000;
   private long lastStep;
 
@@ -43,7 +48,7 @@ final class InProcessFirm implements AutoCloseable {
             directory.resolve("disk-marker"),
             directory.resolve("memory-marker"));
     try {
-      firm = new Firm(store, NUMBER, instrument, () -> nowNanos, requests::add, _ -> {});
+      firm = new Firm(store, NUMBER, instrument, () -> nowNanos, this);
       lastStep = firm.getAppliedStep();
     } catch (RuntimeException exception) {
       store.close();
@@ -136,6 +141,7 @@ final class InProcessFirm implements AutoCloseable {
     firm.session.renewBudgets();
     firm.session.processInput();
     firm.session.sendBacklog();
+    firm.publishOptions();
     var input = new ByteArrayInputStream(connection.removeStagedOutput());
     List<Message> messages = new ArrayList<>();
     while (input.available() > 0) {
@@ -153,6 +159,25 @@ final class InProcessFirm implements AutoCloseable {
     var step = new FinalStep(NUMBER, 1, ++lastStep, 1);
     step.events.add(new FinalStep.Event(EventKind.MAKER_FILL, 1, id, side, 1800, quantity));
     applyStep(step, expectedReports);
+  }
+
+  @Override
+  public void submitRequest(LaneRequest request) {
+    requests.add(request);
+  }
+
+  @Override
+  public void setOptions(Firm.Options newOptions) {
+    options = newOptions;
+  }
+
+  @Override
+  public void runAfterResults(Runnable action) {
+    if (waitingActions == null) {
+      action.run();
+    } else {
+      waitingActions.add(action);
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +56,27 @@ final class OrderIdentityTest {
     subject.receive("35=H 34=3 11=a 54=1", "150=I 39=8 103=5");
     subject.receive("35=F 34=4 11=c 41=a 54=1", "35=9 58=unknown_order");
     subject.receive("35=H 34=5 11=b 54=1", "150=I 39=0");
+  }
+
+  @Test
+  void aRejectedOrderDoesNotInheritTheIdOfARejectedReplacement() throws Exception {
+    enterOrder("a");
+    subject.exchange("35=G 11=b 41=a 54=1 44=0 38=10", "35=9");
+    subject.exchange("35=D 11=b 54=1 44=0 38=1", "150=8");
+    subject.exchange("35=F 11=c 41=b 54=1", "35=9 58=unknown_order");
+  }
+
+  @Test
+  void aLogonWaitsForTheResultsThatPrecedeIt() throws Exception {
+    long id = enterOrder("a");
+    subject.waitingActions = new ArrayList<>();
+    subject.logOn("34=1 141=Y");
+    subject.receive("35=D 34=2 11=a 54=1 44=90 38=1");
+    subject.fillOrder(id, Side.BUY, 10, "39=2");
+    subject.firm.sessionStore.confirmReports(subject.firm.sessionStore.getSentEndIndex());
+    subject.waitingActions.forEach(Runnable::run);
+    subject.expectMessages("35=A");
+    assertThat(subject.requests).hasSize(1);
   }
 
   @Test

@@ -46,10 +46,40 @@ final class RequestSchedulerTest {
     assertThat(appliedIds).containsExactly(2L);
   }
 
-  private void addRequest(long id, RequestType type, long creationNanos) throws Exception {
+  @Test
+  void anOrderThatBecomesStaleInTheQueueFails() throws Exception {
+    addRequest(1, RequestType.LIMIT, nowNanos - Command.MAX_AGE.toNanos() + TIMEOUT_NANOS / 4);
+    runPenalizedLane(TIMEOUT_NANOS / 2);
+    assertThat(failedIds).containsExactly(1L);
+  }
+
+  @Test
+  void aCancelOutlastsAFailover() throws Exception {
+    addRequest(1, RequestType.MASS_CANCEL, nowNanos);
+    nowNanos += 10 * TIMEOUT_NANOS;
+    runPenalizedLane(POLL_NANOS);
+    assertThat(appliedIds).containsExactly(1L);
+  }
+
+  @Test
+  void aRevokedCancelIsRepeatedTwiceUnlessALaterRequestWasApplied() throws Exception {
+    LaneRequest first = addRequest(1, RequestType.MASS_CANCEL, nowNanos);
+    LaneRequest second = addRequest(2, RequestType.MASS_CANCEL, nowNanos);
+    runPenalizedLane(2 * POLL_NANOS);
+    scheduler.handleRevocation(first, nowNanos);
+    for (int count = 0; count < 3; count++) {
+      scheduler.handleRevocation(second, nowNanos);
+      runPenalizedLane(POLL_NANOS);
+    }
+    assertThat(appliedIds).containsExactly(1L, 2L, 2L, 2L);
+    assertThat(failedIds).containsExactly(1L, 2L);
+  }
+
+  private LaneRequest addRequest(long id, RequestType type, long creationNanos) throws Exception {
     Command command = InProcessFirm.parseCommand("35=q 11=a 530=7");
-    scheduler.addRequest(
-        new LaneRequest(command, 1, id, 0, type, 0, 0, 0, 0, null), creationNanos, nowNanos);
+    var request = new LaneRequest(command, 1, id, 0, type, 0, 0, 0, 0, null);
+    scheduler.addRequest(request, creationNanos, nowNanos);
+    return request;
   }
 
   /** The lane applies cancels, and answers all other requests BUSY. */

@@ -3,15 +3,18 @@ package dev.novara.gateway;
 import static dev.novara.gateway.FixMessages.assertFields;
 import static dev.novara.protocol.ResultCode.ACCEPTED;
 import static dev.novara.protocol.ResultCode.RESTING;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.gateway.Store.Table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,6 +128,50 @@ final class StoreTest {
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
       assertThat(subject.store.mayBeOldCopy()).isTrue();
     }
+  }
+
+  @Test
+  void discardsATornCommitOnlyIfNothingShowsThatItWasFlushed() throws Exception {
+    writeCommits("a", "b", "c");
+    byte[] intactLog = Files.readAllBytes(directory.resolve(LOG_FILE));
+    tearValue(intactLog, "c");
+    assertThatThrownBy(() -> new InProcessFirm(directory, INSTRUMENT))
+        .hasMessageContaining("is damaged at byte");
+
+    Files.delete(directory.resolve("memory-marker"));
+    Files.delete(directory.resolve("disk-marker"));
+    tearValue(intactLog, "b");
+    assertThatThrownBy(() -> new InProcessFirm(directory, INSTRUMENT))
+        .hasMessageContaining("is damaged at byte");
+
+    tearValue(intactLog, "c");
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      assertThat(subject.store.findValue(Table.HISTORY_RING, 9, 0L, String.class)).startsWith("b");
+      assertThat(subject.store.mayBeOldCopy()).isTrue();
+    }
+  }
+
+  private void writeCommits(String... letters) throws IOException {
+    Path storeDirectory = Files.createDirectory(directory.resolve("store"));
+    try (var store =
+        new Store(
+            storeDirectory,
+            InProcessFirm.CLUSTER_ID,
+            directory.resolve("disk-marker"),
+            directory.resolve("memory-marker"))) {
+      for (String letter : letters) {
+        store.putValue(Table.HISTORY_RING, 9, 0L, letter.repeat(2000));
+        store.commit(() -> {}).join();
+      }
+    }
+  }
+
+  /** Writes {@code log} with zeros for 512 bytes in the value of {@code letter}. */
+  private void tearValue(byte[] log, String letter) throws IOException {
+    byte[] bytes = log.clone();
+    int offset = new String(log, ISO_8859_1).indexOf(letter.repeat(2000)) + 700;
+    Arrays.fill(bytes, offset, offset + 512, (byte) 0);
+    Files.write(directory.resolve(LOG_FILE), bytes);
   }
 
   private void copyFixture(String name) throws IOException {

@@ -1,14 +1,32 @@
 package dev.novara.gateway;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class TlsFilesTest {
+  @Test
+  void completesAnInterruptedFirstStart(@TempDir Path directory) throws Exception {
+    // A directory in the way of the key ends the first start between its two files.
+    Path keyFile = Files.createDirectories(directory.resolve("tls.key/file")).getParent();
+    Files.createFile(directory.resolve("tls.crt.new"));
+    assertThatThrownBy(() -> TlsFiles.loadContext(directory, "localhost"))
+        .isInstanceOf(IOException.class);
+    assertThat(directory.resolve("tls.crt.new")).isNotEmptyFile();
+    IoUtil.delete(keyFile.toFile(), false);
+    Files.writeString(keyFile, "the key of the interrupted start");
+
+    TlsFiles.loadContext(directory, "localhost");
+    assertThat(directory.resolve("tls.crt")).isNotEmptyFile();
+  }
+
   @Test
   void refusesTheKeyOfAnotherCertificate(@TempDir Path directory, @TempDir Path otherDirectory)
       throws Exception {

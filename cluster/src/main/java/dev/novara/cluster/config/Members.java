@@ -72,9 +72,14 @@ public final class Members {
     if (!configuredCpus.isEmpty()) {
       return configuredCpus;
     }
+    // One machine can have several addresses and names, and a gateway may listen on all of them.
+    String host = getHost(config, member);
+    boolean isLocal = member.role() == Role.GATEWAY || isLocalHost(host);
     Set<Integer> pinnedCpus = new HashSet<>();
     for (Member other : listAll(config)) {
-      if (getHost(config, other).equals(getHost(config, member))) {
+      String otherHost = getHost(config, other);
+      if (!getPinnedCpus(config, other).isEmpty()
+          && (otherHost.equals(host) || (isLocal && isLocalHost(otherHost)))) {
         pinnedCpus.addAll(getPinnedCpus(config, other));
       }
     }

@@ -109,6 +109,18 @@ class ClusterFileTest {
         .isEqualTo(allowedCpus);
   }
 
+  @Test
+  void recognizesAnotherAddressOfTheSameMachine() throws IOException {
+    ClusterConfig config =
+        readVariant(
+            text ->
+                text.replace("192.0.2.1\"", "127.0.0.1\"")
+                    .replaceFirst("(\\[\\[replica]]\\s+host = )\"[^\"]*", "$1\"127.0.0.2"));
+
+    assertThat(Members.getBackgroundCpus(config, new Member(Role.REPLICA, 0), CpuList.parse("0-9")))
+        .containsExactly(0, 9);
+  }
+
   /** The second layout sleeps, so its finality bound and election timeout are not the defaults. */
   @ParameterizedTest
   @ValueSource(strings = {"0-31", "0-1"})

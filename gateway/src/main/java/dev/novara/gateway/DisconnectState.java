@@ -1,0 +1,92 @@
+package dev.novara.gateway;
+
+import dev.novara.gateway.Store.Counter;
+
+/**
+ * One firm's cancel on disconnect, as the session thread sees it. See docs/cancel-on-disconnect.md.
+ */
+final class DisconnectState {
+  /** What the lane client does for the firm. */
+  enum Mode {
+    /** It does not name the firm, so a registration in the log runs into its timeout. */
+    RELEASED,
+    REGISTERED,
+    DISABLED
+  }
+
+  private final PendingRequests pendingRequests;
+
+  /** Whether a session that asked for it is logged on, or was when the last process ended. */
+  private final Counter sessionFlag;
+
+  /** Whether the log may hold a registration. */
+  private final Counter registrationFlag;
+
+  private boolean isRequested;
+  private Change change = new Change(Mode.RELEASED, 0);
+  private boolean isConfirmed;
+
+  /** {@code index} tells the confirmation of this change from that of an earlier, equal one. */
+  record Change(Mode mode, long index) {}
+
+  DisconnectState(Store store, int firm, PendingRequests pendingRequests) {
+    this.pendingRequests = pendingRequests;
+    sessionFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
+    registrationFlag = store.loadCounter(firm, "may_be_registered", sessionFlag.getValue());
+  }
+
+  /** Records whether a Logon that waits asks for it. */
+  void setRequested(boolean isRequested) {
+    this.isRequested = isRequested;
+  }
+
+  void startSession(boolean cancelsOnDisconnect) {
+    sessionFlag.setValue(cancelsOnDisconnect ? 1 : 0);
+    isRequested = false;
+  }
+
+  /** Returns true if the caller must submit the session's mass cancel. */
+  boolean endSession() {
+    boolean cancelsOnDisconnect = sessionFlag.getValue() != 0;
+    sessionFlag.setValue(0);
+    return cancelsOnDisconnect;
+  }
+
+  /** Returns the last change of the mode, which it first brings up to date. */
+  Change updateMode() {
+    Mode mode = selectMode();
+    if (mode != change.mode) {
+      change = new Change(mode, change.index + 1);
+      isConfirmed = false;
+      if (mode == Mode.REGISTERED) {
+        registrationFlag.setValue(1);
+      }
+    }
+    return change;
+  }
+
+  /** Records that {@code finalChange} is in the final log. */
+  void confirmChange(Change finalChange) {
+    if (finalChange.equals(updateMode())) {
+      isConfirmed = true;
+      if (change.mode == Mode.DISABLED) {
+        registrationFlag.setValue(0);
+      }
+    }
+  }
+
+  boolean isRegistered() {
+    return updateMode().mode == Mode.REGISTERED && isConfirmed;
+  }
+
+  private Mode selectMode() {
+    if (pendingRequests.hasDisconnectCancel()) {
+      // The venue cancels by itself if the gateway cannot.
+      return Mode.RELEASED;
+    }
+    if (isRequested || sessionFlag.getValue() != 0) {
+      return Mode.REGISTERED;
+    }
+    return registrationFlag.getValue() == 0 ? Mode.RELEASED : Mode.DISABLED;
+  }
+}

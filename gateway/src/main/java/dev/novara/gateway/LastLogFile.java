@@ -1,0 +1,114 @@
+package dev.novara.gateway;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Comparator.naturalOrder;
+
+import com.sleepycat.je.log.LogEntryType;
+import dev.novara.protocol.NovaraException;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.Adler32;
+
+/**
+ * Checks the file that Berkeley DB's recovery truncates at its first damaged entry. That is right
+ * for a torn last transaction only, and the library's own check misses some later commits and
+ * refuses some torn ones. An entry has this header, little-endian:
+ *
+ * <pre>
+ *  0  Adler-32 of the entry's other bytes    4  type    5  flags    6  previous offset    10  item length
+ * </pre>
+ */
+final class LastLogFile {
+  private static final int TYPE_OFFSET = 4;
+  private static final int LENGTH_OFFSET = 10;
+  private static final int HEADER_BYTES = 14;
+
+  /** Each transaction has it once, except in store version 1. A firm's text has escaped quotes. */
+  private static final Pattern IDENTITY =
+      Pattern.compile(",\"storeId\":(-?[0-9]{1,19}),\"commitCount\":([0-9]{1,18})[,}]");
+
+  private LastLogFile() {}
+
+  /** Throws if a marker or a later transaction shows that a damaged transaction was flushed. */
+  static void checkDamage(Path directory, Path... markerFiles) throws IOException {
+    Path file;
+    try (Stream<Path> files = Files.list(directory)) {
+      file =
+          files.filter(path -> path.toString().endsWith(".jdb")).max(naturalOrder()).orElse(null);
+    }
+    if (file == null) {
+      return;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(LITTLE_ENDIAN);
+    int commitEnd = skipIntactEntries(bytes);
+    if (!bytes.hasRemaining()) {
+      return;
+    }
+    // The library's cleaner can copy an earlier identity forward.
+    List<MatchResult> identities =
+        IDENTITY.matcher(new String(bytes.array(), ISO_8859_1)).results().toList();
+    long intactCount =
+        identities.stream()
+            .filter(identity -> identity.start() < commitEnd)
+            .mapToLong(LastLogFile::parseCount)
+            .max()
+            .orElse(0);
+    List<MatchResult> lostIdentities =
+        identities.stream().filter(identity -> parseCount(identity) > intactCount).toList();
+    if (lostIdentities.isEmpty()) {
+      return;
+    }
+    long firstLostCount =
+        intactCount == 0 ? parseCount(lostIdentities.getFirst()) : intactCount + 1;
+    long flushedCount = parseCount(lostIdentities.getLast()) - 1;
+    for (Path markerFile : markerFiles) {
+      try (var marker = new CommitMarker(markerFile)) {
+        flushedCount =
+            Math.max(
+                flushedCount,
+                marker.getCommitCount(
+                    new BigInteger(lostIdentities.getLast().group(1)).longValue()));
+      }
+    }
+    if (flushedCount >= firstLostCount) {
+      throw new NovaraException(
+          "%s is damaged at byte %d, in commit %d of %d: put an intact copy of it back, or move %s away"
+              .formatted(file, bytes.position(), firstLostCount, flushedCount, directory));
+    }
+  }
+
+  /** Moves to the first damaged entry, and returns the end of the last commit before it. */
+  private static int skipIntactEntries(ByteBuffer bytes) {
+    int commitEnd = 0;
+    var checksum = new Adler32();
+    while (bytes.remaining() >= HEADER_BYTES) {
+      int start = bytes.position();
+      int itemBytes = bytes.getInt(start + LENGTH_OFFSET);
+      if (itemBytes < 0 || itemBytes > bytes.remaining() - HEADER_BYTES) {
+        break;
+      }
+      checksum.reset();
+      checksum.update(bytes.slice(start + TYPE_OFFSET, HEADER_BYTES - TYPE_OFFSET + itemBytes));
+      if ((int) checksum.getValue() != bytes.getInt(start)) {
+        break;
+      }
+      bytes.position(start + HEADER_BYTES + itemBytes);
+      if (bytes.get(start + TYPE_OFFSET) == LogEntryType.LOG_TXN_COMMIT.getTypeNum()) {
+        commitEnd = bytes.position();
+      }
+    }
+    return commitEnd;
+  }
+
+  private static long parseCount(MatchResult identity) {
+    return Long.parseLong(identity.group(2));
+  }
+}

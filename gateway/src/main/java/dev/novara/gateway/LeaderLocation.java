@@ -1,0 +1,77 @@
+package dev.novara.gateway;
+
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.config.Members;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Tells which epochs are led from a gateway's lane directory. */
+final class LeaderLocation {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ClusterConfig config;
+  private final List<Boolean> localFlagsBySequencer;
+
+  /**
+   * Once the final history has {@code epoch} and {@code step}, it has the outcome of every request
+   * that was offered on this host before the query.
+   */
+  record RemotePosition(int epoch, long step) {}
+
+  LeaderLocation(ClusterConfig config, ClusterConfig.Gateway gateway) {
+    this.config = config;
+    localFlagsBySequencer =
+        config.sequencers().stream()
+            .map(
+                sequencer ->
+                    sequencer.laneDirectory().equals(gateway.laneDirectory())
+                        && Members.isLocalHost(sequencer.host()))
+            .toList();
+  }
+
+  boolean isLocalEpoch(int epoch) {
+    return localFlagsBySequencer.get(Math.floorMod(epoch - 1, localFlagsBySequencer.size()));
+  }
+
+  /** Asks the replicas, and blocks for that. It is empty unless another host leads. */
+  Optional<RemotePosition> queryRemotePosition(int lane) {
+    try (var queries =
+        FeedQueries.create(
+            KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
+            config.getFeedAddresses(),
+            QUERY_TIMEOUT)) {
+      return findRemotePosition(
+          queries.getStatuses().stream()
+              .flatMap(result -> Stream.ofNullable(result.status()))
+              .toList());
+    } catch (NovaraException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** A majority has promised every epoch that was led, so none is above its highest promise. */
+  Optional<RemotePosition> findRemotePosition(List<ReplicaStatus> statuses) {
+    List<ReplicaStatus> synced =
+        statuses.stream().filter(status -> status.state() == ReplicaState.SYNCED).toList();
+    int epoch = synced.stream().mapToInt(ReplicaStatus::promisedEpoch).max().orElse(0);
+    if (2 * synced.size() <= config.replicas().size() || isLocalEpoch(epoch)) {
+      return Optional.empty();
+    }
+    // A gateway that was moved has offered its requests on the other host.
+    long step =
+        synced.stream()
+            .filter(status -> status.promisedEpoch() == epoch)
+            .mapToLong(ReplicaStatus::flushedStep)
+            .max()
+            .orElseThrow();
+    return Optional.of(new RemotePosition(epoch, step));
+  }
+}

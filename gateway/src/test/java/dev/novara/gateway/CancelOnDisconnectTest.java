@@ -1,0 +1,90 @@
+package dev.novara.gateway;
+
+import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
+import static dev.novara.protocol.ResultCode.ACCEPTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.client.RequestType;
+import dev.novara.gateway.DisconnectState.Mode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The gateway's part of cancel on disconnect. The test plays the lane. */
+final class CancelOnDisconnectTest {
+  private static final String ORDER = "35=D 54=1 44=90 38=1 ";
+
+  @TempDir private Path directory;
+  private InProcessFirm subject;
+
+  @BeforeEach
+  void openFirm() throws Exception {
+    subject = new InProcessFirm(directory, INSTRUMENT);
+  }
+
+  @AfterEach
+  void closeFirm() throws Exception {
+    subject.close();
+  }
+
+  @Test
+  void aLogonIsRefusedUnlessItsRegistrationBecomesFinal() throws Exception {
+    subject.logOn("34=1 7001=Y");
+    expectMode(Mode.REGISTERED);
+    var abandonedChange = subject.options.registration();
+    subject.advanceClock(5000, "35=5");
+    expectMode(Mode.DISABLED);
+    assertThat(subject.requests).isEmpty();
+
+    subject.logOn("34=1 7001=Y");
+    subject.firm.confirmRegistration(abandonedChange);
+    subject.expectMessages();
+    confirmMode("35=A");
+  }
+
+  @Test
+  void aLogonWithinASessionChangesIt() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.receive("35=A 98=0 108=30 34=1 141=Y 7001=Y");
+    confirmMode("35=A");
+    subject.receive("35=A 98=0 108=30 34=1 141=Y", "35=A");
+    expectMode(Mode.DISABLED);
+    subject.receive("35=A 98=0 108=30 34=1 141=Y 7001=Y");
+    confirmMode("35=A");
+    subject.disconnect();
+    assertThat(subject.requests)
+        .extracting(LaneRequest::type)
+        .containsExactly(RequestType.MASS_CANCEL);
+  }
+
+  @Test
+  void afterARestartTheFirmIsNotNamedAndHasNoOrderUntilItsCancelIsFinal() throws Exception {
+    subject.logOn("34=1 7001=Y");
+    confirmMode("35=A");
+    subject.close();
+    subject = new InProcessFirm(directory, INSTRUMENT);
+    subject.firm.onLogout();
+    subject.logOn("34=2", "35=A");
+    expectMode(Mode.RELEASED);
+    subject.receive(ORDER + "34=3 11=a");
+    subject.advanceClock(1000, "150=8 58=busy");
+
+    subject.firm.results.failRequest(subject.requests.removeFirst());
+    subject.receive(ORDER + "34=4 11=a", "150=8 58=busy");
+    subject.completeRequest(ACCEPTED);
+    subject.receive(ORDER + "34=5 11=a");
+    expectMode(Mode.DISABLED);
+    assertThat(subject.requests).extracting(LaneRequest::type).containsExactly(RequestType.LIMIT);
+  }
+
+  private void expectMode(Mode mode) {
+    assertThat(subject.options.registration().mode()).isEqualTo(mode);
+  }
+
+  private void confirmMode(String... expectedMessages) throws Exception {
+    subject.firm.confirmRegistration(subject.options.registration());
+    subject.expectMessages(expectedMessages);
+  }
+}
