@@ -70,6 +70,10 @@ public final class Proposer {
 
   private long cycleNanos;
   private long roleNanos;
+
+  /** When a stopping pipeline sealed its last step, which a long order can delay. */
+  private long sealedNanos;
+
   private long heartbeatNanos;
   private long requestedBlockIndex;
   private long electionCount;
@@ -346,6 +350,7 @@ public final class Proposer {
     if (reason != null) {
       hasLostLanes = !pipeline.isRunning();
       pipeline.requestStop();
+      sealedNanos = cycleNanos;
       changeRole(Role.STOPPING, reason);
     } else if (current.isBlockRequired() && requestedBlockIndex != tail.getLastBlockIndex() + 1) {
       requestedBlockIndex = tail.getLastBlockIndex() + 1;
@@ -384,6 +389,7 @@ public final class Proposer {
 
   private void runStopping(Replicator current) {
     if (pipeline.isRunning()) {
+      sealedNanos = cycleNanos;
       return;
     }
     if (!isHandingOver) {
@@ -397,7 +403,7 @@ public final class Proposer {
       }
     } else if (current.getFinalBlockIndex() == tail.getLastBlockIndex()) {
       resign("all steps are final");
-    } else if (isSuperseded() || cycleNanos - roleNanos > settings.getProgressTimeoutNanos()) {
+    } else if (isSuperseded() || cycleNanos - sealedNanos > settings.getProgressTimeoutNanos()) {
       resign("no quorum finalizes the last steps");
     }
   }

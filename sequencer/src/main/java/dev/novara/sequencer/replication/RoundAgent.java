@@ -9,6 +9,7 @@ import dev.novara.sequencer.round.RoundEngine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.concurrent.Agent;
 
 /** The only user of the book. It runs the rounds while active, and otherwise applies the log. */
@@ -21,6 +22,7 @@ public final class RoundAgent implements Agent {
   private final PipelineQueues queues;
 
   private final InitialLimits initialLimits;
+  private final AtomicBoolean hasStopProgress = new AtomicBoolean();
 
   /** Is 0 on a standby. */
   private int epoch;
@@ -59,7 +61,19 @@ public final class RoundAgent implements Agent {
       engine.deactivate();
     }
     initialLimits.requestMissingLimit(epoch);
-    return engine.doWork();
+    int workCount = engine.doWork();
+    if (isStopping && workCount > 0) {
+      hasStopProgress.setRelease(true);
+    }
+    return workCount;
+  }
+
+  /**
+   * Returns whether a long order that delays the engine's stop has advanced since the last call.
+   * Any thread may call it.
+   */
+  public boolean consumeStopProgress() {
+    return hasStopProgress.getAndSet(false);
   }
 
   /** Returns whether the engine serves an epoch. Any thread may call it. */
