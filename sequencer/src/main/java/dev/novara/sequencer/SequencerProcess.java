@@ -50,6 +50,7 @@ public final class SequencerProcess implements AutoCloseable {
   private final ClusterConfig config;
   private final int index;
   private final ClusterConfig.Sequencer member;
+  private Runnable startCompletion = () -> {};
 
   private SequencerProcess(ClusterConfig config, int index) {
     this.config = config;
@@ -58,7 +59,7 @@ public final class SequencerProcess implements AutoCloseable {
   }
 
   /**
-   * Starts sequencer {@code index} as a standby, and warms it up.
+   * Starts sequencer {@code index} as a standby. Call {@link #completeStart} next.
    *
    * @param dataLossOverride if not null, five replicas in any state may elect it once
    */
@@ -70,6 +71,14 @@ public final class SequencerProcess implements AutoCloseable {
     var process = new SequencerProcess(config, index);
     process.resources.closeOnFailure(() -> process.open(networkDecorator, dataLossOverride));
     return process;
+  }
+
+  /**
+   * Warms up, which takes seconds, and reports that it is ready. Another thread may close it
+   * meanwhile.
+   */
+  public void completeStart() {
+    startCompletion.run();
   }
 
   private void open(
@@ -132,17 +141,20 @@ public final class SequencerProcess implements AutoCloseable {
         threads,
         List.of(node.getRoundAgent(), node.getEncoderAgent(), node.getReplicationAgent()),
         cpuExchange);
-    resources.add(() -> waitForHandover(node.getReplicationAgent()));
-    if (config.idleMode() == IdleMode.SPIN) {
-      if (lanes.eventFiles().getFinalityRecord(lanes.seat()).getEpochCount() > 0) {
-        waitForCatchUp(node.getReplicationAgent());
-      }
-      warmUp(node, eventLog);
-    }
-    if (cpuExchange != null) {
-      cpuExchange.start();
-    }
-    counters.markReady();
+    resources.add(() -> waitForHandover(node));
+    startCompletion =
+        () -> {
+          if (config.idleMode() == IdleMode.SPIN) {
+            if (lanes.eventFiles().getFinalityRecord(lanes.seat()).getEpochCount() > 0) {
+              waitForCatchUp(node.getReplicationAgent());
+            }
+            warmUp(node, eventLog);
+          }
+          if (cpuExchange != null) {
+            cpuExchange.start();
+          }
+          counters.markReady();
+        };
   }
 
   private void restrictProcessIfPinned(List<Integer> cpus) {
@@ -230,11 +242,17 @@ public final class SequencerProcess implements AutoCloseable {
     return isSpinning ? YieldingIdleStrategy.INSTANCE : IdleMode.SLEEP.createIdleStrategy();
   }
 
-  private void waitForHandover(ReplicationAgent agent) {
+  /** The timeout starts when a long order has made its last progress. */
+  private void waitForHandover(SequencerNode node) {
+    ReplicationAgent agent = node.getReplicationAgent();
     agent.requestRetirement();
-    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUTS * config.electionTimeoutNanos();
-    while (!agent.isRetired() && System.nanoTime() - deadlineNanos < 0) {
+    long timeoutNanos = HANDOVER_TIMEOUTS * config.electionTimeoutNanos();
+    long progressNanos = System.nanoTime();
+    while (!agent.isRetired() && System.nanoTime() - progressNanos < timeoutNanos) {
       LockSupport.parkNanos(IdleMode.SLEEP_NANOS);
+      if (node.getRoundAgent().consumeStopProgress()) {
+        progressNanos = System.nanoTime();
+      }
     }
   }
 

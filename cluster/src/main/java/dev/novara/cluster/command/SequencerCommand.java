@@ -1,5 +1,7 @@
 package dev.novara.cluster.command;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.novara.cluster.config.Role;
 import dev.novara.consensus.KeptStepSelector;
 import dev.novara.protocol.ClusterConfig;
@@ -25,6 +27,8 @@ public class SequencerCommand extends ServeCommand {
           "With --accept-data-loss: the last step to keep, if the remaining logs end with steps that they do not record as final.")
   private @Nullable Long keptStep;
 
+  private @Nullable SequencerProcess process;
+
   public SequencerCommand() {
     super(Role.SEQUENCER);
   }
@@ -35,10 +39,17 @@ public class SequencerCommand extends ServeCommand {
       throw new NovaraException("--keep-through-step needs --accept-data-loss");
     }
     OptionalLong option = keptStep == null ? OptionalLong.empty() : OptionalLong.of(keptStep);
-    return SequencerProcess.start(
-        config,
-        index,
-        this::decorateNetwork,
-        acceptsDataLoss ? KeptStepSelector.createForOption(option) : null);
+    process =
+        SequencerProcess.start(
+            config,
+            index,
+            this::decorateNetwork,
+            acceptsDataLoss ? KeptStepSelector.createForOption(option) : null);
+    return process;
+  }
+
+  @Override
+  protected void warmUpProcess() {
+    requireNonNull(process).completeStart();
   }
 }

@@ -34,11 +34,16 @@ public abstract class ServeCommand implements Callable<Integer> {
       description = "The position of this process's table in the cluster file, from 0.")
   private int index;
 
+  private boolean isSpinning;
+
   protected ServeCommand(Role role) {
     this.role = role;
   }
 
   protected abstract AutoCloseable startProcess(ClusterConfig config, int index);
+
+  /** Runs after {@link #startProcess}. A signal closes the process without waiting for it. */
+  protected void warmUpProcess() {}
 
   protected Network decorateNetwork(Network network) {
     return network;
@@ -46,7 +51,20 @@ public abstract class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    // A sequencer can have answered requests before its start returns.
+    ShutdownSignal.startUntilSignal(this::startMember, this::warmUpProcess, role == Role.SEQUENCER);
+    if (isSpinning) {
+      ThreadPriority.BACKGROUND.applyToThreads(BACKGROUND_THREAD_NAMES);
+    }
+    logEvent("started");
+    ShutdownSignal.waitForExit();
+    return 0;
+  }
+
+  /** Returns the action that stops the process. */
+  private Runnable startMember() {
     ClusterConfig config = configOption.readConfig();
+    isSpinning = config.idleMode() == IdleMode.SPIN;
     Member member = Members.getMember(config, role, index);
     if (role != Role.GUARD && Files.notExists(config.keyDirectory())) {
       throw new NovaraException(
@@ -57,17 +75,14 @@ public abstract class ServeCommand implements Callable<Integer> {
     CpuAffinity.restrictProcess(
         Members.getBackgroundCpus(config, member, CpuAffinity.getAllowedCpus()));
     AutoCloseable process = startProcess(config, index);
-    if (config.idleMode() == IdleMode.SPIN) {
-      ThreadPriority.BACKGROUND.applyToThreads(BACKGROUND_THREAD_NAMES);
-    }
-    System.Logger logger = System.getLogger(ServeCommand.class.getName());
-    ShutdownSignal.registerStopAction(
-        () -> {
-          CloseHelper.close(process);
-          logger.log(Level.INFO, member.getName() + " stopped");
-        });
-    logger.log(Level.INFO, member.getName() + " started");
-    ShutdownSignal.waitForExit();
-    return 0;
+    return () -> {
+      CloseHelper.close(process);
+      logEvent("stopped");
+    };
+  }
+
+  private void logEvent(String event) {
+    System.getLogger(ServeCommand.class.getName())
+        .log(Level.INFO, new Member(role, index).getName() + " " + event);
   }
 }
