@@ -109,8 +109,17 @@ final class BookSnapshot {
     return IntStream.range(0, Limits.MAX_FIRMS).filter(controls::hasFirm).toArray();
   }
 
-  /** Returns the version. */
-  private static int readFormat(DataInputStream input, VenueSettings settings) throws IOException {
+  static VenueSettings readSettings(InputStream stream) throws IOException {
+    var input = new DataInputStream(stream);
+    readVersion(input);
+    return decodeSettings(input);
+  }
+
+  private static VenueSettings decodeSettings(DataInputStream input) throws IOException {
+    return new VenueSettings(input.readInt(), input.readInt(), input.readInt());
+  }
+
+  private static int readVersion(DataInputStream input) throws IOException {
     require(input.readInt() == MAGIC, "wrong magic number");
     int version = input.readInt();
     if (version < 1 || version > VERSION) {
@@ -120,7 +129,13 @@ final class BookSnapshot {
               + ", but this release reads up to version "
               + VERSION);
     }
-    var storedSettings = new VenueSettings(input.readInt(), input.readInt(), input.readInt());
+    return version;
+  }
+
+  /** Returns the version. */
+  private static int readFormat(DataInputStream input, VenueSettings settings) throws IOException {
+    int version = readVersion(input);
+    VenueSettings storedSettings = decodeSettings(input);
     if (!storedSettings.equals(settings)) {
       throw new NovaraException(
           "book snapshot has " + storedSettings + ", but the book has " + settings);

@@ -366,6 +366,11 @@ public final class OrderBook implements AutoCloseable {
     commit();
   }
 
+  /** Returns the settings of the book that wrote a snapshot. It reads only the header. */
+  public static VenueSettings readSnapshotSettings(InputStream input) throws IOException {
+    return BookSnapshot.readSettings(input);
+  }
+
   /** Empties the book and sets the last step to 0. */
   public void reset() {
     state.reset();

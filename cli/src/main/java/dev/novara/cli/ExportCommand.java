@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
       "Prints the steps in a replica's directory and archive as CSV, with their times and results.",
       "It changes nothing. The last steps may not be final.",
       "Damaged blocks are skipped and named on standard error, and later steps have no results.",
-      "Exit code: 0; 1 if a block was skipped; 2 if the files lack a part of the range."
+      "Exit code: 0; 1 if a block was skipped or the log has lost its end; 2 if the files lack a part of the range."
     })
 final class ExportCommand implements Callable<Integer> {
   private boolean isDamaged;
@@ -26,14 +26,18 @@ final class ExportCommand implements Callable<Integer> {
     long firstStep = range.getFirstStoredStep(log);
     long lastStep = range.getLastStep(log.findLastStep(), "last stored step");
     var printer = new ExportPrinter(firstStep, lastStep);
-    printer.printStoredRecords(
-        log,
-        defect -> {
-          isDamaged = true;
-          System.err.println("novara: " + defect);
-        });
+    printer.printStoredRecords(log, this::reportDefect);
     printer.checkOutput();
+    String lossDefect = range.hasLastStep() ? null : log.findLossDefect();
+    if (lossDefect != null) {
+      reportDefect(lossDefect);
+    }
     range.printEndOfFiles(lastStep, "last stored step");
     return isDamaged ? ReplicaDirectoryParameter.EXIT_DAMAGED : 0;
+  }
+
+  private void reportDefect(String description) {
+    isDamaged = true;
+    System.err.println("novara: " + description);
   }
 }

@@ -21,9 +21,15 @@ final class InspectCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints one JSON object.")
   private boolean printsJson;
 
+  @Option(
+      names = "--archive",
+      description = "Takes a directory without metadata for a copy of an archive.")
+  private boolean isArchiveCopy;
+
   @Override
   public Integer call() throws JsonProcessingException {
-    DirectoryInspection inspection = DirectoryInspection.inspect(directory.openDisk());
+    DirectoryInspection inspection =
+        DirectoryInspection.inspect(directory.openDisk(), isArchiveCopy);
     if (printsJson) {
       JsonOutput.print(inspection);
     } else {

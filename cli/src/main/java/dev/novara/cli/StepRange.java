@@ -30,6 +30,10 @@ final class StepRange {
     return toStep == null ? Long.MAX_VALUE : toStep;
   }
 
+  boolean hasLastStep() {
+    return toStep != null;
+  }
+
   /** Returns the first step, and fails unless {@code log} can give its result. */
   long getFirstStoredStep(StoredLog log) {
     long firstStep = getFirstStep();

@@ -72,10 +72,22 @@ final class TradesCommand implements Callable<Integer> {
 
   private void printFromFiles(StoredLog log) {
     long firstStep = range.getFirstStoredStep(log);
-    long finalStep = log.recordsFinality() ? log.findFinalStep() : log.findLastStep();
-    String lastName =
-        log.recordsFinality() ? "last step that the files show as final" : "last stored step";
-    long lastStep = range.getLastStep(finalStep, lastName);
+    String lossDefect = range.hasLastStep() ? null : log.findLossDefect();
+    if (lossDefect != null) {
+      throw new NovaraException(
+          "the files are not intact: " + lossDefect + "; read another replica, or give --to");
+    }
+    String lastName = "last step that the files show as final";
+    long lastStep;
+    if (log.recordsFinality()) {
+      lastStep = range.getLastStep(log.findFinalStep(), lastName);
+    } else if (range.hasLastStep()) {
+      lastStep = range.getLastStep(log.findLastStep(), "last stored step");
+    } else {
+      throw new NovaraException(
+          "files of version 1 do not show whether steps %d to %d became final or were revoked: choose the last step with --to"
+              .formatted(log.findFinalStep() + 1, log.findLastStep()));
+    }
     var printer = new TradePrinter(firstStep, lastStep);
     printer.printStoredRecords(
         log,
@@ -83,10 +95,6 @@ final class TradesCommand implements Callable<Integer> {
           throw new NovaraException(defect + "; read another replica");
         });
     printer.checkOutput();
-    if (!log.recordsFinality()) {
-      System.err.println(
-          "novara: files of version 1 do not show whether their last steps are final");
-    }
     range.printEndOfFiles(lastStep, lastName);
   }
 

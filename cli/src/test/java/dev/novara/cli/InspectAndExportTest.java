@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,34 @@ class InspectAndExportTest {
     runNovara("trades", "--directory", directory).assertUserError("block 4 in ");
     assertThat(segment).hasBinaryContent(content);
     assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
+  }
+
+  @Test
+  void readingToTheEndFailsIfTheEndIsLost() throws IOException {
+    Path backup = clusterDirectory.resolve("backup");
+    runNovara("backup", directory, "-o", backup, "-c", clusterDirectory.resolve("cluster.toml"))
+        .assertSuccess();
+    String name =
+        new FileSystemDisk(backup)
+            .listFiles().stream().filter(file -> file.endsWith(".segment")).toList().getLast();
+    byte[] content = Files.readAllBytes(backup.resolve(name));
+    Files.write(backup.resolve(name), Arrays.copyOf(content, content.length - PAGE_BYTES));
+
+    runNovara("trades", "--directory", backup).assertUserError("not intact", name);
+    CommandResult export = runNovara("export", backup);
+    assertThat(export.exitCode()).isEqualTo(1);
+    assertThat(export.errorOutput()).contains(name);
+    runNovara("trades", "--directory", backup, "--to", 4).assertSuccess();
+  }
+
+  @Test
+  void copyOfAnOldArchiveNeedsTheOption() throws IOException {
+    Files.delete(directory.resolve("metadata"));
+
+    CommandResult inspection = runNovara("inspect", directory);
+    assertThat(inspection.exitCode()).isEqualTo(1);
+    assertThat(inspection.output()).contains("--archive");
+    assertThat(runNovara("inspect", directory, "--archive").assertSuccess()).contains("intact");
   }
 
   @Test

@@ -89,7 +89,8 @@ class UpgradeTest {
         opened.getLog().sealTail();
       }
     }
-    assertThat(runNovara("trades", "--directory", replica).assertSuccess())
+    runNovara("trades", "--directory", replica).assertUserError("steps 1 to 20", "--to");
+    assertThat(runNovara("trades", "--directory", replica, "--to", 20).assertSuccess())
         .isEqualTo(InspectAndExportTest.TRADES);
     runNovara("backup", replica, "-o", directory.resolve("copy"), "-c", config)
         .assertUserError("to 20 became final or were revoked");

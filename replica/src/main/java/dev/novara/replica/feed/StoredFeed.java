@@ -6,6 +6,7 @@ import dev.novara.book.OrderBook;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.ChainCursor;
@@ -14,7 +15,9 @@ import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.StoredLog;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,7 +35,7 @@ public final class StoredFeed implements AutoCloseable {
 
   public StoredFeed(StoredLog log) {
     this.log = log;
-    book = new OrderBook(log.readVenueSettings());
+    book = new OrderBook(readVenueSettings(log));
   }
 
   /**
@@ -70,6 +73,20 @@ public final class StoredFeed implements AutoCloseable {
   public void close() {
     ring.close();
     book.close();
+  }
+
+  private static VenueSettings readVenueSettings(StoredLog log) {
+    VenueSettings settings = log.findVenueSettings();
+    if (settings != null) {
+      return settings;
+    }
+    var stored = new AtomicReference<VenueSettings>();
+    if (log.loadNewestAtOrBefore(
+            Long.MAX_VALUE, content -> stored.set(OrderBook.readSnapshotSettings(content)))
+        == null) {
+      throw new NovaraException("the files have no valid metadata, snapshot or start of an epoch");
+    }
+    return Objects.requireNonNull(stored.get());
   }
 
   private void reportMissingSteps(long lastMissingStep) {

@@ -1,6 +1,7 @@
 package dev.novara.replica.storage;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import java.util.Comparator;
@@ -184,7 +185,7 @@ final class ArchiveReader implements AutoCloseable {
               file,
               head.segment(),
               findEpoch(head.prefix().history(), head.segment().base().blockIndex()));
-    } catch (DiskFailureException exception) {
+    } catch (DiskFailureException | UnsupportedVersionException exception) {
       System.getLogger(ArchiveReader.class.getName())
           .log(System.Logger.Level.WARNING, "ignoring an archived file: " + exception.getMessage());
       return null;

@@ -45,10 +45,18 @@ public record DirectoryInspection(
 
   /** Verifies the archive too. Writes nothing and takes no lock. */
   public static DirectoryInspection inspect(Disk disk) {
+    return inspect(disk, false);
+  }
+
+  /**
+   * As {@link #inspect(Disk)}. With the file names of releases before 0.5.0, only {@code
+   * isArchiveCopy} tells a copy of an archive from a backup that has lost its last files.
+   */
+  public static DirectoryInspection inspect(Disk disk, boolean isArchiveCopy) {
     while (true) {
       List<String> names = disk.listFiles();
       try {
-        return DirectoryInspector.inspectWithArchive(disk);
+        return DirectoryInspector.inspectWithArchive(disk, isArchiveCopy);
       } catch (DiskFailureException exception) {
         // Otherwise the running replica has pruned a file meanwhile.
         if (disk.listFiles().containsAll(names)) {

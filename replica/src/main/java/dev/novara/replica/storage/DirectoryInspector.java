@@ -40,10 +40,10 @@ final class DirectoryInspector implements StoredLog.Visitor {
     return new DirectoryInspector(disk).inspectDirectory();
   }
 
-  static DirectoryInspection inspectWithArchive(Disk disk) {
+  static DirectoryInspection inspectWithArchive(Disk disk, boolean isArchiveCopy) {
     var archive = new DirectoryInspector(disk);
     boolean hasMetadata = ReplicaMetadata.readCopies(disk) != null;
-    if (!hasMetadata && isArchive(disk)) {
+    if (!hasMetadata && (isArchiveCopy || isArchive(disk))) {
       return archive.inspectArchiveCopy();
     }
     var directory = new DirectoryInspector(disk);
@@ -107,6 +107,10 @@ final class DirectoryInspector implements StoredLog.Visitor {
     StoredLog storedLog = StoredLog.openWithArchive(disk);
     List<DirectoryInspection.Snapshot> snapshots = inspectArchive(storedLog);
     storedLog.visitBlocks(0, this);
+    String lossDefect = storedLog.findLossDefect();
+    if (lossDefect != null && !defects.contains(lossDefect)) {
+      defects.add(lossDefect);
+    }
     notes.addFirst("the directory is an archive, and has no metadata");
     return new DirectoryInspection(
         null, describeLog(firstBlockIndex), epochs, List.of(), snapshots, defects, notes);
@@ -124,7 +128,7 @@ final class DirectoryInspector implements StoredLog.Visitor {
     List<StoredFile> files = storedLog.listArchivedFiles();
     for (StoredFile file : files) {
       if (file.isSegment() && file.hasWrongDigest()) {
-        defects.add(file.getLocation() + " has changed since it was archived");
+        defects.add(file.describeWrongDigest());
       }
     }
     return inspectSnapshots(
@@ -172,7 +176,8 @@ final class DirectoryInspector implements StoredLog.Visitor {
   private DirectoryInspection.@Nullable Metadata inspectMetadata(
       ReplicaMetadata.@Nullable StoredCopies stored) {
     if (stored == null) {
-      defects.addFirst("the metadata is missing or has no valid copy");
+      defects.addFirst(
+          "the metadata is missing or has no valid copy; for a copy of an archive, pass --archive");
       return null;
     }
     if (!stored.isRedundant()) {

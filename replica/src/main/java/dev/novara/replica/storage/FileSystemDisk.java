@@ -194,6 +194,9 @@ public final class FileSystemDisk implements Disk {
       try (FileChannel channel = FileChannel.open(target, READ)) {
         channel.force(true);
       }
+      if (Files.mismatch(source, target) >= 0) {
+        throw new IOException("the copy differs from the original");
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.novara.replica.storage;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.LogPosition;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
@@ -159,10 +160,9 @@ public final class ReplicaBackup {
   /** One disk cannot show whether its last blocks reached a quorum, or were revoked. */
   private static Contents chooseContents(Disk backup, OptionalLong keptStep) {
     BackupManifest manifest = BackupManifest.read(backup);
-    OptionalLong confirmedIndex =
-        manifest == null ? OptionalLong.empty() : manifest.finalBlockIndex();
-    Contents contents = readContents(backup, confirmedIndex.orElse(0));
-    if (keptStep.isEmpty() && confirmedIndex.isEmpty() && contents.lastStep > contents.finalStep) {
+    boolean isDecided = manifest != null && manifest.finalBlockIndex().isPresent();
+    Contents contents = readContents(backup, 0);
+    if (keptStep.isEmpty() && !isDecided && contents.lastStep > contents.finalStep) {
       throw new NovaraException(
           "%s; 'novara export %s --from %d' prints them; choose with --keep-through-step, from %d to %d"
               .formatted(
@@ -263,18 +263,13 @@ public final class ReplicaBackup {
   /** {@code confirmedIndex} is a block that is known to be final from another source. */
   private static Contents readContents(Disk disk, long confirmedIndex) {
     var log = new StoredLog(disk);
-    LogPrefix snapshot = log.openSnapshots().findNewestPrefix();
-    LogPrefix end = findIntactLog(disk).end();
-    long lastBlockIndex = end.position().blockIndex();
+    LogPosition end = findIntactLog(disk).end().position();
     long finalBlockIndex =
-        Math.max(
-            Math.min(Math.max(log.findFinalBlockIndex(), confirmedIndex), lastBlockIndex),
-            end.history()
-                .findLastCommonBlock(
-                    lastBlockIndex, snapshot.history(), snapshot.position().blockIndex()));
-    finalBlockIndex = Math.max(finalBlockIndex, log.getBase().blockIndex());
-    return new Contents(
-        finalBlockIndex, log.findLastStepOfBlock(finalBlockIndex), end.position().lastStep());
+        Math.clamp(
+            Math.max(log.findKnownFinalBlockIndex(), confirmedIndex),
+            log.getBase().blockIndex(),
+            end.blockIndex());
+    return new Contents(finalBlockIndex, log.findLastStepOfBlock(finalBlockIndex), end.lastStep());
   }
 
   /** Reads only the last segment: the caller has verified the others. */

@@ -75,6 +75,15 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
     return digest != null && !digest.equals(computeDigest(disk, name));
   }
 
+  String describeWrongDigest() {
+    return getLocation() + " has changed since it was archived";
+  }
+
+  /** Returns false if the name shows that the file starts at or before {@code step}. */
+  boolean mayStartAfter(long step) {
+    return digest == null || name.compareTo(FileNames.formatName(step + 1, "")) > 0;
+  }
+
   /** Returns a read-only directory that holds only this file, under its original name. */
   Disk openAsDirectory() {
     return new ForwardingDisk(disk) {

@@ -2,7 +2,6 @@ package dev.novara.replica.storage;
 
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
-import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
@@ -119,20 +118,60 @@ public final class StoredLog {
         return !isVersion1(segment) || findFinalStep() >= lastStep;
       }
     }
-    return !chain.segments().isEmpty();
+    return true;
   }
 
-  /** Returns the last step that the replica had stored as final. */
+  /**
+   * Describes evidence that the files have lost the start or the end of the log, or returns null.
+   */
+  public @Nullable String findLossDefect() {
+    if (ReplicaBackup.isInterrupted(disk)) {
+      return DirectoryInspector.INTERRUPTION_DEFECT;
+    }
+    if (ReplicaMetadata.readCopies(disk) == null) {
+      for (StoredFile file : archivedFiles.get()) {
+        if (file.isSegment() && file.mayStartAfter(getBase().lastStep()) && file.hasWrongDigest()) {
+          return file.describeWrongDigest();
+        }
+      }
+    }
+    return BackupVerifier.findDefect(disk, chain.segments(), findEnd().blockIndex());
+  }
+
+  /** Returns the last step that the log, a snapshot or a backup's manifest shows as final. */
   public long findFinalStep() {
-    return findLastStepOfBlock(findFinalBlockIndex());
+    return findLastStepOfBlock(findKnownFinalBlockIndex());
+  }
+
+  long findKnownFinalBlockIndex() {
+    BackupManifest manifest = BackupManifest.read(disk);
+    long lastIndex = findEnd().blockIndex();
+    long blockIndex =
+        Math.max(
+            findFinalBlockIndex(), manifest == null ? 0 : manifest.finalBlockIndex().orElse(0));
+    LogPrefix snapshot =
+        blockIndex >= lastIndex
+            ? null
+            : listAllSnapshots()
+                .findFirstPrefix(newer -> newer.position().blockIndex() > blockIndex);
+    if (snapshot == null) {
+      return Math.min(blockIndex, lastIndex);
+    }
+    // A peer's snapshot is stored before it replaces the log, whose tail it need not include.
+    LogPrefix end = LogRecovery.findIntactPrefix(disk, Long.MAX_VALUE, 0).end();
+    return Math.max(
+        blockIndex,
+        end.history()
+            .findLastCommonBlock(
+                end.position().blockIndex(), snapshot.history(), snapshot.position().blockIndex()));
   }
 
   long findLastStepOfBlock(long blockIndex) {
     return findPosition(blockIndex).lastStep();
   }
 
-  /** Returns the settings in the metadata, or else those in the first block of an epoch. */
-  public VenueSettings readVenueSettings() {
+  /** Returns the settings in the metadata or in the first block of an epoch, or null. */
+  public @Nullable VenueSettings findVenueSettings() {
     ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
     if (stored != null) {
       return stored.newest().identity().venue();
@@ -154,10 +193,7 @@ public final class StoredLog {
         }
       }
     }
-    throw new NovaraException(
-        disk.getLocation()
-            + " has no valid metadata, and no start of an epoch: add an older file, or put the"
-            + " files into a replica's archive");
+    return null;
   }
 
   /** Returns the snapshots, for reading only. */

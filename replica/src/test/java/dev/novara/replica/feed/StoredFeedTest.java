@@ -58,6 +58,29 @@ class StoredFeedTest extends FeedFixture {
     assertThat(new StoredLog(replica.disk).findFinalStep()).isEqualTo(log.getLastStep());
   }
 
+  @Test
+  void copyOfAnArchiveNeedsNoStartOfAnEpoch() {
+    ScriptedReplica replica = replicas.getFirst();
+    long firstStep = 0;
+    List<String> earlierNames = List.of();
+    for (int day = 0; day < 2; day++) {
+      firstStep = log.getLastStep() + 1;
+      earlierNames = replica.disk.listArchivedFiles();
+      log.addRestingOrders(1, 3);
+      applyLog();
+      replica.feed.getApplier().requestSnapshot();
+      runUntil(
+          () -> replica.feed.getApplier().getSnapshotPosition().lastStep() == log.getLastStep());
+      replica.directory.archiveSegments(Long.MAX_VALUE);
+    }
+    var archive = replica.disk.openArchive();
+    earlierNames.forEach(archive::delete);
+
+    assertThat(readRows(StoredLog.openWithArchive(archive), firstStep, log.getLastStep()))
+        .isNotEmpty()
+        .isEqualTo(log.getRows(firstStep));
+  }
+
   private static List<Row> readRows(StoredLog storedLog, long firstStep, long lastStep) {
     var subscriber = new RecordingSubscriber();
     try (var feed = new StoredFeed(storedLog)) {

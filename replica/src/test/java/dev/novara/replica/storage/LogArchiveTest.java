@@ -14,6 +14,7 @@ import dev.novara.simulator.disk.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -242,6 +243,20 @@ final class LogArchiveTest {
       archive.flipBit(name, 8 * 100);
     }
     assertThat(DirectoryInspection.inspect(disk).defects()).isEmpty();
+  }
+
+  @Test
+  void copyOfAnArchiveShowsThatItsLastFileIsCut() {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect()).isNull();
+    String name =
+        files.keySet().stream().filter(each -> each.endsWith(".segment")).toList().getLast();
+    byte[] content = files.get(name);
+    for (int length = 0; length < content.length; length += Disk.PAGE_BYTES) {
+      files.put(name, Arrays.copyOf(content, length));
+      assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect())
+          .contains(name);
+    }
   }
 
   private int countArchived(int missingBlockCount) {

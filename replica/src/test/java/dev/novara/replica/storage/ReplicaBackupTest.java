@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaBackupTest {
   private final BlockChain chain = new BlockChain(1);
@@ -137,6 +138,8 @@ class ReplicaBackupTest {
     long blockIndex = finalBlockIndex + 5;
     ReplicaBackup.createBackup(source, copy, createRunningFinality(blockIndex));
 
+    assertThat(new StoredLog(copy).findFinalStep())
+        .isEqualTo(chain.getBlock(blockIndex).getLastStep());
     assertThat(restoreBackup(copy).finalBlockIndex()).isEqualTo(blockIndex);
     assertThat(new StoredLog(target).findFinalStep())
         .isEqualTo(chain.getBlock(blockIndex).getLastStep());
@@ -150,6 +153,24 @@ class ReplicaBackupTest {
     assertBackupIsRefused(
         new ReplicaBackup.Finality(0, 0, OptionalLong.of(step - 1)), "only through step");
     assertBackupIsRefused(ReplicaBackup.Finality.UNKNOWN, "does not show whether");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "while no quorum runs, nothing shows that a replica stopped before the others",
+      withExceptions = AssertionError.class)
+  void backupOfAStoppedClusterRefusesAReplicaThatMissedFinalSteps() throws Exception {
+    SimulatedDisk earlyReplica = BlockChain.createFormattedDisk(5);
+    try (ReplicaDirectory directory = BlockChain.openDirectory(earlyReplica)) {
+      BlockChain.appendBlock(directory.getLog(), chain.getBlock(1));
+      directory.getLog().flush();
+      directory.getLog().advanceFinalBlockIndex(1);
+      directory.getLog().sealTail();
+    }
+
+    assertThatThrownBy(
+            () -> ReplicaBackup.createBackup(earlyReplica, target, ReplicaBackup.Finality.UNKNOWN))
+        .hasMessageContaining("has not caught up");
   }
 
   @Test
