@@ -2,6 +2,7 @@ package dev.novara.client;
 
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventWords;
+import java.util.function.Consumer;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class EventReceiver {
   private final ResponseBarrier barrier;
   private final RingEventSource ringSource;
   private final @Nullable FeedEventSource feedSource;
+  private final @Nullable ForeignRequestFinder finder;
   private final StartPosition startPosition;
   private final long[] words = new long[EventWords.WORD_COUNT];
   private boolean isRecovering;
@@ -25,13 +27,18 @@ final class EventReceiver {
       FinalityView finality,
       EventFiles files,
       int lane,
-      @Nullable ReplicaFeed feed) {
+      @Nullable ReplicaFeed feed,
+      @Nullable Consumer<RefilledRequest> foreignRequestHandler) {
     this.state = state;
     this.finality = finality;
     barrier = new ResponseBarrier(state);
     ringSource = new RingEventSource(files, lane);
     startPosition = new StartPosition(state, finality, ringSource);
-    feedSource = feed == null ? null : new FeedEventSource(feed, finality);
+    finder =
+        foreignRequestHandler == null
+            ? null
+            : new ForeignRequestFinder(state.results, foreignRequestHandler);
+    feedSource = feed == null ? null : new FeedEventSource(feed, finality, finder);
   }
 
   /** While {@code recovery} is set, events come from the feed, after the steps that it matches. */
@@ -167,6 +174,7 @@ final class EventReceiver {
   }
 
   private void appendEvent(long nowNanos) {
+    reportForeignRequests(words[EventWords.STEP]);
     long sequence = state.receivedEventEnd++;
     long entry = state.events.getEntryAddress(sequence);
     UnsafeApi.putLong(entry + OpenQueue.HEADER_OFFSET, words[EventWords.HEADER]);
@@ -192,8 +200,15 @@ final class EventReceiver {
     return Math.min(step, safeStep);
   }
 
+  private void reportForeignRequests(long safeStep) {
+    if (finder != null) {
+      finder.reportRequests(safeStep);
+    }
+  }
+
   private void advancePast(long step) {
     if (step >= state.eventStep) {
+      reportForeignRequests(step);
       state.eventStep = step + 1;
       state.eventIndex = 0;
     }

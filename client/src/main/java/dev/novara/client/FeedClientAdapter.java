@@ -32,6 +32,11 @@ final class FeedClientAdapter implements ReplicaFeed, FeedListener {
   }
 
   @Override
+  public void subscribeWithRejections(long firstStep, Handler handler) {
+    startSubscription(firstStep, FeedFilter.OWN_LANE_AND_REJECTIONS, handler);
+  }
+
+  @Override
   public void subscribeToFinality(Handler handler) {
     startSubscription(1, FeedFilter.FINALITY_ONLY, handler);
   }

@@ -16,6 +16,7 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
 
   private final ReplicaFeed feed;
   private final FinalityView finality;
+  private final @Nullable ForeignRequestFinder finder;
 
   private final LongArrayList bufferedWords = new LongArrayList();
 
@@ -27,7 +28,8 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
   private long lastEventStep;
   private @Nullable RequestRecovery recovery;
 
-  FeedEventSource(ReplicaFeed feed, FinalityView finality) {
+  FeedEventSource(ReplicaFeed feed, FinalityView finality, @Nullable ForeignRequestFinder finder) {
+    this.finder = finder;
     this.feed = feed;
     this.finality = finality;
   }
@@ -53,7 +55,11 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
     progressStep = 0;
     lastEventStep = 0;
     clearBuffer();
-    feed.subscribe(step, this);
+    if (recovery != null && recovery.hasUnansweredRequests()) {
+      feed.subscribeWithRejections(step, this);
+    } else {
+      feed.subscribe(step, this);
+    }
   }
 
   /** Starts or stops following finality. It has no effect during a refill. */
@@ -121,6 +127,8 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
   public void onStep(FeedStep step) {
     if (recovery != null) {
       recovery.matchStep(step);
+    } else if (finder != null) {
+      finder.addStep(step);
     }
   }
 

@@ -90,7 +90,16 @@ public final class LaneClient implements AutoCloseable {
             settings.ringCapacity(),
             options.openCapacity);
     finality = new FinalityView(memory.eventFiles(), state);
-    receiver = new EventReceiver(state, finality, memory.eventFiles(), lane, feed);
+    receiver =
+        new EventReceiver(
+            state,
+            finality,
+            memory.eventFiles(),
+            lane,
+            feed,
+            listener instanceof TrackingListener tracking
+                ? tracking.tracker()::onForeignRequest
+                : null);
     session =
         new LaneSession(
             memory.eventFiles().getSessionRecord(lane),

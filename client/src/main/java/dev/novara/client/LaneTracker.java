@@ -63,6 +63,7 @@ final class LaneTracker implements LaneListener {
   private final ArrayDeque<FinalFill> fillsSinceCheckpoint = new ArrayDeque<>();
 
   private final List<EarlyEvent> earlyEvents = new ArrayList<>();
+  private final List<RefilledRequest> earlyRequests = new ArrayList<>();
   private long checkpointStep;
 
   /** The pages of each firm, while a query is in progress. */
@@ -137,6 +138,9 @@ final class LaneTracker implements LaneListener {
       getTracker(firms[index]).loadOrders(pages.get(index));
     }
     queryStep = pages.stream().flatMap(List::stream).mapToLong(OpenOrders::step).max().orElse(0);
+    // An event finds its order by its step, so all requests can precede the events.
+    earlyRequests.forEach(this::onForeignRequest);
+    earlyRequests.clear();
     for (EarlyEvent event : earlyEvents) {
       OrderTracker tracker = getTracker(event.firm);
       Change change = event.change;
@@ -167,6 +171,15 @@ final class LaneTracker implements LaneListener {
       positions.keySet().retainAll(checkpointFirms);
     }
     return new Checkpoint(lane, point.withStep(checkpointStep), positions, checkpointFirms);
+  }
+
+  /** Receives a final request that another program sent, before the events of its step. */
+  void onForeignRequest(RefilledRequest request) {
+    if (queryStep < 0) {
+      earlyRequests.add(request);
+    } else {
+      getTracker(request.firm()).applyForeignRequest(request);
+    }
   }
 
   @Override

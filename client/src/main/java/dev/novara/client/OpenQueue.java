@@ -84,6 +84,21 @@ final class OpenQueue {
         : LongStream.range(head, end).map(this::getStep).min().orElseThrow();
   }
 
+  /** Returns whether a delivered entry of (epoch, step) is open. Entries ascend by both. */
+  boolean containsEntry(int epoch, long step) {
+    long low = head;
+    long high = deliveredEnd;
+    while (low < high) {
+      long middle = low + (high - low) / 2;
+      if (getEpoch(middle) == epoch ? getStep(middle) < step : getEpoch(middle) < epoch) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < deliveredEnd && getEpoch(low) == epoch && getStep(low) == step;
+  }
+
   long getTimeNanos(long index) {
     return UnsafeApi.getLong(getEntryAddress(index) + TIME_OFFSET);
   }

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,9 @@ public final class OrderTracker {
    * The newest order of each id. It stays without quantity while a revocation can bring it back.
    */
   private final Map<Long, TrackedOrder> orders = new LinkedHashMap<>();
+
+  /** The step of the queried page that ends at each id. */
+  private final NavigableMap<Long, Long> pageSteps = new TreeMap<>();
 
   private long provisionalPosition;
   private long finalPosition;
@@ -64,6 +69,7 @@ public final class OrderTracker {
   /** Replaces the orders with those of {@code pages}. No open change may refer to an order. */
   void loadOrders(List<OpenOrders> pages) {
     orders.clear();
+    pageSteps.clear();
     for (OpenOrders page : pages) {
       for (OpenOrders.Order order : page.orders()) {
         Side side = Side.fromFlags(order.side());
@@ -71,6 +77,23 @@ public final class OrderTracker {
             order.quantity();
       }
       recordUsedId(page.lastOrderId());
+      pageSteps.put(
+          page.hasMore() ? page.orders().getLast().clientOrderId() : Long.MAX_VALUE, page.step());
+    }
+  }
+
+  /** Applies a final request of another program, as far as the queried pages lack it. */
+  void applyForeignRequest(RefilledRequest request) {
+    recordUsedId(request.orderId());
+    TrackedOrder target = findOrder(request.targetId(), request.step());
+    if (target != null) {
+      target.quantity -= request.removedQuantity();
+      removeIfClosed(target);
+    }
+    Map.Entry<Long, Long> page = pageSteps.ceilingEntry(request.orderId());
+    if (request.createsOrder() && page != null && request.step() > page.getValue()) {
+      addOrder(request.orderId(), request.side(), request.price(), request.step()).quantity =
+          request.restingQuantity();
     }
   }
 

@@ -38,6 +38,11 @@ public interface ReplicaFeed extends AutoCloseable {
   /** Starts or restarts the delivery of finality, and of the records from {@code firstStep}. */
   void subscribe(long firstStep, Handler handler);
 
+  /** As {@link #subscribe}, with the steps of the lane's malformed and rate-limited requests. */
+  default void subscribeWithRejections(long firstStep, Handler handler) {
+    subscribe(firstStep, handler);
+  }
+
   /** Starts or restarts the delivery of finality alone. */
   void subscribeToFinality(Handler handler);
 

@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.client.FinalityView.Outcome;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.StepFormat;
 import dev.novara.protocol.feed.FeedStep;
@@ -21,6 +22,7 @@ final class RequestRecovery {
   private final RequestChannel channel;
   private final CallbackDispatcher dispatcher;
   private final RequestChannel.ResponseHandler probeHandler;
+  private final int lane;
   private final long probeHeader;
   private final long retryIntervalNanos;
   private long lastProbeNanos;
@@ -36,6 +38,7 @@ final class RequestRecovery {
       long retryIntervalNanos,
       long nowNanos) {
     this.state = state;
+    this.lane = lane;
     this.finality = finality;
     this.channel = channel;
     this.dispatcher = dispatcher;
@@ -47,6 +50,10 @@ final class RequestRecovery {
           probeEpoch = epoch;
           probeStep = step;
         };
+  }
+
+  boolean hasUnansweredRequests() {
+    return state.answeredEnd != state.getPublishedEnd();
   }
 
   /** Returns true when every old request is answered and no probe is in flight. */
@@ -111,6 +118,11 @@ final class RequestRecovery {
     long header = state.getRequestWord(sequence, 0);
     long priceQuantity = state.getRequestWord(sequence, 3);
     int type = step.getType();
+    if (type == OrderType.MALFORMED) {
+      return step.getRejectionTag()
+          == RejectionTag.computeTag(
+              lane, header, state.getRequestWord(sequence, 1), state.getRequestWord(sequence, 2));
+    }
     int quantity = (int) (priceQuantity >> Integer.SIZE);
     boolean isAmend = StepBatch.unpackType(header) == OrderType.AMEND;
     // The log holds 0 for a field that the type does not use.

@@ -55,6 +55,23 @@ final class ClientRestartTest extends MakerTakerFixture {
   }
 
   @Test
+  void resolvesARejectionThatTheLogHoldsWithoutItsFirmAfterAMove() {
+    maker.offer(createOrder(-1, SELL));
+    runTicks(2);
+    venue.setHostRunning(0, false);
+    maker.offer(createOrder(-2, SELL));
+    venue.failOver(1, 0, 1);
+    venue.publishFinality();
+    runTicks(12);
+
+    maker.restart(1);
+    for (int round = 0; round < 10; round++) {
+      finalizeAndPoll(maker);
+    }
+    assertThat(maker.takeLines()).containsExactly("REJECTED -1", "FINAL -1", "BUSY -2");
+  }
+
+  @Test
   void refusesAMoveWithUnansweredRequestsAndNoFeed() {
     taker.offer(request.setOrder(1, 1, MARKET, BUY, 0, 3));
     assertThatThrownBy(() -> taker.restart(1)).hasMessageContaining("1 unanswered requests");

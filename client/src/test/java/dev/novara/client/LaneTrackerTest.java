@@ -34,7 +34,12 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
     finalizeAndPoll(maker);
     var listener = new TrackingListener(tracker, retrier, this);
     client =
-        venue.openClient(0, 0, venue.allocateState(createOptions()), listener, createOptions());
+        venue.openClient(
+            0,
+            0,
+            venue.allocateState(createOptions()),
+            listener,
+            createOptions().setFeed(new ScriptedFeed(venue, 0, () -> 7)));
   }
 
   @Test
@@ -84,6 +89,31 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
     venue.finalizeAll();
     pollTracker();
     assertOrders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void followsTheRequestsOfAnotherProgramOnAnotherHost(boolean isLoadedFirst) {
+    pollTracker();
+    queryTasks.removeFirst().run();
+    if (isLoadedFirst) {
+      pollTracker();
+    }
+    venue.failOver(1, 0, 1);
+    venue.publishFinality();
+    runTicks(12);
+    maker.restart(1);
+    taker.restart(1);
+    send(maker, request.setReduce(0, 2, 1, 10));
+    send(maker, request.setOrder(0, 3, LIMIT, SELL, 99, 7));
+    send(taker, request.setOrder(1, 1, MARKET, BUY, 0, 2));
+    venue.finalizeAll();
+    for (int count = 0; count < 10; count++) {
+      client.poll();
+    }
+    pollTracker();
+    assertOrders("SELL 40@100 with id 1", "SELL 5@99 with id 3");
+    assertThat(tracker.getTracker(0).takeNextOrderId()).isEqualTo(4);
   }
 
   @Test

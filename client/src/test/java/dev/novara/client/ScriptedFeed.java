@@ -2,6 +2,9 @@ package dev.novara.client;
 
 import dev.novara.client.ReferenceLog.Event;
 import dev.novara.client.ReferenceLog.Result;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
 import java.nio.ByteBuffer;
@@ -18,6 +21,7 @@ final class ScriptedFeed implements ReplicaFeed {
   private long nextStep;
   private int nextRecordIndex;
   private int refillCount;
+  private boolean includesRejections;
   private boolean isReachable = true;
 
   /** {@code recordLimits} gives the most records of each poll. */
@@ -45,6 +49,13 @@ final class ScriptedFeed implements ReplicaFeed {
     nextStep = firstStep;
     nextRecordIndex = 0;
     refillCount++;
+    includesRejections = false;
+  }
+
+  @Override
+  public void subscribeWithRejections(long firstStep, Handler handler) {
+    subscribe(firstStep, handler);
+    includesRejections = true;
   }
 
   @Override
@@ -95,7 +106,9 @@ final class ScriptedFeed implements ReplicaFeed {
     int index = nextRecordIndex++;
     if (index == 0) {
       Result result = venue.log.getResult(nextStep);
-      if (ScriptedVenue.VENUE.getLane(result.getFirm()) == lane) {
+      if (StepBatch.unpackType(result.header()) == OrderType.MALFORMED
+          ? includesRejections && RejectionTag.getLane(result.orderId()) == lane
+          : ScriptedVenue.VENUE.getLane(result.getFirm()) == lane) {
         handler.onStep(encodeStep(result));
       }
     } else if (index <= venue.log.getEvents(nextStep).size()) {

@@ -4,7 +4,8 @@ package dev.novara.protocol;
 public final class OrderType {
   /**
    * A step that represents a request that failed validation. Its quantity holds the {@link
-   * ResultCode}, and its other fields are zero. Clients cannot send it.
+   * ResultCode}, its id a {@link RejectionTag}, and its other fields are zero. Clients cannot send
+   * it.
    */
   public static final int MALFORMED = 0;
 

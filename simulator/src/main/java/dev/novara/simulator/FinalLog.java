@@ -3,6 +3,7 @@ package dev.novara.simulator;
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepListener;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
@@ -159,7 +160,7 @@ final class FinalLog implements AutoCloseable {
       var input =
           new Input(
               words[offset],
-              words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+              RejectionTag.toClientOrderId(batch.getType(index), batch.getClientOrderId(index)),
               words[offset + StepBatch.TARGET_ORDER_ID_WORD],
               words[offset + StepBatch.PRICE_QUANTITY_WORD]);
       steps.add(new Step(input, new Result(epoch, steps.size() + 1L, resultCode, resultDetail)));

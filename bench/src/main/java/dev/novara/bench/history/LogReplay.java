@@ -3,6 +3,7 @@ package dev.novara.bench.history;
 import dev.novara.bench.history.LogAudit.Checkpoint;
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepListener;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
@@ -79,7 +80,7 @@ final class LogReplay implements StepListener {
         epoch,
         firstStep + index,
         words[offset],
-        words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
+        RejectionTag.toClientOrderId(steps.getType(index), steps.getClientOrderId(index)),
         words[offset + StepBatch.TARGET_ORDER_ID_WORD],
         words[offset + StepBatch.PRICE_QUANTITY_WORD],
         resultCode,

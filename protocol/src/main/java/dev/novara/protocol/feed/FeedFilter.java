@@ -9,5 +9,7 @@ public enum FeedFilter {
   /** The steps of the key's firms and the events in which they are taker or maker. */
   OWN_LANE,
   /** Those of {@link #OWN_LANE}, and the control steps that concern all firms, such as a close. */
-  OWN_LANE_AND_VENUE
+  OWN_LANE_AND_VENUE,
+  /** Those of {@link #OWN_LANE}, and for a lane's key its malformed and rate-limited requests. */
+  OWN_LANE_AND_REJECTIONS
 }

@@ -3,6 +3,7 @@ package dev.novara.protocol.feed;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,12 @@ public final class FeedStep extends FeedRecord {
   }
 
   public long getClientOrderId() {
-    return getWord(ORDER_ID_WORD);
+    return RejectionTag.toClientOrderId(getType(), getWord(ORDER_ID_WORD));
+  }
+
+  /** Returns the {@link RejectionTag} under {@link FeedFilter#OWN_LANE_AND_REJECTIONS}, or 0. */
+  public long getRejectionTag() {
+    return getType() == OrderType.MALFORMED ? getWord(ORDER_ID_WORD) : 0;
   }
 
   public long getTargetOrderId() {

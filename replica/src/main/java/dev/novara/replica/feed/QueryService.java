@@ -5,6 +5,7 @@ import static dev.novara.replica.feed.RequestRefusedException.refuseUnless;
 import dev.novara.book.OrderBook;
 import dev.novara.book.VenueControls;
 import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
@@ -241,7 +242,7 @@ final class QueryService implements Agent, AutoCloseable {
             steps.getFirm(index),
             steps.getType(index),
             steps.getFlags(index),
-            steps.getClientOrderId(index),
+            RejectionTag.toClientOrderId(steps.getType(index), steps.getClientOrderId(index)),
             steps.getTargetOrderId(index),
             steps.getPrice(index),
             steps.getQuantity(index),

@@ -10,6 +10,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedFilter;
@@ -22,6 +23,7 @@ final class RecordRedactor {
   private final FirmAccess access;
   private final boolean isOwnOnly;
   private final boolean includesPublicSteps;
+  private final boolean includesRejections;
   private final MutableDirectBuffer buffer;
   private final FeedStep step = new FeedStep();
 
@@ -29,7 +31,8 @@ final class RecordRedactor {
     this.access = access;
     this.buffer = buffer;
     isOwnOnly = filter != FeedFilter.ALL;
-    includesPublicSteps = filter != FeedFilter.OWN_LANE;
+    includesPublicSteps = filter == FeedFilter.ALL || filter == FeedFilter.OWN_LANE_AND_VENUE;
+    includesRejections = filter == FeedFilter.OWN_LANE_AND_REJECTIONS;
   }
 
   /** Writes the record at {@code offset} if the client may see it, and returns the byte count. */
@@ -44,8 +47,14 @@ final class RecordRedactor {
 
   private boolean copyStep(FeedRecordRing ring, long position, long header, int offset) {
     int price = (int) ring.getWord(position, PRICE_QUANTITY_WORD);
+    boolean isRejection = StepBatch.unpackType(header) == OrderType.MALFORMED;
+    boolean showsTag =
+        isRejection
+            && includesRejections
+            && access.isLane(RejectionTag.getLane(ring.getWord(position, ORDER_ID_WORD)));
     boolean isShownInFull =
-        access.ownsStep(header, price)
+        showsTag
+            || access.ownsStep(header, price)
             || (includesPublicSteps && FirmAccess.isPublicStep(header, price));
     if (isOwnOnly && !isShownInFull) {
       return false;
@@ -53,6 +62,8 @@ final class RecordRedactor {
     copyWords(ring, position, offset);
     if (!isShownInFull) {
       hideRequest(offset);
+    } else if (isRejection && !showsTag) {
+      putWord(offset, ORDER_ID_WORD, 0);
     }
     return true;
   }

@@ -2,6 +2,7 @@ package dev.novara.replica.feed;
 
 import static dev.novara.protocol.feed.FeedFilter.ALL;
 import static dev.novara.protocol.feed.FeedFilter.OWN_LANE;
+import static dev.novara.protocol.feed.FeedFilter.OWN_LANE_AND_REJECTIONS;
 import static dev.novara.protocol.net.Principal.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.net.Principal;
 import java.util.ArrayList;
@@ -159,6 +164,36 @@ final class FeedReaderTest extends FeedFixture {
       finalizeLog();
       runUntil(() -> client.poll(0) >= 0 && client.getCompleteStep() == log.getLastStep());
     }
+  }
+
+  @Test
+  void showsTheTagOfARejectionOnlyToItsLaneAndOnRequest() {
+    long tag = RejectionTag.computeTag(1, 0, 7, 0);
+    log.addStep(0, OrderType.MALFORMED, 0, tag, 0, ResultCode.RATE_LIMIT, 0);
+    log.sealBlock();
+    applyLog();
+    assertThat(readTags(Principal.ofLane(1), OWN_LANE_AND_REJECTIONS)).containsExactly(tag);
+    assertThat(readTags(Principal.ofLane(1), OWN_LANE)).isEmpty();
+    assertThat(readTags(Principal.ofLane(0), OWN_LANE_AND_REJECTIONS)).isEmpty();
+    assertThat(readTags(Principal.ofFirm(1), OWN_LANE_AND_REJECTIONS)).isEmpty();
+    assertThat(readTags(OPERATOR, ALL)).containsExactly(0L);
+  }
+
+  private List<Long> readTags(Principal self, FeedFilter filter) {
+    List<Long> tags = new ArrayList<>();
+    FeedClient client =
+        openClient(
+            self,
+            new FeedListener() {
+              @Override
+              public void onStep(FeedStep step) {
+                assertThat(step.getClientOrderId()).isZero();
+                tags.add(step.getRejectionTag());
+              }
+            });
+    client.subscribe(1, filter);
+    pollUntilComplete(client, 10);
+    return tags;
   }
 
   private void pollUntilComplete(FeedClient client, int intervalCycles) {

@@ -13,6 +13,7 @@ import static java.util.Objects.requireNonNull;
 import dev.novara.book.StepRecords;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
@@ -184,7 +185,9 @@ final class RoundBuffer {
     }
     if (code > 0) {
       long malformedHeader = StepBatch.packHeader(0, OrderType.MALFORMED, 0) | timeBits;
-      StepRecords.setInput(record, malformedHeader, 0, 0, StepBatch.packPriceQuantity(0, code));
+      long targetId = memory.getLong(slot + TARGET_ORDER_ID_OFFSET);
+      long tag = RejectionTag.computeTag(RequestWord.getLane(request), header, orderId, targetId);
+      StepRecords.setInput(record, malformedHeader, tag, 0, StepBatch.packPriceQuantity(0, code));
     }
     if (code != FirmGate.PERMITTED) {
       StepRecords.setAttachment(record, StepRecords.getAttachment(record) | RequestWord.NO_PERMIT);

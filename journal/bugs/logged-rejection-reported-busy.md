@@ -1,0 +1,11 @@
+# After a move, logged rejections were answered BUSY
+
+- **Found by:** an independent model tester that reproduced the known issues.
+- **Symptom:** Six requests that the log held as `rate_limit` got BUSY.
+- **Cause:** Such a step named neither its lane nor its request.
+- **Fix:** Its id holds a `RejectionTag`: the lane and a 32-bit hash. Blocks already store that field, and the book ignores it, so no format
+  changes. Only the new feed filter 4 shows it, which a client uses while it has unanswered requests. It costs about 5 bytes of log for each
+  such rejection, and such a recovery needs replicas of 0.5.0.
+- **Test:** `ClientRestartTest.resolvesARejectionThatTheLogHoldsWithoutItsFirmAfterAMove`,
+  `FeedReaderTest.showsTheTagOfARejectionOnlyToItsLaneAndOnRequest`.
+- **Reproduction:** Not yet rerun.
