@@ -277,6 +277,12 @@ final class ClientState {
     storeStartGap(0, 0);
   }
 
+  /** Keeps the times of another boot's clock from delaying the notices of open entries. */
+  void limitOpenTimes(long nowNanos) {
+    results.limitTimes(Math.max(results.deliveredEnd, getWord(STORED_RESULT_END_OFFSET)), nowNanos);
+    events.limitTimes(receivedEventEnd, nowNanos);
+  }
+
   /** Returns true if the state is new, or the host was booted since its last client. */
   boolean isOfOtherBoot(ControlBlock control) {
     return getWord(BOOT_ID_OFFSET) != control.getBootId();

@@ -120,6 +120,7 @@ public final class LaneClient implements AutoCloseable {
       state.resumeAt(options.resumePoint);
     }
     state.checkOpenEntries();
+    state.limitOpenTimes(nowNanos);
     if (isOfOtherBoot) {
       state.replayAfterBoot(memory.control(), feed != null);
     }

@@ -99,6 +99,15 @@ final class OpenQueue {
     return low < deliveredEnd && getEpoch(low) == epoch && getStep(low) == step;
   }
 
+  /** Gives {@code timeNanos} to each entry from the head to below {@code end} with a later time. */
+  void limitTimes(long end, long timeNanos) {
+    for (long index = head; index < end; index++) {
+      if (getTimeNanos(index) - timeNanos > 0) {
+        UnsafeApi.putLong(getEntryAddress(index) + TIME_OFFSET, timeNanos);
+      }
+    }
+  }
+
   long getTimeNanos(long index) {
     return UnsafeApi.getLong(getEntryAddress(index) + TIME_OFFSET);
   }

@@ -23,6 +23,10 @@ final class RequestRecovery {
   private final CallbackDispatcher dispatcher;
   private final RequestChannel.ResponseHandler probeHandler;
   private final int lane;
+
+  /** The time of an old request can be of another clock, and so later than this. */
+  private final long startNanos;
+
   private final long probeHeader;
   private final long retryIntervalNanos;
   private long lastProbeNanos;
@@ -39,6 +43,7 @@ final class RequestRecovery {
       long nowNanos) {
     this.state = state;
     this.lane = lane;
+    startNanos = nowNanos;
     this.finality = finality;
     this.channel = channel;
     this.dispatcher = dispatcher;
@@ -99,7 +104,7 @@ final class RequestRecovery {
         dispatcher.receiveBusyResponses(sequence);
         dispatcher.receiveResponse(
             sequence,
-            state.getRequestWord(sequence, ClientState.REQUEST_TIME_WORD),
+            Math.min(startNanos, state.getRequestWord(sequence, ClientState.REQUEST_TIME_WORD)),
             step.getResultCode(),
             step.getEpoch(),
             step.getStep(),

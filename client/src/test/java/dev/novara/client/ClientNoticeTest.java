@@ -64,6 +64,19 @@ final class ClientNoticeTest extends MakerTakerFixture {
     assertThat(maker.takeLines()).containsExactly("DELAYED 1");
   }
 
+  @Test
+  void reportsADelayAfterAMoveToAHostWithALowerUptime() {
+    long earlyNanos = venue.clock.nanoTime();
+    venue.clock.advance(1_000_000_000);
+    runTicks(20, maker);
+    send(maker, createOrder(1, SELL));
+    venue.clock.update(earlyNanos);
+    maker.restart(1);
+    venue.clock.advance(FINALITY_BOUND_NANOS + 1);
+    maker.poll(1);
+    assertThat(maker.takeLines()).containsExactly("ACCEPTED 1", "DELAYED 1");
+  }
+
   private void fillOnOtherHost() {
     venue.failOver(1, 0, 1);
     venue.publishFinality();

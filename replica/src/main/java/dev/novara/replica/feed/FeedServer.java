@@ -209,12 +209,19 @@ final class FeedServer implements Agent, Network.Handler {
   }
 
   private Subscription createSubscription(FeedSession session, FeedRequest request) {
-    return new Subscription(
-        session.sender,
-        session.access,
-        request,
-        settings.heartbeatIntervalNanos(),
-        clock.nanoTime());
+    var subscription =
+        new Subscription(
+            session.sender,
+            session.access,
+            request,
+            settings.heartbeatIntervalNanos(),
+            clock.nanoTime());
+    if (session.client.role().isParticipant()) {
+      subscription.requireCurrentKey(
+          () -> keyChecker.checkKey(session.client, session.keyStep) == null,
+          keyChecker::getCheckedStep);
+    }
+    return subscription;
   }
 
   private void collectSubscription(FeedSession session) {

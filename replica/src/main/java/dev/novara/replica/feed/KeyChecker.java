@@ -81,6 +81,11 @@ final class KeyChecker {
     unconfirmedCounter.setRelease(isConfirmed(incarnation) ? 0 : 1);
   }
 
+  /** Returns the last step whose revocations {@link #checkKey} knows. */
+  long getCheckedStep() {
+    return applier.getAppliedStep();
+  }
+
   /**
    * Returns why the client's key is not the current one as of the applied step, or null. The book
    * holds a revocation before its step is in the ring, so no later record reaches the old key.

@@ -13,7 +13,9 @@ import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedRequest;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,8 @@ final class Subscription {
   private final FeedFilter filter;
   private final long heartbeatIntervalNanos;
   private @Nullable FillSearch search;
+  private BooleanSupplier isKeyCurrent = () -> true;
+  private LongSupplier checkedStep = () -> Long.MAX_VALUE;
   private long nextStep;
   private long nextRecordIndex;
   private @Nullable FeedRecordRing ring;
@@ -78,6 +82,16 @@ final class Subscription {
   /** Passes the records to {@code fillSearch} instead of the client. */
   void redirectTo(FillSearch fillSearch) {
     search = fillSearch;
+  }
+
+  /**
+   * Makes each message of records wait for a key check that covers its steps.
+   *
+   * @param appliedStep gives the last step whose revocations {@code keyCheck} knows
+   */
+  void requireCurrentKey(BooleanSupplier keyCheck, LongSupplier appliedStep) {
+    isKeyCurrent = keyCheck;
+    checkedStep = appliedStep;
   }
 
   @Nullable FillSearch getSearch() {
@@ -197,6 +211,8 @@ final class Subscription {
     long endPosition = source.getEndPosition();
     long scanLimit = Math.min(endPosition, position + MAX_SCANNED_RECORDS);
     MutableDirectBuffer buffer = sender.getBuffer();
+    // Only a replay can be ahead of the applier.
+    long maxStep = replay == null ? Long.MAX_VALUE : checkedStep.getAsLong();
     long step = nextStep;
     long recordIndex = nextRecordIndex;
     long scanPosition = position;
@@ -205,6 +221,9 @@ final class Subscription {
         scanPosition < scanLimit && length + FeedRecord.BYTES <= buffer.capacity();
         scanPosition++) {
       long recordStep = source.getWord(scanPosition, STEP_WORD);
+      if (recordStep > maxStep) {
+        break;
+      }
       long index =
           FeedRecord.unpackRecordIndex(
               source.getWord(scanPosition, HEADER_WORD), source.getWord(scanPosition, DETAIL_WORD));
@@ -229,6 +248,10 @@ final class Subscription {
       if (search == null && announcedEpochCount < finalEpochCount.getAsInt()) {
         return 0;
       }
+      // The applier may have put a revocation into the live ring since the server's key check.
+      if (!isKeyCurrent.getAsBoolean()) {
+        return 0;
+      }
       buffer.putLong(STEP_OFFSET, progressStep, LITTLE_ENDIAN);
       if (search != null) {
         search.scanRecords(buffer, length);
@@ -240,8 +263,9 @@ final class Subscription {
     }
     nextStep = Math.max(step, progressStep + 1);
     nextRecordIndex = nextStep == step ? recordIndex : 0;
+    boolean hasAdvanced = position != scanPosition;
     position = scanPosition;
     // Reaching the end is not counted, so that the server waits and its messages stay large.
-    return scanPosition < endPosition ? 1 : 0;
+    return hasAdvanced && scanPosition < endPosition ? 1 : 0;
   }
 }

@@ -120,6 +120,22 @@ class KeyRevocationTest extends FeedFixture {
         .hasMessageContaining("does not permit");
   }
 
+  @Test
+  void replayThatIsAheadOfTheApplierSendsNothingAfterARevocation() {
+    log.addRandomBlocks(30);
+    applyLog();
+    replicas.getFirst().isApplierBlocked = true;
+    long keyStep = log.addControlStep(ControlKind.REVOKE_FIRM_KEY, 1, 0);
+    log.addRestingOrders(1, 3);
+    finalizeLog();
+    replicas.getFirst().isReplayBlocked = true;
+    RecordingSubscriber subscriber = subscribe(FIRM, 1, ALL);
+    runCycles(50);
+    replicas.getFirst().isReplayBlocked = false;
+    runCycles(500);
+    assertThat(subscriber.rows).isNotEmpty().allMatch(row -> row.step() < keyStep);
+  }
+
   private void assertKeyIsRefused(Principal holder) {
     assertThatThrownBy(() -> openQueries(holder).getOpenOrders(1, 0, 0))
         .hasMessageContaining("revoked");
