@@ -1,8 +1,11 @@
 package dev.novara.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.config.Members;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
@@ -10,9 +13,13 @@ import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.lane.LaneGrants;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.AccessControlLists;
+import dev.novara.protocol.runtime.Counters;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +29,7 @@ import picocli.CommandLine.Option;
     description = "Gives a lane to a user of this sequencer host, or takes it back.")
 final class LaneCommand {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final long POLL_NANOS = 20_000_000;
 
   /** The options of each subcommand. */
   static final class LaneOptions {
@@ -78,10 +86,7 @@ final class LaneCommand {
 
   @Command(
       name = "revoke",
-      description = {
-        "Ends the grant, and replaces the lane's key.",
-        "A process of the user that is attached stays attached: end it."
-      })
+      description = "Ends the grant, also for a running process, and replaces the lane's key.")
   void revokeLane(@Mixin LaneOptions options) {
     ClusterConfig config = options.readConfig();
     LaneGrant grant = LaneGrant.read(config.keyDirectory(), options.lane);
@@ -89,9 +94,7 @@ final class LaneCommand {
       throw new NovaraException("lane " + options.lane + " is not granted on this host");
     }
     openGrants(config).removeGrant(grant);
-    System.out.printf(
-        "%s can no longer open lane %d. End that user's processes, which keep what they have open.%n",
-        grant.userName(), grant.lane());
+    System.out.printf("%s can no longer open lane %d.%n", grant.userName(), grant.lane());
     try {
       new KeyIssuer(options.control, Principal.ofLane(grant.lane())).replaceLocalKey();
     } catch (NovaraException exception) {
@@ -99,6 +102,43 @@ final class LaneCommand {
           "run 'novara key replace --lane %d', because the lane's key was not replaced: %s"
               .formatted(grant.lane(), exception.getMessage()),
           exception);
+    }
+    waitForNewFiles(config, grant, options.control.getTimeout());
+  }
+
+  /** Waits until no sequencer of this host maps a replaced file of the lane. */
+  private static void waitForNewFiles(ClusterConfig config, LaneGrant grant, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (int index = 0; index < config.sequencers().size(); index++) {
+      while (Members.isLocalHost(config.sequencers().get(index).host())
+          && mapsReplacedFile(config.getCountersPath("sequencer" + index), grant.lane())) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new NovaraException(
+              "sequencer%d still uses the old files of lane %d: restart it, or end the processes of %s"
+                  .formatted(index, grant.lane(), grant.userName()));
+        }
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+    }
+  }
+
+  private static boolean mapsReplacedFile(Path countersPath, int lane) {
+    if (Files.notExists(countersPath)) {
+      return false;
+    }
+    Counters.Snapshot counters = Counters.read(countersPath);
+    Path mapsPath = Path.of("/proc/" + counters.processId() + "/maps");
+    String pattern = ".*/lane-" + lane + "\\.(requests|events) \\(deleted\\)";
+    try {
+      return counters.findProcess().isPresent()
+          && Files.readAllLines(mapsPath, ISO_8859_1).stream()
+              .anyMatch(line -> line.matches(pattern));
+    } catch (IOException exception) {
+      if (counters.findProcess().isEmpty()) {
+        return false;
+      }
+      throw IoErrors.createException(
+          "cannot check that lane " + lane + " has new files", exception);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.novara.cli;
 import static dev.novara.cli.CommandResult.runNovara;
 import static dev.novara.protocol.runtime.AccessControlLists.READ;
 import static dev.novara.protocol.runtime.AccessControlLists.READ_WRITE;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -19,10 +20,12 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.AccessControlLists;
+import dev.novara.protocol.runtime.MappedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +126,33 @@ class IsolationCommandsTest {
     grantLaneZero(cluster.getConfigFile());
     queryOrders(loadKey(lane), 0);
     runCommand("lane", "revoke", "--lane=0").assertSuccess();
+  }
+
+  @Test
+  void attachedProcessOfARevokedLaneSendsAndReadsNothing() throws IOException {
+    Path laneDirectory = config.sequencers().getFirst().laneDirectory();
+    grantLaneZero(cluster.getConfigFile());
+    try (MappedFile requests = MappedFile.open(laneDirectory.resolve("lane-0.requests"), true);
+        MappedFile events = MappedFile.open(laneDirectory.resolve("lane-0.events"), true)) {
+      runCommand("lane", "revoke", "--lane=0").assertSuccess();
+      byte[] oldRequests = requests.getSegment().toArray(JAVA_BYTE);
+      byte[] oldEvents = events.getSegment().toArray(JAVA_BYTE);
+
+      for (String side : List.of("buy", "sell")) {
+        runCommand("order", "--firm=2", "--side", side, "--price=100", "--quantity=1")
+            .assertSuccess();
+      }
+
+      assertThat(Arrays.mismatch(requests.getSegment().toArray(JAVA_BYTE), oldRequests))
+          .isEqualTo(-1);
+      assertThat(Arrays.mismatch(events.getSegment().toArray(JAVA_BYTE), oldEvents)).isEqualTo(-1);
+    }
+
+    // The new files are watched for damage.
+    Files.write(laneDirectory.resolve("lane-0.events"), new byte[0]);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Files.size(laneDirectory.resolve("lane-0.events")) > 0);
   }
 
   @Test

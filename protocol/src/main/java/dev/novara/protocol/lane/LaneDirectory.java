@@ -12,14 +12,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Creates and maps the control file and the lane files of one sequencer host. */
 public final class LaneDirectory implements AutoCloseable {
-
-  private static final long LOCK_RETRY_NANOS = 5_000_000;
-  private static final int LOCK_ATTEMPT_COUNT = 2000;
 
   private final Path directory;
   private final List<MappedFile> files = new ArrayList<>();
@@ -53,7 +49,8 @@ public final class LaneDirectory implements AutoCloseable {
   public static void prepare(Path directory, LaneSettings settings) {
     try {
       PrivateDirectories.createDirectories(directory);
-      ProcessLock lock = waitForLock(directory.resolve("prepare.lock"));
+      ProcessLock lock =
+          ProcessLock.waitForLock(directory.resolve("prepare.lock"), "the lane directory");
       try (lock) {
         long bootId = KernelBootId.read();
         if (!isPrepared(directory, settings, bootId)) {
@@ -123,17 +120,6 @@ public final class LaneDirectory implements AutoCloseable {
           path + " has " + file.getSizeBytes() + " bytes, but must have " + expectedBytes);
     }
     return file.getAddress();
-  }
-
-  private static ProcessLock waitForLock(Path path) {
-    for (int attempt = 0; attempt < LOCK_ATTEMPT_COUNT; attempt++) {
-      ProcessLock lock = ProcessLock.tryAcquire(path);
-      if (lock != null) {
-        return lock;
-      }
-      LockSupport.parkNanos(LOCK_RETRY_NANOS);
-    }
-    return ProcessLock.acquire(path, "the lane directory");
   }
 
   private static boolean isPrepared(Path directory, LaneSettings settings, long bootId)

@@ -70,7 +70,7 @@ public final class LaneGrants {
     }
   }
 
-  /** Removes {@code grant}. Files that its user's processes have open stay open. */
+  /** Removes {@code grant}, and replaces the files that its user's processes may have open. */
   public void removeGrant(LaneGrant grant) {
     boolean hasOtherLane =
         IntStream.range(0, Limits.MAX_LANES)
@@ -80,6 +80,11 @@ public final class LaneGrants {
             .anyMatch(other -> other.userId() == grant.userId());
     try {
       setAccess(grant, false, hasOtherLane);
+      for (Path directory : laneDirectories) {
+        if (Files.exists(LaneDirectory.getControlPath(directory))) {
+          LaneFileReplacement.replaceFiles(directory, grant.lane());
+        }
+      }
       grant.delete(keyDirectory);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot revoke lane " + grant.lane(), exception);

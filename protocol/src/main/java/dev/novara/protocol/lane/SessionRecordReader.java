@@ -16,6 +16,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class SessionRecordReader implements AutoCloseable {
   private final Path directory;
   private final RandomAccessFile[] files;
+  private final LaneFileReplacement[] replacements;
   private final byte[] bytes = new byte[SessionRecord.SIZE_BYTES];
   private final UnsafeBuffer copy = new UnsafeBuffer(ByteBuffer.allocateDirect(bytes.length));
   private final SessionRecord record = new SessionRecord(SharedMemory.DIRECT, copy.addressOffset());
@@ -23,9 +24,11 @@ public final class SessionRecordReader implements AutoCloseable {
   public SessionRecordReader(Path directory, int laneCount) {
     this.directory = directory;
     files = new RandomAccessFile[laneCount];
+    replacements = new LaneFileReplacement[laneCount];
     for (int lane = 0; lane < laneCount; lane++) {
+      replacements[lane] = new LaneFileReplacement(directory, lane);
       try {
-        files[lane] = new RandomAccessFile(getPath(lane).toFile(), "r");
+        openFile(lane);
       } catch (IOException exception) {
         close();
         throw IoErrors.createException("cannot open " + getPath(lane), exception);
@@ -36,6 +39,10 @@ public final class SessionRecordReader implements AutoCloseable {
   /** Returns a copy that is valid until the next call. A truncated part reads as zeros. */
   public SessionRecord readRecord(int lane) {
     try {
+      if (replacements[lane].consumeReplacement()) {
+        files[lane].close();
+        openFile(lane);
+      }
       files[lane].seek(0);
       Arrays.fill(bytes, Math.max(files[lane].read(bytes), 0), bytes.length, (byte) 0);
     } catch (IOException exception) {
@@ -48,6 +55,10 @@ public final class SessionRecordReader implements AutoCloseable {
   @Override
   public void close() {
     CloseHelper.closeAll(files);
+  }
+
+  private void openFile(int lane) throws IOException {
+    files[lane] = new RandomAccessFile(getPath(lane).toFile(), "r");
   }
 
   private Path getPath(int lane) {

@@ -35,29 +35,23 @@ public final class DetachableMapping implements AutoCloseable {
   private static final MethodHandle MADVISE =
       Libc.findFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-  private final ResourceStack resources = new ResourceStack();
+  private final Path path;
   private final long sizeBytes;
-  private final FileChannel channel;
   private final long address;
+  private OpenFile file;
 
-  /** A second mapping, which always shows the file. Only the kernel accesses it. */
-  private final long fileAddress;
+  /** {@code address} is that of a second mapping, which only the kernel accesses. */
+  private record OpenFile(FileChannel channel, long address, ResourceStack resources) {}
 
   /** {@code address} is that of a part of an {@link AddressRange}, which outlives this mapping. */
   public DetachableMapping(Path path, long address, long sizeBytes) {
     this.address = address;
     this.sizeBytes = sizeBytes;
-    try {
-      channel = resources.add(FileChannel.open(path, READ, WRITE, NOFOLLOW_LINKS));
-      Arena arena = resources.add(Arena.ofShared());
-      fileAddress = channel.map(MapMode.READ_WRITE, 0, sizeBytes, arena).address();
-    } catch (IOException exception) {
-      resources.close();
-      throw IoErrors.createException("cannot map " + path, exception);
-    }
+    this.path = path;
+    file = openFile(path, sizeBytes);
     detachFile();
     if (!populateRange(address, 1)) {
-      resources.close();
+      close();
       throw new NovaraException("cannot map " + path + ": it needs Linux 5.14 or later");
     }
   }
@@ -94,7 +88,8 @@ public final class DetachableMapping implements AutoCloseable {
     long result;
     try {
       // With an old size of 0, mremap duplicates a shared mapping.
-      result = (long) MREMAP.invokeExact(fileAddress, 0L, sizeBytes, MREMAP_MAYMOVE_FIXED, address);
+      result =
+          (long) MREMAP.invokeExact(file.address(), 0L, sizeBytes, MREMAP_MAYMOVE_FIXED, address);
     } catch (Throwable throwable) {
       throw new IllegalStateException("the downcall of mremap failed", throwable);
     }
@@ -113,6 +108,7 @@ public final class DetachableMapping implements AutoCloseable {
    * that is modifying the file can block this call.
    */
   public boolean repairFile() {
+    FileChannel channel = file.channel();
     try {
       long foundBytes = channel.size();
       if (foundBytes < sizeBytes) {
@@ -120,15 +116,35 @@ public final class DetachableMapping implements AutoCloseable {
       } else if (foundBytes > sizeBytes) {
         channel.truncate(sizeBytes);
       }
-      return populateRange(fileAddress, sizeBytes);
+      return populateRange(file.address(), sizeBytes);
     } catch (IOException _) {
       return false;
     }
   }
 
+  /** Opens the file that the path names now, for the next {@link #attachFile} of this thread. */
+  public void reopenFile() {
+    OpenFile previousFile = file;
+    file = openFile(path, sizeBytes);
+    previousFile.resources().close();
+  }
+
   @Override
   public void close() {
-    resources.close();
+    file.resources().close();
+  }
+
+  private static OpenFile openFile(Path path, long sizeBytes) {
+    var resources = new ResourceStack();
+    try {
+      FileChannel channel = resources.add(FileChannel.open(path, READ, WRITE, NOFOLLOW_LINKS));
+      Arena arena = resources.add(Arena.ofShared());
+      long fileAddress = channel.map(MapMode.READ_WRITE, 0, sizeBytes, arena).address();
+      return new OpenFile(channel, fileAddress, resources);
+    } catch (IOException exception) {
+      resources.close();
+      throw IoErrors.createException("cannot map " + path, exception);
+    }
   }
 
   private static boolean populateRange(long start, long lengthBytes) {

@@ -92,7 +92,17 @@ public final class ModificationWatcher implements AutoCloseable {
   }
 
   /** Watches the file that {@code path} names now, and returns its id. */
-  public int watchFile(Path path) {
+  public synchronized int watchFile(Path path) {
+    files.add(openWatchedFile(path));
+    return files.size() - 1;
+  }
+
+  /** Gives {@code fileId} to the file that its path names now. Any thread may call it. */
+  public synchronized void reopenFile(int fileId) {
+    closeDescriptor(files.set(fileId, openWatchedFile(files.get(fileId).path)).descriptor);
+  }
+
+  private WatchedFile openWatchedFile(Path path) {
     int fileDescriptor;
     try (Arena arena = Arena.ofConfined()) {
       fileDescriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_PATH_CLOEXEC);
@@ -102,9 +112,9 @@ public final class ModificationWatcher implements AutoCloseable {
     if (fileDescriptor < 0) {
       throw new NovaraException("cannot open " + path + " to watch it");
     }
-    files.add(new WatchedFile(path, fileDescriptor));
-    renewWatch(files.getLast());
-    return files.size() - 1;
+    var file = new WatchedFile(path, fileDescriptor);
+    renewWatch(file);
+    return file;
   }
 
   /**
@@ -121,6 +131,11 @@ public final class ModificationWatcher implements AutoCloseable {
       throw new IllegalStateException("the downcall of poll or read failed", throwable);
     }
     int count = (int) Math.max(readBytes, 0) / EVENT_BYTES;
+    reportEvents(count, listener);
+    return count;
+  }
+
+  private synchronized void reportEvents(int count, IntConsumer listener) {
     for (long index = 0; index < count; index++) {
       long event = events.address() + index * EVENT_BYTES;
       int mask = UnsafeApi.getInt(event + Integer.BYTES);
@@ -134,7 +149,6 @@ public final class ModificationWatcher implements AutoCloseable {
         }
       }
     }
-    return count;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.novara.sequencer.lanefile;
 
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.lane.LaneFileReplacement;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.AddressRange;
@@ -92,12 +93,22 @@ public final class LaneFileMappings implements AutoCloseable {
     var lanes = new MappedLane[requestAddresses.length];
     var restorers = new Agent[lanes.length];
     for (int lane = 0; lane < lanes.length; lane++) {
+      var replacement = new LaneFileReplacement(directory, lane);
       DetachableMapping requests = mapFile(lane, "requests", requestRange, requestBytes);
       DetachableMapping events = mapFile(lane, "events", eventRange, eventBytes);
       requestAddresses[lane] = requests.getAddress();
       eventAddresses[lane] = events.getAddress();
       lanes[lane] = new MappedLane(lane, requests, events, ringDamage, this::getRoundCycleCount);
-      restorers[lane] = new LaneFileRestorer(lanes[lane], directory, lane, seat, counters);
+      int laneIndex = lane;
+      restorers[lane] =
+          new LaneFileRestorer(
+              lanes[lane],
+              replacement,
+              () -> renewWatches(laneIndex),
+              directory,
+              lane,
+              seat,
+              counters);
     }
     var signal = new WakeUpSignal(RESTORER_INTERVAL_NANOS);
     AgentThreads threads = resources.add(new AgentThreads());
@@ -106,6 +117,15 @@ public final class LaneFileMappings implements AutoCloseable {
         new LaneFileMonitor(lanes, watcher, lanesByWatchId, signal::signal),
         NoOpIdleStrategy.INSTANCE);
     BusErrors.retryFaultingAccesses();
+  }
+
+  private void renewWatches(int lane) {
+    lanesByWatchId.forEachInt(
+        (watchId, watchedLane) -> {
+          if (watchedLane == lane) {
+            watcher.reopenFile(watchId);
+          }
+        });
   }
 
   private DetachableMapping mapFile(

@@ -1,6 +1,8 @@
 package dev.novara.sequencer.lanefile;
 
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.lane.LaneFileReplacement;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -12,6 +14,7 @@ import org.agrona.concurrent.status.AtomicCounter;
 /**
  * Repairs one lane's files after a modification, and detaches the lane if it cannot. It attaches a
  * detached lane once its files have been unmodified for {@link #QUIET_NANOS} and can be repaired.
+ * It also switches to the new files of a lane whose grant has ended.
  */
 final class LaneFileRestorer implements Agent {
   static final long QUIET_NANOS = 5_000_000_000L;
@@ -22,31 +25,43 @@ final class LaneFileRestorer implements Agent {
   private static final System.Logger LOGGER = System.getLogger(LaneFileRestorer.class.getName());
 
   private final MappedLane lane;
+  private final LaneFileReplacement replacement;
+  private final Runnable watchRenewal;
   private final int laneIndex;
   private final Path markerPath;
   private final AtomicCounter restoreCounter;
   private final AtomicCounter detachedCounter;
   private long quietStartNanos;
+  private boolean isReplacing;
 
   /** Attaches the lane if its files can be repaired. */
-  LaneFileRestorer(MappedLane lane, Path directory, int laneIndex, int seat, Counters counters) {
+  LaneFileRestorer(
+      MappedLane lane,
+      LaneFileReplacement replacement,
+      Runnable watchRenewal,
+      Path directory,
+      int laneIndex,
+      int seat,
+      Counters counters) {
     this.lane = lane;
+    this.replacement = replacement;
+    this.watchRenewal = watchRenewal;
     this.laneIndex = laneIndex;
     markerPath = LaneDirectory.getDetachedMarkerPath(directory, laneIndex, seat);
     restoreCounter = counters.getCounter(LaneFileMappings.RESTORES, "lane", laneIndex);
     detachedCounter = counters.getCounter(LaneFileMappings.DETACHED, "lane", laneIndex);
-    if (lane.repairFiles()) {
-      attachLane();
-    } else {
-      lane.markDamaged();
-      reportDetachment();
-    }
+    attachIfRepairable();
   }
 
   /** Returns 0, so that a client cannot keep this agent from sleeping. */
   @Override
   public int doWork() {
     boolean isModified = lane.consumeModification();
+    isReplacing |= replacement.consumeReplacement();
+    if (isReplacing) {
+      continueReplacement();
+      return 0;
+    }
     if (isModified && !lane.isDetached()) {
       repairLane();
     }
@@ -70,6 +85,35 @@ final class LaneFileRestorer implements Agent {
   @Override
   public String roleName() {
     return "lane-restorer";
+  }
+
+  private void attachIfRepairable() {
+    if (lane.repairFiles()) {
+      attachLane();
+    } else {
+      lane.markDamaged();
+      reportDetachment();
+    }
+  }
+
+  private void continueReplacement() {
+    lane.detachFiles();
+    if (lane.isDraining()) {
+      return;
+    }
+    try {
+      lane.reopenFiles();
+      watchRenewal.run();
+    } catch (NovaraException exception) {
+      if (detachedCounter.get() == 0) {
+        LOGGER.log(Level.WARNING, exception.getMessage());
+        reportDetachment();
+      }
+      return;
+    }
+    isReplacing = false;
+    attachIfRepairable();
+    LOGGER.log(Level.INFO, "lane " + laneIndex + " has new files");
   }
 
   private void repairLane() {

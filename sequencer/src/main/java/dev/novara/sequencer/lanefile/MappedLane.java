@@ -113,6 +113,12 @@ final class MappedLane {
     requests.attachFile();
   }
 
+  /** Opens the files that have replaced the lane's. It must be detached, and not draining. */
+  void reopenFiles() {
+    requests.reopenFile();
+    events.reopenFile();
+  }
+
   /** Returns false if an access to the lane would raise SIGBUS. */
   boolean populatePages() {
     return requests.populatePages() && events.populatePages();

@@ -6,14 +6,18 @@ import com.sun.management.ThreadMXBean;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.lane.LaneGrant;
+import dev.novara.protocol.lane.LaneGrants;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.lane.SessionRecordReader;
+import dev.novara.protocol.net.KeyDirectory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +63,20 @@ class PollReporterTest {
     assertThat(collectReport().stream()).isEmpty();
     record.publishHeartbeat(1);
     assertThat(collectReport().stream()).containsExactly(1, 4095);
+    assertThat(collectReport().stream()).isEmpty();
+  }
+
+  @Test
+  void clientOfARevokedLaneKeepsNoFirmConnected() throws IOException {
+    Path keyDirectory = directory.resolve("keys");
+    KeyDirectory.create(keyDirectory, 1, 2);
+    var grant = new LaneGrant(1, "nobody", 65_534, List.of(1, 3));
+    var grants = new LaneGrants(keyDirectory, List.of(directory));
+    grants.addGrant(grant);
+
+    grants.removeGrant(grant);
+    record.publishHeartbeat(1);
+
     assertThat(collectReport().stream()).isEmpty();
   }
 
