@@ -9,11 +9,15 @@ import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.simulator.FinalLog.Input;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The rules of docs/cancel-on-disconnect.md on two hosts. Firm 0 starts unregistered and without
@@ -25,6 +29,17 @@ class DisconnectScenarioTest {
 
   /** The time that the reports of another host may add to the timeout. */
   private static final int MAX_EXTRA_MILLIS = 30;
+
+  private enum Action {
+    MOVE_LEAD,
+    MOVE_CLIENT,
+    RESTART_SEQUENCER,
+    STALL_BRIEFLY,
+    CHANGE_REGISTRATION,
+    ABANDON_OPPOSITE_REQUEST,
+    STALL_SEND_AND_CRASH,
+    LOSE_CLIENT_HOST
+  }
 
   private final Scenario scenario = new Scenario(1, Scenario.TWO_HOSTS);
   private final Cluster cluster = scenario.cluster;
@@ -202,6 +217,72 @@ class DisconnectScenarioTest {
     scenario.runMillis(2 * TIMEOUT_MILLIS);
 
     assertThat(countOrders()).isOne();
+  }
+
+  /** Compares the firm's orders with a model after each of a drawn series of faults and moves. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void drawnFaultsCancelExactlyTheOrdersOfADisconnectedFirm(long seed) {
+    var random = new SplittableRandom(seed);
+    boolean isEnabled = true;
+    int leadIndex = 0;
+    registerAndRestOrder();
+    int expectedCount = 1;
+    List<Action> actions = new ArrayList<>();
+    while (actions.size() < 15) {
+      actions.add(Action.values()[random.nextInt(Action.values().length)]);
+      int hostIndex = random.nextInt(2);
+      switch (actions.getLast()) {
+        case MOVE_LEAD -> leadIndex = hostIndex;
+        case MOVE_CLIENT -> client.moveTo(cluster.laneHosts.get(hostIndex));
+        case RESTART_SEQUENCER -> cluster.sequencers.get(hostIndex).kill();
+        case STALL_BRIEFLY -> {
+          client.setPolling(false);
+          scenario.runMillis(TIMEOUT_MILLIS * 3 / 4);
+          client.setPolling(true);
+        }
+        case CHANGE_REGISTRATION -> {
+          isEnabled = !isEnabled;
+          restOrderOnHost(leadIndex, isEnabled);
+          expectedCount++;
+        }
+        case ABANDON_OPPOSITE_REQUEST -> {
+          client.moveTo(cluster.laneHosts.get(1 - leadIndex));
+          client.restartWithOptions(isEnabled ? this::disableCancel : this::enableCancel);
+          scenario.runMillis(10);
+          restOrderOnHost(leadIndex, isEnabled);
+          expectedCount++;
+        }
+        case STALL_SEND_AND_CRASH -> {
+          restOrderOnHost(leadIndex, isEnabled);
+          client.setPolling(false);
+          scenario.runMillis(TIMEOUT_MILLIS + MAX_EXTRA_MILLIS);
+          client.addScriptedRequest(createOrder());
+          scenario.runMillis(5);
+          client.kill();
+          client.setPolling(true);
+          expectedCount = isEnabled ? 0 : expectedCount + 2;
+        }
+        case LOSE_CLIENT_HOST -> {
+          leadIndex = client.getHost() == cluster.laneHosts.getFirst().getHost() ? 1 : 0;
+          moveOtherClients(leadIndex);
+          cluster.cutPower(client.getHost());
+          scenario.runMillis(TIMEOUT_MILLIS + MAX_EXTRA_MILLIS + 10);
+          cluster.restorePower(client.getHost());
+          expectedCount = isEnabled ? 0 : expectedCount;
+        }
+      }
+      moveLead(leadIndex);
+      scenario.runMillis(random.nextInt(10, 2 * TIMEOUT_MILLIS));
+      assertThat(countOrders()).as("orders after %s", actions).isEqualTo(expectedCount);
+    }
+    scenario.checkPromises();
+  }
+
+  private void restOrderOnHost(int hostIndex, boolean isEnabled) {
+    client.moveTo(cluster.laneHosts.get(hostIndex));
+    client.restartWithOptions(isEnabled ? this::enableCancel : this::disableCancel);
+    restOrder();
   }
 
   private LaneClientOptions enableCancel(LaneClientOptions options) {
