@@ -58,6 +58,7 @@ final class LogChecker implements Consumer<LogStep> {
   private final boolean permitsProbes;
   private final ControlChecker controlChecker;
   private final RateChecker rateChecker;
+  private final RegistrationChecker registrationChecker;
   private final NavigableMap<Long, List<LaneChecker>> lanesByViewStep = new TreeMap<>();
 
   /** A replay omits the steps that are logged as malformed. */
@@ -83,6 +84,7 @@ final class LogChecker implements Consumer<LogStep> {
     this.findings = findings;
     this.controlChecker = controlChecker;
     rateChecker = new RateChecker(findings);
+    registrationChecker = new RegistrationChecker(findings);
     book = new ReferenceBook(venue.bookCapacity(), venue.firmCount());
     permitsProbes = lanes.stream().anyMatch(LaneChecker::hasResumed);
     for (LaneChecker lane : lanes) {
@@ -225,6 +227,7 @@ final class LogChecker implements Consumer<LogStep> {
     if (request.type() != OrderType.CONTROL && step.epoch() > lastLegacyEpoch) {
       controlChecker.checkRequest(step.step());
     }
+    registrationChecker.checkStep(step, claimCount > 0, step.epoch() <= lastLegacyEpoch);
     if (claimCount > 1) {
       findings.addViolation(Promise.P5, claimCount + " final results name " + step);
     } else if (request.type() == OrderType.DISCONNECT_CANCEL) {

@@ -21,6 +21,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test changes one thing in the correct history. */
 class DoctoredRecordTest extends CorrectHistory {
@@ -204,7 +206,8 @@ class DoctoredRecordTest extends CorrectHistory {
         new LogStep(
             4,
             2,
-            new Request(3, OrderType.DISCONNECT_CANCEL, 0, 0, 0, 0, 0),
+            new Request(
+                3, OrderType.CONTROL, 0, 0, 1, ControlKind.SET_CANCEL_ON_DISCONNECT.getCode(), 0),
             new Outcome(ResultCode.ACCEPTED, 0, 0, List.of())));
     assertThat(checkHistory()).containsExactly(Promise.P5);
   }
@@ -321,13 +324,30 @@ class DoctoredRecordTest extends CorrectHistory {
 
   @Test
   void rejectsAnOrderThatOutlivesItsRegisteredClient() {
+    appendControls(new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, 3, 0, 1));
     var order = new Request(3, OrderType.LIMIT, OrderFlags.BUY, 1, 0, 90, 1);
     Entry response =
-        createResponse(4, order, ResponseStatus.ACCEPTED, ResultCode.RESTING, 0, 1, 2, 3);
+        createResponse(4, order, ResponseStatus.ACCEPTED, ResultCode.RESTING, 0, 1, 2, 4);
     insertAfter(
         BUY_FINAL, Entry.createOffer(0, 4, order), response, response.copyAs(Kind.FINAL, 0));
-    log.add(new LogStep(3, 2, order, RESTS));
+    log.add(new LogStep(4, 2, order, RESTS));
     assertThat(checkHistory()).containsExactly(Promise.DISCONNECT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {OrderType.LIMIT, OrderType.DISCONNECT_CANCEL})
+  void rejectsAnOrderOrACancelAfterTheEndOfItsRegistration(int type) {
+    var checker = new RegistrationChecker(findings);
+    var step = new LogStep(9, 2, new Request(3, type, 0, 1, 0, 90, 1), RESTS);
+    appendControls(
+        new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, 3, 0, 1),
+        new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, 3, 0, 0));
+    checker.checkStep(log.get(log.size() - 2), false, false);
+    checker.checkStep(step, true, false);
+    assertThat(findings.getBrokenPromises()).isEmpty();
+    checker.checkStep(log.getLast(), false, false);
+    checker.checkStep(step, true, false);
+    assertThat(findings.getBrokenPromises()).containsExactly(Promise.DISCONNECT);
   }
 
   @Test
