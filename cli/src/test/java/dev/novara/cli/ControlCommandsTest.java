@@ -8,13 +8,19 @@ import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
 import dev.novara.client.Response;
+import dev.novara.client.TradingConfig;
+import dev.novara.client.TradingListener;
+import dev.novara.client.TradingSession;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.EventFiles;
+import dev.novara.protocol.lane.SessionRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -24,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
@@ -130,6 +137,37 @@ class ControlCommandsTest {
     waitUntil(() -> countOrders(2) == 0);
 
     assertThat(countOrders(4)).isOne();
+  }
+
+  @Test
+  void blockingQueryOfASessionCountsAsAPollOnlyOnItsThread() {
+    ClusterConfig config = cluster.getConfig();
+    Path laneDirectory = config.sequencers().getFirst().laneDirectory();
+    var tradingConfig =
+        new TradingConfig(
+            laneDirectory,
+            config.keyDirectory(),
+            config.getFeedAddresses(),
+            directory.resolve("checkpoint"));
+    try (EventFiles files = EventFiles.openLane(laneDirectory, 1);
+        TradingSession session =
+            TradingSession.open(
+                tradingConfig,
+                new TradingListener() {},
+                new LaneClientOptions().setStateFile(directory.resolve("state")),
+                7)) {
+      waitUntil(() -> session.poll() >= 0 && session.isSettled());
+      SessionRecord record = files.getSessionRecord(1);
+      long heartbeat = record.getHeartbeat();
+
+      CompletableFuture.runAsync(session.getQueries()::getStatuses).join();
+      assertThat(record.getHeartbeat()).isEqualTo(heartbeat);
+      session.getQueries().getStatuses();
+      assertThat(record.getHeartbeat()).isNotEqualTo(heartbeat);
+      heartbeat = record.getHeartbeat();
+      session.openDepthBook().close();
+      assertThat(record.getHeartbeat()).isNotEqualTo(heartbeat);
+    }
   }
 
   @Test

@@ -8,11 +8,17 @@ import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.TcpNetwork;
+import dev.novara.protocol.net.TcpSettings;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
+import org.agrona.concurrent.SystemNanoClock;
 
 /**
  * A {@link LaneClient} with what every trading program needs: an {@link OrderTracker} for each
@@ -39,6 +45,7 @@ public final class TradingSession implements AutoCloseable {
   private final LaneClient client;
   private final FeedQueries queries;
   private long nextQueryNanos = System.nanoTime();
+  private Thread pollingThread = Thread.currentThread();
   private boolean isLoaded;
   private boolean isClosed;
 
@@ -64,7 +71,11 @@ public final class TradingSession implements AutoCloseable {
     try {
       // An unusable path is reported before the first order.
       checkpoint.write(config.checkpointFile());
-      queries = FeedQueries.create(credentials, config.feedAddresses(), QUERY_TIMEOUT);
+      var network =
+          new HeartbeatNetwork(
+              new TcpNetwork(credentials, TcpSettings.FEED_CLIENT), this::publishHeartbeat);
+      queries =
+          new FeedQueries(network, SystemNanoClock.INSTANCE, config.feedAddresses(), QUERY_TIMEOUT);
     } catch (RuntimeException exception) {
       client.close();
       throw exception;
@@ -90,6 +101,7 @@ public final class TradingSession implements AutoCloseable {
    *     or if the lane directory was replaced
    */
   public int poll() {
+    pollingThread = Thread.currentThread();
     int callbackCount = client.poll();
     if (client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
       throw new NovaraException("the lane directory was replaced: open a new session");
@@ -151,14 +163,30 @@ public final class TradingSession implements AutoCloseable {
     return client;
   }
 
-  /** Returns the blocking queries of the replicas, for example for a certificate. */
+  /**
+   * Returns the blocking queries of the replicas, for example for a certificate. While the polling
+   * thread waits in one, or in {@link #openDepthBook}, it counts as polling for cancel on
+   * disconnect.
+   */
   public FeedQueries getQueries() {
     return queries;
   }
 
   /** Loads a depth book with the lane's key. The caller polls and closes it. */
   public DepthBook openDepthBook() {
-    return DepthBook.open(credentials, config.feedAddresses(), QUERY_TIMEOUT);
+    CompletableFuture<DepthBook> book =
+        CompletableFuture.supplyAsync(
+            () -> DepthBook.open(credentials, config.feedAddresses(), QUERY_TIMEOUT),
+            QUERY_EXECUTOR);
+    do {
+      publishHeartbeat();
+      LockSupport.parkNanos(HeartbeatNetwork.INTERVAL_NANOS);
+    } while (!book.isDone());
+    try {
+      return book.join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
   }
 
   /** Writes the checkpoint, and releases the lane. */
@@ -169,6 +197,13 @@ public final class TradingSession implements AutoCloseable {
       AutoCloseable lastCheckpoint =
           () -> tracker.createCheckpoint(client).write(config.checkpointFile());
       CloseHelper.closeAll(checkpointWriter::finishWrite, lastCheckpoint, queries, client);
+    }
+  }
+
+  /** Another thread's query must not hide that the polling thread has stalled. */
+  private void publishHeartbeat() {
+    if (Thread.currentThread().equals(pollingThread)) {
+      client.publishHeartbeat();
     }
   }
 
