@@ -7,4 +7,5 @@
   `setResumeStep(step, incarnation)` and the checkpoint key `incarnation` serve callers that know better. A point that is taken before the
   check carries the expectation on. A history of over 4,096 epochs now also notices a restore before its oldest entry.
 - **Test:** `ClientStartTest.bareResumeStepAfterARestoreNeedsItsIncarnation` and `resumePointOfAnUncheckedBareStepIsCheckedToo`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -5,4 +5,5 @@
 - **Cause:** `unistd.h` was not included, which GCC 12 only warns about.
 - **Fix:** The include.
 - **Test:** `ClientProgramsTest` compiles with `-Werror=implicit-function-declaration`.
-- **Reproduction:** Not yet rerun.
+  Not run without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -6,4 +6,5 @@
 - **Fix:** The book keeps the index of the next change, and the next poll continues there. A book whose feed has failed now throws from
   every poll, not only from the first.
 - **Test:** `DepthBookTest.reportsEveryLevelOfAStepWhoseFirstCallbackThrew`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

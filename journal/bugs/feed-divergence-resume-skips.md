@@ -5,4 +5,5 @@
 - **Cause:** The last common step came from the epochs alone.
 - **Fix:** It is limited to the complete step. The same client can also subscribe again from there; it used to throw for good.
 - **Test:** `FeedDivergenceTest.lastCommonStepOfAReaderThatIsBehindIsItsCompleteStep`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

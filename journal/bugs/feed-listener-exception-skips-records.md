@@ -7,4 +7,5 @@
 - **Fix:** The position passes a record only when its callback returns, and an exception sends the request again from there. `onProgress`
   and `onFinality` are repeated too. An exception costs one round trip, and possibly a replay.
 - **Test:** `FeedReaderTest.repeatsTheRecordWhoseCallbackThrew` and `repeatsProgressAndFinalityWhoseCallbacksThrew`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

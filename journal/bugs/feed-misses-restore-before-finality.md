@@ -7,4 +7,5 @@
   until their epoch is announced, at most 1 ms after a failover. `DepthBook.open` waits for the history of its snapshot.
 - **Test:** `FeedDivergenceTest.noticesARestoreOfStepsThatWereDeliveredAheadOfTheirFinalityAndCanResume`,
   `FeedReaderTest.announcesAnEpochBeforeItsFirstRecord`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** A copy of the script passes with the fix. It adds `--keep-through-step`, which `restore` now requires.

@@ -6,4 +6,5 @@
 - **Fix:** Short pauses count for at most a quarter of the timeout. After a pause of over 1 s without a connection, `poll` waits up to 1 s
   for a new one. `DepthBook.open` returns connected, and its `poll` reads up to 8 MiB.
 - **Test:** `FeedReaderTest.connectsAndLeavesSilentAndPartitionedReplicasAtAnyPollInterval`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -9,4 +9,5 @@
   one, because running programs ride it out.
 - **Test:** `FeedReaderTest.connectsAndLeavesSilentAndPartitionedReplicasAtAnyPollInterval`,
   `countsFailuresWhileOnlyAPartitionedReplicaIsReachable` and `leavesAReplicaThatDeliversSlowly`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -8,4 +8,5 @@
   before hold none of its requests, and their events follow. It also uses the feed when no seat has had the position of the venue for ten
   bounds.
 - **Test:** `ClientNoticeTest.deliversFillsWhileARequestWaitsForAResponder` and `deliversFillsFromTheFeedWhileTheSequencerIsCutOff`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

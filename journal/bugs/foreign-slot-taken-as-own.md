@@ -5,4 +5,5 @@
 - **Cause:** After a crash inside `offer`, the other program used the same slot and id, and only the id was compared.
 - **Fix:** `RequestChannel.holdsRequest` compares every word of the request.
 - **Test:** `ClientRestartTest.doesNotTakeAnotherProgramsResultWithTheSameIdForItsOwn`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

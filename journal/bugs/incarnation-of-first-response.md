@@ -5,4 +5,5 @@
 - **Cause:** The lookup required the epoch in the final history, but a sequencer admits requests before that.
 - **Fix:** The id is looked up by generation, also in the history of the state file.
 - **Test:** `ClientIncarnationTest.knowsTheIncarnationOfAnEpochWhoseStartIsNotFinal`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -8,4 +8,5 @@
   such rejection, and such a recovery needs replicas of 0.5.0.
 - **Test:** `ClientRestartTest.resolvesARejectionThatTheLogHoldsWithoutItsFirmAfterAMove`,
   `FeedReaderTest.showsTheTagOfARejectionOnlyToItsLaneAndOnRequest`.
-- **Reproduction:** Not yet rerun.
+  The first was seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -5,4 +5,5 @@
 - **Cause:** Their times were of the old clock, and so in the future.
 - **Fix:** `open` and the recovery limit them to the present.
 - **Test:** `ClientNoticeTest.reportsADelayAfterAMoveToAHostWithALowerUptime`.
+  Seen to fail without the fix.
 - **Reproduction:** There is no script.

@@ -5,4 +5,5 @@
 - **Cause:** A final result counted as delayed only in a poll without callbacks.
 - **Fix:** It counts unless the poll has reached its limit of outcomes, which a notice could not pass either.
 - **Test:** `ClientNoticeTest.reportsTheDelayOfAFinalResultThatWaitsBehindItsEvents`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -5,4 +5,5 @@
 - **Cause:** The mark before the callback suppresses the delay notice, and the new lane directory did not know the outcome.
 - **Fix:** The next client takes the outcome from the history in the state file, which is stored before the mark.
 - **Test:** `ClientRestartTest.repeatsAnOutcomeWhosePollCrashedAlthoughTheNewHostDoesNotKnowIt`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -6,4 +6,5 @@
 - **Fix:** `ReplicaFailures` keeps the error of each replica. The client also throws if a quorum has refused and the others have failed for
   10 s and two rounds, and names those too.
 - **Test:** `FeedSubscriptionTest.prunedStepsFailAlsoWhileOneReplicaIsDown`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -6,4 +6,5 @@
 - **Fix:** A closed feed creates a new client at its next subscription. Leaving it open would leak a selector in each program that retries
   with a new feed.
 - **Test:** `LaneFilesTest.feedOfAFailedOpenServesTheNextClient`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -8,4 +8,5 @@
   fail without a quorum, unless `--to` names the range.
 - **Test:** `FeedQueriesTest.refusesTheStateOfAMinorityUnlessTheCallerNamesAStepThatItHas` and
   `withoutASequencerRefusesOnlyIfAQuorumMayHoldALaterStep`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

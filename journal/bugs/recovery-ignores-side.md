@@ -5,4 +5,5 @@
 - **Cause:** A logged 0 matched any value, and a plain purchase has the flags 0.
 - **Fix:** `RequestRecovery` compares each field that the type uses for equality.
 - **Test:** `ClientRestartTest.doesNotTakeAnotherProgramsResultWithTheSameIdForItsOwn`.
-- **Reproduction:** Not yet rerun.
+  It needs this fix and that of the slot, and was seen to fail without both.
+- **Reproduction:** The script passes with the fix.

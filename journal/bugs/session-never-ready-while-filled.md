@@ -6,4 +6,5 @@
 - **Fix:** Only own requests delay the query. `LaneTracker` keeps the events that arrive before its result, and applies those after the step
   of each page.
 - **Test:** `LaneTrackerTest.loadsTheOrdersWhileFillsAreOpenAndNeverWaitsForTheQuery`; `LaneTrackerRandomTest` now delays the query.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -6,4 +6,5 @@
 - **Fix:** It runs on another thread. `FeedQueries` asks the furthest applier first, and adds the next replica after 2% of the timeout.
 - **Test:** `FeedQueriesTest.neitherWaitsForAStalledApplierNorAcceptsAStaleReplicaInstead`,
   `LaneTrackerTest.loadsTheOrdersWhileFillsAreOpenAndNeverWaitsForTheQuery`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

@@ -6,4 +6,5 @@
 - **Fix:** It returns 0 first. `close` also points the arguments of the callbacks at memory that stays mapped, and a closed session or feed
   client refuses its calls.
 - **Test:** `LaneFilesTest.refusesUseAfterClose`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

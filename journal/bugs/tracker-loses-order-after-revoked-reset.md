@@ -6,4 +6,5 @@
 - **Fix:** Orders of one id form a chain. A revoked order passes its changes to its predecessor, because a response of the next epoch can
   precede the revocation. Putting the old entry back would miss that, and would revive an order whose cancel event was late.
 - **Test:** `LaneTrackerTest.restoresAnOrderWhoseIdWasReusedAfterARevokedReset` and `keepsOnlyTheNewOrderAfterAFinalReset`.
-- **Reproduction:** Not yet rerun.
+  The first was seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

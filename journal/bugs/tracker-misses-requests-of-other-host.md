@@ -6,4 +6,5 @@
 - **Fix:** `ForeignRequestFinder` passes each refilled request that is none of the client's open results to the tracker. Listeners get no
   callback for it.
 - **Test:** `LaneTrackerTest.followsTheRequestsOfAnotherProgramOnAnotherHost`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

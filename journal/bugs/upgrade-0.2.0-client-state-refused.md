@@ -6,4 +6,5 @@
 - **Fix:** The conversion of the state file records which requests are that old, and `LaneAttachment` marks their slots. A file that 0.3.0
   or 0.4.0 has already converted still needs a feed.
 - **Test:** `ClientStartTest.answersARequestThatRelease2LeftInTheLane`.
-- **Reproduction:** Not yet rerun.
+  Seen to fail without the fix.
+- **Reproduction:** The script passes with the fix.

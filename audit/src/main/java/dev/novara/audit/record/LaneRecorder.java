@@ -150,7 +150,7 @@ final class LaneRecorder {
     return true;
   }
 
-  /** A session loads its orders only while it has no open results. */
+  /** A session loads its orders only while none of its requests is open. */
   private boolean isReady() {
     return session == null || session.isReady();
   }
@@ -234,7 +234,8 @@ final class LaneRecorder {
       forger.forgeHandles(stagedCount, nowNanos);
     }
     if (lane % 3 == 0) {
-      client.publishNow();
+      // The bounds run from this later time.
+      record.setTimes(firstIndex, client.publishNow());
     } else {
       client.publish();
     }
