@@ -9,6 +9,9 @@
 **Fix.** The request has a checksum of 26 bits over all words that matter, which `RoundBuffer` verifies on the very values that it copies. A request that
 does not match is not applied, so its BUSY is true. The timestamp is covered too, or a later one could get a request applied after its BUSY.
 
+The first version had the opt-in bit in the checksum's own word. An independent model tester of this fix cleared it with one store of 32 bytes, and the changed order
+was applied. The bit is now in the tail word, and `ChangedSlotTest.requestWhoseChecksumIsOverwrittenTooIsNotApplied` failed before that.
+
 **Cost.** See `changed-slot-gives-wrong-response.md`.
 
 **Test.** `ChangedSlotTest.changedRequestIsNotApplied`, whose five cases failed before the fix. The reproduction passed on 90f9340.

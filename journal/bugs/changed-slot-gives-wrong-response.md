@@ -6,7 +6,7 @@
 
 **Cause.** An empty response beside a written step was also the state after a lost round, and nothing covered the detail.
 
-**Fix.** A client opts in to `SlotChecksum` with each request, so the lane format keeps its version and existing clients keep working.
+**Fix.** A client opts in to `SlotChecksum` with a bit of the tail word, so the lane format keeps its version and existing clients keep working.
 
 - The step word is XORed with 22 bits of a hash of the response, the detail and the step. A changed word decodes as an impossible step, and `poll` throws.
   Narrowing the step to make room was rejected, because that would be one more truncated count.

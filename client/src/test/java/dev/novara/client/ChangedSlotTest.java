@@ -14,6 +14,7 @@ import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.TailWord;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -77,12 +78,28 @@ class ChangedSlotTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"16, 0", "32, 0", "16, 5000", "24, 5000", "32, 5000", "32, 21474836485000", "32, -1"})
+  void requestWhoseChecksumIsOverwrittenTooIsNotApplied(int startOffset, long value) {
+    try (var venue = new Venue()) {
+      long slot = venue.sendBuyOrder();
+      for (int offset = startOffset; offset < LaneLayout.SLOT_BYTES; offset += Long.BYTES) {
+        MEMORY.putLong(slot + offset, value);
+      }
+      venue.runRound();
+
+      assertThat(venue.book.getLastStep()).isOne();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void requestWithoutAChecksumGetsThePlainResponse(boolean isRoundWon) {
     try (var venue = new Venue()) {
       long slot = venue.sendBuyOrder();
       MEMORY.putLong(slot + LaneLayout.RESPONSE_OFFSET, 0);
       MEMORY.putLong(slot + LaneLayout.HANDLE_OFFSET, 0);
+      long tail = venue.lanes.laneAddresses[0];
+      MEMORY.putLong(tail, MEMORY.getLong(tail) & ~TailWord.CHECKSUM_FLAG);
       if (!isRoundWon) {
         long word = venue.lanes.control.readDecision();
         venue.lanes.control.exchangeDecision(

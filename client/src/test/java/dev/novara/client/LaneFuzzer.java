@@ -15,6 +15,7 @@ import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.lane.TailWord;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -134,10 +135,9 @@ public final class LaneFuzzer {
     long slotIndex = (index % 2 == 0 ? tailWord - 1 : index >> 8) & (SETTINGS.ringCapacity() - 1);
     int wordOffset = index / 2 * Long.BYTES % LaneLayout.SLOT_BYTES;
     // A malicious client omits the checksum, without which a changed request reaches the book.
-    long handleOffset = ringOffset + slotIndex * LaneLayout.SLOT_BYTES + LaneLayout.HANDLE_OFFSET;
     flipBits(
-        handleOffset,
-        (index & 0x60) == 0 ? 0 : SharedMemory.DIRECT.getLong(getAddress(handleOffset)) & 1L << 62);
+        LaneLayout.getTailOffset(FAULTY_LANE),
+        (index & 0x60) == 0 ? 0 : tailWord & TailWord.CHECKSUM_FLAG);
     // A random mask would nearly always change the tag.
     flipBits(
         ringOffset + slotIndex * LaneLayout.SLOT_BYTES + wordOffset,

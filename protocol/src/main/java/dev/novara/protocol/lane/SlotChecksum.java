@@ -1,9 +1,9 @@
 package dev.novara.protocol.lane;
 
 /**
- * The checksums that reveal an accidental store into a slot. A client opts in with each request,
- * and then gets a checksum with the response too. Both are in the word at {@link
- * LaneLayout#HANDLE_OFFSET}.
+ * The checksums that reveal an accidental store into a slot. A client opts in with {@link
+ * TailWord#CHECKSUM_FLAG}, and then gets a checksum with each response too. Both are in the word at
+ * {@link LaneLayout#HANDLE_OFFSET}.
  *
  * <pre>
  * request   bits 36-61 checksum of the request's words; bits 62 and 63 set
@@ -19,7 +19,8 @@ public final class SlotChecksum {
   private static final int WORD_FLAG_SHIFT = 62;
 
   private static final long WORD_FLAG = 1L << WORD_FLAG_SHIFT;
-  private static final long REQUEST_CHECKSUM_MASK = WORD_FLAG - (1L << 36);
+  private static final int REQUEST_CHECKSUM_SHIFT = 36;
+  private static final long REQUEST_CHECKSUM_MASK = WORD_FLAG - (1L << REQUEST_CHECKSUM_SHIFT);
   private static final long LOW_STEP_MASK = (1L << 40) - 1;
   private static final long RESPONSE_CHECKSUM_MASK = WORD_FLAG - 1 - LOW_STEP_MASK;
 
@@ -28,16 +29,11 @@ public final class SlotChecksum {
 
   private SlotChecksum() {}
 
-  /** Returns 1 if {@code handleWord} has a checksum, and otherwise 0. */
-  public static long getChecksumBit(long handleWord) {
-    return handleWord >>> WORD_FLAG_SHIFT & 1;
-  }
-
-  /** Returns false if the request has a checksum that its words do not match. */
-  public static boolean isRequestIntact(
+  /** Returns 0 if the request's words match the checksum in {@code handleWord}. */
+  public static long compareRequest(
       long handleWord, long header, long timestamp, long id, long targetId, long priceQuantity) {
     long checksum = hashRequest(handleWord, header, timestamp, id, targetId, priceQuantity);
-    return ((handleWord ^ checksum) & REQUEST_CHECKSUM_MASK & -getChecksumBit(handleWord)) == 0;
+    return (handleWord ^ (checksum | Long.MIN_VALUE | WORD_FLAG)) >>> REQUEST_CHECKSUM_SHIFT;
   }
 
   /** Returns {@code handleWord} for the same request with {@code newTimestamp}. */

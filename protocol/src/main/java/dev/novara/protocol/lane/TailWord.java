@@ -11,6 +11,7 @@ import dev.novara.protocol.StepBatch;
  * bits 24-31  which of the newest 8 requests are cancels; bit 31 is the newest
  * bits 32-63  a byte for each of the newest 4 requests, the newest highest:
  *             its timestamp in stamp units, modulo 2^7
+ * bit     63  set if each request has a {@link SlotChecksum}
  * </pre>
  *
  * <p>A stamp unit is the least power of two of which 64 exceed the response bound.
@@ -20,9 +21,12 @@ public final class TailWord {
   public static final int CANCEL_FLAG_COUNT = 8;
   public static final int OPEN_BIT_INDEX = 62;
 
+  /** It is not in the slots, where the store that changes a request could clear it too. */
+  public static final long CHECKSUM_FLAG = Long.MIN_VALUE;
+
   private static final long STAMP_MASK = 0x7F;
   private static final long STAMP_ONES = 0x01010101L << 32;
-  private static final long OLDER_STAMPS = 0xFFFFFFL << 32;
+  private static final long OLDER_STAMPS = 0x7F7F7FL << 32;
   private static final long OLDER_CANCEL_FLAGS = 0x7FL << 24;
 
   private TailWord() {}
@@ -34,7 +38,8 @@ public final class TailWord {
 
   /** Returns the word that follows {@code word} after one more request. */
   public static long advance(long word, long header, long timestamp, int stampShift) {
-    return ((timestamp >> stampShift) & STAMP_MASK) << 56
+    return CHECKSUM_FLAG
+        | ((timestamp >> stampShift) & STAMP_MASK) << 56
         | ((word >>> Byte.SIZE) & OLDER_STAMPS)
         | LaneLayout.getCancelBit(StepBatch.unpackType(header)) << 31
         | ((word >>> 1) & OLDER_CANCEL_FLAGS)
@@ -43,7 +48,7 @@ public final class TailWord {
 
   /** Returns {@code word} after its newest {@code count} requests, at least 1, get a timestamp. */
   public static long replaceStamps(long word, int count, long timestamp, int stampShift) {
-    long mask = -1L << (Long.SIZE - Byte.SIZE * Math.min(count, STAMP_COUNT));
+    long mask = -1L << (Long.SIZE - Byte.SIZE * Math.min(count, STAMP_COUNT)) & ~CHECKSUM_FLAG;
     return (word & ~mask) | (packCutoff(timestamp, stampShift) & mask);
   }
 

@@ -199,7 +199,12 @@ final class LaneSweeper {
       long count = Math.min(pendingCount, TailWord.countOpen(word, cutoff));
       heavyPendingCount += pendingCount & -(int) (count >>> 2);
       heavyLanes |= lanes & -lanes & -(count >>> 2);
-      listThree(list, end, getLong(rings, lane), RequestWord.getPosition(word - count), mask);
+      listThree(
+          list,
+          end,
+          RequestWord.markChecksum(getLong(rings, lane), word),
+          RequestWord.getPosition(word - count),
+          mask);
       end += count & (HEAVY_COUNT - 1);
     }
     demand = (int) end + HEAVY_COUNT * Long.bitCount(heavyLanes);
@@ -237,7 +242,7 @@ final class LaneSweeper {
       int lookBack =
           Math.min(Math.min(pendingCount, count + CANCEL_LOOK_BACK), TailWord.CANCEL_FLAG_COUNT);
       int distance = Math.max(count, lookBack - TailWord.findFirstCancel(word, lookBack));
-      long ring = getLong(ringWords, lane);
+      long ring = RequestWord.markChecksum(getLong(ringWords, lane), word);
       long position = RequestWord.getPosition(word - distance);
       long index = end;
       end += count;

@@ -9,7 +9,7 @@ import dev.novara.protocol.lane.SlotChecksum;
  * <pre>
  * bits  0-31  distance of its slot from the lowest lane address
  * bits 32-37  lane index
- * bit  38     set, once it is admitted, if it has a checksum
+ * bit  38     set if it must have a checksum
  * bit  39     set if it uses no permit of the FirmGate
  * bits 40-63  tag, as in the slot's header and response
  * </pre>
@@ -42,22 +42,27 @@ final class RequestWord {
 
   /** Returns the lane, or a number that is no lane if the request uses no permit. */
   static int getPermitLane(long request) {
-    return (int) (request >>> Integer.SIZE) & 0xFF;
+    return (int) (request >>> Integer.SIZE) & 0xBF;
   }
 
-  /** Returns {@code request}, marked if {@code handleWord} has a checksum. */
-  static long markChecksum(long request, long handleWord) {
-    return request | SlotChecksum.getChecksumBit(handleWord) << CHECKSUM_SHIFT;
+  /** Returns the word of a ring, marked if {@code tailWord} announces checksums. */
+  static long markChecksum(long ring, long tailWord) {
+    return ring | (tailWord >>> (Long.SIZE - 1)) << CHECKSUM_SHIFT;
+  }
+
+  /** Returns 1 if the request must have a checksum, and otherwise 0. */
+  static long getChecksumBit(long request) {
+    return request >>> CHECKSUM_SHIFT & 1;
   }
 
   /** Returns the tag and the checksum flag of the request's response word. */
   static long getResponseBits(long request) {
-    return (request & TAG_BITS) | (request >>> CHECKSUM_SHIFT & 1) * SlotChecksum.RESPONSE_FLAG;
+    return (request & TAG_BITS) | getChecksumBit(request) * SlotChecksum.RESPONSE_FLAG;
   }
 
   /** Returns the response word that says that the request has no response. */
   static long getNoResponse(long request) {
-    return (request >>> CHECKSUM_SHIFT & 1) == 0 ? 0 : getResponseBits(request);
+    return getChecksumBit(request) == 0 ? 0 : getResponseBits(request);
   }
 
   static int getLane(long request) {

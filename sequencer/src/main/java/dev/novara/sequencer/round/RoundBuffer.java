@@ -190,7 +190,7 @@ final class RoundBuffer {
       StepRecords.setInput(record, malformedHeader, tag, 0, StepBatch.packPriceQuantity(0, code));
     }
     if (code != FirmGate.PERMITTED) {
-      StepRecords.setAttachment(record, StepRecords.getAttachment(record) | RequestWord.NO_PERMIT);
+      StepRecords.setAttachment(record, request | RequestWord.NO_PERMIT);
     }
     admittedEnd += RECORD_BYTES;
   }
@@ -212,8 +212,10 @@ final class RoundBuffer {
     StepRecords.setInput(
         record, (header & STEP_HEADER_MASK) | timeBits, orderId, targetId, priceQuantity);
     StepRecords.setHandle(firstRecord, record, (int) handleWord);
-    StepRecords.setAttachment(record, RequestWord.markChecksum(request, handleWord));
-    return SlotChecksum.isRequestIntact(
-        handleWord, header, timestamp, orderId, targetId, priceQuantity);
+    StepRecords.setAttachment(record, request);
+    long difference =
+        SlotChecksum.compareRequest(
+            handleWord, header, timestamp, orderId, targetId, priceQuantity);
+    return (difference & -RequestWord.getChecksumBit(request)) == 0;
   }
 }
