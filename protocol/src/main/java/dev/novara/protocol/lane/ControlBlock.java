@@ -8,6 +8,7 @@ import dev.novara.protocol.VenueSettings;
  *
  * <pre>
  *    0  magic and format version; generation; boot id; then the LaneSettings, a word each
+ *   80  offset of the creator's monotonic clock in its time namespace
  *  512  closed interval of the freeze forecast
  *  768  base time: a cutoff that once won, in full
  * 1024  per seat, 256 bytes apart: epoch, base step
@@ -25,6 +26,7 @@ public final class ControlBlock {
   private static final int GENERATION_OFFSET = 8;
   private static final int BOOT_ID_OFFSET = 16;
   private static final int SETTINGS_OFFSET = 24;
+  private static final int CLOCK_OFFSET_OFFSET = 80;
   private static final int CLOSED_INTERVAL_OFFSET = 512;
   private static final int BASE_TIME_OFFSET = 768;
   private static final int SEATS_OFFSET = 1024;
@@ -111,6 +113,14 @@ public final class ControlBlock {
   /** Identifies the boot of the host whose monotonic clock the timestamps refer to. */
   public long getBootId() {
     return memory.getLong(address + BOOT_ID_OFFSET);
+  }
+
+  long getClockOffsetNanos() {
+    return memory.getLong(address + CLOCK_OFFSET_OFFSET);
+  }
+
+  void setClockOffsetNanos(long offsetNanos) {
+    memory.putLong(address + CLOCK_OFFSET_OFFSET, offsetNanos);
   }
 
   public long readDecision() {

@@ -6,6 +6,7 @@ import dev.novara.protocol.runtime.KernelBootId;
 import dev.novara.protocol.runtime.MappedFile;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
+import dev.novara.protocol.runtime.TimeNamespace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,9 @@ public final class LaneDirectory implements AutoCloseable {
 
   /** Maps the control file writable. Call {@link #prepare} first. */
   public static LaneDirectory openAsResponder(Path directory) {
+    try (LaneDirectory existing = openAsClient(directory)) {
+      existing.checkClock();
+    }
     return new LaneDirectory(directory, true);
   }
 
@@ -88,6 +92,7 @@ public final class LaneDirectory implements AutoCloseable {
 
   /** Maps one lane's rings, and returns their address. */
   public long mapLane(int laneIndex) {
+    checkClock();
     LaneSettings settings = control.getSettings();
     int laneCount = settings.venue().laneCount();
     if (laneIndex < 0 || laneIndex >= laneCount) {
@@ -110,6 +115,16 @@ public final class LaneDirectory implements AutoCloseable {
   public void close() {
     files.forEach(MappedFile::close);
     files.clear();
+  }
+
+  /** Timestamps and cutoffs are comparable only on one clock. */
+  private void checkClock() {
+    long differenceNanos = TimeNamespace.readMonotonicOffsetNanos() - control.getClockOffsetNanos();
+    if (differenceNanos != 0) {
+      throw new NovaraException(
+          "this process's monotonic clock differs by %d ns from that of the lane directory %s: run it in the time namespace of the sequencers"
+              .formatted(differenceNanos, directory));
+    }
   }
 
   private long map(Path path, boolean isWritable, long expectedBytes) {
@@ -174,12 +189,13 @@ public final class LaneDirectory implements AutoCloseable {
         ControlBlock.SIZE_BYTES,
         file ->
             ControlBlock.initialize(
-                SharedMemory.DIRECT,
-                file.getAddress(),
-                settings,
-                generation,
-                bootId,
-                System.nanoTime()));
+                    SharedMemory.DIRECT,
+                    file.getAddress(),
+                    settings,
+                    generation,
+                    bootId,
+                    System.nanoTime())
+                .setClockOffsetNanos(TimeNamespace.readMonotonicOffsetNanos()));
   }
 
   /** Removes a directory that holds nothing but the lock of {@link #prepare}. */
