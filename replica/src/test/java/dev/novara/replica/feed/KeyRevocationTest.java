@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.client.feed.FeedException;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.util.List;
@@ -121,18 +122,25 @@ class KeyRevocationTest extends FeedFixture {
   }
 
   @Test
-  void replayThatIsAheadOfTheApplierSendsNothingAfterARevocation() {
-    log.addRandomBlocks(30);
+  void replayThatIsAheadOfTheApplierSendsNothingAfterARevocation() throws Exception {
+    // One scan of the replay's ring then passes all that the live ring holds.
+    ScriptedReplica replica = replicas.getFirst();
+    replica.stop();
+    replica.settings =
+        new FeedSettings(2000, 60_000_000_000L, 100_000, 256, 3, 4096, 1, 20_000_000, 2_000_000);
+    replica.start();
+    log.addRestingOrders(1, 3);
+    log.addRestingOrders(2, 1000);
     applyLog();
-    replicas.getFirst().isApplierBlocked = true;
+    replica.isApplierBlocked = true;
     long keyStep = log.addControlStep(ControlKind.REVOKE_FIRM_KEY, 1, 0);
     log.addRestingOrders(1, 3);
     finalizeLog();
-    replicas.getFirst().isReplayBlocked = true;
-    RecordingSubscriber subscriber = subscribe(FIRM, 1, ALL);
-    runCycles(50);
-    replicas.getFirst().isReplayBlocked = false;
-    runCycles(500);
+    replica.isReplayBlocked = true;
+    RecordingSubscriber subscriber = subscribe(FIRM, 1, FeedFilter.OWN_LANE);
+    runUntil(() -> replica.getCounter(FeedAgents.REPLAYS_COUNTER) > 0);
+    replica.runReplayer(100);
+    runCycles(100);
     assertThat(subscriber.rows).isNotEmpty().allMatch(row -> row.step() < keyStep);
   }
 

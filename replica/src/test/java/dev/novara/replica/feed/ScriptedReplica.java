@@ -123,6 +123,15 @@ final class ScriptedReplica implements VoterView {
     }
   }
 
+  /** Lets the replay run ahead of the server. */
+  void runReplayer(int cycleCount) throws Exception {
+    for (Agent agent : agents) {
+      for (int cycle = 0; cycle < cycleCount && agent.roleName().equals("feed-replayer"); cycle++) {
+        agent.doWork();
+      }
+    }
+  }
+
   long getCounter(String name) {
     return counters.getCounter(name).get();
   }
