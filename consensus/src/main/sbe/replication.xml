@@ -72,6 +72,7 @@
     <field name="storedFinalBlockIndex" id="16" type="int64"/>
     <field name="verified" id="17" type="Flag"/>
     <field name="electionTimeoutNanos" id="18" type="int64"/>
+    <field name="damagedBlockIndex" id="19" type="int64"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>
@@ -121,6 +122,7 @@
   <sbe:message name="Heartbeat" id="14">
     <field name="epoch" id="1" type="int32"/>
   </sbe:message>
+  <sbe:message name="RepairRequest" id="19"/>
   <sbe:message name="Resign" id="15">
     <field name="epoch" id="1" type="int32"/>
   </sbe:message>

@@ -19,6 +19,7 @@ import dev.novara.consensus.codec.HistoryUpdateEncoder;
 import dev.novara.consensus.codec.JoinEncoder;
 import dev.novara.consensus.codec.MessageHeaderEncoder;
 import dev.novara.consensus.codec.PollReportEncoder;
+import dev.novara.consensus.codec.RepairRequestEncoder;
 import dev.novara.consensus.codec.ReplicaStatusEncoder;
 import dev.novara.consensus.codec.ReportEncoder;
 import dev.novara.consensus.codec.ReportsEndEncoder;
@@ -64,6 +65,7 @@ public final class MessageWriter {
   private final ReportEncoder report = new ReportEncoder();
   private final PollReportEncoder pollReport = new PollReportEncoder();
   private final ReportsRequestEncoder reportsRequest = new ReportsRequestEncoder();
+  private final RepairRequestEncoder repairRequest = new RepairRequestEncoder();
   private final ReportsEndEncoder reportsEnd = new ReportsEndEncoder();
   private final ControlRequestEncoder controlRequest = new ControlRequestEncoder();
   private final ControlResponseEncoder controlResponse = new ControlResponseEncoder();
@@ -133,6 +135,10 @@ public final class MessageWriter {
 
   PollReportEncoder beginPollReport() {
     return begin(pollReport);
+  }
+
+  void writeRepairRequest() {
+    begin(repairRequest);
   }
 
   void writeReportsRequest() {

@@ -107,6 +107,10 @@ final class QuorumMonitor {
     return quorum.isSafe();
   }
 
+  boolean areAllPresent() {
+    return quorum.getAbsentCount() == 0;
+  }
+
   int getSyncedCount() {
     return syncedCount;
   }

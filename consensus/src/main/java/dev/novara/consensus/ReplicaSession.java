@@ -56,6 +56,7 @@ public final class ReplicaSession {
   private Membership membership = Membership.UNKNOWN;
   private boolean isCountedAsEmpty;
   private long bootId;
+  private long damagedBlockIndex;
   private long storedFinalBlockIndex;
   private long lastBlockIndex;
   private long lastStep;
@@ -169,6 +170,7 @@ public final class ReplicaSession {
     isConflicting = status.conflictingRaw() == Flag.TRUE.value();
     isVerified = status.verifiedRaw() == Flag.TRUE.value();
     bootId = status.bootId();
+    damagedBlockIndex = status.damagedBlockIndex();
     timeoutFactor =
         Math.max(1, (double) status.electionTimeoutNanos() / settings.electionTimeoutNanos());
     storedFinalBlockIndex = status.storedFinalBlockIndex();
@@ -219,6 +221,11 @@ public final class ReplicaSession {
   /** Returns whether the restarted replica has found its disk to match its host's record. */
   boolean isVerified() {
     return isVerified;
+  }
+
+  /** Returns the highest final block that the replica cannot read, or 0. */
+  long getDamagedBlockIndex() {
+    return damagedBlockIndex;
   }
 
   long getBootId() {

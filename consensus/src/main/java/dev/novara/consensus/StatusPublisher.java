@@ -130,6 +130,7 @@ final class StatusPublisher {
         .conflicting(toFlag(voter.isConflicting()))
         .storedFinalBlockIndex(voter.getStoredFinalBlockIndex())
         .electionTimeoutNanos(settings.electionTimeoutNanos())
+        .damagedBlockIndex(storage.getDamagedBlockIndex())
         .verified(toFlag(voter.isVerified()));
   }
 }

@@ -17,6 +17,7 @@ import dev.novara.consensus.codec.HeartbeatDecoder;
 import dev.novara.consensus.codec.HistoryUpdateDecoder;
 import dev.novara.consensus.codec.JoinDecoder;
 import dev.novara.consensus.codec.PollReportDecoder;
+import dev.novara.consensus.codec.RepairRequestDecoder;
 import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.ReportsRequestDecoder;
 import dev.novara.consensus.codec.ResignDecoder;
@@ -52,6 +53,7 @@ public final class VoterEndpoint implements Network.Handler {
   private final NanoClock clock;
   private final EventLog eventLog;
   private final FetchHandler fetchHandler;
+  private final VoterStorage storage;
   private final Voter voter;
   private final StatusPublisher statusPublisher;
   private final PeerCatchUp catchUp;
@@ -89,6 +91,7 @@ public final class VoterEndpoint implements Network.Handler {
       EventLog eventLog) {
     this.settings = settings;
     this.clock = clock;
+    this.storage = storage;
     this.eventLog = eventLog;
     this.fetchHandler = fetchHandler;
     reports = new SequencerReports(settings);
@@ -255,6 +258,7 @@ public final class VoterEndpoint implements Network.Handler {
         reader.readFields(controlResponse);
         controlClients.forEach(reader::tryForward);
       }
+      case RepairRequestDecoder.TEMPLATE_ID -> storage.permitRepair();
       case ResignDecoder.TEMPLATE_ID ->
           voter.onResign(connection, reader.readFields(resign).epoch());
       default -> onFetchMessage(connection, templateId);

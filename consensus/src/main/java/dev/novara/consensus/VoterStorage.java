@@ -43,4 +43,10 @@ public interface VoterStorage {
   void beginSnapshotInstall(BookSnapshot snapshot);
 
   void beginEmptyMark(boolean isEmpty);
+
+  /** Returns the highest final block that is known to be unreadable or missing, or 0. */
+  long getDamagedBlockIndex();
+
+  /** Lets the storage discard the log from its first damaged block on, so that peers replace it. */
+  void permitRepair();
 }

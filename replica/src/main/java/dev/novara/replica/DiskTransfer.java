@@ -94,7 +94,8 @@ final class DiskTransfer implements AutoCloseable {
     }
   }
 
-  void readBlocks(long requestId, long firstBlockIndex, long lastBlockIndex, int rewriteCount) {
+  /** Returns false if the first block is unreadable. */
+  boolean readBlocks(long requestId, long firstBlockIndex, long lastBlockIndex, int rewriteCount) {
     response.beginFetchResponse(requestId);
     if (reader == null || readerRewriteCount != rewriteCount) {
       CloseHelper.close(reader);
@@ -103,19 +104,21 @@ final class DiskTransfer implements AutoCloseable {
     }
     try {
       if (reader.getNextBlockIndex() != firstBlockIndex && !reader.seekBlock(firstBlockIndex)) {
-        return;
+        return true;
       }
       while (response.getDataBytes() < batchBytes && reader.getNextBlockIndex() <= lastBlockIndex) {
         BlockHeader block = reader.readFlushedBlock();
         if (block == null) {
-          return;
+          return true;
         }
         response.addBlock(block);
       }
     } catch (LogDamageException exception) {
       // The reader has reported the damage to the log. The requester continues with another peer.
       close();
+      return response.getDataBytes() > 0;
     }
+    return true;
   }
 
   private void closeSnapshot() {

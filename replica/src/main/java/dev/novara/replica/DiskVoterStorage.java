@@ -185,6 +185,17 @@ final class DiskVoterStorage implements VoterStorage {
   }
 
   @Override
+  public long getDamagedBlockIndex() {
+    return directory.getDamagedBlockIndex();
+  }
+
+  @Override
+  public void permitRepair() {
+    directory.permitRepair();
+    flushSignal.signal();
+  }
+
+  @Override
   public void beginTruncation(long lastBlockIndex) {
     beginRewrite(() -> rewriteLock.tryRewrite(() -> log.truncate(lastBlockIndex)));
   }

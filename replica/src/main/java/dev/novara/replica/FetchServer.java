@@ -162,11 +162,16 @@ final class FetchServer implements FetchHandler, AutoCloseable {
     }
     return rewriteLock.tryRun(
         () -> {
-          client.transfer.readBlocks(
-              request.requestId,
-              request.firstBlockIndex,
-              lastBlockIndex,
-              rewriteLock.getRewriteCount());
+          boolean isReadable =
+              client.transfer.readBlocks(
+                  request.requestId,
+                  request.firstBlockIndex,
+                  lastBlockIndex,
+                  rewriteLock.getRewriteCount());
+          // If the block is damaged on every replica that has it, only a snapshot can bridge it.
+          if (!isReadable && client.transfer.openSnapshot(request.firstBlockIndex, true)) {
+            client.transfer.readSnapshotChunk(request.requestId);
+          }
           client.isReadComplete = true;
         });
   }

@@ -372,8 +372,7 @@ final class ReplicaService extends Service {
     return instance != null
         && process != null
         && !process.isSuspended()
-        && !host.hasDiskFault()
-        && instance.directory.archiveSegments(blockIndex) > 0;
+        && !host.hasDiskFault() && instance.directory.getDamagedBlockIndex() == 0 && instance.directory.archiveSegments(blockIndex) > 0;
   }
 
   private void recordDataLoss(String description) {

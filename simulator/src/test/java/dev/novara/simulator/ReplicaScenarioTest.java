@@ -1,4 +1,6 @@
 package dev.novara.simulator;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -296,6 +298,59 @@ class ReplicaScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {50, Scenario.NO_SNAPSHOTS})
+  void damageToDifferentFinalBlocksOfAllReplicasIsRepairedAfterAPowerLoss(int snapshotIntervalSteps) {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, snapshotIntervalSteps)) {
+      scenario.runMillis(80);
+      scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
+      for (ReplicaService replica : scenario.cluster.replicas) {
+        flipBitInBlock(replica, 3 + 4 * replica.getHost().getIndex());
+      }
+      scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
+
+      scenario.checkPromises();
+      assertThat(scenario.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isZero();
+    }
+  }
+
+  @Test
+  void replicasThatLostTheirOldestSegmentFetchItAgain() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
+      scenario.runMillis(120);
+      List<ReplicaService> damaged = scenario.getReplicas(0, 1, 2);
+      scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
+      damaged.forEach(replica -> replica.getDisk().delete(listFiles(replica, ".segment").getFirst()));
+      scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
+
+      scenario.waitForFinalResults();
+      scenario.cluster.waitUntil("each log starts at block 1", () -> damaged.stream().allMatch(replica -> replica.getLog().getFirstBlockIndex() == 1));
+
+      scenario.checkPromises();
+      assertThat(scenario.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isZero();
+    }
+  }
+
+  @Test
+  void forcedElectionKeepsTheStepsAfterABlockThatBothRemainingDisksHaveLost() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
+      scenario.runMillis(120);
+      scenario.checkPromises();
+      long lastStep = scenario.cluster.finalLog.getLastStep();
+      scenario.cluster.replicas.forEach(replica -> scenario.cluster.cutPower(replica.getHost()));
+      scenario.getReplicas(0, 1, 2).forEach(ReplicaService::wipeDisk);
+      scenario.getReplicas(3, 4).forEach(replica -> flipBitInBlock(replica, 3));
+      scenario.cluster.sequencers.forEach(Service::kill);
+      scenario.cluster.sequencers.getFirst().restartWithOverride();
+      scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
+
+      scenario.cluster.waitUntil("a sequencer serves", () -> scenario.cluster.findActiveSequencer().isPresent());
+
+      assertThat(scenario.getActive().getLastStep()).isEqualTo(lastStep);
+      scenario.waitUntilAllSynced();
+    }
+  }
+
   @Test
   void damageThatAPeerUncoversIsRepairedWithoutARestart() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
@@ -392,6 +447,24 @@ class ReplicaScenarioTest {
     }
     replica.flipBit(
         name, 8 * random.nextLong(pageCount) * Disk.PAGE_BYTES + random.nextInt(8 * rangeBytes));
+  }
+
+  /** Flips a bit in the header of a block of the oldest segment. */
+  private static void flipBitInBlock(ReplicaService replica, long blockIndex) {
+    String name = listFiles(replica, ".segment").getFirst();
+    try (Disk.File file = replica.getDisk().open(name, Disk.Mode.READ)) {
+      var content = ByteBuffer.allocate((int) file.getSize()).order(ByteOrder.LITTLE_ENDIAN);
+      file.read(content, 0);
+      for (int page = 0; ; page += Disk.PAGE_BYTES) {
+        int end = page + 68 + (content.get(page + 6) == 'G' ? content.getInt(page + 56) : 0);
+        for (int block = page + 68; block < end; block += content.getInt(block + 4)) {
+          if (content.getLong(block + 16) == blockIndex) {
+            replica.flipBit(name, 8L * (block + 40));
+            return;
+          }
+        }
+      }
+    }
   }
 
   private static List<String> listFiles(ReplicaService replica, String suffix) {

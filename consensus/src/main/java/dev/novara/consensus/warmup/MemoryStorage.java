@@ -129,6 +129,16 @@ class MemoryStorage implements VoterStorage, FetchHandler {
     task = () -> isMarkedEmpty = isEmpty;
   }
 
+  @Override
+  public long getDamagedBlockIndex() {
+    return 0;
+  }
+
+  @Override
+  public void permitRepair() {
+    // Blocks in memory are never damaged.
+  }
+
   /** Answers at once, even if no requested block is final yet. */
   @Override
   public void onFetchRequest(

@@ -6,6 +6,10 @@ import dev.novara.protocol.NovaraException;
 public final class ArchiveFailureException extends NovaraException {
   private static final long serialVersionUID = 1;
 
+  ArchiveFailureException(String message) {
+    super(message);
+  }
+
   public ArchiveFailureException(String message, Throwable cause) {
     super(message, cause);
   }

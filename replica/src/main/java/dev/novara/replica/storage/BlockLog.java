@@ -69,6 +69,10 @@ public final class BlockLog {
       }
     }
     scheduleRestart(recovery.end(), previousSequence, true);
+    LogView.Damage damage = recovery.skippedDamage();
+    if (damage != null) {
+      view.reportDamage(damage, damage.blockIndex());
+    }
   }
 
   /**
@@ -201,6 +205,7 @@ public final class BlockLog {
           scheduleRestart(prefix, 0, true);
           writeSealedGroup();
           view.getFinalBlockIndex().set(prefix.position().blockIndex());
+          view.clearDamage();
         });
   }
 
@@ -268,6 +273,11 @@ public final class BlockLog {
 
   SegmentMaintenance getMaintenance() {
     return maintenance;
+  }
+
+  /** Returns the highest block that is known to be unreadable, or 0. */
+  long getDamagedBlockIndex() {
+    return hasDamageReport() ? view.getHighestDamagedIndex() : 0;
   }
 
   boolean hasDamageReport() {

@@ -154,7 +154,7 @@ public final class LogReader implements AutoCloseable {
         long blockIndex =
             Math.clamp(
                 segmentReader.getNextBlockIndex(), current.base().blockIndex() + 1, nextBlockIndex);
-        view.reportDamage(new LogView.Damage(current, blockIndex));
+        view.reportDamage(new LogView.Damage(current, blockIndex), nextBlockIndex);
         throw new LogDamageException(
             "block "
                 + blockIndex

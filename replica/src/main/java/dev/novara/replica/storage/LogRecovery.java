@@ -2,13 +2,63 @@ package dev.novara.replica.storage;
 
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The intact prefix of a stored log. Finding it writes nothing.
  *
  * @param intactCount how many of the chain's segments hold the prefix
+ * @param skippedDamage the first of the final blocks before {@code end} that are unreadable
  */
-record LogRecovery(SegmentChain chain, int intactCount, LogPrefix end, RecoveryReport report) {
+record LogRecovery(
+    SegmentChain chain,
+    int intactCount,
+    LogPrefix end,
+    RecoveryReport report,
+    LogView.@Nullable Damage skippedDamage) {
+  LogRecovery(SegmentChain chain, int intactCount, LogPrefix end, RecoveryReport report) {
+    this(chain, intactCount, end, report, null);
+  }
+
+  /**
+   * Returns the whole log if its damage is confined to final blocks, and otherwise null. Those were
+   * on three replicas, so this one can keep voting until it is its turn to fetch them again.
+   */
+  @Nullable LogRecovery skipFinalDamage(Disk disk, long snapshotBlockIndex) {
+    if (chain.segments().isEmpty() || chain.hasDamagedEnd()) {
+      return null;
+    }
+    SegmentChain unbroken = chain.dropBrokenPrefix();
+    List<Segment> segments = unbroken.segments();
+    if (segments.getFirst().base().blockIndex() > snapshotBlockIndex) {
+      return null;
+    }
+    long finalBlockIndex =
+        Math.max(snapshotBlockIndex, SegmentChain.findFinalBlockIndex(disk, segments));
+    long firstScannedIndex =
+        chain.unbrokenCount() == chain.segments().size()
+            ? Math.min(end.position().blockIndex(), snapshotBlockIndex)
+            : snapshotBlockIndex;
+    var scan = new DamageScan();
+    try (var reader = new SegmentReader(disk, null)) {
+      for (int index = 0; index < segments.size(); index++) {
+        boolean isLast = index == segments.size() - 1;
+        long lastBlockIndex = isLast ? Long.MAX_VALUE : segments.get(index + 1).base().blockIndex();
+        if (lastBlockIndex >= firstScannedIndex
+            && !scan.scanSegment(reader, segments.get(index), lastBlockIndex)) {
+          return null;
+        }
+      }
+    }
+    return scan.getLastDamagedIndex() > finalBlockIndex
+        ? null
+        : new LogRecovery(
+            unbroken,
+            segments.size(),
+            scan.getEnd(),
+            new RecoveryReport(Outcome.FINAL_BLOCKS_DAMAGED, report.description()),
+            scan.getFirstDamage());
+  }
 
   /**
    * Verifies the blocks after {@code snapshotBlockIndex}, and at least {@code minVerifiedBytes}.

@@ -13,6 +13,7 @@ final class LogView {
 
   private final AtomicReference<LogState> state;
   private final AtomicReference<@Nullable Damage> damage = new AtomicReference<>();
+  private final AtomicLong highestDamagedIndex = new AtomicLong();
   private final AtomicLong finalBlockIndex = new AtomicLong();
 
   LogView(LogState initialState) {
@@ -36,12 +37,22 @@ final class LogView {
     return damage.get();
   }
 
-  /** Keeps one report. A reader finds any other damage again on its next read. */
-  void reportDamage(Damage found) {
-    damage.compareAndSet(null, found);
+  /** Returns the highest block that a reader failed to read since the last repair, or 0. */
+  long getHighestDamagedIndex() {
+    return highestDamagedIndex.get();
+  }
+
+  /**
+   * Keeps the report of the lowest block. {@code requestedIndex} is the block that the reader could
+   * not reach because of it.
+   */
+  void reportDamage(Damage found, long requestedIndex) {
+    highestDamagedIndex.accumulateAndGet(requestedIndex, Math::max);
+    damage.updateAndGet(old -> old == null || found.blockIndex < old.blockIndex ? found : old);
   }
 
   void clearDamage() {
     damage.set(null);
+    highestDamagedIndex.set(0);
   }
 }

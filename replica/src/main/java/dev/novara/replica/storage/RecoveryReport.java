@@ -9,6 +9,8 @@ public record RecoveryReport(Outcome outcome, String description) {
     INTACT,
     /** The last flush group was incomplete or damaged, and the log ends before the defect. */
     TORN_TAIL,
+    /** Only final blocks are unreadable or missing. The log is kept until its repair begins. */
+    FINAL_BLOCKS_DAMAGED,
     /** Flushed data is unreadable or missing. */
     DAMAGED,
     /** The directory held no valid metadata. */

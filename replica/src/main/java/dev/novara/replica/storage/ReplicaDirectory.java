@@ -4,6 +4,7 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -19,6 +20,8 @@ public final class ReplicaDirectory implements AutoCloseable {
   private final SnapshotStore snapshots;
   private final LogArchive archive;
   private volatile boolean isSnapshotLost;
+  private volatile boolean isRepairPermitted;
+  private volatile boolean isStartMissing;
 
   private ReplicaDirectory(
       Disk disk,
@@ -35,6 +38,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     this.metadata = metadata;
     this.log = log;
     this.snapshots = snapshots;
+    isStartMissing = log.getFirstBlockIndex() > metadata.getBounds().firstBlockIndex();
     archive = new LogArchive(disk, log, snapshots);
   }
 
@@ -80,6 +84,11 @@ public final class ReplicaDirectory implements AutoCloseable {
       long snapshotBlockIndex = snapshot.position().blockIndex();
       LogRecovery recovery =
           LogRecovery.findIntactPrefix(disk, snapshotBlockIndex, settings.minVerifiedBytes());
+      if (recovery.report().outcome() == Outcome.DAMAGED && !stored.newest().isEmpty()) {
+        recovery =
+            Objects.requireNonNullElse(
+                recovery.skipFinalDamage(disk, snapshotBlockIndex), recovery);
+      }
       report = report.combine(recovery.report().outcome(), recovery.report().description());
       List<Segment> segments = recovery.chain().segments();
       String endDefect =
@@ -87,6 +96,10 @@ public final class ReplicaDirectory implements AutoCloseable {
               stored.newest(), segments, recovery.end().position().blockIndex());
       if (endDefect != null) {
         report = report.combine(Outcome.DAMAGED, endDefect);
+      }
+      String startDefect = stored.newest().bounds().findStartDefect(segments);
+      if (startDefect != null) {
+        report = report.combine(Outcome.FINAL_BLOCKS_DAMAGED, startDefect);
       }
       long recordedFinalIndex =
           SegmentChain.findFinalBlockIndex(disk, segments.subList(0, recovery.intactCount()));
@@ -101,6 +114,14 @@ public final class ReplicaDirectory implements AutoCloseable {
       var log = new BlockLog(disk, recovery, settings, clock);
       resources.push(log::closeFiles);
       log.flush();
+      boolean isStartDropped =
+          recovery.report().outcome() == Outcome.FINAL_BLOCKS_DAMAGED
+              && recovery.chain().report().outcome() == Outcome.DAMAGED;
+      if (report.outcome() == Outcome.DAMAGED && log.getFlushedBlockIndex() < snapshotBlockIndex) {
+        isStartDropped = true;
+        // The snapshot may be the last copy of its steps, and elections compare only logs.
+        log.restartAfter(snapshot);
+      }
       log.advanceFinalBlockIndex(recordedFinalIndex);
       log.advanceFinalBlockIndex(
           log.getEpochHistory()
@@ -108,10 +129,10 @@ public final class ReplicaDirectory implements AutoCloseable {
                   log.getFlushedBlockIndex(), snapshot.history(), snapshotBlockIndex));
       snapshots.setFirstBlockIndexSupplier(log::getFirstBlockIndex);
       LogBounds actual = log.getBounds();
+      // Metadata before version 3 has no start, and must not take a damaged one for a pruned one.
+      long firstIndex = Math.max(1, actual.firstBlockIndex() - (isStartDropped ? 1 : 0));
       metadata.updateBounds(
-          old ->
-              actual.withFirstBlockIndex(
-                  Math.min(old.firstBlockIndex(), actual.firstBlockIndex())));
+          old -> actual.withFirstBlockIndex(Math.min(old.firstBlockIndex(), firstIndex)));
       resources.clear();
       return new ReplicaDirectory(disk, lock, report, snapshot, metadata, log, snapshots);
     } finally {
@@ -177,19 +198,39 @@ public final class ReplicaDirectory implements AutoCloseable {
     return log.getMaintenance();
   }
 
+  /** Returns the highest block that is known to be unreadable or missing, or 0. */
+  public long getDamagedBlockIndex() {
+    return Math.max(log.getDamagedBlockIndex(), isStartMissing ? log.getFirstBlockIndex() - 1 : 0);
+  }
+
+  /** Lets {@link #discardDamagedBlocks} act on the known damage to final blocks. */
+  public void permitRepair() {
+    isRepairPermitted = getDamagedBlockIndex() > 0;
+  }
+
   /**
-   * If a reader found damage, sets the empty flag, truncates the log before the damage and returns
-   * true. The flushing thread calls it in each duty cycle. It may be repeated after a {@link
-   * DiskFullException}.
+   * If damage is known, sets the empty flag, truncates the log before the damage and returns true.
+   * Damage to final blocks alone waits for {@link #permitRepair}. The flushing thread calls it in
+   * each duty cycle. It may be repeated after a {@link DiskFullException}.
    */
   public boolean discardDamagedBlocks() {
-    if (isSnapshotLost) {
+    if (isSnapshotLost || (isStartMissing && isRepairPermitted)) {
       metadata.storeEmptyFlag(true);
       restartLogAfter(LogPrefix.EMPTY);
       isSnapshotLost = false;
+      isRepairPermitted = false;
       return true;
     }
-    return log.hasDamageReport() && log.discardDamagedBlocks(() -> metadata.storeEmptyFlag(true));
+    boolean isDeferred =
+        log.getDamagedBlockIndex() <= log.getFinalBlockIndex()
+            && !isRepairPermitted
+            && !metadata.isEmpty();
+    if (!log.hasDamageReport() || isDeferred) {
+      return false;
+    }
+    boolean isDiscarded = log.discardDamagedBlocks(() -> metadata.storeEmptyFlag(true));
+    isRepairPermitted = false;
+    return isDiscarded;
   }
 
   /**
@@ -198,6 +239,15 @@ public final class ReplicaDirectory implements AutoCloseable {
    * thread may call it.
    */
   public int archiveSegments(long blockIndex) {
+    if (getDamagedBlockIndex() > 0) {
+      // The damaged blocks would never be fetched again.
+      throw new ArchiveFailureException(
+          "cannot prune "
+              + disk.getLocation()
+              + " until its damaged block "
+              + getDamagedBlockIndex()
+              + " is repaired");
+    }
     long snapshotBlockIndex = snapshots.findNewestPrefix().position().blockIndex();
     disk.syncDirectory();
     log.getMaintenance().completeCompaction();
@@ -214,6 +264,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     raiseFirstBlockIndex(prefix.position().blockIndex() + 1);
     log.restartAfter(prefix);
     metadata.updateBounds(_ -> log.getBounds());
+    isStartMissing = false;
   }
 
   /** Returns whether the metadata does not name the last segment yet. */

@@ -83,6 +83,20 @@ record SegmentChain(
         report);
   }
 
+  /** Returns the segments after the last gap. The earlier ones count as superseded. */
+  SegmentChain dropBrokenPrefix() {
+    int firstIndex = segments.size() - 1;
+    while (firstIndex > 0
+        && segments.get(firstIndex).previousSequence() == segments.get(firstIndex - 1).sequence()) {
+      firstIndex--;
+    }
+    var superseded = new TreeSet<>(supersededSequences);
+    segments.subList(0, firstIndex).forEach(segment -> superseded.add(segment.sequence()));
+    List<Segment> kept = segments.subList(firstIndex, segments.size());
+    return new SegmentChain(
+        kept, kept.size(), List.copyOf(superseded), unusedSequences, lastSequence, report);
+  }
+
   /**
    * Returns the last block that {@code segments} record as final. A segment's record counts only up
    * to its successor's base: later blocks were truncated.
@@ -103,5 +117,11 @@ record SegmentChain(
       }
     }
     return blockIndex;
+  }
+
+  /** Returns whether a file after the last segment has groups, so that its first is damaged. */
+  boolean hasDamagedEnd() {
+    return !supersededSequences.isEmpty()
+        && supersededSequences.getLast() > segments.getLast().sequence();
   }
 }

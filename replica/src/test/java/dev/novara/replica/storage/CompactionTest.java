@@ -95,6 +95,7 @@ class CompactionTest {
     disk.flipBit(FileNames.formatSegmentName(1), 8 * (5 * Disk.PAGE_BYTES + 100));
     directory.getLog().advanceFinalBlockIndex(Long.MAX_VALUE);
     runMaintenance();
+    directory.permitRepair();
     assertThat(directory.discardDamagedBlocks()).isTrue();
     assertThat(directory.getLog().getFlushedBlockIndex()).isEqualTo(4);
   }

@@ -126,6 +126,8 @@ class DamageTest {
 
     assertThatThrownBy(() -> BlockChain.readPositions(log.newReader()))
         .isInstanceOf(LogDamageException.class);
+    assertThat(recovered.discardDamagedBlocks()).isFalse();
+    recovered.permitRepair();
     disk.setFull(true);
     assertThatThrownBy(recovered::discardDamagedBlocks).isInstanceOf(DiskFullException.class);
     disk.setFull(false);
@@ -163,7 +165,59 @@ class DamageTest {
             ReplicaDirectory.open(disk, BlockChain.IDENTITY, thorough, () -> 0)
                 .getRecoveryReport()
                 .outcome())
-        .isEqualTo(Outcome.DAMAGED);
+        .isEqualTo(Outcome.FINAL_BLOCKS_DAMAGED);
+  }
+
+  @Test
+  void damageToFinalBlocksKeepsTheLogsEndUntilTheRepair() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 10);
+    directory.getLog().advanceFinalBlockIndex(chain.getBlockCount() - 4);
+    directory.getLog().sealTail();
+    directory.getLog().sealTail();
+    SimulatedDisk.Image image = disk.copyImage();
+    int deferredCount = 0;
+
+    for (int run = 0; run < 500; run++) {
+      disk.restoreImage(image);
+      disk.flipRandomBit();
+      ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+      BlockLog log = recovered.getLog();
+      if (recovered.getMetadata().isEmpty()) {
+        continue;
+      }
+      assertThat(new LogPrefix(log.getFlushedPosition(), log.getEpochHistory()))
+          .isEqualTo(chain.getPrefix(chain.getBlockCount()));
+      assertThat(recovered.discardDamagedBlocks()).isFalse();
+      long damagedIndex = recovered.getDamagedBlockIndex();
+      assertThat(damagedIndex).isLessThanOrEqualTo(chain.getBlockCount() - 4);
+      recovered.permitRepair();
+      assertThat(recovered.discardDamagedBlocks()).isEqualTo(damagedIndex > 0);
+      assertThat(recovered.getMetadata().isEmpty()).isEqualTo(damagedIndex > 0);
+      assertThat(BlockChain.readPositions(log.newReader()))
+          .isEqualTo(
+              chain
+                  .getPositions()
+                  .subList(0, damagedIndex > 0 ? (int) damagedIndex - 1 : chain.getBlockCount()));
+      deferredCount += damagedIndex > 0 ? 1 : 0;
+    }
+    assertThat(deferredCount).isGreaterThan(20);
+  }
+
+  @Test
+  void logThatDamageHasCutBeforeItsSnapshotContinuesAfterIt() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 20);
+    directory.recordLogEnd();
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    listSegments().stream().skip(2).forEach(disk::delete);
+    disk.crashProcess();
+
+    ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+
+    assertThat(recovered.getMetadata().isEmpty()).isTrue();
+    assertThat(recovered.getLog().getFlushedBlockIndex()).isEqualTo(chain.getBlockCount());
+    assertThat(recovered.getDamagedBlockIndex()).isEqualTo(chain.getBlockCount());
   }
 
   @Test

@@ -85,6 +85,7 @@ public final class DirectoryFuzzer {
         assertThat(reader.readFlushedBlock()).isNotNull();
       }
     } catch (LogDamageException exception) {
+      directory.permitRepair();
       assertThat(directory.discardDamagedBlocks()).isTrue();
     } catch (UnsupportedVersionException exception) {
       assertThat(exception).hasMessageContaining("version");

@@ -1,0 +1,78 @@
+package dev.novara.consensus;
+
+import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.net.Network.Connection;
+
+/**
+ * Decides when a replica repairs damage in its final blocks. It is empty until it has fetched them
+ * again, so replicas that all did so at once would stop the cluster.
+ */
+final class RepairScheduler {
+  private final ConsensusSettings settings;
+  private final ReplicaSession[] sessions;
+  private final MessageWriter writer;
+  private final EventLog eventLog;
+  private long nextRequestNanos;
+
+  RepairScheduler(
+      ConsensusSettings settings,
+      ReplicaSession[] sessions,
+      MessageWriter writer,
+      EventLog eventLog,
+      long nowNanos) {
+    this.settings = settings;
+    this.sessions = sessions;
+    this.writer = writer;
+    this.eventLog = eventLog;
+    nextRequestNanos = nowNanos;
+  }
+
+  /** Starts one repair, if no replica is catching up and a quorum of others stays synced. */
+  void doWork(long nowNanos) {
+    if (nowNanos - nextRequestNanos < 0) {
+      return;
+    }
+    nextRequestNanos = nowNanos + settings.electionTimeoutNanos();
+    ReplicaSession damaged = null;
+    int syncedCount = 0;
+    for (ReplicaSession session : sessions) {
+      if (!session.isPresent(nowNanos)
+          || !session.isMember()
+          || session.isConflicting()
+          || session.isDiskFull()) {
+        continue;
+      }
+      if (session.getState() != ReplicaState.SYNCED) {
+        return;
+      }
+      syncedCount++;
+      damaged = damaged == null && session.getDamagedBlockIndex() > 0 ? session : damaged;
+    }
+    if (damaged != null && syncedCount > Limits.QUORUM_SIZE) {
+      requestRepair(damaged);
+      // The replica closes its connections, and must be seen as empty before the next repair.
+      nextRequestNanos = nowNanos + settings.getProgressTimeoutNanos();
+    }
+  }
+
+  /** Makes the replicas give up their logs from a block on that none of them has supplied. */
+  void abandonBlocksAfter(long blockIndex) {
+    for (ReplicaSession session : sessions) {
+      if (session.isMember() && session.getDamagedBlockIndex() > blockIndex) {
+        requestRepair(session);
+      }
+    }
+  }
+
+  private void requestRepair(ReplicaSession session) {
+    Connection connection = session.getConnection();
+    if (connection != null) {
+      eventLog.log(
+          "replica %d is to repair its damaged block %d",
+          session.getReplicaIndex(), session.getDamagedBlockIndex());
+      writer.writeRepairRequest();
+      writer.sendTo(connection);
+    }
+  }
+}
