@@ -53,8 +53,8 @@ public final class BlockLog {
     var compactor = new SegmentCompactor(disk, view, cache, settings.maxGroupBytes());
     maintenance = new SegmentMaintenance(disk, clock, chain.lastSequence(), compactor);
     writer = new SegmentWriter(view, cache, maintenance, clock, settings.segmentBytes());
-    openGroup = new FlushGroup(disk, settings.maxGroupBytes());
-    sealedGroup = new FlushGroup(disk, settings.maxGroupBytes());
+    openGroup = new FlushGroup(disk, settings.maxGroupBytes(), settings.hasWriteGaps());
+    sealedGroup = new FlushGroup(disk, settings.maxGroupBytes(), settings.hasWriteGaps());
     history = recovery.end().history();
     sealedStart = recovery.end();
     chain.unusedSequences().forEach(maintenance::scheduleDeletion);

@@ -13,6 +13,13 @@ public interface Disk {
   /** File positions, transfer lengths and buffer positions are multiples of this. */
   int PAGE_BYTES = 4096;
 
+  /**
+   * An interrupted write can invalidate the whole 16 KiB unit of the device that it falls in. With
+   * this many written zeros before it, that unit holds no flushed data, however the file is
+   * aligned.
+   */
+  int WRITE_GAP_BYTES = 3 * PAGE_BYTES;
+
   /** How {@link #open} treats a file. */
   enum Mode {
     READ,

@@ -8,9 +8,11 @@ import org.agrona.DirectBuffer;
 final class FlushGroup {
   private final PageBuffer buffer;
   private final int maxBlockBytes;
+  private final boolean hasWriteGap;
   private int blockBytes;
 
-  FlushGroup(Disk disk, int maxGroupBytes) {
+  FlushGroup(Disk disk, int maxGroupBytes, boolean hasWriteGap) {
+    this.hasWriteGap = hasWriteGap;
     buffer = new PageBuffer(disk, maxGroupBytes);
     maxBlockBytes = maxGroupBytes - GroupHeader.BYTES;
   }
@@ -68,7 +70,7 @@ final class FlushGroup {
       lastField = RecordFrame.computeChecksum(buffer.getBytes(), prefixOffset, prefixBytes);
     }
     new GroupHeader(
-            RecordFrame.VERSION,
+            hasWriteGap ? GroupHeader.GAP_VERSION : RecordFrame.VERSION,
             segment.sequence(),
             segment.previousSequence(),
             segment.salt(),
@@ -79,6 +81,10 @@ final class FlushGroup {
             prefixBytes,
             lastField)
         .encode(buffer.getBytes());
-    return buffer.write(file, position, prefixOffset + prefixBytes);
+    int length = prefixOffset + prefixBytes;
+    int gapBytes = hasWriteGap ? Disk.WRITE_GAP_BYTES : 0;
+    buffer.ensureCapacity(length + gapBytes);
+    buffer.getBytes().setMemory(length, gapBytes, (byte) 0);
+    return buffer.write(file, position, length + gapBytes);
   }
 }

@@ -38,6 +38,9 @@ record GroupHeader(
     int prefixChecksumOrUnfinalizedCount) {
   static final int BYTES = 68;
 
+  /** Differs from version 2 only in the {@link Disk#WRITE_GAP_BYTES} that follow the last page. */
+  static final int GAP_VERSION = 3;
+
   /** Bounds the blocks of a group. The prefix grows with the count of epochs. */
   static final int MAX_PART_BYTES = 16 << 20;
 
@@ -82,7 +85,7 @@ record GroupHeader(
     buffer.putInt(56, blockBytes, LITTLE_ENDIAN);
     buffer.putInt(60, prefixBytes, LITTLE_ENDIAN);
     buffer.putInt(64, prefixChecksumOrUnfinalizedCount, LITTLE_ENDIAN);
-    RecordFrame.seal(buffer, RecordFrame.Type.GROUP, BYTES);
+    RecordFrame.seal(buffer, RecordFrame.Type.GROUP, version, BYTES);
   }
 
   /** Returns the last block that the writer knew to be final, or 0 if the group does not say. */
@@ -97,6 +100,8 @@ record GroupHeader(
   }
 
   long getNextGroupPosition() {
-    return position + PageBuffer.alignToPage(BYTES + blockBytes + prefixBytes);
+    return position
+        + PageBuffer.alignToPage(BYTES + blockBytes + prefixBytes)
+        + (version == GAP_VERSION ? Disk.WRITE_GAP_BYTES : 0);
   }
 }

@@ -27,7 +27,7 @@ final class RecordFrame {
   /** The code is the stored type. */
   enum Type {
     METADATA('M', "replica metadata", 3),
-    GROUP('G', "log segment", VERSION),
+    GROUP('G', "log segment", GroupHeader.GAP_VERSION),
     SNAPSHOT('S', "snapshot", VERSION),
     MANIFEST('B', "backup manifest", 3);
 
@@ -46,9 +46,13 @@ final class RecordFrame {
 
   /** Writes the frame of a record whose fields are already in {@code buffer}. */
   static void seal(MutableDirectBuffer buffer, Type type, int length) {
+    seal(buffer, type, type.version, length);
+  }
+
+  static void seal(MutableDirectBuffer buffer, Type type, int version, int length) {
     buffer.putShort(4, (short) length, LITTLE_ENDIAN);
     buffer.putByte(6, type.code);
-    buffer.putByte(7, (byte) type.version);
+    buffer.putByte(7, (byte) version);
     buffer.putInt(0, computeChecksum(buffer, 4, length - 4), LITTLE_ENDIAN);
   }
 

@@ -6,13 +6,15 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replica's identity, promise, empty flag and log bounds. The file has two slots of two pages.
- * An update writes two copies into the older slot and flushes once. A torn write leaves the other
- * slot intact, and a flipped bit the other copy. Any thread may call any method.
+ * The replica's identity, promise, empty flag and log bounds. The file has two slots of two pages,
+ * with a gap between them. An update writes two copies into the older slot and flushes once. A torn
+ * write leaves the other slot intact, and a flipped bit the other copy. Any thread may call any
+ * method.
  */
 public final class ReplicaMetadata {
   private static final int SLOT_BYTES = 2 * PAGE_BYTES;
-  private static final int FILE_BYTES = 2 * SLOT_BYTES;
+  private static final int SLOT_STRIDE_BYTES = SLOT_BYTES + Disk.WRITE_GAP_BYTES;
+  private static final int FILE_BYTES = SLOT_STRIDE_BYTES + SLOT_BYTES;
 
   /** The newest valid copy, its slot, and whether a second copy equals it. */
   record StoredCopies(MetadataRecord newest, int slotIndex, boolean isRedundant) {}
@@ -26,6 +28,9 @@ public final class ReplicaMetadata {
 
   ReplicaMetadata(Disk disk, StoredCopies stored) {
     buffer = new PageBuffer(disk, SLOT_BYTES);
+    if (!hasGap(disk)) {
+      stored = createFile(disk, stored.newest);
+    }
     file = disk.open(FileNames.METADATA, Disk.Mode.WRITE);
     current = stored.newest;
     lastRevision = stored.newest.revision();
@@ -47,7 +52,7 @@ public final class ReplicaMetadata {
       if (copy != null && (stored == null || copy.revision() >= stored.newest.revision())) {
         stored =
             new StoredCopies(
-                copy, offset / SLOT_BYTES, stored != null && copy.equals(stored.newest));
+                copy, offset < SLOT_BYTES ? 0 : 1, stored != null && copy.equals(stored.newest));
       }
     }
     return stored;
@@ -123,6 +128,13 @@ public final class ReplicaMetadata {
     file.close();
   }
 
+  /** In an earlier file, the second slot directly follows the first. */
+  private static boolean hasGap(Disk disk) {
+    try (Disk.File file = disk.open(FileNames.METADATA, Disk.Mode.READ)) {
+      return file.getSize() >= FILE_BYTES;
+    }
+  }
+
   private static void encodeSlot(MetadataRecord value, PageBuffer buffer) {
     value.encode(buffer.getBytes());
     buffer.getBytes().putBytes(PAGE_BYTES, buffer.getBytes(), 0, MetadataRecord.BYTES);
@@ -138,7 +150,7 @@ public final class ReplicaMetadata {
             ++lastRevision, current.identity(), epoch, candidateId, isEmpty, hasLog, bounds);
     encodeSlot(updated, buffer);
     try {
-      buffer.write(file, (long) nextSlotIndex * SLOT_BYTES, SLOT_BYTES);
+      buffer.write(file, (long) nextSlotIndex * SLOT_STRIDE_BYTES, SLOT_BYTES);
       file.flush();
     } catch (DiskFailureException exception) {
       failure = exception;

@@ -7,14 +7,25 @@ package dev.novara.replica.storage;
  * @param maxGroupBytes the most that one flush writes, unless a single block is larger
  * @param cacheBytes memory for recent flush groups, at least twice {@code maxGroupBytes}
  * @param minVerifiedBytes how much of the log's end recovery verifies even if a snapshot covers it
+ * @param hasWriteGaps whether zeros separate each flush group from the next; see {@link
+ *     Disk#WRITE_GAP_BYTES}
  */
 public record StorageSettings(
-    int segmentBytes, int maxGroupBytes, int cacheBytes, long minVerifiedBytes) {
+    int segmentBytes,
+    int maxGroupBytes,
+    int cacheBytes,
+    long minVerifiedBytes,
+    boolean hasWriteGaps) {
   public static final StorageSettings DEFAULT =
-      new StorageSettings(64 << 20, 1 << 20, 32 << 20, 256 << 20);
+      new StorageSettings(64 << 20, 1 << 20, 32 << 20, 256 << 20, true);
 
   /** Rolls often and allocates little, for tests and simulation. */
   public static final StorageSettings SMALL = new StorageSettings(64 << 10, 16 << 10, 32 << 10, 0);
+
+  public StorageSettings(
+      int segmentBytes, int maxGroupBytes, int cacheBytes, long minVerifiedBytes) {
+    this(segmentBytes, maxGroupBytes, cacheBytes, minVerifiedBytes, false);
+  }
 
   public StorageSettings {
     if ((segmentBytes | maxGroupBytes | cacheBytes) % Disk.PAGE_BYTES != 0

@@ -109,7 +109,8 @@ class FormatFixtureTest {
     disk.crashAfter(0);
     assertThatThrownBy(() -> BlockChain.openDirectory(disk))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll("version 9", name.equals("metadata") ? "version 3" : "version 2");
+        .hasMessageContainingAll(
+            "version 9", name.endsWith(".snapshot") ? "version 2" : "version 3");
   }
 
   /** Returns steps of every type, with values of many widths. */
