@@ -177,7 +177,11 @@ final class ReplicaService extends Service {
     return instance != null && instance.node.getVoterView().getState() == state;
   }
 
-  int getPromisedEpoch() {
+  boolean hasKnownDamage() {
+return requireNonNull(instance).directory.getDamagedBlockIndex() > 0;
+}
+
+int getPromisedEpoch() {
     return requireNonNull(instance).node.getVoterView().getPromisedEpoch();
   }
 
@@ -234,7 +238,7 @@ final class ReplicaService extends Service {
   boolean isDrained(long lastStep) {
     return instance != null
         && hasState(ReplicaState.SYNCED)
-        && getLog().getFlushedPosition().lastStep() == lastStep
+        && !hasKnownDamage() && getLog().getFlushedPosition().lastStep() == lastStep
         && getLog().getFinalBlockIndex() == finalLog.getLastBlockIndex()
         && instance.feed.getApplier().getAppliedStep() == lastStep;
   }
@@ -372,7 +376,7 @@ final class ReplicaService extends Service {
     return instance != null
         && process != null
         && !process.isSuspended()
-        && !host.hasDiskFault() && instance.directory.getDamagedBlockIndex() == 0 && instance.directory.archiveSegments(blockIndex) > 0;
+        && !host.hasDiskFault() && !hasKnownDamage() && instance.directory.archiveSegments(blockIndex) > 0;
   }
 
   private void recordDataLoss(String description) {

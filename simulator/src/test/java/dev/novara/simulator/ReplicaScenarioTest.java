@@ -265,7 +265,7 @@ class ReplicaScenarioTest {
   @Test
   void flippedBitNeverPassesForAnUnwrittenTail() {
     var random = new SplittableRandom(1);
-    int emptyCount = 0;
+    int detectedCount = 0;
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       ReplicaService replica = scenario.getReplica(0);
       for (int trial = 0; trial < 16; trial++) {
@@ -284,16 +284,19 @@ class ReplicaScenarioTest {
         scenario.cluster.waitUntil("the replica has restarted", replica::isReady);
 
         if (replica.hasState(ReplicaState.EMPTY)) {
-          emptyCount++;
-        } else {
+          detectedCount++;
+} else {
+detectedCount += replica.hasKnownDamage() ? 1 : 0;
           assertThat(replica.getLog().getFlushedBlockIndex()).isEqualTo(votedIndex);
           assertThat(replica.getPromisedEpoch()).isEqualTo(promisedEpoch);
         }
         scenario.reconnect(List.of(replica.getHost()));
+        scenario.cluster.waitUntil("the damage is repaired", () -> !replica.hasKnownDamage());
+        scenario.runMillis(2);
         scenario.waitUntilAllSynced();
       }
 
-      assertThat(emptyCount).isPositive();
+      assertThat(detectedCount).isPositive();
       scenario.checkPromises();
     }
   }
@@ -449,23 +452,26 @@ class ReplicaScenarioTest {
         name, 8 * random.nextLong(pageCount) * Disk.PAGE_BYTES + random.nextInt(8 * rangeBytes));
   }
 
-  /** Flips a bit in the header of a block of the oldest segment. */
+  /** Flips a bit in the header of a block. */
   private static void flipBitInBlock(ReplicaService replica, long blockIndex) {
-    String name = listFiles(replica, ".segment").getFirst();
-    try (Disk.File file = replica.getDisk().open(name, Disk.Mode.READ)) {
-      var content = ByteBuffer.allocate((int) file.getSize()).order(ByteOrder.LITTLE_ENDIAN);
-      file.read(content, 0);
-      for (int page = 0; ; page += Disk.PAGE_BYTES) {
-        int end = page + 68 + (content.get(page + 6) == 'G' ? content.getInt(page + 56) : 0);
-        for (int block = page + 68; block < end; block += content.getInt(block + 4)) {
-          if (content.getLong(block + 16) == blockIndex) {
-            replica.flipBit(name, 8L * (block + 40));
-            return;
+    for (String name : listFiles(replica, ".segment")) {
+      try (Disk.File file = replica.getDisk().open(name, Disk.Mode.READ)) {
+        var content = ByteBuffer.allocate((int) file.getSize()).order(ByteOrder.LITTLE_ENDIAN);
+        file.read(content, 0);
+        for (int page = 0; page < content.capacity(); page += Disk.PAGE_BYTES) {
+          int end = page + 68 + (content.get(page + 6) == 'G' ? content.getInt(page + 56) : 0);
+          for (int block = page + 68; block < end; block += content.getInt(block + 4)) {
+            if (content.getLong(block + 16) == blockIndex) {
+              replica.flipBit(name, 8L * (block + 40));
+              return;
+            }
           }
         }
       }
     }
+    throw new AssertionError(replica.getName() + " has no block " + blockIndex);
   }
+
 
   private static List<String> listFiles(ReplicaService replica, String suffix) {
     return replica.getDisk().listFiles().stream().filter(name -> name.endsWith(suffix)).toList();
