@@ -44,6 +44,7 @@ public final class Proposer {
   private final OwnReportUpdater reportUpdater;
   private final LeaderPlacement placement;
   private final LogAdoption adoption;
+private final RepairScheduler repairs;
   private final Predicate<BlockHeader> sealedBlockConsumer = this::appendSealedBlock;
 
   private Role role = Role.STANDBY;
@@ -96,7 +97,8 @@ public final class Proposer {
     int sourceIndex = sessions.length - 1 - sequencerIndex % sessions.length;
     follower = new LogFollower(settings, sessions, sourceIndex, log, writer, eventLog, nowNanos);
     adoption = new LogAdoption(settings, log, pipeline);
-    reports = new SequencerReports(settings);
+    repairs = new RepairScheduler(settings, sessions, writer, eventLog, nowNanos);
+reports = new SequencerReports(settings);
     ownReport = reports.getReport(sequencerIndex);
     reportPublisher = new ReportPublisher(settings, ownReport, sessions, writer);
     placement = new LeaderPlacement(settings, ownReport, reports, nowNanos);
@@ -247,6 +249,10 @@ public final class Proposer {
     forcedLog = null;
     if (forcedSelector != null && isForced) {
       forcedLog = forcedSelector.pollLog(cycleNanos);
+      if (forcedLog == null && follower.isStalled(cycleNanos)) {
+        repairs.abandonBlocksAfter(tail.getLastBlockIndex());
+        forcedSelector.cancel(cycleNanos);
+      }
     } else if (forcedSelector != null) {
       forcedSelector.cancel(cycleNanos);
     }
@@ -333,7 +339,10 @@ public final class Proposer {
     if (tail.getLastBlockIndex() < target.lastBlockIndex()) {
       follower.doWork(cycleNanos);
       if (follower.isStalled(cycleNanos)) {
-        abandonEpoch("no replica supplies the adopted log");
+        if (forcedSelector != null && monitor.areAllPresent()) {
+          repairs.abandonBlocksAfter(tail.getLastBlockIndex());
+        }
+        abandonEpoch("no replica supplies block " + (tail.getLastBlockIndex() + 1) + " of the adopted log");
       }
     } else if (adoption.tryStartEpoch(
         target, epoch, requireNonNull(replicator).getEpochId(), cycleNanos)) {
@@ -345,7 +354,8 @@ public final class Proposer {
     if (current.isEpochStartFinal()) {
       candidacy.onEpochStartFinal();
       endOverride();
-    }
+repairs.doWork(cycleNanos);
+}
     String reason = findReasonToStop(current);
     if (reason != null) {
       hasLostLanes = !pipeline.isRunning();
@@ -469,7 +479,7 @@ public final class Proposer {
   /** Only a sequencer that can finalize steps keeps the replicas from giving their pre-votes. */
   private void sendHeartbeat() {
     heartbeatNanos = cycleNanos;
-    if (pipeline.isAdvancing(cycleNanos) && (!isEpochStartFinal() || hasSyncedQuorum())) {
+    if (pipeline.isAdvancing(cycleNanos) && (!isEpochStartFinal() || (hasSyncedQuorum() && !monitor.isStalled()))) {
       writer.beginHeartbeat().epoch(epoch);
       ReplicaSession.sendToAll(sessions, writer);
     }

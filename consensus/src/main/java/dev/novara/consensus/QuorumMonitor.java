@@ -10,6 +10,9 @@ final class QuorumMonitor {
   private static final String DATA_LOSS_ADVICE =
       " Only if the data of the empty replicas is lost for good, --accept-data-loss elects from these 5 replicas and can lose final steps.";
 
+  /** Slow flushes are tolerated for this many progress timeouts, since a failover can revoke steps. */
+  private static final int MAX_STALL_TIMEOUTS = 8;
+
   private final ConsensusSettings settings;
   private final ReplicaSession[] sessions;
   private final EventLog eventLog;
@@ -24,6 +27,8 @@ final class QuorumMonitor {
   private int followingCount;
   private long electionUnneededNanos;
   private boolean isElectionRequired;
+private long unstalledNanos;
+private boolean isStalled;
 
   QuorumMonitor(ConsensusSettings settings, ReplicaSession[] sessions, EventLog eventLog) {
     this.settings = settings;
@@ -60,6 +65,10 @@ final class QuorumMonitor {
     if (voters.getSyncedCount() >= Limits.QUORUM_SIZE || !voters.isSafe()) {
       electionUnneededNanos = nowNanos;
     }
+    if (replicator == null || voters.getSyncedCount() >= Limits.QUORUM_SIZE || areAllPresent()) {
+      unstalledNanos = nowNanos;
+    }
+    isStalled = nowNanos - unstalledNanos > MAX_STALL_TIMEOUTS * settings.getProgressTimeoutNanos();
     isElectionRequired = nowNanos - electionUnneededNanos > settings.getStatusIntervalNanos();
     if (waitingTimer.isDue(!quorum.isSafe(), nowNanos)) {
       eventLog.log(
@@ -105,6 +114,11 @@ final class QuorumMonitor {
   /** Returns whether the present replicas are an election quorum. */
   boolean hasElectionQuorum() {
     return quorum.isSafe();
+  }
+
+  /** Returns whether the votes have stopped, and another sequencer may reach more replicas. */
+  boolean isStalled() {
+    return isStalled;
   }
 
   boolean areAllPresent() {

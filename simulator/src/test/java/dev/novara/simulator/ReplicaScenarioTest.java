@@ -154,6 +154,23 @@ class ReplicaScenarioTest {
   }
 
   @Test
+  void restartedReplicasThatNeedASnapshotResumeWhileAPeerIsSilent() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
+      finalizeOnFirstThreeReplicas(scenario);
+      scenario.getReplicas(0, 1, 2).forEach(replica -> pruneBeyond(scenario, replica, scenario.getReplica(3)));
+      scenario.cluster.sequencers.forEach(Service::kill);
+      scenario.cluster.replicas.forEach(Service::kill);
+      scenario.reconnect(scenario.getReplicaHosts(3, 4));
+      scenario.cluster.setPartitioned(scenario.getReplicaHosts(2), true);
+
+      scenario.waitForFinalResults();
+
+      scenario.reconnect(scenario.getReplicaHosts(2));
+      scenario.checkPromises();
+    }
+  }
+
+  @Test
   void snapshotInstallSurvivesAKillAPowerLossOrAFullDisk() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
       Cluster cluster = scenario.cluster;

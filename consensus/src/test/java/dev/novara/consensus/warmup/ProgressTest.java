@@ -26,6 +26,18 @@ class ProgressTest {
   }
 
   @Test
+  void aStandbyReplacesASequencerWhoseThirdReplicaHasABlockedFlush() {
+    Proposer standby = cluster.startSequencer(1);
+    cluster.partition(0, 0, 1);
+    cluster.stalledDisks.add(2);
+    cluster.addSteps(0, 5);
+
+    cluster.runUntil(standby::isServing);
+
+    assertThat(cluster.getFinalStep(1)).isEqualTo(5);
+  }
+
+  @Test
   void aFailoverCompletesWithFlushesOfThirtyTimeouts() {
     List.of(0, 1, 2)
         .forEach(index -> cluster.flushCycles.put(index, 30 * MemoryCluster.CYCLES_PER_TIMEOUT));
