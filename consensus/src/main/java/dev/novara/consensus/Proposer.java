@@ -44,7 +44,7 @@ public final class Proposer {
   private final OwnReportUpdater reportUpdater;
   private final LeaderPlacement placement;
   private final LogAdoption adoption;
-private final RepairScheduler repairs;
+  private final RepairScheduler repairs;
   private final Predicate<BlockHeader> sealedBlockConsumer = this::appendSealedBlock;
 
   private Role role = Role.STANDBY;
@@ -98,7 +98,7 @@ private final RepairScheduler repairs;
     follower = new LogFollower(settings, sessions, sourceIndex, log, writer, eventLog, nowNanos);
     adoption = new LogAdoption(settings, log, pipeline);
     repairs = new RepairScheduler(settings, sessions, writer, eventLog, nowNanos);
-reports = new SequencerReports(settings);
+    reports = new SequencerReports(settings);
     ownReport = reports.getReport(sequencerIndex);
     reportPublisher = new ReportPublisher(settings, ownReport, sessions, writer);
     placement = new LeaderPlacement(settings, ownReport, reports, nowNanos);
@@ -342,7 +342,8 @@ reports = new SequencerReports(settings);
         if (forcedSelector != null && monitor.areAllPresent()) {
           repairs.abandonBlocksAfter(tail.getLastBlockIndex());
         }
-        abandonEpoch("no replica supplies block " + (tail.getLastBlockIndex() + 1) + " of the adopted log");
+        abandonEpoch(
+            "no replica supplies block " + (tail.getLastBlockIndex() + 1) + " of the adopted log");
       }
     } else if (adoption.tryStartEpoch(
         target, epoch, requireNonNull(replicator).getEpochId(), cycleNanos)) {
@@ -354,8 +355,8 @@ reports = new SequencerReports(settings);
     if (current.isEpochStartFinal()) {
       candidacy.onEpochStartFinal();
       endOverride();
-repairs.doWork(cycleNanos);
-}
+      repairs.doWork(cycleNanos);
+    }
     String reason = findReasonToStop(current);
     if (reason != null) {
       hasLostLanes = !pipeline.isRunning();
@@ -479,7 +480,8 @@ repairs.doWork(cycleNanos);
   /** Only a sequencer that can finalize steps keeps the replicas from giving their pre-votes. */
   private void sendHeartbeat() {
     heartbeatNanos = cycleNanos;
-    if (pipeline.isAdvancing(cycleNanos) && (!isEpochStartFinal() || (hasSyncedQuorum() && !monitor.isStalled()))) {
+    if (pipeline.isAdvancing(cycleNanos)
+        && (!isEpochStartFinal() || (hasSyncedQuorum() && !monitor.isStalled()))) {
       writer.beginHeartbeat().epoch(epoch);
       ReplicaSession.sendToAll(sessions, writer);
     }

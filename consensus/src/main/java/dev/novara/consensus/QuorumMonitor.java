@@ -10,7 +10,9 @@ final class QuorumMonitor {
   private static final String DATA_LOSS_ADVICE =
       " Only if the data of the empty replicas is lost for good, --accept-data-loss elects from these 5 replicas and can lose final steps.";
 
-  /** Slow flushes are tolerated for this many progress timeouts, since a failover can revoke steps. */
+  /**
+   * Slow flushes are tolerated for this many progress timeouts, since a failover can revoke steps.
+   */
   private static final int MAX_STALL_TIMEOUTS = 8;
 
   private final ConsensusSettings settings;
@@ -27,8 +29,8 @@ final class QuorumMonitor {
   private int followingCount;
   private long electionUnneededNanos;
   private boolean isElectionRequired;
-private long unstalledNanos;
-private boolean isStalled;
+  private long unstalledNanos;
+  private boolean isStalled;
 
   QuorumMonitor(ConsensusSettings settings, ReplicaSession[] sessions, EventLog eventLog) {
     this.settings = settings;

@@ -178,10 +178,10 @@ final class ReplicaService extends Service {
   }
 
   boolean hasKnownDamage() {
-return requireNonNull(instance).directory.getDamagedBlockIndex() > 0;
-}
+    return requireNonNull(instance).directory.getDamagedBlockIndex() > 0;
+  }
 
-int getPromisedEpoch() {
+  int getPromisedEpoch() {
     return requireNonNull(instance).node.getVoterView().getPromisedEpoch();
   }
 
@@ -238,7 +238,8 @@ int getPromisedEpoch() {
   boolean isDrained(long lastStep) {
     return instance != null
         && hasState(ReplicaState.SYNCED)
-        && !hasKnownDamage() && getLog().getFlushedPosition().lastStep() == lastStep
+        && !hasKnownDamage()
+        && getLog().getFlushedPosition().lastStep() == lastStep
         && getLog().getFinalBlockIndex() == finalLog.getLastBlockIndex()
         && instance.feed.getApplier().getAppliedStep() == lastStep;
   }
@@ -376,7 +377,9 @@ int getPromisedEpoch() {
     return instance != null
         && process != null
         && !process.isSuspended()
-        && !host.hasDiskFault() && !hasKnownDamage() && instance.directory.archiveSegments(blockIndex) > 0;
+        && !host.hasDiskFault()
+        && !hasKnownDamage()
+        && instance.directory.archiveSegments(blockIndex) > 0;
   }
 
   private void recordDataLoss(String description) {

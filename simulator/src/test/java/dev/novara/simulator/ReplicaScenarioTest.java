@@ -1,6 +1,4 @@
 package dev.novara.simulator;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.consensus.Proposer;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.replica.storage.Disk;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -157,7 +157,9 @@ class ReplicaScenarioTest {
   void restartedReplicasThatNeedASnapshotResumeWhileAPeerIsSilent() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
       finalizeOnFirstThreeReplicas(scenario);
-      scenario.getReplicas(0, 1, 2).forEach(replica -> pruneBeyond(scenario, replica, scenario.getReplica(3)));
+      scenario
+          .getReplicas(0, 1, 2)
+          .forEach(replica -> pruneBeyond(scenario, replica, scenario.getReplica(3)));
       scenario.cluster.sequencers.forEach(Service::kill);
       scenario.cluster.replicas.forEach(Service::kill);
       scenario.reconnect(scenario.getReplicaHosts(3, 4));
@@ -302,8 +304,8 @@ class ReplicaScenarioTest {
 
         if (replica.hasState(ReplicaState.EMPTY)) {
           detectedCount++;
-} else {
-detectedCount += replica.hasKnownDamage() ? 1 : 0;
+        } else {
+          detectedCount += replica.hasKnownDamage() ? 1 : 0;
           assertThat(replica.getLog().getFlushedBlockIndex()).isEqualTo(votedIndex);
           assertThat(replica.getPromisedEpoch()).isEqualTo(promisedEpoch);
         }
@@ -320,7 +322,8 @@ detectedCount += replica.hasKnownDamage() ? 1 : 0;
 
   @ParameterizedTest
   @ValueSource(ints = {50, Scenario.NO_SNAPSHOTS})
-  void damageToDifferentFinalBlocksOfAllReplicasIsRepairedAfterAPowerLoss(int snapshotIntervalSteps) {
+  void damageToDifferentFinalBlocksOfAllReplicasIsRepairedAfterAPowerLoss(
+      int snapshotIntervalSteps) {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST, snapshotIntervalSteps)) {
       scenario.runMillis(80);
       scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
@@ -340,11 +343,14 @@ detectedCount += replica.hasKnownDamage() ? 1 : 0;
       scenario.runMillis(120);
       List<ReplicaService> damaged = scenario.getReplicas(0, 1, 2);
       scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
-      damaged.forEach(replica -> replica.getDisk().delete(listFiles(replica, ".segment").getFirst()));
+      damaged.forEach(
+          replica -> replica.getDisk().delete(listFiles(replica, ".segment").getFirst()));
       scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
 
       scenario.waitForFinalResults();
-      scenario.cluster.waitUntil("each log starts at block 1", () -> damaged.stream().allMatch(replica -> replica.getLog().getFirstBlockIndex() == 1));
+      scenario.cluster.waitUntil(
+          "each log starts at block 1",
+          () -> damaged.stream().allMatch(replica -> replica.getLog().getFirstBlockIndex() == 1));
 
       scenario.checkPromises();
       assertThat(scenario.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isZero();
@@ -364,7 +370,8 @@ detectedCount += replica.hasKnownDamage() ? 1 : 0;
       scenario.cluster.sequencers.getFirst().restartWithOverride();
       scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
 
-      scenario.cluster.waitUntil("a sequencer serves", () -> scenario.cluster.findActiveSequencer().isPresent());
+      scenario.cluster.waitUntil(
+          "a sequencer serves", () -> scenario.cluster.findActiveSequencer().isPresent());
 
       assertThat(scenario.getActive().getLastStep()).isEqualTo(lastStep);
       scenario.waitUntilAllSynced();
@@ -488,7 +495,6 @@ detectedCount += replica.hasKnownDamage() ? 1 : 0;
     }
     throw new AssertionError(replica.getName() + " has no block " + blockIndex);
   }
-
 
   private static List<String> listFiles(ReplicaService replica, String suffix) {
     return replica.getDisk().listFiles().stream().filter(name -> name.endsWith(suffix)).toList();

@@ -134,7 +134,9 @@ class ApplierTest extends FeedFixture {
     String name =
         replica.disk.listFiles().stream().filter(file -> file.endsWith(".segment")).toList().get(1);
     replica.disk.flipBit(name, 8 * 10_000);
-    runUntil(replica.directory::discardDamagedBlocks);
+    runUntil(() -> replica.directory.getDamagedBlockIndex() > 0);
+    replica.directory.permitRepair();
+    assertThat(replica.directory.discardDamagedBlocks()).isTrue();
     runCycles(100);
     assertThat(replica.getCounter(APPLIED_STEP_COUNTER)).isLessThan(log.getLastStep());
     applyLog();
