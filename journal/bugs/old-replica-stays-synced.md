@@ -5,4 +5,4 @@
 - **Cause:** The command took the highest epoch of any one replica, and that replica left the synced state only for a higher epoch.
 - **Fix:** A command uses only an epoch that three replicas serve. A replica that refuses a sequencer of its own or a later generation is no longer synced.
 - **Test:** `IncarnationTest.runningReplicaOfAnEarlierRestoreIsNotSyncedAndMisleadsNoOperator`. It fails with the fix reverted.
-- **Reproduction:** Holds on real processes.
+- **Reproduction:** Holds with a copy that resumes the old replica before the first election, which now needs all five.
