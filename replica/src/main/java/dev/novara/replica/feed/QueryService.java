@@ -4,6 +4,7 @@ import static dev.novara.replica.feed.RequestRefusedException.refuseUnless;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.VenueControls;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
@@ -25,7 +26,6 @@ import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.ArchiveFailureException;
 import dev.novara.replica.storage.BlockLog;
-import dev.novara.replica.storage.DiskFailureException;
 import dev.novara.replica.storage.DiskFullException;
 import dev.novara.replica.storage.LogArchive;
 import dev.novara.replica.storage.LogReader;
@@ -309,7 +309,7 @@ final class QueryService implements Agent, AutoCloseable {
       if (block != null) {
         return block;
       }
-    } catch (DiskFailureException _) {
+    } catch (NovaraException _) {
       // The replica needs nothing in its archive, so a failure there ends only the query.
     }
     throw new RequestRefusedException(FeedError.PRUNED);

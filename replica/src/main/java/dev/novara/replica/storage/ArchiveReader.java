@@ -41,6 +41,7 @@ final class ArchiveReader implements AutoCloseable {
   private final Supplier<List<StoredFile>> fileLister;
   private final Supplier<EpochHistory> historySupplier;
   private final Map<String, Candidate> candidatesByLocation = new HashMap<>();
+  private List<Candidate> listedCandidates = List.of();
   private @Nullable LogReader reader;
 
   /** The history must cover, and be final for, each block that is requested. */
@@ -139,41 +140,57 @@ final class ArchiveReader implements AutoCloseable {
 
   private @Nullable BlockHeader searchFiles(
       Predicate<LogPosition> isPossibleBase, Function<Candidate, @Nullable BlockHeader> search) {
-    boolean isCacheReliable = false;
-    while (true) {
-      for (Candidate candidate : listCandidates()) {
-        try {
-          BlockHeader block =
-              isPossibleBase.test(candidate.segment.base()) ? search.apply(candidate) : null;
-          if (block != null) {
-            return block;
-          }
-        } catch (LogDamageException | DiskFailureException _) {
-          // Another file may hold the block.
-        }
-      }
-      // A name without a digest may have other content by now.
-      if (isCacheReliable
-          || !candidatesByLocation.values().removeIf(cached -> cached.file.digest() == null)) {
-        close();
-        return null;
-      }
-      isCacheReliable = true;
+    // The nearest known segment almost always holds the block, and needs no listing.
+    Candidate nearest =
+        listedCandidates.stream()
+            .filter(candidate -> isPossibleBase.test(candidate.segment.base()))
+            .filter(this::isOfHistory)
+            .findFirst()
+            .orElse(null);
+    BlockHeader block = nearest == null ? null : searchFile(nearest, search);
+    if (block != null) {
+      return block;
     }
+    // A name without a digest may have other content by now.
+    candidatesByLocation.values().removeIf(cached -> cached.file.digest() == null);
+    for (Candidate candidate : listCandidates()) {
+      block = isPossibleBase.test(candidate.segment.base()) ? searchFile(candidate, search) : null;
+      if (block != null) {
+        return block;
+      }
+    }
+    close();
+    return null;
+  }
+
+  private static @Nullable BlockHeader searchFile(
+      Candidate candidate, Function<Candidate, @Nullable BlockHeader> search) {
+    try {
+      return search.apply(candidate);
+    } catch (LogDamageException | DiskFailureException _) {
+      // Another file may hold the block.
+      return null;
+    }
+  }
+
+  private boolean isOfHistory(Candidate candidate) {
+    return Objects.equals(
+        candidate.baseEpoch, findEpoch(historySupplier.get(), candidate.getBaseIndex()));
   }
 
   /** Returns the segments whose base is of the history, with the highest base first. */
   private List<Candidate> listCandidates() {
-    EpochHistory history = historySupplier.get();
-    return fileLister.get().stream()
-        .filter(StoredFile::isSegment)
-        .map(file -> candidatesByLocation.computeIfAbsent(file.getLocation(), _ -> readHead(file)))
-        .filter(Objects::nonNull)
-        .filter(
-            candidate ->
-                Objects.equals(candidate.baseEpoch, findEpoch(history, candidate.getBaseIndex())))
-        .sorted(Comparator.comparingLong(Candidate::getBaseIndex).reversed())
-        .toList();
+    listedCandidates =
+        fileLister.get().stream()
+            .filter(StoredFile::isSegment)
+            .map(
+                file ->
+                    candidatesByLocation.computeIfAbsent(file.getLocation(), _ -> readHead(file)))
+            .filter(Objects::nonNull)
+            .filter(this::isOfHistory)
+            .sorted(Comparator.comparingLong(Candidate::getBaseIndex).reversed())
+            .toList();
+    return listedCandidates;
   }
 
   private static @Nullable Candidate readHead(StoredFile file) {

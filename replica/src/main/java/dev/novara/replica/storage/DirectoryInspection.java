@@ -53,16 +53,7 @@ public record DirectoryInspection(
    * isArchiveCopy} tells a copy of an archive from a backup that has lost its last files.
    */
   public static DirectoryInspection inspect(Disk disk, boolean isArchiveCopy) {
-    while (true) {
-      List<String> names = disk.listFiles();
-      try {
-        return DirectoryInspector.inspectWithArchive(disk, isArchiveCopy);
-      } catch (DiskFailureException exception) {
-        // Otherwise the running replica has pruned a file meanwhile.
-        if (disk.listFiles().containsAll(names)) {
-          throw exception;
-        }
-      }
-    }
+    return FileNames.retryAfterRemoval(
+        disk, () -> DirectoryInspector.inspectWithArchive(disk, isArchiveCopy));
   }
 }

@@ -1,7 +1,9 @@
 package dev.novara.replica.storage;
 
+import dev.novara.protocol.NovaraException;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** The names of the files in a replica directory. */
@@ -15,6 +17,7 @@ final class FileNames {
   /** Marks a backup or restore in progress. */
   static final String INCOMPLETE = "copy" + TEMPORARY_SUFFIX;
 
+  private static final int MAX_ATTEMPT_COUNT = 5;
   private static final Pattern NUMBERED_NAME = Pattern.compile("0([0-9]{18})(\\.[a-z]+)");
 
   private FileNames() {}
@@ -34,6 +37,20 @@ final class FileNames {
         .filter(matcher -> matcher.matches() && matcher.group(2).equals(suffix))
         .map(matcher -> Long.parseLong(matcher.group(1)))
         .toList();
+  }
+
+  /** Repeats a failed {@code operation} if a running replica has removed a file meanwhile. */
+  static <T> T retryAfterRemoval(Disk disk, Supplier<T> operation) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      List<String> names = disk.listFiles();
+      try {
+        return operation.get();
+      } catch (NovaraException exception) {
+        if (attemptCount == MAX_ATTEMPT_COUNT || disk.listFiles().containsAll(names)) {
+          throw exception;
+        }
+      }
+    }
   }
 
   /** Returns the files that hold replica state. */

@@ -19,6 +19,9 @@ public final class LogArchive {
   /** Bounds the duration of one {@link #moveFiles}, which reads each file. */
   private static final long MAX_MOVE_BYTES = 512 << 20;
 
+  /** The directory syncs of a small file take as long as reading this much. */
+  private static final long MIN_FILE_COST_BYTES = 4 << 20;
+
   private final Disk disk;
   private final BlockLog log;
   private final SnapshotStore snapshots;
@@ -90,7 +93,7 @@ public final class LogArchive {
       }
       Segment segment = segments.get(index);
       try (Disk.File file = disk.open(segment.getFileName(), Disk.Mode.READ)) {
-        addedBytes += file.getSize();
+        addedBytes += Math.max(MIN_FILE_COST_BYTES, file.getSize());
         boolean isIntact = isSegmentIntact(segment, end);
         String name = log.getMaintenance().addToArchive(segment.sequence());
         if (!isIntact) {

@@ -52,6 +52,10 @@ public final class ReplicaBackup {
 
   /** Copies a directory whose replica may be running. Refuses if a final step may be lacking. */
   public static Contents createBackup(Disk replica, Disk backup, Finality finality) {
+    return FileNames.retryAfterRemoval(replica, () -> copyReplica(replica, backup, finality));
+  }
+
+  private static Contents copyReplica(Disk replica, Disk backup, Finality finality) {
     checkIsComplete(replica);
     ReplicaIdentity identity = readMetadata(replica).identity();
     return writeDirectories(

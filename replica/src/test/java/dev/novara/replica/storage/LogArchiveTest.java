@@ -16,11 +16,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LogArchiveTest {
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(1);
@@ -257,6 +261,52 @@ final class LogArchiveTest {
       assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect())
           .contains(name);
     }
+  }
+
+  @Test
+  void readingInOrderListsTheArchiveOnce() {
+    var listingCount = new AtomicInteger();
+    try (var reader =
+        new ArchiveReader(
+            () -> {
+              listingCount.incrementAndGet();
+              return StoredFile.listArchivedFiles(disk);
+            },
+            directory.getLog()::getEpochHistory)) {
+      for (long index = 1; index <= countArchived(0); index++) {
+        assertThat(reader.readBlock(index).getBlockIndex()).isEqualTo(index);
+      }
+    }
+    assertThat(disk.listArchivedFiles()).hasSizeGreaterThan(5);
+    assertThat(listingCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void backupAndInspectionSurviveAConcurrentPrune(boolean isBackup) throws Exception {
+    appendFinalDay(directory, chain);
+    String oldestName = directory.getLog().getSegments().getFirst().getFileName();
+    var source =
+        new ForwardingDisk(disk) {
+          @Override
+          public File open(String name, Mode mode) {
+            if (name.equals(oldestName)) {
+              directory.archiveSegments(Long.MAX_VALUE);
+            }
+            return super.open(name, mode);
+          }
+        };
+
+    if (isBackup) {
+      var finality =
+          new ReplicaBackup.Finality(chain.getBlockCount(), 0, OptionalLong.of(Long.MAX_VALUE));
+      assertThat(
+              ReplicaBackup.createBackup(source, new SimulatedDisk(2), finality).finalBlockIndex())
+          .isEqualTo(chain.getBlockCount());
+    } else {
+      assertThat(DirectoryInspection.inspect(source).defects()).isEmpty();
+    }
+    assertThat(disk.listFiles()).doesNotContain(oldestName);
   }
 
   private int countArchived(int missingBlockCount) {
