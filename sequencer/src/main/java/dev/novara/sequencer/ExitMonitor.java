@@ -31,7 +31,7 @@ import org.agrona.concurrent.SystemNanoClock;
  */
 public final class ExitMonitor implements Agent {
   private static final int POLLS_PER_ELECTION_TIMEOUT = 50;
-  private static final int POLLS_PER_FINALITY_BOUND = 10;
+  private static final int POLLS_PER_FINALITY_BOUND = 50;
   private static final long MIN_POLL_NANOS = 1_000_000;
 
   private final ExitDetector detector;

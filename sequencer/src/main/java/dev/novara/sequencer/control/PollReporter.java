@@ -10,6 +10,9 @@ import java.util.function.IntFunction;
 
 /** Tells the sequencers of other lane directories which named firms have a polling client here. */
 public final class PollReporter {
+  /** No timeout is below the finality bound, and a heartbeat changes ten times within it. */
+  private static final int PREFERRED_INTERVAL_NANOS = 10_000_000;
+
   private final IntFunction<SessionRecord> recordReader;
   private final long laneDirectoryId;
   private final int intervalNanos;
@@ -28,7 +31,8 @@ public final class PollReporter {
     this.recordReader = recordReader;
     this.laneDirectoryId = laneDirectoryId;
     this.reportSink = reportSink;
-    intervalNanos = settings.finalityBoundNanos();
+    int boundNanos = settings.finalityBoundNanos();
+    intervalNanos = Math.clamp(PREFERRED_INTERVAL_NANOS, boundNanos / 10, boundNanos);
     heartbeats = new long[settings.venue().laneCount()];
     Arrays.setAll(heartbeats, lane -> recordReader.apply(lane).getHeartbeat());
     nextReportNanos = nowNanos;
