@@ -9,7 +9,7 @@
 **Fix.** The cancel now ends the registration, in a second step with no request between the two. `FirmGate` answers BUSY while a client asks for a registration that the log lacks, and the client's next
 poll logs it again. One step with both effects was rejected, because old logs would replay differently. Repeating the cancel was rejected, because it would remove a later session's orders.
 
-**Cost.** One load when a firm takes permits, which is not in the common path of a request. A client that resumes gets BUSY for up to two tenths of the finality bound.
+**Cost.** One load when a firm takes permits, which is not in the common path of a request. A client that resumes waits for the new registration; see `c-client-busy-for-ever.md`.
 
 **Test.** `DisconnectScenarioTest.orderOfAStalledClientDoesNotOutliveItsCancel` and `cancelOfAnEndedSessionIsNotRepeatedForALaterOne` failed before the fix.
 `LaneClientTest.cancelsADisconnectedFirmAgainAfterAFailoverMidway` now expects the step that ends the registration too. The reproduction passes on 696ae86.

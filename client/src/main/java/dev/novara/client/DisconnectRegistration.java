@@ -13,6 +13,7 @@ final class DisconnectRegistration {
   private final SessionRecord record;
   private final LaneSettings settings;
   private final int lane;
+  private final long heartbeatIntervalNanos;
   private final BitSet enabledFirms = new BitSet();
 
   /** The firms whose last change is unconfirmed. Those that are not enabled are being disabled. */
@@ -24,8 +25,16 @@ final class DisconnectRegistration {
   private long timeoutNanos;
   private long requestId;
   private boolean isInitialRequestPending;
+  private long heartbeatNanos;
 
-  DisconnectRegistration(SessionRecord record, LaneSettings settings, int lane) {
+  DisconnectRegistration(
+      SessionRecord record,
+      LaneSettings settings,
+      int lane,
+      long heartbeatIntervalNanos,
+      long nowNanos) {
+    this.heartbeatIntervalNanos = heartbeatIntervalNanos;
+    heartbeatNanos = nowNanos;
     this.record = record;
     this.settings = settings;
     this.lane = lane;
@@ -62,6 +71,20 @@ final class DisconnectRegistration {
     releaseFirms(pendingFirms.stream().toArray());
   }
 
+  void releaseAllFirms() {
+    releasePendingFirms();
+    releaseFirms(enabledFirms.stream().toArray());
+  }
+
+  /** Publishes a heartbeat. After a stall it first asks for the registrations again. */
+  void publishHeartbeat(long nowNanos) {
+    if (hasExpired(nowNanos)) {
+      publishRequest(enabledFirms);
+    }
+    heartbeatNanos = nowNanos;
+    record.publishHeartbeat(nowNanos);
+  }
+
   /** Returns whether the venue has yet to confirm that some firm's change is final. */
   boolean isPending() {
     return !pendingFirms.isEmpty();
@@ -75,10 +98,23 @@ final class DisconnectRegistration {
     return isInitialRequestPending;
   }
 
+  /** Returns false if {@link #isRequestBlocked} is false for every request. */
+  boolean hasBlockedFirm(long nowNanos) {
+    return isPending() || hasExpired(nowNanos);
+  }
+
   /** Returns whether the request with {@code header} must wait for its firm's confirmation. */
-  boolean isRequestBlocked(long header) {
-    return pendingFirms.get(StepBatch.unpackFirm(header))
+  boolean isRequestBlocked(long header, long nowNanos) {
+    int firm = StepBatch.unpackFirm(header);
+    return (pendingFirms.get(firm) || (hasExpired(nowNanos) && enabledFirms.get(firm)))
         && !LaneLayout.isCancel(StepBatch.unpackType(header));
+  }
+
+  /** Returns the latest timestamp for a request that was not blocked at {@code nowNanos}. */
+  long getLatestTimestamp(long nowNanos) {
+    return enabledFirms.isEmpty() || hasExpired(nowNanos)
+        ? Long.MAX_VALUE
+        : heartbeatNanos + heartbeatIntervalNanos + Math.min(timeoutNanos, Long.MAX_VALUE / 2);
   }
 
   /** Also repeats the request if the repair of a damaged lane file has erased it. */
@@ -101,6 +137,16 @@ final class DisconnectRegistration {
       }
     }
     isInitialRequestPending &= isPending();
+  }
+
+  /**
+   * Returns whether the venue may have ended the registrations, and no longer checks for them: it
+   * cannot tell a stalled client from a later one that leaves the session record alone.
+   */
+  private boolean hasExpired(long nowNanos) {
+    // The last poll can follow the last heartbeat by one interval.
+    return !enabledFirms.isEmpty()
+        && nowNanos - heartbeatNanos - heartbeatIntervalNanos >= timeoutNanos;
   }
 
   /** Makes {@code firms} the enabled firms, and returns the firms for which that is a change. */

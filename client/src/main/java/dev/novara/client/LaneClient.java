@@ -400,7 +400,7 @@ public final class LaneClient implements AutoCloseable {
     if (!isClosed) {
       isClosed = true;
       commitState();
-      session.publishExit();
+      session.publishExit(getUnansweredCount() != 0);
       dispatcher.detachArguments();
       CloseHelper.closeAll(feed, files);
     }

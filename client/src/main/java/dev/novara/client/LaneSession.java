@@ -23,11 +23,12 @@ final class LaneSession {
       BooleanSupplier isDirectoryReplaced,
       long nowNanos) {
     this.record = record;
-    registration = new DisconnectRegistration(record, settings, lane);
     this.finality = finality;
     this.isDirectoryReplaced = isDirectoryReplaced;
     finalityBoundNanos = settings.finalityBoundNanos();
     lastDirectoryCheckNanos = nowNanos;
+    registration =
+        new DisconnectRegistration(record, settings, lane, getHeartbeatIntervalNanos(), nowNanos);
   }
 
   DisconnectRegistration getRegistration() {
@@ -56,13 +57,18 @@ final class LaneSession {
   }
 
   void publishHeartbeat(long nowNanos) {
-    record.publishHeartbeat(nowNanos);
+    registration.publishHeartbeat(nowNanos);
   }
 
   /** Tells the sequencers that no client reads the lane's events or waits for a registration. */
-  void publishExit() {
-    registration.checkConfirmation();
-    registration.releasePendingFirms();
+  void publishExit(boolean hasUnansweredRequests) {
+    if (hasUnansweredRequests) {
+      // The venue must still check those against the confirmed registrations.
+      registration.checkConfirmation();
+      registration.releasePendingFirms();
+    } else {
+      registration.releaseAllFirms();
+    }
     record.publishEventStep(0);
   }
 

@@ -12,7 +12,8 @@ public enum OfferResult {
   OPEN_RESULTS_FULL,
   /**
    * {@link LaneClient#getConnectionState} is not {@link ConnectionState#CONNECTED}, or {@link
-   * LaneClient#isCancelOnDisconnectPending(int)} is true for the firm: poll, then retry.
+   * LaneClient#isCancelOnDisconnectPending(int)} is true for the firm, or its timeout has passed
+   * without a poll: poll, then retry.
    */
   DISCONNECTED
 }

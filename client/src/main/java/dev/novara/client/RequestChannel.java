@@ -204,6 +204,11 @@ final class RequestChannel {
    * bound.
    */
   long publishNow(NanoClock clock) {
+    return publishNow(clock, Long.MAX_VALUE);
+  }
+
+  /** The timestamp is at most {@code latestNanos}, so a pause past that time ends as BUSY. */
+  long publishNow(NanoClock clock, long latestNanos) {
     int count = (int) (stagedEnd - publishedEnd);
     long timestampAddress = getSlotAddress(publishedEnd) + TIMESTAMP_OFFSET;
     prefetchSink = memory.getLong(tailAddress);
@@ -211,7 +216,7 @@ final class RequestChannel {
     boolean isCold = timestamps[(int) publishedEnd & indexMask] - lastPublishNanos > COLD_NANOS;
     for (int passCount = isCold ? 2 : 1; passCount > 0; passCount--) {
       VarHandle.fullFence();
-      long nowNanos = clock.nanoTime();
+      long nowNanos = Math.min(clock.nanoTime(), latestNanos);
       for (long sequence = publishedEnd; sequence != stagedEnd; sequence++) {
         replaceTimestamp(sequence, nowNanos);
       }

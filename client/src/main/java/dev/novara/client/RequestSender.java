@@ -17,6 +17,9 @@ final class RequestSender {
   /** Requests are refused from this sequence number on, with {@link #refusal}. */
   private long sequenceLimit;
 
+  /** The limit of the first staged request's timestamp, which {@link #publishNow} renews. */
+  private long latestTimestampNanos;
+
   private OfferResult refusal = OfferResult.DISCONNECTED;
 
   RequestSender(
@@ -37,9 +40,10 @@ final class RequestSender {
       return refusal;
     }
     long header = request.header;
-    if (registration.isPending() && registration.isRequestBlocked(header)) {
+    if (registration.hasBlockedFirm(nowNanos) && registration.isRequestBlocked(header, nowNanos)) {
       return OfferResult.DISCONNECTED;
     }
+    limitTimestamp(nowNanos);
     long orderId = request.clientOrderId;
     long targetId = request.targetOrderId;
     long priceQuantity = request.priceQuantity;
@@ -60,13 +64,14 @@ final class RequestSender {
   int stageBatch(StepBatch batch, long nowNanos) {
     long[] words = batch.getWords();
     int maxCount = Math.min(batch.getCount(), getFreeSlotCount());
-    if (registration.isPending()) {
-      maxCount = countUnblockedRequests(words, maxCount);
+    if (registration.hasBlockedFirm(nowNanos)) {
+      maxCount = countUnblockedRequests(words, maxCount, nowNanos);
     }
     if (maxCount == 0) {
       // The lane of a closed client is no longer mapped.
       return 0;
     }
+    limitTimestamp(nowNanos);
     int count = (int) Math.max(0, channel.stageBatch(nowNanos, words, maxCount));
     state.saveRequests(nextSequence, nowNanos, words, count);
     nextSequence += count;
@@ -74,10 +79,16 @@ final class RequestSender {
     return count;
   }
 
-  private int countUnblockedRequests(long[] words, int maxCount) {
+  private void limitTimestamp(long nowNanos) {
+    if (!hasStagedRequests()) {
+      latestTimestampNanos = registration.getLatestTimestamp(nowNanos);
+    }
+  }
+
+  private int countUnblockedRequests(long[] words, int maxCount, long nowNanos) {
     int count = 0;
     while (count < maxCount
-        && !registration.isRequestBlocked(words[count * StepBatch.WORDS_PER_STEP])) {
+        && !registration.isRequestBlocked(words[count * StepBatch.WORDS_PER_STEP], nowNanos)) {
       count++;
     }
     return count;
@@ -104,7 +115,7 @@ final class RequestSender {
     }
     isPublishDue = false;
     state.storePublishedEnd(nextSequence);
-    return channel.publishNow(clock);
+    return channel.publishNow(clock, latestTimestampNanos);
   }
 
   private boolean hasStagedRequests() {

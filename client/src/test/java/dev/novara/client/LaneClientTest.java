@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.lane.SessionRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -427,6 +428,53 @@ final class LaneClientTest extends MakerTakerFixture {
     runTicks(5 * BOUND_TICKS);
 
     assertThat(venue.log.getLastStep()).isZero();
+  }
+
+  @Test
+  void stalledClientSendsNoOrderUntilItIsRegisteredAgain() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    runTicks(5 * BOUND_TICKS);
+
+    assertThat(client.offer(createOrder(1, SELL))).isEqualTo(OfferResult.DISCONNECTED);
+    client.publishHeartbeat();
+    assertThat(client.offer(createOrder(1, SELL))).isEqualTo(OfferResult.DISCONNECTED);
+    confirmRegistration();
+    send(maker, createOrder(1, SELL));
+
+    assertThat(venue.log.getRestingOrderCount()).isOne();
+  }
+
+  @Test
+  void orderThatWasStagedBeforeAStallIsBusy() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    assertThat(client.stage(createOrder(1, SELL), venue.clock.nanoTime()))
+        .isEqualTo(OfferResult.ENQUEUED);
+    runTicks(5 * BOUND_TICKS);
+
+    client.publishNow();
+    runTicks(BOUND_TICKS);
+
+    assertThat(venue.log.getRestingOrderCount()).isZero();
+  }
+
+  @Test
+  void recordOfACrashedClientDoesNotBlockOneThatLeavesItAlone() {
+    SessionRecord record = venue.getEventFiles().getSessionRecord(0);
+    record.publishDisconnectTimeout(FINALITY_BOUND_NANOS);
+    record.setCancelOnDisconnect(0, true);
+    record.publishHeartbeat(1);
+    runTicks(5 * BOUND_TICKS);
+    assertThat(venue.log.getLastStep()).as("the registration, its cancel and its end").isEqualTo(3);
+
+    // Without a poll, the client writes nothing to the record.
+    assertThat(maker.getClient().offer(createOrder(1, SELL))).isEqualTo(OfferResult.ENQUEUED);
+    runTicks(BOUND_TICKS);
+
+    assertThat(venue.log.getRestingOrderCount()).isOne();
   }
 
   private void confirmRegistration() {

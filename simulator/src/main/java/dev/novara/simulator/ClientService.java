@@ -97,6 +97,10 @@ final class ClientService extends Service {
     scriptedRequests.add(input);
   }
 
+  void discardScriptedRequests() {
+    scriptedRequests.clear();
+  }
+
   /** Replaces the program with one whose options {@code function} completes. */
   void restartWithOptions(UnaryOperator<LaneClientOptions> function) {
     optionsFunction = function;

@@ -3,6 +3,7 @@ package dev.novara.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.LaneClientOptions;
+import dev.novara.client.OfferResult;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -191,12 +192,15 @@ class DisconnectScenarioTest {
     moveOtherClients(1);
     cluster.setPartitioned(clientSide, true);
     cluster.waitUntil("the order is canceled", () -> countOrders() == 0);
-    client.setPolling(false);
     scenario.reconnect(clientSide);
+    scenario.runMillis(TIMEOUT_MILLIS);
+    moveOtherClients(0);
+    client.setPolling(false);
     moveLead(0);
 
     client.addScriptedRequest(createOrder());
     scenario.runMillis(5);
+    assertThat(client.getLastOfferResult()).isEqualTo(OfferResult.ENQUEUED);
     client.disable();
     scenario.runMillis(TIMEOUT_MILLIS + MAX_EXTRA_MILLIS);
 
@@ -261,6 +265,10 @@ class DisconnectScenarioTest {
           scenario.runMillis(5);
           client.kill();
           client.setPolling(true);
+          if (isEnabled) {
+            assertThat(countOrders()).as("orders at the crash after %s", actions).isZero();
+            client.discardScriptedRequests();
+          }
           expectedCount = isEnabled ? 0 : expectedCount + 2;
         }
         case LOSE_CLIENT_HOST -> {

@@ -36,6 +36,7 @@ final class DisconnectMonitor {
   private final ControlSubmitter submitter;
   private final int initialFirmCount;
   private final long scanIntervalNanos;
+  private final int boundNanos;
   private final AtomicCounter cancelCounter;
 
   /**
@@ -113,6 +114,7 @@ final class DisconnectMonitor {
     this.submitter = submitter;
     initialFirmCount = settings.venue().firmCount();
     scanIntervalNanos = settings.finalityBoundNanos() / 10;
+    boundNanos = settings.boundNanos();
     cancelCounter = counters.getCounter("disconnect_cancels_total");
     lanes = new LaneWatch[settings.venue().laneCount()];
     for (int lane = 0; lane < lanes.length; lane++) {
@@ -171,6 +173,7 @@ final class DisconnectMonitor {
     boolean hasClient = heartbeat != watch.heartbeat;
     watch.heartbeat = heartbeat;
     long requestId = watch.record.getRegistrationRequestId();
+    watch.heartbeatAgeNanos = hasClient ? 0 : watch.heartbeatAgeNanos + elapsedNanos;
     // The gate must know a request for a firm before the operator adds that firm.
     int endFirm = requestId == watch.scannedRequestId ? getEndFirm() : Limits.MAX_FIRMS;
     watch.scannedRequestId = requestId;
@@ -190,7 +193,6 @@ final class DisconnectMonitor {
       watch.isPassComplete = true;
       watch.nextFirm = lane;
     }
-    watch.heartbeatAgeNanos = hasClient ? 0 : watch.heartbeatAgeNanos + elapsedNanos;
     long eventStep =
         watch.heartbeatAgeNanos > CLIENT_TIMEOUT_SCANS * scanIntervalNanos
             ? 0
@@ -226,7 +228,11 @@ final class DisconnectMonitor {
 
   private long readRequestedNanos(LaneWatch watch, int firm) {
     long requestedNanos = watch.record.getDisconnectTimeoutNanos(firm);
-    gate.setRequestedTimeout(firm, requestedNanos);
+    // A client sends no order after its timeout without a heartbeat, so a later one is another's.
+    boolean hasExpired =
+        watch.heartbeatAgeNanos - LOCAL_MARGIN_SCANS * scanIntervalNanos - boundNanos
+            > requestedNanos;
+    gate.setRequestedTimeout(firm, hasExpired ? 0 : requestedNanos);
     return requestedNanos;
   }
 
