@@ -125,6 +125,12 @@ final class OrderStore {
     return StepBatch.unpackFlags(getOwner(base, order)) & OrderFlags.DAY;
   }
 
+  static void invertDayFlag(long base, long order) {
+    putInt(
+        base + order + OWNER,
+        getOwner(base, order) ^ (int) StepBatch.packHeader(0, 0, OrderFlags.DAY));
+  }
+
   static long getNextInChain(long base, long order) {
     return getReference(base, order + CHAIN);
   }

@@ -21,7 +21,8 @@ import static org.agrona.UnsafeApi.putLong;
  * <pre>
  * addition   int   the order; the commit indexes it by id and by firm
  * removal    long  bits 0-31 the order, with bit 0 set if it stays, bits 32-63 the quantity;
- *                  the commit unlinks and frees an order that does not stay
+ *                  the commit unlinks and frees an order that does not stay;
+ *                  the quantity 0 stands for an inverted day flag
  * reshape    int   a price whose leaf the commit splits, or whose page it caches
  * </pre>
  */
@@ -76,8 +77,13 @@ final class RoundChanges {
     for (long item = getReference(base, REMOVAL_END); item != REMOVALS; ) {
       item -= Long.BYTES;
       long removal = getLong(base + item);
-      OrderStore.restoreQuantity(
-          base, removal & (Integer.MAX_VALUE - ORDER_STAYS), (int) (removal >>> Integer.SIZE));
+      long order = removal & (Integer.MAX_VALUE - ORDER_STAYS);
+      int quantity = (int) (removal >>> Integer.SIZE);
+      if (quantity == 0) {
+        OrderStore.invertDayFlag(base, order);
+      } else {
+        OrderStore.restoreQuantity(base, order, quantity);
+      }
     }
     for (long item = getReference(base, ADDITION_END); item != ADDITIONS; ) {
       item -= Integer.BYTES;

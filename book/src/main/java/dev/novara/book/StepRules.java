@@ -117,6 +117,11 @@ final class StepRules {
     if (price <= 0 && type != OrderType.MARKET && type != OrderType.REDUCE) {
       return ResultCode.INVALID_PRICE;
     }
+    if (OrderFlags.setsDayFlag(type, flags)) {
+      return quantity == 0
+          ? setDayFlag(record, firm, flags & OrderFlags.DAY)
+          : ResultCode.INVALID_QUANTITY;
+    }
     if (quantity <= 0) {
       return ResultCode.INVALID_QUANTITY;
     }
@@ -177,6 +182,18 @@ final class StepRules {
     return OrderStore.isOrder(base, probableTarget, firm, id)
         ? probableTarget
         : OrderIndex.findOrder(base, firm, id);
+  }
+
+  private int setDayFlag(long record, int firm, int dayFlag) {
+    long target = findTarget(record, firm);
+    if (target == NULL) {
+      return ResultCode.UNKNOWN_ORDER;
+    }
+    if (OrderStore.getDayFlag(base, target) != dayFlag) {
+      RoundChanges.recordRemoval(base, target | RoundChanges.ORDER_STAYS, 0);
+      OrderStore.invertDayFlag(base, target);
+    }
+    return ResultCode.ACCEPTED;
   }
 
   private int reduceTarget(long record, int firm, int quantity) {

@@ -78,6 +78,25 @@ class VenueControlsTest {
     assertThat(driver.applyLimit(1, SELL, 99, 5).code()).isEqualTo(ResultCode.HALTED);
   }
 
+  @Test
+  void aReduceThatKeepsTheQuantitySetsTheDayFlagAndKeepsThePriority() {
+    int setFlags = OrderFlags.KEEP_QUANTITY | OrderFlags.DAY;
+    driver.applyLimit(0, BUY, 99, 5);
+    driver.applyLimit(0, BUY | OrderFlags.DAY, 99, 6);
+    driver.applyLimit(0, BUY, 99, 7);
+    driver.applyStep(new Step(0, OrderType.REDUCE, setFlags, 4, 0, 0, 1));
+    driver.applyStep(new Step(0, OrderType.REDUCE, OrderFlags.KEEP_QUANTITY, 5, 0, 0, 2));
+    assertThat(driver.applyStep(new Step(0, OrderType.REDUCE, setFlags, 6, 0, 1, 3)).code())
+        .isEqualTo(ResultCode.INVALID_QUANTITY);
+    new Step(0, OrderType.REDUCE, setFlags, 7, 0, 0, 3).applyTo(book);
+    book.rollback();
+    driver.applyLimit(1, SELL, 99, 1);
+
+    driver.applyStep(Step.createControl(ControlKind.CLOSE, 0, 0, 0));
+    assertThat(book.getOpenOrders(0))
+        .containsExactly(new RestingOrder(0, 2, BUY, 99, 6), new RestingOrder(0, 3, BUY, 99, 7));
+  }
+
   /** Applies an amend of firm 0, and returns the step that the log gets. */
   private Step applyAmend(long id, int price, int quantityChange, long targetId) {
     driver.applyStep(new Step(0, OrderType.AMEND, 0, id, price, quantityChange, targetId));

@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import dev.novara.client.RequestType;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import quickfix.field.TimeInForce;
 
 /**
  * What a firm asked for in one FIX message. Fields that its kind does not use are empty or 0.
@@ -35,10 +36,15 @@ record Command(
   static final Duration MAX_AGE = Duration.ofSeconds(5);
 
   /** The mass cancel that follows the end of a session with cancel on disconnect. */
-  static final Command DISCONNECT_CANCEL = createInternal(Kind.DISCONNECT_CANCEL);
+  static final Command DISCONNECT_CANCEL = createInternal(Kind.DISCONNECT_CANCEL, '\0');
 
   /** The cancel of one of the {@link UpgradedOrders} after a close. */
-  static final Command EXPIRY = createInternal(Kind.EXPIRY);
+  static final Command EXPIRY = createInternal(Kind.EXPIRY, '\0');
+
+  /** Makes one of them a day order in the book. */
+  static final Command SET_DAY_FLAG = createInternal(Kind.DAY_FLAG, TimeInForce.DAY);
+
+  static final Command CLEAR_DAY_FLAG = createInternal(Kind.DAY_FLAG, TimeInForce.GOOD_TILL_CANCEL);
 
   enum Kind {
     NEW,
@@ -47,11 +53,26 @@ record Command(
     MASS_CANCEL,
     DISCONNECT_CANCEL,
     EXPIRY,
+    DAY_FLAG,
     STATUS
   }
 
-  private static Command createInternal(Kind kind) {
+  private static Command createInternal(Kind kind, char timeInForce) {
     return new Command(
-        kind, "", "", "", "", '1', RequestType.LIMIT, '\0', 0, 0, false, '7', null, false, null);
+        kind,
+        "",
+        "",
+        "",
+        "",
+        '1',
+        RequestType.LIMIT,
+        timeInForce,
+        0,
+        0,
+        false,
+        '7',
+        null,
+        false,
+        null);
   }
 }

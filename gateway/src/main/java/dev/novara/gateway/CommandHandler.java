@@ -95,15 +95,19 @@ final class CommandHandler {
           }
           case MASS_CANCEL, DISCONNECT_CANCEL ->
               reports.createMassCancelReject(command, rejection, stamp);
-          case EXPIRY -> throw new IllegalArgumentException("an expiry has no rejection report");
+          case EXPIRY, DAY_FLAG ->
+              throw new IllegalArgumentException(command.kind() + " has no rejection report");
         });
   }
 
-  /** A cancel that follows a pending replacement has both ids that the order may have after it. */
+  /**
+   * Also submits a day flag. After a pending replacement, it has both ids that the order may have.
+   */
   void submitCancel(Command command, Order order) {
     long targetId =
         order.replacementBookOrderId == 0 ? order.bookOrderId : order.replacementBookOrderId;
-    pendingRequests.submitRequest(command, order, RequestType.CANCEL, targetId, 0, 0);
+    RequestType type = command.kind() == Kind.DAY_FLAG ? RequestType.REDUCE : RequestType.CANCEL;
+    pendingRequests.submitRequest(command, order, type, targetId, 0, 0);
   }
 
   /** The report that linked an earlier ClOrdID to an upgraded order can have been overwritten. */

@@ -79,6 +79,10 @@ final class Connection implements Responder {
     isCloseAwaited = true;
   }
 
+  boolean isCloseAwaited() {
+    return isCloseAwaited;
+  }
+
   /** The reading thread calls it unless the connection was reset, as it is with unread output. */
   void recordOrderlyClose() {
     isClosedInReply = System.nanoTime() - closeDeadlineNanos < 0;

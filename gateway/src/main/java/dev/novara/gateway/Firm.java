@@ -58,13 +58,7 @@ final class Firm implements FixSession.Listener {
             !orders.getOpenOrders().isEmpty());
     var reports = new Reports(tickSizes::getInstrument);
     commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
-    upgradedOrders =
-        new UpgradedOrders(
-            store,
-            firm,
-            orders,
-            sessionStore,
-            order -> commands.submitCancel(Command.EXPIRY, order));
+    upgradedOrders = new UpgradedOrders(store, firm, orders, sessionStore, commands::submitCancel);
     results =
         new ResultHandler(
             orders, pendingRequests, commands, upgradedOrders, reports, session::sendReport);
@@ -94,7 +88,7 @@ final class Firm implements FixSession.Listener {
 
   void announceResponse(ResultName name, LaneRequest request, boolean isRejected) {
     Order order = orders.findOpenOrder(request);
-    if (hasProvisionalResults && order != null && request.command().kind() != Command.Kind.EXPIRY) {
+    if (hasProvisionalResults && order != null && !request.command().clOrdId().isEmpty()) {
       notices.announceResponse(name, order, request, isRejected);
     }
   }
@@ -130,7 +124,7 @@ final class Firm implements FixSession.Listener {
     if (notices.revokeNextNotice()) {
       return false;
     }
-    upgradedOrders.resumeCancels();
+    upgradedOrders.resumeRequests();
     return true;
   }
 

@@ -118,6 +118,9 @@ final class FixSession {
   /** Whether the TestRequest that precedes the Logout was sent. No report follows it. */
   private boolean isConfirmingLogout;
 
+  /** Whether an unconfirmed report was sent on an earlier connection only. */
+  private boolean mayLackEarlierReports;
+
   /** The index that followed the sent reports at the last TestRequest. */
   private long testedEndIndex;
 
@@ -179,6 +182,7 @@ final class FixSession {
     endOfInputReason = null;
     input.clear();
     clearRecoveryState();
+    mayLackEarlierReports = store.getUnconfirmedCount() > 0;
     log.resetErrorCount();
     session.setResponder(newConnection);
     holdLogon(logon);
@@ -443,6 +447,7 @@ final class FixSession {
         requestResend(number);
       }
     }
+    mayLackEarlierReports &= firmExpectedNumber <= 0;
     if (firmExpectedNumber > 0 && firmExpectedNumber < replyNumber) {
       resender.addRange(firmExpectedNumber, replyNumber);
     } else if (firmExpectedNumber == replyNumber && session.isLoggedOn()) {
@@ -490,6 +495,7 @@ final class FixSession {
       return false;
     }
 
+    mayLackEarlierReports &= endNumber != 0;
     testRequests.clear();
     isConfirmingLogout = false;
     resender.addRange(beginNumber, endNumber);
@@ -525,8 +531,7 @@ final class FixSession {
       sendTestRequest();
       return;
     }
-    if (isUnconfirmed) {
-      // Some engines send nothing after their Logout.
+    if (isUnconfirmed && !mayLackEarlierReports) { // Some engines send nothing after their Logout.
       connection.awaitClose();
     }
     heldLogout = null;
@@ -649,6 +654,7 @@ final class FixSession {
         log.logInfo("logged on from " + session.getRemoteAddress());
         callbacks.add(() -> listener.onLogon(logon));
         if (isSet(message, ResetSeqNumFlag.FIELD)) {
+          mayLackEarlierReports = false;
           firmClock.recordReset(message);
           callbacks.add(listener::onSequenceReset);
         }

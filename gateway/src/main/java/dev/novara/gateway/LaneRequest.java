@@ -101,6 +101,10 @@ record LaneRequest(
   }
 
   int getFlags() {
+    if (command.kind() == Command.Kind.DAY_FLAG) {
+      return OrderFlags.KEEP_QUANTITY
+          | (command.timeInForce() == TimeInForce.DAY ? OrderFlags.DAY : 0);
+    }
     if (isCancel()) {
       return 0;
     }

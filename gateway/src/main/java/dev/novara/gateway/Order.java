@@ -45,6 +45,9 @@ final class Order {
   /** Set only in an upgraded order: its last replacement with a TimeInForce had the value 1. */
   boolean isGoodTillCancel;
 
+  /** Set only in an upgraded order: the book has it as a day order. */
+  boolean hasDayFlag;
+
   /** Set only in store version 1: the first of a replacement's two requests removed the order. */
   boolean isWithdrawn;
 

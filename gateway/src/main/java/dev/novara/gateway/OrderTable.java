@@ -104,6 +104,10 @@ final class OrderTable {
         && findRetiredId(clOrdId) == null;
   }
 
+  void markForgottenIds() {
+    forgottenIdFlag.setValue(1);
+  }
+
   /** Ends the earlier meaning of a {@code clOrdId} that a new request may use, and does. */
   void reuseId(String clOrdId) {
     if (findRetiredId(clOrdId) != null) {
@@ -175,7 +179,7 @@ final class OrderTable {
     long index = retiredIdCount.getAndIncrement();
     long ringIndex = index % RETAINED_ID_COUNT;
     if (index >= RETAINED_ID_COUNT) {
-      forgottenIdFlag.setValue(1);
+      markForgottenIds();
       String oldestId = store.findValue(Table.HISTORY_RING, firm, ringIndex, String.class);
       RetiredId oldest = oldestId == null ? null : findRetiredId(oldestId);
       if (oldestId != null && oldest != null && oldest.index == index - RETAINED_ID_COUNT) {

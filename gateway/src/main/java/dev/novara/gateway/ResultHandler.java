@@ -130,6 +130,8 @@ final class ResultHandler {
       Order order = Objects.requireNonNull(orders.findOpenOrder(request));
       removeQuantity(order, order.quantity, CancelCause.END_OF_DAY, stamp);
       upgradedOrders.cancelNextOrder();
+    } else if (command.kind() == Kind.DAY_FLAG) {
+      upgradedOrders.handleDayFlagResult(request, null);
     } else if (command.kind() != Kind.DISCONNECT_CANCEL) {
       Order order = Objects.requireNonNull(orders.findOpenOrder(request));
       if (command.kind() == Kind.NEW) {
@@ -166,6 +168,7 @@ final class ResultHandler {
     Message report = reports.createExecutionReport(order, execType, stamp);
     report.setString(OrigClOrdID.FIELD, origClOrdId);
     saveAndReport(order, report);
+    upgradedOrders.updateDayFlag(order);
   }
 
   private void rejectRequest(LaneRequest request, Rejection rejection, Stamp stamp) {
@@ -178,6 +181,8 @@ final class ResultHandler {
       }
     } else if (command.kind() == Kind.EXPIRY) {
       upgradedOrders.handleRejection(request, isBusy);
+    } else if (command.kind() == Kind.DAY_FLAG) {
+      upgradedOrders.handleDayFlagResult(request, rejection);
     } else if (order == null) {
       Order target = commands.findTarget(command);
       boolean isUnknown = target == null && rejection.equals(Rejection.TOO_LATE);

@@ -1,11 +1,16 @@
 package dev.novara.gateway;
 
 import dev.novara.client.ResumePoint;
+import dev.novara.client.feed.FeedQueries;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +41,8 @@ import quickfix.Message;
  * seen of the gateway is in the store. The {@code post} methods are for other threads.
  */
 final class SessionAgent implements Agent {
+  private static final System.Logger LOGGER = System.getLogger(SessionAgent.class.getName());
+
   /** A transaction reports this many results, and more for each message, so that they keep pace. */
   private static final int MIN_RESULTS_PER_COMMIT = 64;
 
@@ -72,6 +79,9 @@ final class SessionAgent implements Agent {
   private static final class LaneState {
     final CountDownLatch catchUpLatch = new CountDownLatch(1);
     final AtomicLong backlogSize = new AtomicLong();
+
+    /** Whether the store has held the lane, or knows its firms' earlier requests. It is locked. */
+    boolean isHistoryKnown;
 
     /** All steps before it are reported or in the backlog. */
     @Nullable ResumePoint endPoint;
@@ -145,6 +155,7 @@ final class SessionAgent implements Agent {
       byte[] point = store.findValue(Table.RESUME_POINT, lane, 0L, byte[].class);
       var state = new LaneState();
       state.endPoint = point == null ? null : ResumePoint.decode(point);
+      state.isHistoryKnown = point != null;
       state.mayRepeatReports = point != null && store.mayBeOldCopy();
       // The markers of a lost store are earlier than a new one.
       state.markerMillis =
@@ -183,6 +194,9 @@ final class SessionAgent implements Agent {
    * the steps that it missed. Returns false after {@code timeout}.
    */
   boolean waitForLane(int firm, Duration timeout) throws InterruptedException {
+    if (!tryQueryHistory(getLane(firm), timeout)) {
+      return false;
+    }
     lanes.postToLane(getLane(firm), LaneLink::claimLane);
     return getLaneState(getLane(firm)).catchUpLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
@@ -338,6 +352,35 @@ final class SessionAgent implements Agent {
   @Override
   public String roleName() {
     return "fix-sessions";
+  }
+
+  /** A firm that had requests before this store held its lane has ClOrdIDs that the store lacks. */
+  private boolean tryQueryHistory(int lane, Duration timeout) {
+    LaneState state = getLaneState(lane);
+    synchronized (state) {
+      if (state.isHistoryKnown) {
+        return true;
+      }
+      try (var queries =
+          FeedQueries.create(
+              KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
+              config.getFeedAddresses(),
+              timeout)) {
+        long step = queries.getFinalStep();
+        for (int firm : queries.getFirms(step)) {
+          if (queries.getOpenOrders(firm, Long.MAX_VALUE, step).lastOrderId()
+              > LogMarker.CLIENT_ORDER_ID) {
+            tasks.add(() -> getFirm(firm).orders.markForgottenIds());
+          }
+        }
+        state.isHistoryKnown = true;
+      } catch (NovaraException exception) {
+        LOGGER.log(
+            Level.WARNING,
+            "cannot query the firms of lane " + lane + ": " + exception.getMessage());
+      }
+      return state.isHistoryKnown;
+    }
   }
 
   private void startCommit() throws IOException {

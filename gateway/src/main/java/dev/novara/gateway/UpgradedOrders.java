@@ -2,25 +2,33 @@ package dev.novara.gateway;
 
 import dev.novara.gateway.Store.Counter;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.OrderID;
 import quickfix.field.OrigClOrdID;
+import quickfix.field.TimeInForce;
 
 /**
  * One firm's open orders from a store of format version 1, which recorded neither their TimeInForce
- * nor their earlier ClOrdIDs. They count as day orders, the default of FIX. The book does not know
- * that, so the gateway cancels them after a close.
+ * nor their earlier ClOrdIDs. They count as day orders, the default of FIX. The gateway gives them
+ * that flag in the book, and cancels them itself after a close that may precede it.
  */
 final class UpgradedOrders {
-  /** How many cancels of one firm are pending at a time. */
+  /** How many cancels, and how many day flags, of one firm are pending at a time. */
   static final int CANCEL_WINDOW_SIZE = 64;
 
   private final OrderTable orders;
-  private final Consumer<Order> cancelSink;
+  private final BiConsumer<Command, Order> requestSink;
   private final Counter closeFlag;
   private final Queue<Order> uncanceledOrders = new ArrayDeque<>();
+  private final SequencedSet<Order> unflaggedOrders = new LinkedHashSet<>();
+  private final Set<Long> flaggingOrderIds = new HashSet<>();
   private boolean isCanceling;
 
   UpgradedOrders(
@@ -28,9 +36,9 @@ final class UpgradedOrders {
       int firm,
       OrderTable orders,
       SessionStore sessionStore,
-      Consumer<Order> cancelSink) {
+      BiConsumer<Command, Order> requestSink) {
     this.orders = orders;
-    this.cancelSink = cancelSink;
+    this.requestSink = requestSink;
     closeFlag = store.loadCounter(firm, "has_seen_close", 0);
     orders.getOpenOrders().stream().filter(Order::isUpgraded).forEach(uncanceledOrders::add);
     Counter linkFlag = store.loadCounter(firm, "has_linked_earlier_ids", 0);
@@ -51,11 +59,47 @@ final class UpgradedOrders {
     }
   }
 
-  /** Continues the cancels that an earlier process started. */
-  void resumeCancels() {
+  /** Continues the cancels that an earlier process started, or else sets the missing flags. */
+  void resumeRequests() {
     if (closeFlag.getValue() != 0) {
       handleClose();
     }
+    orders.getOpenOrders().stream().filter(Order::isUpgraded).forEach(unflaggedOrders::add);
+    submitDayFlags();
+  }
+
+  /** Makes the book's day flag follow the TimeInForce of {@code order}, if that is upgraded. */
+  void updateDayFlag(Order order) {
+    if (order.isUpgraded()) {
+      unflaggedOrders.add(order);
+      submitDayFlags();
+    }
+  }
+
+  private void submitDayFlags() {
+    while (flaggingOrderIds.size() < CANCEL_WINDOW_SIZE && !unflaggedOrders.isEmpty()) {
+      Order next = unflaggedOrders.removeFirst();
+      boolean needsChange =
+          next.isGoodTillCancel ? next.hasDayFlag : !next.hasDayFlag && !isCanceling;
+      if (needsChange && !next.isDone() && flaggingOrderIds.add(next.orderId)) {
+        requestSink.accept(
+            next.isGoodTillCancel ? Command.CLEAR_DAY_FLAG : Command.SET_DAY_FLAG, next);
+      }
+    }
+  }
+
+  /** Takes the outcome of a request for a day flag. {@code rejection} is null if it was applied. */
+  void handleDayFlagResult(LaneRequest request, @Nullable Rejection rejection) {
+    flaggingOrderIds.remove(request.orderId());
+    Order order = orders.findOpenOrder(request);
+    if (order != null && rejection == null) {
+      order.hasDayFlag = request.command().timeInForce() == TimeInForce.DAY;
+      orders.saveOrder(order);
+    }
+    if (order != null && (rejection == null || rejection.equals(Rejection.BUSY))) {
+      unflaggedOrders.add(order);
+    }
+    submitDayFlags();
   }
 
   /** Repeats the cancel {@code request} if it was not applied, or a replacement changed the id. */
@@ -70,7 +114,7 @@ final class UpgradedOrders {
   void cancelNextOrder() {
     for (Order order = uncanceledOrders.poll(); order != null; order = uncanceledOrders.poll()) {
       if (!order.isDone() && !order.isGoodTillCancel) {
-        cancelSink.accept(order);
+        requestSink.accept(Command.EXPIRY, order);
         return;
       }
     }

@@ -51,6 +51,31 @@ final class FirmTest {
     subject.completeRequest(ACCEPTED, "150=4 11=d 41=b");
   }
 
+  /** Release 0.4.0 reported a result ahead of its events, and can have been killed between them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResultThatWasReportedWithoutItsEventsIsNotRepeated(boolean wasAheadOfFeed)
+      throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=10 59=3");
+    LaneRequest request = subject.requests.removeFirst();
+    FinalStep feedCopy = subject.createStep(request, ACCEPTED, 0);
+    feedCopy.events.add(new Event(EventKind.TAKER_FILL, 1, request.id(), Side.BUY, 1800, 3));
+    if (wasAheadOfFeed) {
+      var laneCopy = new FinalStep(feedCopy.firm, feedCopy.epoch, feedCopy.step, 1);
+      laneCopy.result = feedCopy.result;
+      laneCopy.isOrderResting = true;
+      laneCopy.request = request;
+      subject.applyStep(laneCopy, "150=0");
+      subject.close();
+      subject = new InProcessFirm(directory, INSTRUMENT);
+      feedCopy.request = null;
+      subject.applyStep(feedCopy, "150=F 32=3", "150=4 14=3");
+    } else {
+      subject.applyStep(feedCopy, "150=0", "150=F 32=3", "150=4 14=3");
+    }
+    subject.applyStep(feedCopy);
+  }
+
   @Test
   void cancelsPassTheLimitOfPendingRequests() throws Exception {
     for (int index = 0; index < PendingRequests.MAX_COUNT; index++) {

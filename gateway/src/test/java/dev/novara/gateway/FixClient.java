@@ -134,11 +134,7 @@ final class FixClient implements AutoCloseable {
   void exchangeRaw(String fields, String... expectedReplies) throws Exception {
     writeText(createMessage(fields + " 49=FIRM" + firm).toString());
     for (String expectedFields : expectedReplies) {
-      Message reply = readMessage();
-      while (getType(reply).equals("1") && !expectedFields.startsWith("35=1")) {
-        reply = readMessage();
-      }
-      assertFields(reply, expectedFields);
+      assertFields(readMessage(), expectedFields);
     }
   }
 

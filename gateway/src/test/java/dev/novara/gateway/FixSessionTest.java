@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import quickfix.Message;
 
 /** The session protocol, with explicit sequence numbers. No order of these tests rests. */
 @ExtendWith(GatewayCluster.Shared.class)
@@ -63,7 +64,11 @@ final class FixSessionTest {
   void rejectsStaleOrdersByTheFirmsOwnClock() throws Exception {
     client.exchangeRaw(ORDER + " 11=a 34=2 43=Y 122=" + formatTime(-25), "150=8 103=8 58=stale");
     client.exchangeRaw(ORDER + " 11=a 34=3 52=" + formatTime(-25), "150=8 103=8");
-    client.exchangeRaw("35=q 11=b 530=7 34=4 52=" + formatTime(-25), "35=r 531=7");
+    client.exchangeRaw("35=q 11=b 530=7 34=4 52=" + formatTime(-25));
+    // These SendingTimes cause one TestRequest after 1 s, which can precede a slow answer.
+    Message reply = client.readMessage();
+    assertFields(
+        FixMessages.getType(reply).equals("1") ? client.readMessage() : reply, "35=r 531=7");
     reconnect(" 34=5 52=" + formatTime(-60), "35=A");
     client.exchangeRaw(ORDER + " 11=a 34=6 52=" + formatTime(-60), "150=0", "150=4");
   }

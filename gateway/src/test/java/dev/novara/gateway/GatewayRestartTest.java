@@ -36,7 +36,7 @@ final class GatewayRestartTest {
   @TempDir private Path directory;
 
   @Test
-  void upgradedOrdersExpireAtTheClose() throws Exception {
+  void upgradedOrdersExpireAtACloseWithoutTheGateway() throws Exception {
     int orderCount = UpgradedOrders.CANCEL_WINDOW_SIZE + 10;
     try (var venue = new GatewayCluster();
         var client = venue.createClient().logOn("")) {
@@ -47,17 +47,22 @@ final class GatewayRestartTest {
       eraseTimeInForce(venue.config, client.firm);
       venue.restartGateway();
       client.logOn("").exchange("35=G 11=kept 41=0 54=2 44=101 38=1 59=1", "150=5");
+      // The flags beyond the first window follow earlier results, and so precede the second order.
+      client.exchange("35=D 11=ioc 54=1 44=1 38=1 59=3", "150=0", "150=4");
       client.exchange("35=D 11=new 54=2 44=102 38=1 59=1", "150=0");
       venue.runCommand("halt");
       venue.runCommand("resume");
       client.exchange("35=H 11=1 54=2", "150=I 39=0");
 
+      venue.cluster.kill(GATEWAY);
       venue.runCommand("close");
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 2);
+      venue.restartGateway();
+      client.logOn("");
       for (int index = 0; index < orderCount; index++) {
         client.expect("150=C 39=C 151=0 58=end_of_day");
       }
       client.exchange("35=H 11=kept 54=2", "150=I 39=0");
-      waitUntil(() -> venue.countRestingOrders(client.firm) == 2);
     }
   }
 
@@ -86,8 +91,11 @@ final class GatewayRestartTest {
       }
 
       IoUtil.delete(gatewayDirectory.resolve("store").toFile(), false);
+      Files.delete(gatewayDirectory.resolve("commit-marker"));
+      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
       venue.restartGateway();
       client.logOn(" 141=Y").exchange("35=D 11=c 54=2 44=100 38=5", "150=0");
+      client.exchange("35=D 11=a 54=2 44=100 38=5 97=Y", "35=j 58=forgotten_cl_ord_id");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static dev.novara.protocol.ResultCode.*;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.Side;
 import java.nio.file.Path;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.Message;
 
 /** Which reports follow a sequence reset. Each test starts with a fill that was just sent. */
@@ -87,6 +90,19 @@ final class ReportDeliveryTest {
     subject.receive("35=5 34=4", "35=1");
     subject.advanceClock(500, "35=5");
     expectAfterReset("35=A", "150=F 97=Y");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCloseAfterALogoutConfirmsOnlyTheReportsOfItsConnection(boolean isSameConnection)
+      throws Exception {
+    if (!isSameConnection) {
+      subject.disconnect();
+      subject.logOn("34=4", "35=A");
+    }
+    subject.receive("35=5 34=" + (isSameConnection ? 4 : 5), "35=1");
+    subject.advanceClock(500, "35=5");
+    assertThat(subject.connection.isCloseAwaited()).isEqualTo(isSameConnection);
   }
 
   @Test

@@ -90,8 +90,7 @@ final class StoreTest {
     copyFixture("store-v1-chains");
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
       subject.expectReports("11=a3 150=5");
-      subject.firm.continueRecovery();
-      assertThat(subject.requests).isEmpty();
+
       subject.firm.upgradedOrders.handleClose();
       assertThat(subject.requests).hasSize(3);
     }
@@ -148,6 +147,54 @@ final class StoreTest {
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
       assertThat(subject.store.findValue(Table.HISTORY_RING, 9, 0L, String.class)).startsWith("b");
       assertThat(subject.store.mayBeOldCopy()).isTrue();
+    }
+  }
+
+  @Test
+  void theDayFlagOfAnOrderOfVersion1FollowsItsTimeInForce() throws Exception {
+    copyFixture("store-v1-chains");
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.expectReports("11=a3 150=5");
+      subject.firm.continueRecovery();
+      subject.firm.results.failRequest(subject.requests.removeFirst());
+      assertThat(subject.requests).extracting(LaneRequest::getFlags).containsExactly(12, 12, 12);
+      for (int index = 0; index < 3; index++) {
+        subject.completeRequest(ACCEPTED);
+      }
+    }
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.firm.continueRecovery();
+      subject.exchange("35=G 11=b2 41=b1 54=1 44=4 38=10 59=1");
+      subject.applyStep(subject.createStep(subject.requests.removeFirst(), RESTING, 10), "150=5");
+      assertThat(subject.requests).extracting(LaneRequest::getFlags).containsExactly(8);
+    }
+  }
+
+  /**
+   * Release 0.4.0 wrote the fixture, with a tick size of 0.05. It has sent the messages 200,001 to
+   * 200,004, and queued the acceptance of an order whose cancel is pending.
+   */
+  @Test
+  void opensAStoreOfVersion4Whole() throws Exception {
+    copyFixture("store-v4");
+    assertThatThrownBy(() -> new InProcessFirm(directory, INSTRUMENT))
+        .hasMessageContaining("entered with 0.05");
+    try (var subject = new InProcessFirm(directory, InProcessFirm.INSTRUMENT)) {
+      subject.logOn("34=2", "35=A 34=200005", "11=open 150=0 97=");
+      subject.requests.addAll(subject.firm.pendingRequests.getRequests());
+      subject.completeRequest(ACCEPTED);
+      subject.expectMessages("11=open2 150=4 44=91");
+    }
+    try (var subject = new InProcessFirm(directory, new Instrument("NOVARA", BigDecimal.TEN))) {
+      subject.logOn("34=3", "35=A");
+      subject.receive(
+          "35=2 34=4 7=200002 16=200006",
+          "11=done 34=200002",
+          "11=done2",
+          "35=4 36=200006",
+          "11=open");
+      subject.receive("35=H 34=5 11=done 54=1", "39=4 44=90");
+      subject.receive("35=2 34=6 7=100004 16=0", "35=5");
     }
   }
 

@@ -11,7 +11,10 @@ public final class OrderFlags {
   /** Rejects a replace that would trade, and leaves its target in the book. */
   public static final int POST_ONLY = 4;
 
-  /** Limits a replace's quantity to the quantity that its target still has. */
+  /**
+   * Limits a replace's quantity to the quantity that its target still has. A reduce with it has the
+   * quantity 0, and gives its target its own {@link #DAY} bit.
+   */
   public static final int KEEP_QUANTITY = 8;
 
   /**
@@ -33,13 +36,20 @@ public final class OrderFlags {
     return switch (type) {
       case OrderType.LIMIT, OrderType.POST_ONLY -> ALL | DAY;
       case OrderType.REPLACE -> ALL | REPLACE_OPTIONS;
+      case OrderType.REDUCE -> ALL | DAY | KEEP_QUANTITY;
       case OrderType.AMEND -> ALL | POST_ONLY;
       default -> ALL;
     };
   }
 
   public static boolean isDayOrder(int type, int flags) {
-    return (type == OrderType.LIMIT || type == OrderType.POST_ONLY) && (flags & DAY) != 0;
+    return (type == OrderType.LIMIT || type == OrderType.POST_ONLY || setsDayFlag(type, flags))
+        && (flags & DAY) != 0;
+  }
+
+  /** Returns whether the request only sets or clears the {@link #DAY} flag of its target. */
+  public static boolean setsDayFlag(int type, int flags) {
+    return type == OrderType.REDUCE && (flags & KEEP_QUANTITY) != 0;
   }
 
   public static boolean isPostOnlyReplace(int type, int flags) {

@@ -29,7 +29,7 @@ final class ReferenceBook {
     final long id;
     final int side;
     final int price;
-    final boolean isDayOrder;
+    boolean isDayOrder;
     int quantity;
 
     Order(Request request, int side, int quantity, boolean isDayOrder) {
@@ -106,7 +106,11 @@ final class ReferenceBook {
     if (hasPrice && request.price() < 1) {
       return createRejection(ResultCode.INVALID_PRICE);
     }
-    if (type != OrderType.CANCEL && request.quantity() < 1) {
+    boolean setsDayFlag =
+        type == OrderType.REDUCE && (request.flags() & OrderFlags.KEEP_QUANTITY) != 0;
+    if (setsDayFlag
+        ? request.quantity() != 0
+        : type != OrderType.CANCEL && request.quantity() < 1) {
       return createRejection(ResultCode.INVALID_QUANTITY);
     }
     if (type != OrderType.CANCEL && type != OrderType.REDUCE && type != OrderType.REPLACE) {
@@ -119,6 +123,10 @@ final class ReferenceBook {
     Order target = getOrders(request.firm()).get(request.targetOrderId());
     if (target == null) {
       return createRejection(ResultCode.UNKNOWN_ORDER);
+    }
+    if (setsDayFlag) {
+      target.isDayOrder = (request.flags() & OrderFlags.DAY) != 0;
+      return new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
     }
     int newQuantity =
         (request.flags() & OrderFlags.KEEP_QUANTITY) != 0

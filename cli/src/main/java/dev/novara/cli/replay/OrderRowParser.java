@@ -72,11 +72,16 @@ final class OrderRowParser {
             POST_ONLY, "false or empty unless type is replace or post_only");
       }
       if (mayBeSet(keepQuantity, canTrade)) {
-        throw cells.createValueException(KEEP_QUANTITY, "false or empty unless type is replace");
+        if (type != OrderType.REDUCE
+            || cells.parsePositiveOrZero(QUANTITY, Integer.MAX_VALUE) != 0) {
+          throw cells.createValueException(
+              KEEP_QUANTITY, "false or empty unless type is replace, or reduce with quantity 0");
+        }
+        flags |= OrderFlags.KEEP_QUANTITY;
       }
     }
     flags |= canTrade ? selfTradePrevention.parseCode() : 0;
-    flags |= OrderFlags.isDayOrder(type, OrderFlags.DAY) ? day.parseCode() : 0;
+    flags |= OrderFlags.isDayOrder(type, flags | OrderFlags.DAY) ? day.parseCode() : 0;
     steps.add(
         firm,
         type,

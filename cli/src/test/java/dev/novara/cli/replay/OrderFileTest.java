@@ -130,6 +130,19 @@ class OrderFileTest {
   }
 
   @Test
+  void aReduceThatSetsTheDayFlagRemovesNothing() throws IOException {
+    String orders =
+        """
+        firm,type,client_order_id,side,price,quantity,target_order_id,keep_quantity,day
+        0,limit,1,buy,99,100
+        0,reduce,2,,,0,1,true,true
+        0,cancel,3,,,,1
+        """;
+    assertThat(replayOffline(orders.getBytes(UTF_8)).lines().skip(2))
+        .containsExactly("3,cancel,0,1,99,100,,,");
+  }
+
+  @Test
   void aReplaceCanBePostOnlyOrKeepItsQuantity() throws IOException {
     String orders =
         """

@@ -1,0 +1,9 @@
+# While another host led, a restarted gateway blocked for 2 s for each lane
+
+- **Found by:** an independent model tester of release 0.4.0.
+- **Symptom:** Logons were refused for 30 s with 12 lanes.
+- **Cause:** `LaneClient.open` waits for the registrations in its options, and the gateway named every stored firm.
+- **Fix:** The client is opened with no firm. Registrations follow through calls that do not block.
+- **Test:** `GatewayRestartTest.servesFirmsWhileAnotherHostLeadsAndThenGetsTheLead` takes this path, but asserts no duration, so only the reproduction
+  shows the delay.
+- **Reproduction:** It passes.

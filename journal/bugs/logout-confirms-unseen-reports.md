@@ -1,0 +1,8 @@
+# A close after a Logout confirmed an earlier connection's reports
+
+- **Found by:** an independent model tester of this release's fixes.
+- **Symptom:** A firm that ignored a gap, logged out and then reset never got its fill.
+- **Cause:** The close proves only that this connection's bytes were read. The fix for [resets](sequence-reset-loses-fill.md) had this gap.
+- **Fix:** It counts only if no report was unconfirmed at the Logon, or a reset or a resend has covered them.
+- **Test:** `ReportDeliveryTest.aCloseAfterALogoutConfirmsOnlyTheReportsOfItsConnection`. It was not run on the old code.
+- **Reproduction:** It passes.

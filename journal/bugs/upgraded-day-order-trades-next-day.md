@@ -1,0 +1,12 @@
+# A FIX day order of release 0.2.0 traded after the close
+
+- **Found by:** an independent model tester of the known issues.
+- **Symptom:** The upgraded gateway was down from before `close` until after `resume`.
+- **Cause:** Only the gateway knew that these were day orders, and it canceled them itself.
+- **Fix:** A `reduce` of 0 with `keep_quantity` sets or clears its target's day flag; older logs hold such a request only as `invalid_flags`. The
+  gateway sends one for each such order at its start, and after a replacement that states a TimeInForce. A cancel at the upgrade would lose every
+  order, and a new entry its priority. Cost: one step for each order, once, and one comparison in the book's general path. A close and a `resume`
+  before the new gateway's first start remain uncovered.
+- **Test:** `GatewayRestartTest.upgradedOrdersExpireAtACloseWithoutTheGateway`, `StoreTest.theDayFlagOfAnOrderOfVersion1FollowsItsTimeInForce`, and
+  `VenueControlsTest` for the step and its rollback. They were not run on the old code.
+- **Reproduction:** It passes.
