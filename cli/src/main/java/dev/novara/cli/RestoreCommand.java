@@ -113,7 +113,7 @@ final class RestoreCommand implements Runnable {
     }
     for (Path directory : directories) {
       if (!Files.isDirectory(directory)
-          || !ReplicaBackup.isInterrupted(new FileSystemDisk(directory))) {
+          || !ReplicaBackup.hasRestoreResidue(new FileSystemDisk(directory))) {
         ClusterFormatter.checkIsEmpty(directory);
       }
     }

@@ -45,8 +45,13 @@ public final class ReplicaBackup {
     return new Origin(stored.identity(), stored.promisedEpoch());
   }
 
+  /** Returns whether {@code disk} holds what a killed restore can leave. No replica has used it. */
+  public static boolean hasRestoreResidue(Disk disk) {
+    return isInterrupted(disk) || isUnusedCopy(disk);
+  }
+
   /** Returns whether a backup or restore into {@code disk} was killed, and may be repeated. */
-  public static boolean isInterrupted(Disk disk) {
+  static boolean isInterrupted(Disk disk) {
     return disk.listFiles().contains(FileNames.INCOMPLETE);
   }
 
@@ -116,10 +121,13 @@ public final class ReplicaBackup {
         Incarnations.getInitialPromise(Incarnations.getGeneration(stored.promisedEpoch()) + 1);
     BackupVerifier.verifyFiles(backup, backup.getLocation());
     Contents contents = chooseContents(backup, keptStep);
+    LogPosition end = new StoredLog(backup).findPosition(contents.finalBlockIndex);
+    List<Target> remaining =
+        targets.stream().filter(target -> !isRestored(target, promise, end)).toList();
     return writeDirectories(
-        targets.stream().map(Target::disk).toList(),
+        remaining.stream().map(Target::disk).toList(),
         () -> {
-          for (Target target : targets) {
+          for (Target target : remaining) {
             copyFiles(backup, target.disk);
             truncateLog(target.disk, contents.finalBlockIndex, settings, clock);
             createMetadata(target.disk, target.identity, promise, true);
@@ -134,6 +142,25 @@ public final class ReplicaBackup {
           }
           return contents;
         });
+  }
+
+  /** A restore that was killed while it deleted its markers has completed some directories. */
+  private static boolean isRestored(Target target, int promise, LogPosition end) {
+    Disk disk = target.disk;
+    try (var _ = disk.acquireLock()) {
+      return isUnusedCopy(disk)
+          && !isInterrupted(disk)
+          && readOrigin(disk).equals(new Origin(target.identity, promise))
+          && new StoredLog(disk).findEnd().equals(end)
+          && DirectoryInspector.inspectLog(disk).defects().isEmpty();
+    }
+  }
+
+  private static boolean isUnusedCopy(Disk disk) {
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    return stored != null
+        && stored.newest().revision() == BackupManifest.COPY_REVISION
+        && stored.newest().hasLog();
   }
 
   private static void checkIsComplete(Disk disk) {

@@ -291,7 +291,7 @@ public final class StoredLog {
     }
   }
 
-  private LogPosition findPosition(long blockIndex) {
+  LogPosition findPosition(long blockIndex) {
     if (blockIndex <= getBase().blockIndex()) {
       return getBase();
     }
@@ -303,7 +303,7 @@ public final class StoredLog {
   }
 
   /** Returns the end of the last readable block. */
-  private LogPosition findEnd() {
+  LogPosition findEnd() {
     if (chain.segments().isEmpty()) {
       return LogPosition.START;
     }

@@ -226,6 +226,18 @@ class ReplicaBackupTest {
     checkEachFailure(disks -> restoreBackup(backup, disks, OptionalLong.empty()));
   }
 
+  @Test
+  void restoreNeverOverwritesTheResultOfAnotherRestore() {
+    restoreBackup(backup);
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(target);
+
+    assertThat(restoreBackup(backup)).isEqualTo(contents);
+    assertThatThrownBy(
+            () -> restoreBackup(backup, List.of(target), OptionalLong.of(contents.lastStep())))
+        .hasMessageContaining("already holds");
+    assertThat(StoredBytes.readFiles(target)).usingRecursiveComparison().isEqualTo(files);
+  }
+
   /** The second of two disks loses its power, or is full. */
   private void checkEachFailure(Consumer<List<Disk>> command) {
     for (int caseIndex = 0; ; caseIndex++) {
@@ -247,13 +259,7 @@ class ReplicaBackupTest {
       if (!ReplicaDirectory.hasReplicaState(failingDisk)
           || !DirectoryInspection.inspect(failingDisk).defects().isEmpty()) {
         assertThatThrownBy(() -> restoreBackup(failingDisk)).isInstanceOf(NovaraException.class);
-        command.accept(
-            disks.stream()
-                .filter(
-                    disk ->
-                        !ReplicaDirectory.hasReplicaState(disk)
-                            || ReplicaBackup.isInterrupted(disk))
-                .toList());
+        command.accept(disks);
       }
       assertThat(
               restoreBackup(failingDisk, List.of(new SimulatedDisk(0)), OptionalLong.empty())
