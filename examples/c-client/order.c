@@ -25,7 +25,8 @@
 #define TIMEOUT_NANOS INT64_C(30000000000)
 #define TAG_MASK UINT64_C(0xFFFFFF)
 
-enum { TYPE_LIMIT = 1, NO_SEAT = 3, CODE_BUSY = 0, CODE_FILLED = 3, FIRST_REJECTION = 8 };
+enum { TYPE_LIMIT = 1, NO_SEAT = 3, CODE_BUSY = 0, CODE_FILLED = 3 };
+enum { LAST_ACCEPTANCE = 4, FIRST_REJECTION = 8, LAST_REJECTION = 24 };
 enum outcome { OPEN, FINAL, REVOKED };
 
 struct lane {
@@ -154,7 +155,7 @@ static struct response send_order(const struct lane *lane, const struct order *o
   store_word(slot, 24, 0);
   store_word(slot, 32, order->price | order->quantity << 32);
   store_word(slot, 40, 0);
-  store_word(slot, 48, 0);
+  store_word(slot, 48, UINT64_C(1) << 63);
   /* Every earlier request is answered, so all four stamps can be this one's. */
   uint64_t stamps = (((uint64_t)timestamp / lane->stamp_nanos) & 0x7F) * 0x01010101;
   store_word(lane->requests, 64 * lane->index, ((tag + 1) & TAG_MASK) | stamps << 32);
@@ -168,9 +169,19 @@ static struct response send_order(const struct lane *lane, const struct order *o
   /* Bit 31 marks a handle in place of the traded quantity. */
   if (response.code < FIRST_REJECTION && response.detail >> 31 & 1) response.detail &= ~UINT64_C(0xFFFFFFFF);
   bool is_committed =
-      word >> 40 == tag && (response.epoch == decision.epoch
-                                ? response.step <= decision.committed_step
-                                : response.epoch < decision.epoch);
+      (word & 0x7F) != 0 && word >> 40 == tag &&
+      (response.epoch == decision.epoch ? response.step <= decision.committed_step
+                                        : response.epoch < decision.epoch);
+  bool is_valid_code = (response.code >= 1 && response.code <= LAST_ACCEPTANCE) ||
+                       (response.code >= FIRST_REJECTION && response.code <= LAST_REJECTION);
+  /* A round that lost, also one of an earlier lap, leaves a response that is not committed. */
+  bool is_of_lost_round =
+      (word >> 40) % lane->request_capacity == tag % lane->request_capacity &&
+      response.epoch <= decision.epoch;
+  if (load_word(slot, 8) != (uint64_t)timestamp || response.step == 0 ||
+      (is_committed ? !is_valid_code : word != 0 && !is_of_lost_round)) {
+    exit_with_error("the request file was damaged:", "read the result from the feed");
+  }
   response.code = is_committed ? response.code : CODE_BUSY;
   return response;
 }

@@ -9,6 +9,7 @@ import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,10 +85,21 @@ public final class Main {
     int exitCode = createCommandLine(selectCommands(arguments)).execute(arguments);
     // A PrintStream reports a full disk or a closed pipe only as an error flag.
     if (exitCode != EXIT_USER_ERROR && System.out.checkError()) {
-      System.err.println("novara: cannot write to standard output, so the output is incomplete");
+      if (!isOutputAPipe()) {
+        System.err.println("novara: cannot write to standard output, so the output is incomplete");
+      }
       exitCode = EXIT_USER_ERROR;
     }
     System.exit(exitCode);
+  }
+
+  /** A write to a pipe fails only if its reader has ended, as {@code head} does on purpose. */
+  private static boolean isOutputAPipe() {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:");
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   public static CommandLine createCommandLine() {

@@ -83,6 +83,9 @@ class FeedCommandsTest {
         CommandResult.runProcess(new ProcessBuilder(shell))
             .assertUserError("cannot write to standard output");
       }
+      List<String> pipeline = new ArrayList<>(List.of("sh", "-c", "\"$@\" | true", "sh"));
+      pipeline.addAll(CommandResult.createCommand("tail", "--config", configFile));
+      assertThat(CommandResult.runProcess(new ProcessBuilder(pipeline)).errorOutput()).isEmpty();
       assertThat(runCommand("prune").assertSuccess()).contains("replica4: archived segments: 0");
       Files.copy(
           cluster.getConfig().keyDirectory().resolve("public.keys"),

@@ -16,6 +16,7 @@ import org.agrona.UnsafeApi;
  *
  * <pre>
  * offset 0    magic, format version, lane, requestCapacity, openCapacity, cluster id
+ * offset 48   the commit count plus 1 at the last close, stored after the file was flushed
  * offset 64   commit count; end of the published requests; end of the received responses;
  *             ends of the reported outcomes of results and of events; end of the stored results;
  *             for each block of cursors, the sequence number of its oldest open result plus 1
@@ -39,6 +40,7 @@ final class ClientState {
   private static final int REQUEST_CAPACITY_OFFSET = 24;
   private static final int OPEN_CAPACITY_OFFSET = 32;
   private static final int CLUSTER_ID_OFFSET = 40;
+  private static final int CLOSED_COUNT_OFFSET = 48;
   private static final int COMMIT_COUNT_OFFSET = 64;
   private static final int PUBLISHED_END_OFFSET = 72;
   private static final int RECEIVED_END_OFFSET = 80;
@@ -113,6 +115,9 @@ final class ClientState {
   private long receivedEnd;
   private long sequenceFloor;
 
+  /** Whether the state is of another boot, and raises its floor only if it proves to be old. */
+  private boolean isReserveDeferred;
+
   /** Loads the state at {@code address}, or initializes it if the memory is zeroed. */
   ClientState(long address, long sizeBytes, int lane, int requestCapacity, int openCapacity) {
     this.address = address;
@@ -178,6 +183,20 @@ final class ClientState {
                   .upgradeRequests();
             });
       }
+    }
+  }
+
+  /**
+   * Flushes {@code file}, and marks it as complete until its next commit. It skips a file that no
+   * client has opened in this boot, which may be old.
+   */
+  static void markClosed(MappedFile file, ControlBlock control) {
+    long address = file.getAddress();
+    if (file.getSizeBytes() >= QUEUES_OFFSET
+        && UnsafeApi.getLong(address + BOOT_ID_OFFSET) == control.getBootId()) {
+      file.getSegment().force();
+      UnsafeApi.putLong(
+          address + CLOSED_COUNT_OFFSET, UnsafeApi.getLong(address + COMMIT_COUNT_OFFSET) + 1);
     }
   }
 
@@ -258,6 +277,7 @@ final class ClientState {
           "the resume point belongs to cluster %x, not to %x".formatted(point.clusterId, boundId));
     }
     bindCluster(point.clusterId);
+    raiseDeferredFloor();
     resumeCheck.resumeAt(point, eventStep != 0);
     storeResultEnd(results.deliveredEnd);
     results.dropEntriesBelow(results.deliveredEnd);
@@ -290,10 +310,22 @@ final class ClientState {
 
   /**
    * Raises the sequence floor above every number that a newer version of this state, which a power
-   * loss removed, can have used. Requests and events that the state holds keep their numbers.
+   * loss removed, can have used. Requests and events that the state holds keep their numbers. A
+   * state that was closed has no newer version, unless an old copy of its file was put back.
    */
   void reserveSequences(ControlBlock control) {
     if (commitCount > 0 && generation != control.getGeneration()) {
+      isReserveDeferred = true;
+      if (getWord(CLOSED_COUNT_OFFSET) != commitCount + 1) {
+        raiseDeferredFloor();
+      }
+    }
+  }
+
+  /** Completes {@link #reserveSequences}, because the state may lack requests or events. */
+  void raiseDeferredFloor() {
+    if (isReserveDeferred) {
+      isReserveDeferred = false;
       long usedEnd = Math.max(getSequenceFloor(), Math.max(publishedEnd, receivedEventEnd));
       sequenceFloor = (usedEnd & -SEQUENCE_SKIP) + SEQUENCE_SKIP;
       UnsafeApi.putLongRelease(null, address + SEQUENCE_FLOOR_OFFSET, sequenceFloor);

@@ -42,6 +42,8 @@ final class LaneFiles implements AutoCloseable {
       }
       ClientState.upgradeFile(statePath);
       MappedFile stateFile = register(MappedFile.open(statePath, true));
+      AutoCloseable closeMark = () -> ClientState.markClosed(stateFile, control);
+      resources.add(closeMark);
       durableStateFile = options.stateFile == null ? null : stateFile;
       memory =
           new LaneMemory(

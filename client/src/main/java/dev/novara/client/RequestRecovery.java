@@ -115,6 +115,7 @@ final class RequestRecovery {
     if (state.replayStep != 0
         && step.getStep() >= state.replayStep
         && RequestType.fromCode(step.getType()) != RequestType.INVALID) {
+      state.raiseDeferredFloor();
       dispatcher.deliverReplayedStep(step);
     }
   }

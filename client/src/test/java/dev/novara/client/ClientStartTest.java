@@ -8,6 +8,7 @@ import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.runtime.MappedFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -402,6 +403,26 @@ final class ClientStartTest implements LaneListener {
     assertThat(namesByResponse.values()).allMatch(names -> names.size() == 1);
     assertThat(namesByEvent).hasSize(4);
     assertThat(namesByEvent.values()).allMatch(names -> names.size() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void closedStateSkipsSequenceNumbersOnlyIfItIsAnOldCopy(boolean isOld, @TempDir Path directory)
+      throws IOException {
+    restOrder();
+    Path path = Files.write(directory.resolve("state"), state.toArray(ValueLayout.JAVA_BYTE));
+    try (MappedFile file = MappedFile.open(path, true)) {
+      ClientState.markClosed(file, venue.getControl());
+    }
+    if (isOld) {
+      restOrder();
+    }
+    venue.reboot(venue.log.getLastStep());
+    state.copyFrom(MemorySegment.ofArray(Files.readAllBytes(path)));
+    state.set(ValueLayout.JAVA_LONG, BOOT_ID_OFFSET, 1);
+    client = openClient(createOptions().setFeed(createFeed()));
+    settle();
+    assertThat(client.getNextSequence()).isEqualTo(isOld ? Response.SEQUENCE_COUNT_MASK + 2 : 1);
   }
 
   @Test

@@ -65,6 +65,11 @@ final class LaneFilesTest {
   }
 
   @Test
+  void lockFileExistsBeforeTheFirstClient() {
+    assertThat(LaneDirectory.getLanePath(directory, 1, "lock")).exists();
+  }
+
+  @Test
   void refusesUseAfterClose() {
     LaneClient client = openLane(0);
     client.close();

@@ -25,6 +25,8 @@ final class ClientHistory implements LaneListener {
   private final int lane;
   private final NanoClock clock;
   private final String name;
+  private final LongArrayList responseSequences = new LongArrayList();
+  private final LongArrayList eventSequences = new LongArrayList();
   private final LongArrayList offerNanos = new LongArrayList();
   private final List<Input> requests = new ArrayList<>();
   private final NoticeSequence<Result> responses;
@@ -96,6 +98,7 @@ final class ClientHistory implements LaneListener {
           Kind.RESPONSE_COUNT, name + " never sent request " + sequence + " as " + input);
     }
     responses.add(sequence, copyResult(response));
+    checkSequence(responseSequences, response.getSequence());
     maxResponseNanos =
         Math.max(maxResponseNanos, clock.nanoTime() - offerNanos.getLong((int) sequence));
     if (!response.isBusy()) {
@@ -123,6 +126,7 @@ final class ClientHistory implements LaneListener {
   @Override
   public void onEvent(OrderEvent event) {
     events.add(toCount(event.getSequence()), copyEvent(event));
+    checkSequence(eventSequences, event.getSequence());
     callbackHook.run();
   }
 
@@ -250,6 +254,21 @@ final class ClientHistory implements LaneListener {
   /** Removes what a client adds to its sequence numbers after a boot. */
   static long toCount(long sequence) {
     return sequence & Response.SEQUENCE_COUNT_MASK;
+  }
+
+  /** A repeat has its first sequence number, and a new notice one above all earlier ones. */
+  private void checkSequence(LongArrayList sequences, long sequence) {
+    int index = (int) toCount(sequence);
+    boolean isRepeat = index < sequences.size();
+    if (isRepeat
+        ? sequence != sequences.getLong(index)
+        : index > 0 && sequence <= sequences.getLong(index - 1)) {
+      throw new Violation(
+          Kind.RESPONSE_COUNT, name + " gave notice " + index + " the sequence number " + sequence);
+    }
+    if (!isRepeat) {
+      sequences.addLong(sequence);
+    }
   }
 
   private void checkOutcome(FinalLog log, long sequence, Outcome<Result> outcome) {

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
  */
 final class HandleForger {
   private static final int HANDLE_COUNT = 1 << 14;
+  private static final int CODE_MASK = 0x7F;
 
   private final LaneMapping mapping;
   private final SplittableRandom random;
@@ -43,7 +44,7 @@ final class HandleForger {
     while (((mapping.getNextTag() - collectedTag) & TAG_MASK) > unansweredCount) {
       for (int seat = 0; seat < mapping.getSeatCount(); seat++) {
         int detail = (int) mapping.getWord(seat, collectedTag, DETAIL_WORD);
-        if ((byte) mapping.getWord(seat, collectedTag, RESPONSE_WORD) == ResultCode.RESTING
+        if ((mapping.getWord(seat, collectedTag, RESPONSE_WORD) & CODE_MASK) == ResultCode.RESTING
             && detail < 0) {
           lastHandle = detail & Integer.MAX_VALUE;
           handlesByOrderId[getIndex(mapping.getWord(seat, collectedTag, ORDER_ID_WORD))] =
@@ -62,9 +63,10 @@ final class HandleForger {
       for (int seat = 0; seat < mapping.getSeatCount(); seat++) {
         if (mapping.getWord(seat, tag, TIMESTAMP_WORD) == timestampNanos) {
           int handle = handlesByOrderId[getIndex(mapping.getWord(seat, tag, TARGET_WORD))];
-          long word = drawHandle(handle);
-          // The client takes a word of 0 for an erased slot, and marks its own with bit 63.
-          mapping.setWord(seat, tag, HANDLE_WORD, word == 0 ? Long.MIN_VALUE : word);
+          // The high half holds the checksum, without which the request would get BUSY.
+          long highHalf = mapping.getWord(seat, tag, HANDLE_WORD) & -1L << Integer.SIZE;
+          mapping.setWord(
+              seat, tag, HANDLE_WORD, highHalf | Integer.toUnsignedLong((int) drawHandle(handle)));
         }
       }
     }
@@ -76,7 +78,7 @@ final class HandleForger {
       case 1 -> lastHandle;
       case 2 -> handlesByOrderId[random.nextInt(HANDLE_COUNT)];
       case 3 -> targetHandle + random.nextLong(-64, 65);
-      case 4 -> targetHandle ^ 1L << random.nextInt(Long.SIZE);
+      case 4 -> targetHandle ^ 1L << random.nextInt(Integer.SIZE);
       case 5, 6 -> random.nextLong() >>> random.nextInt(Long.SIZE);
       case 7 -> random.nextLong(-2, 2_048);
       default -> targetHandle;

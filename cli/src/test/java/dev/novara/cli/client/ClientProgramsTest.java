@@ -19,10 +19,18 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventSettings;
+import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.runtime.Counters;
+import dev.novara.sequencer.round.Guard;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.concurrent.SystemNanoClock;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,7 +76,31 @@ final class ClientProgramsTest {
   }
 
   @Test
-  void clientInCTradesAndRespectsTheLaneLock() {
+  void clientInCReportsADamagedSlotInsteadOfBusy() throws Exception {
+    Path lanes = directory.resolve("lanes");
+    var settings = new LaneSettings(new VenueSettings(1, 1, 16), 1, 5000, 10_000_000, 16);
+    LaneDirectory.prepare(lanes, settings);
+    var builder = new ProcessBuilder(compileCClient(), lanes.toString(), "0", "1", "buy", "1", "1");
+    CompletableFuture<CommandResult> result =
+        CompletableFuture.supplyAsync(() -> runProcess(builder));
+    try (LaneDirectory responder = LaneDirectory.openAsResponder(lanes)) {
+      long lane = responder.mapLane(0);
+      while (SharedMemory.DIRECT.getLongAcquire(lane) == 0 && !result.isDone()) {
+        Thread.sleep(1);
+      }
+      long slot = lane + LaneLayout.getRingOffset(settings, 0);
+      SharedMemory.DIRECT.putLong(slot + LaneLayout.STEP_OFFSET, 0);
+      var guard =
+          new Guard(
+              responder.getControl(), 0, SystemNanoClock.INSTANCE, Counters.createInMemory(), null);
+      while (!result.isDone()) {
+        guard.doWork();
+      }
+    }
+    assertThat(result.get().errorOutput()).contains("the request file was damaged");
+  }
+
+  private String compileCClient() {
     String program = directory.resolve("order").toString();
     String source = EXAMPLES.resolve("c-client/order.c").toString();
     runProcess(
@@ -82,6 +114,12 @@ final class ClientProgramsTest {
                 program,
                 source))
         .assertSuccess();
+    return program;
+  }
+
+  @Test
+  void clientInCTradesAndRespectsTheLaneLock() {
+    String program = compileCClient();
     String lanes = getLaneDirectory().toString();
     try (ClusterClient maker = openClient(2)) {
       maker.applyRequest(request.setOrder(2, 1, RequestType.LIMIT, Side.SELL, 100, 4));

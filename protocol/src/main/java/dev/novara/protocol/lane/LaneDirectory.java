@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.CloseHelper;
 
 /** Creates and maps the control file and the lane files of one sequencer host. */
 public final class LaneDirectory implements AutoCloseable {
@@ -181,6 +182,8 @@ public final class LaneDirectory implements AutoCloseable {
     }
     for (int laneIndex = 0; laneIndex < laneCount; laneIndex++) {
       MappedFile.create(getLanePath(directory, laneIndex, "requests"), laneBytes, _ -> {});
+      // A first client that runs as root would create a lock that no other user can open.
+      CloseHelper.close(ProcessLock.tryAcquire(getLanePath(directory, laneIndex, "lock")));
     }
     EventFiles.create(directory, events);
     long generation = new SecureRandom().nextLong();
