@@ -4,5 +4,5 @@
 - **Effect:** A restart at the logged last step left three replicas empty.
 - **Cause:** The step was logged at the election, before any replica had copied the log, and the override ended there too.
 - **Fix:** The override lasts until the epoch is final, when three replicas are synced. Only then is the last step logged.
-- **Test:** `ForcedElectionTest.reportsItsLastStepOnlyWhenARestartNeedsNoOverride` and `isRepeatedIfItsEpochDoesNotBecomeFinal`. It was not run on the old code.
+- **Test:** `ForcedElectionTest.reportsItsLastStepOnlyWhenARestartNeedsNoOverride` and `isRepeatedIfItsEpochDoesNotBecomeFinal`. It fails with the fix reverted.
 - **Reproduction:** Holds on real processes.

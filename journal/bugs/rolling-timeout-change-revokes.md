@@ -4,5 +4,5 @@
 - **Effect:** 193 answered results were revoked without any fault.
 - **Cause:** Each side judged the other's messages by its own timeout.
 - **Fix:** `ElectionRequest`, `Join` and `ReplicaStatus` carry the timeout of their sender, and the receiver uses the longer one.
-- **Test:** `ProgressTest.replicasWithAnotherElectionTimeoutCauseNoElection`, in both directions. It fails with the fix reverted.
+- **Test:** `ProgressTest.replicasWithAShorterElectionTimeoutKeepTheirSequencer` and `replicasWithALongerElectionTimeoutStayPresent`. They fail with the fix reverted.
 - **Reproduction:** Holds on real processes.

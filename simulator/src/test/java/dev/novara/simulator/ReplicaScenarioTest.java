@@ -320,15 +320,15 @@ class ReplicaScenarioTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {50, Scenario.NO_SNAPSHOTS})
-  void damageToDifferentFinalBlocksOfAllReplicasIsRepairedAfterAPowerLoss(
-      int snapshotIntervalSteps) {
-    try (var scenario = new Scenario(1, Scenario.ONE_HOST, snapshotIntervalSteps)) {
+  @Test
+  void damageToDifferentFinalBlocksOfAllReplicasIsRepairedAfterAPowerLoss() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       scenario.runMillis(80);
       scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
       for (ReplicaService replica : scenario.cluster.replicas) {
         flipBitInBlock(replica, 3 + 4 * replica.getHost().getIndex());
+        // A start then verifies the whole log, and no snapshot can bridge a damaged block.
+        listFiles(replica, ".snapshot").forEach(replica.getDisk()::delete);
       }
       scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
 

@@ -80,9 +80,13 @@ class MemoryCluster {
   }
 
   Sequencer startSequencer(int index, MemoryPipeline pipeline) {
+    return startSequencer(index, pipeline, settings);
+  }
+
+  Sequencer startSequencer(int index, MemoryPipeline pipeline, ConsensusSettings ownSettings) {
     var network = new MemoryNetwork(Principal.ofSequencer(index), listeners, this::isLinkUp);
     var endpoint =
-        new ProposerEndpoint(settings, index, () -> nowNanos, network, pipeline, eventLog);
+        new ProposerEndpoint(ownSettings, index, () -> nowNanos, network, pipeline, eventLog);
     endpoint.getProposer().getOwnReport().setLanes(1, 1, Stall.NONE);
     var sequencer = new Sequencer(network, pipeline, endpoint);
     sequencers.put(index, sequencer);

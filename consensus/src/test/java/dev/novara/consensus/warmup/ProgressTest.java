@@ -7,8 +7,6 @@ import dev.novara.consensus.Proposer;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that can safely serve does so by itself. */
 class ProgressTest {
@@ -94,32 +92,43 @@ class ProgressTest {
     assertThat(standby.getLog().getTail().getLastStep()).isEqualTo(5);
   }
 
-  @ParameterizedTest
-  @ValueSource(doubles = {0.05, 20})
-  void replicasWithAnotherElectionTimeoutCauseNoElection(double factor) {
-    Proposer standby = cluster.startSequencer(1);
-    ConsensusSettings old = cluster.settings;
-    var changed =
-        new ConsensusSettings(
-            old.venue(),
-            old.replicaAddresses(),
-            old.sequencerCount(),
-            (long) (factor * old.electionTimeoutNanos()),
-            old.startDelayNanos(),
-            old.finalityBoundNanos(),
-            old.sealNanos(),
-            old.maxBlockSteps(),
-            old.tailBytes());
+  @Test
+  void replicasWithAShorterElectionTimeoutKeepTheirSequencer() {
+    cluster.killSequencer(0);
+    cluster.runUntil(
+        cluster.startSequencer(0, new MemoryPipeline(), createSlowSettings()).getProposer()
+            ::isServing);
+
+    for (int count = 0; count < 20 * MemoryCluster.CYCLES_PER_TIMEOUT; count++) {
+      cluster.runCycle();
+      assertThat(cluster.getVoter(0).hasSequencer()).isTrue();
+    }
+  }
+
+  @Test
+  void replicasWithALongerElectionTimeoutStayPresent() {
     for (int index : List.of(0, 1, 2, 3, 4)) {
-      cluster.startReplica(index, cluster.killReplica(index), changed);
+      cluster.startReplica(index, cluster.killReplica(index), createSlowSettings());
       cluster.runUntil(() -> cluster.isSynced(index));
-      cluster.runTimeouts(5);
     }
 
     for (int count = 0; count < 100; count++) {
       cluster.runTimeouts(1);
-      assertThat(cluster.getProposer(0).isServing()).isTrue();
+      assertThat(cluster.getProposer(0).getSyncedReplicaCount()).isEqualTo(5);
     }
-    assertThat(standby.getElectionCount()).isZero();
+  }
+
+  private ConsensusSettings createSlowSettings() {
+    ConsensusSettings old = cluster.settings;
+    return new ConsensusSettings(
+        old.venue(),
+        old.replicaAddresses(),
+        old.sequencerCount(),
+        20 * old.electionTimeoutNanos(),
+        old.startDelayNanos(),
+        old.finalityBoundNanos(),
+        old.sealNanos(),
+        old.maxBlockSteps(),
+        old.tailBytes());
   }
 }
