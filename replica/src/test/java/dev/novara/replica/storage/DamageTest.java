@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamageTest {
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(7);
@@ -202,6 +203,24 @@ class DamageTest {
       deferredCount += damagedIndex > 0 ? 1 : 0;
     }
     assertThat(deferredCount).isGreaterThan(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the last segment stores an epoch's entry only in its start block",
+      withExceptions = AssertionError.class)
+  void damageToAFinalEpochStartKeepsTheLogsEnd() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    for (int count = 0; count < 2; count++) {
+      BlockChain.appendBlock(directory.getLog(), chain.addBlock());
+      directory.getLog().flush();
+    }
+    directory.getLog().advanceFinalBlockIndex(2);
+    directory.getLog().sealTail();
+    disk.crashProcess();
+    disk.flipBit(listSegments().getFirst(), (PAGE_BYTES + 100) * 8L);
+
+    assertThat(BlockChain.openDirectory(disk).getLog().getFlushedBlockIndex()).isEqualTo(2);
   }
 
   @Test

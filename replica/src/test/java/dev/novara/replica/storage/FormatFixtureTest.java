@@ -103,14 +103,14 @@ class FormatFixtureTest {
   @ValueSource(
       strings = {"metadata", "0000000000000000001.segment", "0000000000000000014.snapshot"})
   void refusesUnknownVersionBeforeAnyWrite(String name) {
-    files.get(name)[7] = 9;
+    int version = name.endsWith(".snapshot") ? 2 : 3;
+    files.get(name)[7] = (byte) (version + 1);
     StoredBytes.updateChecksums(files.get(name));
     SimulatedDisk disk = StoredBytes.createDisk(files);
     disk.crashAfter(0);
     assertThatThrownBy(() -> BlockChain.openDirectory(disk))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll(
-            "version 9", name.endsWith(".snapshot") ? "version 2" : "version 3");
+        .hasMessageContainingAll("version " + (version + 1), "version " + version);
   }
 
   /** Returns steps of every type, with values of many widths. */
