@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Query {
   private final long requiredStep;
   private final Supplier<byte[]> computation;
+  private boolean isThrottled = true;
   private volatile byte @Nullable [] result;
   private volatile @Nullable FeedError error;
 
@@ -17,6 +18,16 @@ final class Query {
   Query(long requiredStep, Supplier<byte[]> computation) {
     this.requiredStep = requiredStep;
     this.computation = computation;
+  }
+
+  /** Lets the next query follow without a pause. Only for the operator, before the submission. */
+  Query disableThrottling() {
+    isThrottled = false;
+    return this;
+  }
+
+  boolean isThrottled() {
+    return isThrottled;
   }
 
   long getRequiredStep() {

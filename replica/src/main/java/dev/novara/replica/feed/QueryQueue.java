@@ -38,7 +38,7 @@ final class QueryQueue {
     }
     queue.remove().computeResult();
     long endNanos = clock.nanoTime();
-    resumeNanos = endNanos + PAUSE_FACTOR * (endNanos - startNanos);
+    resumeNanos = endNanos + (query.isThrottled() ? PAUSE_FACTOR * (endNanos - startNanos) : 0);
     return 1;
   }
 }

@@ -142,7 +142,8 @@ final class QueryService implements Agent, AutoCloseable {
       }
       case FeedRequest.PRUNE -> {
         refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
-        yield diskQueries.submitQuery(new Query(0, () -> pruneSegments(request.argument())));
+        yield diskQueries.submitQuery(
+            new Query(0, () -> pruneSegments(request.argument())).disableThrottling());
       }
       case FeedRequest.SNAPSHOT -> {
         refuseUnless(access.isOperator(), FeedError.FORBIDDEN);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +64,10 @@ public final class LogArchive {
    * are many, and returns the segment count. A file leaves the directory only when the archive
    * durably holds it. A damaged one is archived too: a snapshot covers it, so it needs no repair.
    *
+   * @param startRecorder durably stores the log's new first block, before any file leaves
    * @throws ArchiveFailureException if the archive cannot take a file; the log is then unchanged
    */
-  int moveFiles(long blockIndex) {
+  int moveFiles(long blockIndex, LongConsumer startRecorder) {
     log.getMaintenance().completeCleanup();
     var newDefects = new ArrayList<String>();
     long boundary = addSegments(blockIndex, newDefects);
@@ -75,6 +77,9 @@ public final class LogArchive {
             .toList();
     oldSnapshots.forEach(file -> addSnapshot(file, newDefects));
     defects.addAll(newDefects);
+    if (boundary >= log.getFirstBlockIndex()) {
+      startRecorder.accept(boundary + 1);
+    }
     int segmentCount = log.archiveSegments(boundary);
     oldSnapshots.forEach(file -> disk.delete(file.name()));
     return segmentCount;

@@ -252,11 +252,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     disk.syncDirectory();
     log.getMaintenance().completeCompaction();
     long limit = Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex());
-    long boundary = log.findSegmentBoundary(limit);
-    if (boundary >= log.getFirstBlockIndex()) {
-      raiseFirstBlockIndex(boundary + 1);
-    }
-    return archive.moveFiles(boundary);
+    return archive.moveFiles(log.findSegmentBoundary(limit), this::raiseFirstBlockIndex);
   }
 
   /** Durably replaces the whole log by one that continues after a stored snapshot's prefix. */

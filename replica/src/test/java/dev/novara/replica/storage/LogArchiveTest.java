@@ -195,6 +195,7 @@ final class LogArchiveTest {
     assertThatThrownBy(() -> directory.archiveSegments(Long.MAX_VALUE))
         .isInstanceOf(ArchiveFailureException.class);
     assertThat(directory.getLog().getFirstBlockIndex()).isEqualTo(firstIndex);
+    assertThat(directory.getMetadata().getBounds().firstBlockIndex()).isEqualTo(firstIndex);
 
     directory.restartLogAfter(chain.getPrefix(chain.getBlockCount()));
     appendFinalDay(directory, chain);
