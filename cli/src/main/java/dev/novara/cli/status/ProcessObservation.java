@@ -2,8 +2,11 @@ package dev.novara.cli.status;
 
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.ProcessStat;
 import java.net.InetAddress;
@@ -60,6 +63,28 @@ public record ProcessObservation(
       return InetAddress.getByName(host).isAnyLocalAddress();
     } catch (UnknownHostException _) {
       return false;
+    }
+  }
+
+  /** Marks a running local sequencer whose lane directory was deleted, or deleted and recreated. */
+  ProcessObservation checkLaneDirectory(ClusterConfig config) {
+    if (member.role() != Role.SEQUENCER
+        || state != ProcessState.RUNNING
+        || isMapped(config.sequencers().get(member.index()).laneDirectory())) {
+      return this;
+    }
+    var marked = new LinkedHashMap<>(counters);
+    marked.put(RelayedObservations.FILES_DELETED, 1L);
+    return new ProcessObservation(member, host, state, marked);
+  }
+
+  private boolean isMapped(Path laneDirectory) {
+    long directoryId = getCounter(CounterNames.LANE_DIRECTORY_ID);
+    try (LaneDirectory lanes = LaneDirectory.openAsClient(laneDirectory)) {
+      return directoryId == 0 || directoryId == lanes.getControl().getGeneration();
+    } catch (NovaraException _) {
+      // A sequencer of an earlier release has another lane format.
+      return !Files.notExists(LaneDirectory.getControlPath(laneDirectory));
     }
   }
 

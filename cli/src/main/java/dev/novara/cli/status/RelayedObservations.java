@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 
 /** Adds what the replicas know of a process to what this host can see. */
 final class RelayedObservations {
-  /** Is 1 for a local sequencer that the replicas hear from, although it has no counters file. */
+  /** Is 1 for a running local sequencer whose counters file or lane directory was deleted. */
   static final String FILES_DELETED = "files_deleted";
 
   private RelayedObservations() {}

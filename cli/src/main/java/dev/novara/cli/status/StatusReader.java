@@ -78,7 +78,7 @@ public final class StatusReader implements AutoCloseable {
             });
     List<ProcessObservation> processes =
         Members.listAll(config).stream()
-            .map(member -> observeProcess(member, finalStep))
+            .map(member -> observeProcess(member, finalStep).checkLaneDirectory(config))
             .map(
                 process ->
                     process.member().role() == Role.REPLICA

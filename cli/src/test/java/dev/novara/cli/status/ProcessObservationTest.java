@@ -6,13 +6,19 @@ import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.ClusterFileWriter;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.lane.LaneSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,5 +44,32 @@ final class ProcessObservationTest {
 
     assertThat(gateway.host()).isEqualTo("0.0.0.0");
     assertThat(gateway.state()).isEqualTo(ProcessState.STOPPED);
+  }
+
+  @Test
+  void sequencerIsMarkedIfItsLaneDirectoryIsDeletedOrReplaced(@TempDir Path directory) {
+    ClusterConfig config =
+        new LocalClusterOptions(new VenueSettings(1, 4, 1000), CpuLayout.createSleeping())
+            .createConfig(directory.resolve("data"), directory.resolve("memory"));
+    var settings = new LaneSettings(config.venue(), 1, 5_000, 10_000_000);
+    Path lanePath = config.sequencers().getFirst().laneDirectory();
+    LaneDirectory.prepare(lanePath, settings);
+    ProcessObservation sequencer;
+    try (LaneDirectory lanes = LaneDirectory.openAsClient(lanePath)) {
+      sequencer =
+          new ProcessObservation(
+              new Member(Role.SEQUENCER, 0),
+              "host",
+              ProcessState.RUNNING,
+              Map.of(CounterNames.LANE_DIRECTORY_ID, lanes.getControl().getGeneration()));
+    }
+    assertThat(sequencer.checkLaneDirectory(config)).isEqualTo(sequencer);
+
+    IoUtil.delete(lanePath.toFile(), false);
+    assertThat(sequencer.checkLaneDirectory(config).counters())
+        .containsKey(RelayedObservations.FILES_DELETED);
+    LaneDirectory.prepare(lanePath, settings);
+    assertThat(sequencer.checkLaneDirectory(config).counters())
+        .containsKey(RelayedObservations.FILES_DELETED);
   }
 }
