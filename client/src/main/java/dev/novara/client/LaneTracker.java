@@ -32,6 +32,7 @@ final class LaneTracker implements LaneListener {
     @Nullable TrackedOrder order;
     boolean isOpen = true;
     boolean isRevoked;
+    boolean isCompletion;
 
     Change(long quantityDelta) {
       this.quantityDelta = quantityDelta;
@@ -232,6 +233,7 @@ final class LaneTracker implements LaneListener {
           case COMPLETE -> event.getRestingQuantity();
         };
     var change = new Change(quantityDelta);
+    change.isCompletion = event.getKind() == EventKind.COMPLETE;
     eventChanges.add(
         applyChange(tracker.findOrder(event.getClientOrderId(), event.getStep()), change));
     if (queryStep < 0) {
@@ -284,6 +286,7 @@ final class LaneTracker implements LaneListener {
     if (order != null) {
       order.quantity += change.quantityDelta;
       order.openChangeCount++;
+      order.awaitsCompletion &= !change.isCompletion;
     }
     return change;
   }

@@ -92,8 +92,10 @@ public final class OrderTracker {
     }
     Map.Entry<Long, Long> page = pageSteps.ceilingEntry(request.orderId());
     if (request.createsOrder() && page != null && request.step() > page.getValue()) {
-      addOrder(request.orderId(), request.side(), request.price(), request.step()).quantity =
-          request.restingQuantity();
+      TrackedOrder order =
+          addOrder(request.orderId(), request.side(), request.price(), request.step());
+      order.quantity = request.restingQuantity();
+      order.awaitsCompletion = request.isPending();
     }
   }
 
@@ -129,7 +131,7 @@ public final class OrderTracker {
   }
 
   void removeIfClosed(TrackedOrder order) {
-    if (order.openChangeCount == 0 && order.quantity <= 0) {
+    if (order.openChangeCount == 0 && order.quantity <= 0 && !order.awaitsCompletion) {
       removeOrder(order);
     }
   }

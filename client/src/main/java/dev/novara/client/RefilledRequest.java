@@ -14,7 +14,8 @@ record RefilledRequest(
     int price,
     int restingQuantity,
     int removedQuantity,
-    boolean createsOrder) {
+    boolean createsOrder,
+    boolean isPending) {
 
   static RefilledRequest copyOf(FeedStep step) {
     int code = step.getResultCode();
@@ -28,6 +29,7 @@ record RefilledRequest(
         step.getPrice(),
         step.getRestingQuantity(),
         step.getRemovedQuantity(),
-        code == ResultCode.RESTING || code == ResultCode.PENDING);
+        code == ResultCode.RESTING || code == ResultCode.PENDING,
+        code == ResultCode.PENDING);
   }
 }

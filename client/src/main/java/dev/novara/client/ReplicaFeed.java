@@ -13,10 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 
-/**
- * One lane's share of the final steps, from the replicas. It waits only as {@link FeedClient#poll}
- * does.
- */
+/** One lane's share of the final steps, from the replicas. No method blocks. */
 public interface ReplicaFeed extends AutoCloseable {
   /**
    * Returns a feed that connects only while it is needed.

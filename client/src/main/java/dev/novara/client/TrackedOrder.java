@@ -20,6 +20,9 @@ public final class TrackedOrder {
   /** The count of changes that are neither final nor revoked. */
   int openChangeCount;
 
+  /** Whether it is another program's long order, whose resting quantity is still unknown. */
+  boolean awaitsCompletion;
+
   /** An older order with the same id, which was reset or revoked, until that one is closed. */
   @Nullable TrackedOrder previous;
 

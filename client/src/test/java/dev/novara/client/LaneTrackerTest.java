@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.OpenOrders;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,6 +115,30 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
     pollTracker();
     assertOrders("SELL 40@100 with id 1", "SELL 5@99 with id 3");
     assertThat(tracker.getTracker(0).takeNextOrderId()).isEqualTo(4);
+  }
+
+  @Test
+  void keepsAnotherProgramsLongOrderUntilItsCompletion() {
+    pollTracker();
+    queryTasks.removeFirst().run();
+    pollTracker();
+    venue.failOver(1, 0, 1);
+    venue.publishFinality();
+    runTicks(12);
+    maker.restart(1);
+    taker.restart(1);
+    for (int id = 1; id <= 200; id++) {
+      send(taker, request.setOrder(1, id, LIMIT, SELL, 90, 1));
+    }
+    send(maker, request.setOrder(0, 2, LIMIT, BUY, 90, 205));
+    runTicks(50);
+    venue.finalizeAll();
+    for (int count = 0; count < 1000; count++) {
+      venue.tick();
+      client.poll(venue.clock.nanoTime(), 1);
+    }
+    assertThat(venue.log.getResults().getLast().code()).isEqualTo(ResultCode.PENDING);
+    assertOrders("SELL 50@100 with id 1", "BUY 5@90 with id 2");
   }
 
   @Test

@@ -15,6 +15,9 @@ import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
@@ -37,6 +40,7 @@ public final class FeedClient implements AutoCloseable {
 
   private final Network network;
   private final NanoClock clock;
+  private final Executor connectExecutor;
   private final List<InetSocketAddress> feedAddresses;
   private final long timeoutNanos;
   private final SubscriptionDecoder decoder;
@@ -44,6 +48,11 @@ public final class FeedClient implements AutoCloseable {
   private final DeliveryMonitor monitor;
   private final Network.Handler handler = new ConnectionHandler();
   private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[FeedRequest.BYTES]);
+
+  /** While it is not done, its thread alone may change this client. */
+  private @Nullable CompletableFuture<Void> connectTask;
+
+  private volatile boolean isConnectCanceled;
   private @Nullable Connection connection;
   private boolean isConnected;
   private boolean isSubscribed;
@@ -63,7 +72,8 @@ public final class FeedClient implements AutoCloseable {
   private long liveFinalStep = -1;
 
   /**
-   * Creates a client that owns {@code network}.
+   * Creates a client that owns {@code network}, and starts no thread: after a pause, {@link #poll}
+   * itself waits for the connection.
    *
    * @param feedAddresses the feed address of each replica, by replica index
    * @param firstReplicaIndex the replica to try first
@@ -76,6 +86,18 @@ public final class FeedClient implements AutoCloseable {
       int firstReplicaIndex,
       long timeoutNanos,
       FeedListener listener) {
+    this(network, clock, feedAddresses, firstReplicaIndex, timeoutNanos, listener, Runnable::run);
+  }
+
+  FeedClient(
+      Network network,
+      NanoClock clock,
+      List<InetSocketAddress> feedAddresses,
+      int firstReplicaIndex,
+      long timeoutNanos,
+      FeedListener listener,
+      Executor connectExecutor) {
+    this.connectExecutor = connectExecutor;
     this.network = network;
     this.clock = clock;
     this.feedAddresses = List.copyOf(feedAddresses);
@@ -96,7 +118,8 @@ public final class FeedClient implements AutoCloseable {
         feedAddresses,
         credentials.getSelf().index(),
         DEFAULT_TIMEOUT_NANOS,
-        listener);
+        listener,
+        task -> Thread.ofPlatform().name("novara-feed-connect").daemon().start(task));
   }
 
   /** Replaces the subscription. {@code fromStep} is 1 or more, and need not be final yet. */
@@ -105,6 +128,7 @@ public final class FeedClient implements AutoCloseable {
     if (fromStep < 1) {
       throw new IllegalArgumentException("fromStep must be 1 or more, but is " + fromStep);
     }
+    endConnectTask();
     decoder.setPosition(fromStep, filter);
     if (!isSubscribed) {
       lastPollNanos = clock.nanoTime();
@@ -119,6 +143,7 @@ public final class FeedClient implements AutoCloseable {
 
   /** Ends the callbacks at once, and closes the connection. */
   public void unsubscribe() {
+    endConnectTask();
     isSubscribed = false;
     disconnect();
   }
@@ -157,7 +182,7 @@ public final class FeedClient implements AutoCloseable {
    * work count. An exception from a callback is passed on, and a later poll repeats that callback.
    *
    * <p>A handshake cannot span long pauses. So if the client has had neither a connection nor a
-   * poll for a timeout, this call waits up to one more timeout for a connection.
+   * poll for a timeout, another thread makes the connection. It makes no callback.
    *
    * @throws FeedException if the replicas refuse with a permanent error, as for a pruned step
    * @throws HistoryDivergedException if the venue has lost steps that this client knew to be final
@@ -166,13 +191,26 @@ public final class FeedClient implements AutoCloseable {
     checkOpen();
     long pauseNanos = clock.nanoTime() - lastPollNanos;
     try {
-      if (isSubscribed && !isConnected) {
+      if (connectTask != null && !connectTask.isDone()) {
+        LockSupport.parkNanos(Math.min(waitNanos, timeoutNanos / 100));
+        return 0;
+      }
+      endConnectTask();
+      if (isSubscribed && !isConnected && fatalFailure == null) {
         if (pauseNanos > timeoutNanos) {
-          return waitForConnection();
+          isConnectCanceled = false;
+          connectTask = CompletableFuture.runAsync(this::waitForConnection, connectExecutor);
+          return 0;
         }
         deadlineNanos += Math.max(0, pauseNanos - timeoutNanos / MIN_POLLS_PER_HANDSHAKE);
       }
-      return pollNetwork(waitNanos);
+      int workCount = pollNetwork(waitNanos);
+      if (isSubscribed && fatalFailure != null) {
+        unsubscribe();
+        throw new FeedException(
+            "no replica serves step " + (getCompleteStep() + 1) + ": " + fatalFailure);
+      }
+      return workCount;
     } finally {
       lastPollNanos = clock.nanoTime();
     }
@@ -196,19 +234,29 @@ public final class FeedClient implements AutoCloseable {
   }
 
   /** Starts a new attempt, because the replica may have timed out the one that the pause cut. */
-  private int waitForConnection() {
+  private void waitForConnection() {
     disconnect();
-    int workCount = pollNetwork(0);
+    pollNetwork(0);
     long endNanos = clock.nanoTime() + timeoutNanos;
-    for (int count = 0; count < MAX_CONNECT_POLLS && isSubscribed && !isConnected; count++) {
+    boolean isLast = false;
+    for (int count = 0;
+        count < MAX_CONNECT_POLLS && !isLast && !isConnected && !isConnectCanceled;
+        count++) {
       // The attempt's deadline is checked by the last poll, so a silent replica is left.
-      boolean isLast = clock.nanoTime() - endNanos >= 0;
-      workCount += pollNetwork(isLast ? 0 : timeoutNanos);
-      if (isLast) {
-        break;
-      }
+      isLast = clock.nanoTime() - endNanos >= 0;
+      pollNetwork(isLast ? 0 : timeoutNanos);
     }
-    return workCount;
+  }
+
+  /** Takes the client back from the thread of {@link #waitForConnection}. */
+  private void endConnectTask() {
+    CompletableFuture<Void> task = connectTask;
+    if (task != null) {
+      connectTask = null;
+      isConnectCanceled = true;
+      network.wakeUp();
+      task.join();
+    }
   }
 
   private int pollNetwork(long waitNanos) {
@@ -223,11 +271,6 @@ public final class FeedClient implements AutoCloseable {
     if (connection != null && startNanos - deadlineNanos >= 0) {
       switchReplica(
           hasHeartbeat ? "the replica has no sequencer" : "no response within the timeout", false);
-    }
-    if (isSubscribed && fatalFailure != null) {
-      unsubscribe();
-      throw new FeedException(
-          "no replica serves step " + (getCompleteStep() + 1) + ": " + fatalFailure);
     }
     return workCount;
   }
