@@ -11,4 +11,4 @@ The word was 0 before, which is the offset outside a time namespace, so the form
 
 **Cost.** A lane directory that 0.4.0 created inside a time namespace with an offset must be deleted at the upgrade.
 
-**Test.** `TimeNamespaceTest`, which failed before the fix. The reproduction passed.
+**Test.** `TimeNamespaceTest`, which failed before the fix. The reproduction passed on 59f5eee.

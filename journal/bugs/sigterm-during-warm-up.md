@@ -12,4 +12,4 @@ A signal before the JVM has parsed the command line still gives 143, and no proc
 
 **Cost.** None.
 
-**Test.** `StopDuringStartTest` blocks the start on a pipe. Its three cases failed before the fix.
+**Test.** `StopDuringStartTest` blocks the start on a pipe. Its three cases failed before the fix. The reproduction passed on 59f5eee. An earlier run on three CPUs never got its spinning cluster healthy.

@@ -17,6 +17,7 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.TailWord;
+import dev.novara.sequencer.round.RoundCounters;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -426,6 +427,29 @@ class RoundEngineTest {
           }
         });
     assertThat(book.getLastStep()).isGreaterThan(35_000);
+  }
+
+  /** A detached lane shows a tail word of 0. It returns with its old file, or with a new one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void detachmentCountsAsNoRequest(boolean isFileReplaced) {
+    client.sendOrders(5);
+    assertThat(publishRequestCount()).isEqualTo(5);
+
+    SharedMemory.DIRECT.putLong(lanes.laneAddresses[0], 0);
+    assertThat(publishRequestCount()).isEqualTo(5);
+
+    (isFileReplaced ? lanes.new Client(0, -1) : client).sendOrders(2);
+    assertThat(publishRequestCount()).isEqualTo(7);
+  }
+
+  private long publishRequestCount() {
+    for (int cycle = 0; cycle <= LANE_COUNT; cycle++) {
+      lanes.clock.advance(200_000);
+      sequencer.engine.doWork();
+    }
+    sequencer.engine.doWork();
+    return sequencer.counters.getCounter(RoundCounters.REQUESTS, "lane", 0).get();
   }
 
   private void runRound() {

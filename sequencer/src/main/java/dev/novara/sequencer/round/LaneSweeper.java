@@ -55,6 +55,7 @@ final class LaneSweeper {
   private long[] previousTailWords;
   private long packedCutoff;
   private long openLanes;
+  private long zeroedLanes;
   private int rotation;
   private int limitedCount;
   private int demand;
@@ -173,8 +174,18 @@ final class LaneSweeper {
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */
   long updateReceivedCount(int laneIndex) {
-    receivedCounts[laneIndex] += (tailWords[laneIndex] - countedTails[laneIndex]) & TAG_MASK;
-    countedTails[laneIndex] = tailWords[laneIndex];
+    long word = tailWords[laneIndex];
+    long laneBit = 1L << laneIndex;
+    if (word == 0) {
+      zeroedLanes |= laneBit;
+    } else {
+      // After a detachment, the tail continues where it was, or in a new file from 0.
+      long count = (word - countedTails[laneIndex]) & TAG_MASK;
+      receivedCounts[laneIndex] +=
+          (zeroedLanes & laneBit) == 0 ? count : Math.min(count, word & TAG_MASK);
+      countedTails[laneIndex] = word;
+      zeroedLanes &= ~laneBit;
+    }
     return receivedCounts[laneIndex];
   }
 
