@@ -6,7 +6,8 @@
 
 **Cause.** Each `lane revoke` revoked the key that the previous one had issued. `lane grant` did not check the key that it handed out, or that it existed.
 
-**Fix.** Both ask the replicas for the current key step. If this host's key is already revoked, `lane revoke` writes the current one, which is deterministic. `lane grant` writes it too, and refuses if the lane's first key is missing.
+**Fix.** Both ask the replicas for the current key step. If `lane revoke` on another host has revoked this host's key, which the key step's lowest bit shows, the command writes the current one, which is deterministic.
+Without that bit, it also spared a key that `key replace` had given to the same user. `lane grant` writes it too, and refuses if the lane's first key is missing.
 
 **Cost.** None.
 

@@ -25,6 +25,16 @@ final class KeyIssuer {
 
   private static final int MAX_REVOCATION_COUNT = 3;
 
+  /**
+   * Is set in the key step of a key that was issued at the end of a grant, and given to no user.
+   */
+  private static final long GRANT_END_BIT = 1;
+
+  /** Above every step number, and as a time in microseconds in the year 2005. */
+  private static final long MIN_TIME_KEY_STEP = 1L << 50;
+
+  private static final long RECENT_MICROS = 3_600_000_000L;
+
   private final ControlOptions control;
   private final Principal holder;
   private final ClusterConfig config;
@@ -42,11 +52,13 @@ final class KeyIssuer {
 
   /** Revokes all keys of the holder, and returns the key step of its next one. */
   long revokeKey() {
-    long currentKeyStep = findCurrentKeyStep();
+    return revokeKey(findCurrentKeyStep(), readTimeMicros(), 0);
+  }
+
+  private long revokeKey(long knownKeyStep, long lowerBound, long grantEndBit) {
+    long currentKeyStep = knownKeyStep;
     for (int count = 0; count < MAX_REVOCATION_COUNT; count++) {
-      // The time exceeds the key steps of a lost history, of which no record may be left.
-      long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-      long minKeyStep = Math.max(currentKeyStep + 1, nowMicros);
+      long minKeyStep = (Math.max(currentKeyStep + 2, lowerBound) & ~GRANT_END_BIT) | grantEndBit;
       long step = control.submitControl(createRevocation(minKeyStep));
       long keyStep = Math.max(step, minKeyStep);
       keys.recordRevocation(holder, keyStep);
@@ -72,18 +84,44 @@ final class KeyIssuer {
   }
 
   /**
-   * Replaces the key in this host's key file. If the command of another host has revoked that one,
-   * it writes the same replacement, so that the other host's stays valid.
+   * Revokes every key that the user of an ended grant can have. The same command on the other hosts
+   * writes the same replacement, so that all stay valid.
    */
-  void replaceLocalKey() {
+  void replaceGrantedKey() {
+    boolean hasLostHistory =
+        IncarnationQuery.findIncarnation(access.withTimeout(CHECK_TIMEOUT), control.getTimeout())
+            != 0;
     long keyStep = findCurrentKeyStep();
-    if (keys.findKeyFileStep(holder).orElse(keyStep) < keyStep) {
+    // After a restore, a later grant may have been lost, so only a recent key counts.
+    if (isUngranted(keyStep)
+        && keys.findKeyFileStep(holder).orElse(keyStep) < keyStep
+        && (!hasLostHistory || readTimeMicros() - keyStep < RECENT_MICROS)) {
       System.out.printf("This host's key of %s is already revoked.%n", holder.getName());
       keys.recordRevocation(holder, keyStep);
       writeKeyFile(keyStep);
     } else {
-      replaceKey();
+      // Without the time, commands that run at once on several hosts choose the same key step.
+      long lowerBound = hasLostHistory ? readTimeMicros() : MIN_TIME_KEY_STEP;
+      writeKeyFile(revokeKey(keyStep, lowerBound, GRANT_END_BIT));
     }
+  }
+
+  /** Makes this host's key file hold a current key that the end of the grant will revoke. */
+  void prepareGrantedKey() {
+    long keyStep = findCurrentKeyStep();
+    if (isUngranted(keyStep)) {
+      revokeKey(keyStep, 0, 0);
+    }
+    updateKeyFile();
+  }
+
+  private static boolean isUngranted(long keyStep) {
+    return keyStep >= MIN_TIME_KEY_STEP && (keyStep & GRANT_END_BIT) != 0;
+  }
+
+  /** The time exceeds the key steps of a lost history, of which no record may be left. */
+  private static long readTimeMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   /** Makes this host's key file hold the current key. */

@@ -78,7 +78,7 @@ final class LaneCommand {
     }
     var grant = new LaneGrant(options.lane, userName, userId, firms);
     checkFirms(config, grant);
-    new KeyIssuer(options.control, Principal.ofLane(grant.lane())).updateKeyFile();
+    new KeyIssuer(options.control, Principal.ofLane(grant.lane())).prepareGrantedKey();
     openGrants(config).addGrant(grant);
     System.out.printf(
         "Lane %d is granted to %s for firms %s.%n", grant.lane(), userName, grant.formatFirms());
@@ -93,10 +93,11 @@ final class LaneCommand {
     if (grant == null) {
       throw new NovaraException("lane " + options.lane + " is not granted on this host");
     }
+    var issuer = new KeyIssuer(options.control, Principal.ofLane(grant.lane()));
     openGrants(config).removeGrant(grant);
     System.out.printf("%s can no longer open lane %d.%n", grant.userName(), grant.lane());
     try {
-      new KeyIssuer(options.control, Principal.ofLane(grant.lane())).replaceLocalKey();
+      issuer.replaceGrantedKey();
     } catch (NovaraException exception) {
       throw new NovaraException(
           "run 'novara key replace --lane %d', because the lane's key was not replaced: %s"

@@ -29,11 +29,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 /** Lane 0 has the firms 0 and 2, and lane 1 the firms 1 and 3. */
 class IsolationCommandsTest {
@@ -110,22 +112,53 @@ class IsolationCommandsTest {
   @Test
   void laneRevokeAndGrantLeaveTheCurrentKeyOnEveryHost() throws IOException {
     Principal lane = Principal.ofLane(0);
-    List<Path> hosts = List.of(cluster.getConfigFile(), copyKeyDirectory("second"));
-    Path lateHost = copyKeyDirectory("late");
-    FeedAccess grantedKey = loadKey(lane);
+    List<Path> hosts = List.of(copyKeyDirectory("second"), cluster.getConfigFile());
     hosts.forEach(IsolationCommandsTest::grantLaneZero);
+    Path oldHost = copyKeyDirectory("backup");
+    // The host that ends the grant first never has the key that the user has read.
+    runCommand("key", "replace", "--lane=0").assertSuccess();
+    FeedAccess grantedKey = loadKey(lane);
 
     hosts.forEach(file -> runNovara("lane", "revoke", "--lane=0", "-c", file).assertSuccess());
-    grantLaneZero(lateHost);
 
     assertKeyIsRevoked(grantedKey, 0);
-    Stream.concat(hosts.stream(), Stream.of(lateHost))
-        .forEach(file -> runNovara("book", "--lane=0", "-c", file).assertSuccess());
-    runNovara("lane", "revoke", "--lane=0", "-c", lateHost).assertSuccess();
+    hosts.forEach(file -> runNovara("book", "--lane=0", "-c", file).assertSuccess());
+
+    // A copy from before the revocation must not spare the key of a later grant.
+    grantLaneZero(cluster.getConfigFile());
+    FeedAccess nextGrantedKey = loadKey(lane);
+    runNovara("lane", "revoke", "--lane=0", "-c", oldHost).assertSuccess();
+    assertKeyIsRevoked(nextGrantedKey, 0);
+
     Files.delete(config.keyDirectory().resolve("lane0.key"));
     grantLaneZero(cluster.getConfigFile());
     queryOrders(loadKey(lane), 0);
     runCommand("lane", "revoke", "--lane=0").assertSuccess();
+  }
+
+  @Test
+  void laneRevokeOnTwoHostsAtOnceLeavesBothTheCurrentKey() throws IOException {
+    List<Path> hosts = List.of(copyKeyDirectory("parallel"), cluster.getConfigFile());
+    hosts.forEach(IsolationCommandsTest::grantLaneZero);
+    List<CompletableFuture<Void>> commands =
+        hosts.stream()
+            .map(IsolationCommandsTest::createLaneKeyIssuer)
+            .map(
+                issuer ->
+                    CompletableFuture.runAsync(
+                        issuer::replaceGrantedKey, task -> Thread.ofPlatform().start(task)))
+            .toList();
+
+    commands.forEach(CompletableFuture::join);
+
+    hosts.forEach(file -> runNovara("book", "--lane=0", "-c", file).assertSuccess());
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+  }
+
+  private static KeyIssuer createLaneKeyIssuer(Path configFile) {
+    return new KeyIssuer(
+        CommandLine.populateCommand(new ControlOptions(), "-c", configFile.toString()),
+        Principal.ofLane(0));
   }
 
   @Test

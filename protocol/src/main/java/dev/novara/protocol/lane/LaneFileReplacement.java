@@ -1,13 +1,11 @@
 package dev.novara.protocol.lane;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
-import dev.novara.protocol.runtime.MappedFile;
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
 /**
  * Replaces a lane's files with new ones, because the kernel cannot take a mapping from a process,
@@ -34,20 +32,32 @@ public final class LaneFileReplacement {
     return true;
   }
 
-  /** The new files are empty, unlocked and private. */
+  /**
+   * The new files are empty, unlocked and private. They are sparse, so that a full file system
+   * cannot prevent this: a sequencer attaches the lane once it can allocate their pages.
+   */
   static void replaceFiles(Path directory, int lane) throws IOException {
     try (LaneDirectory lanes = LaneDirectory.openAsClient(directory)) {
-      MappedFile.create(
+      replaceFile(
           LaneDirectory.getLanePath(directory, lane, "requests"),
-          LaneLayout.getSizeBytes(lanes.getControl().getSettings()),
-          _ -> {});
+          LaneLayout.getSizeBytes(lanes.getControl().getSettings()));
     }
-    MappedFile.create(
+    replaceFile(
         LaneDirectory.getLanePath(directory, lane, "events"),
-        EventFiles.readLaneFileBytes(directory),
-        _ -> {});
+        EventFiles.readLaneFileBytes(directory));
     Files.deleteIfExists(LaneDirectory.getLanePath(directory, lane, "lock"));
-    Files.write(getCounterPath(directory, lane), new byte[1], CREATE, APPEND);
+    Path counterPath = getCounterPath(directory, lane);
+    replaceFile(counterPath, counterPath.toFile().length() + 1);
+  }
+
+  private static void replaceFile(Path path, long sizeBytes) throws IOException {
+    Path temporary = Files.createTempFile(path.toAbsolutePath().getParent(), ".", ".tmp");
+    try (var file = new RandomAccessFile(temporary.toFile(), "rw")) {
+      file.setLength(sizeBytes);
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
   }
 
   private static Path getCounterPath(Path directory, int lane) {

@@ -79,11 +79,17 @@ public final class LaneGrants {
             .filter(Objects::nonNull)
             .anyMatch(other -> other.userId() == grant.userId());
     try {
+      List<Path> directories =
+          laneDirectories.stream()
+              .filter(directory -> Files.exists(LaneDirectory.getControlPath(directory)))
+              .toList();
+      for (Path directory : directories) {
+        // A sequencer could not open the new files of another user.
+        PrivateDirectories.checkOwnership(directory);
+      }
       setAccess(grant, false, hasOtherLane);
-      for (Path directory : laneDirectories) {
-        if (Files.exists(LaneDirectory.getControlPath(directory))) {
-          LaneFileReplacement.replaceFiles(directory, grant.lane());
-        }
+      for (Path directory : directories) {
+        LaneFileReplacement.replaceFiles(directory, grant.lane());
       }
       grant.delete(keyDirectory);
     } catch (IOException exception) {

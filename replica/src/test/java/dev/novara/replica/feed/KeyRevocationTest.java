@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyRevocationTest extends FeedFixture {
   private static final Principal FIRM = Principal.ofFirm(1);
@@ -142,6 +143,21 @@ class KeyRevocationTest extends FeedFixture {
     replica.runReplayer(100);
     runCycles(100);
     assertThat(subscriber.rows).isNotEmpty().allMatch(row -> row.step() < keyStep);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica needs a record of the revocation",
+      withExceptions = AssertionError.class)
+  void keyIsRefusedByAReplicaThatHasNoRecordOfItsRevocation() {
+    log.addRestingOrders(1, 3);
+    applyLog();
+
+    // No replica gets this step: each is cut off, or a restore has lost the step and its records.
+    log.addControlStep(ControlKind.REVOKE_FIRM_KEY, 1, 0);
+
+    assertThatThrownBy(() -> openQueries(FIRM).getOpenOrders(1, 0, 0))
+        .hasMessageContaining("revoked");
   }
 
   private void assertKeyIsRefused(Principal holder) {

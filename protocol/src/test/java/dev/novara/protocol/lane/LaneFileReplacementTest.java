@@ -1,0 +1,62 @@
+package dev.novara.protocol.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.net.KeyDirectory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LaneFileReplacementTest {
+  private final LaneGrant grant = new LaneGrant(1, "nobody", 65_534, List.of(1));
+
+  @TempDir private Path root;
+  private Path directory;
+  private LaneGrants grants;
+  private LaneFileReplacement replacement;
+
+  @BeforeEach
+  void grantLane() {
+    directory = root.resolve("lanes");
+    LaneDirectory.prepare(
+        directory, new LaneSettings(new VenueSettings(2, 2, 100), 1, 5_000, 10_000_000));
+    KeyDirectory.create(root.resolve("keys"), 1, 2);
+    grants = new LaneGrants(root.resolve("keys"), List.of(directory));
+    grants.addGrant(grant);
+    replacement = new LaneFileReplacement(directory, 1);
+  }
+
+  @Test
+  void needsNoFreeSpace() throws IOException {
+    grants.removeGrant(grant);
+
+    assertThat(replacement.consumeReplacement()).isTrue();
+    assertThat(replacement.consumeReplacement()).isFalse();
+    Process stat =
+        new ProcessBuilder(
+                "stat", "-c", "%b", "lane-1.requests", "lane-1.events", "lane-1.replaced")
+            .directory(directory.toFile())
+            .start();
+    assertThat(new String(stat.getInputStream().readAllBytes(), StandardCharsets.UTF_8).lines())
+        .as("allocated blocks")
+        .containsExactly("0", "0", "0");
+  }
+
+  @Test
+  void changesNothingInADirectoryThatOtherUsersControl() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    assertThatThrownBy(() -> grants.removeGrant(grant)).hasMessageContaining("cannot use");
+
+    assertThat(replacement.consumeReplacement()).isFalse();
+    assertThat(LaneGrant.read(root.resolve("keys"), 1)).isEqualTo(grant);
+  }
+}
