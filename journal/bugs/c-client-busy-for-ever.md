@@ -12,4 +12,5 @@ Asking for the holder of the lane's lock was rejected: process ids differ betwee
 
 **Cost.** One comparison of times in `stage` for a client with a registration. A client of release 0.4.0 that stalls for its timeout and then sends before it polls is unprotected, as it was in that release.
 
-**Test.** `LaneClientTest.recordOfACrashedClientDoesNotBlockOneThatLeavesItAlone`, `stalledClientSendsNoOrderUntilItIsRegisteredAgain` and `orderThatWasStagedBeforeAStallIsBusy`.
+**Test.** `LaneClientTest.recordOfACrashedClientDoesNotBlockOneThatLeavesItAlone`, `stalledClientSendsNoOrderUntilItIsRegisteredAgain` and `orderThatWasStagedBeforeAStallIsBusy`
+fail with the fix removed. The reproduction passes on 1f4c7d6.

@@ -11,4 +11,4 @@ that one firm's Logons cannot postpone another's.
 
 **Cost.** One branch in `stage`. The first order after a change waits for two tenths of the finality bound and one finality latency.
 
-**Test.** `LaneClientTest.refusesOnlyTheOrdersOfAFirmWhoseRegistrationIsNotFinal`, written with the fix. `runningClientChangesItsRegistrationsAndStaysConnected` sent its orders in that gap, and now waits for the confirmation. The reproduction passes on 696ae86.
+**Test.** `LaneClientTest.refusesOnlyTheOrdersOfAFirmWhoseRegistrationIsNotFinal` fails with the check removed. `runningClientChangesItsRegistrationsAndStaysConnected` sent its orders in that gap, and now waits for the confirmation. The reproduction passes on 696ae86.

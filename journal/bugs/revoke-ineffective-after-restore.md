@@ -6,7 +6,7 @@
 
 **Cause.** Replicas accept the highest key step that they know. The command took the next one from its own directory and the step number, which both go back in a restore.
 
-**Fix.** A revocation's key step is now the UTC time in microseconds, or one above the replicas' current one, which the new `KEY_STEP` query returns. The command then asks every replica, and
+**Fix.** A revocation's key step is now the UTC time in microseconds, or just above the replicas' current one, which the new `KEY_STEP` query returns. The command then asks every replica, and
 exits with 0 only if those that answer accept exactly the new key step. The generation in the high bits was rejected: two restores of one backup have the same generation.
 
 **Cost.** Two queries for each revocation, and up to 5 s while a replica lags. A key of a lost history that no replica has seen and no file records is revoked only if the command's clock has passed

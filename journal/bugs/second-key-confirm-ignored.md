@@ -11,4 +11,4 @@ the key step of an older release would revoke the replacement too.
 
 **Cost.** Five `stat` calls a second on the feed's thread.
 
-**Test.** `KeyRevocationTest.laterRecordOfARevocationTakesEffectAndAnOlderCopyDoesNotUndoIt`, written after the fix, and the end of `RestoredKeysTest`. The reproduction passes on 696ae86.
+**Test.** `KeyRevocationTest.laterRecordOfARevocationTakesEffectAndAnOlderCopyDoesNotUndoIt` fails with the old rule put back. `RestoredKeysTest` ends with the same case. The reproduction passes on 696ae86.

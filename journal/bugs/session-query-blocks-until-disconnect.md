@@ -8,4 +8,4 @@
 
 **Fix.** Both write it every millisecond while they wait, if the polling thread calls them.
 
-**Test.** `ControlCommandsTest.blockingQueryOfASessionCountsAsAPollOnlyOnItsThread`, written after the fix. There is no script.
+**Test.** `ControlCommandsTest.blockingQueryOfASessionCountsAsAPollOnlyOnItsThread` fails without the heartbeat. There is no script.
