@@ -4,5 +4,5 @@
 - **Symptom:** Without the first day's files, the second day's trades were unreadable.
 - **Cause:** The venue's settings came only from the metadata or an epoch's first block.
 - **Fix:** They come from a snapshot's book too.
-- **Test:** `StoredFeedTest.copyOfAnArchiveNeedsNoStartOfAnEpoch`. Not run without the fix.
+- **Test:** `StoredFeedTest.copyOfAnArchiveNeedsNoStartOfAnEpoch`. It fails with the fix taken out.
 - **Reproduction:** The script passes on 0aa4c95.

@@ -4,6 +4,5 @@
 - **Symptom:** The first day's files, put back without the second day's, were reported as missing.
 - **Cause:** That of [the gap](missed-prune-hides-archive.md).
 - **Fix:** The same.
-- **Test:** `LogArchiveTest.blocksBeforeAPeersSnapshotStayReadable`. It was written with the fix, against interfaces that the old code
-  lacks.
+- **Test:** `LogArchiveTest.blocksBeforeAPeersSnapshotStayReadable`. It fails with the fix taken out.
 - **Reproduction:** The script passes on 7f092c2.

@@ -6,6 +6,5 @@
 - **Cause:** The conflict is only in the replica's memory, and its last step can be ahead of the venue's.
 - **Fix:** `backup` requires a synced replica, and the generation that the synced replicas serve. A stopped directory must not be final
   beyond the running replicas.
-- **Test:** `BackupFinalityTest.refusesADirectoryFromBeforeARestore`. It was written with the fix, against interfaces that the old code
-  lacks.
+- **Test:** `BackupFinalityTest.refusesADirectoryFromBeforeARestore`. It fails with the fix taken out.
 - **Reproduction:** The script passes on 7f092c2.

@@ -5,6 +5,5 @@
 - **Cause:** `backup` waited a fixed 3 s for the idle replica to write which blocks are final.
 - **Fix:** `backup` takes the final block from the replica's status, and stores it in the manifest, which has version 3. It waits for no
   write.
-- **Test:** `ReplicaBackupTest.backupKeepsTheBlocksThatTheReplicaReportedButHadNotRecorded`. It was written with the fix, against interfaces
-  that the old code lacks.
+- **Test:** `ReplicaBackupTest.backupKeepsTheBlocksThatTheReplicaReportedButHadNotRecorded`. It fails with the fix taken out.
 - **Reproduction:** The script passes on 7f092c2.

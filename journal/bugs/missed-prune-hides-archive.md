@@ -5,6 +5,6 @@
 - **Cause:** Archived segments were found by following links back from the log. A peer's snapshot starts a segment without a link.
 - **Fix:** `ArchiveReader` finds a block by the segments' bases, and accepts it by the epoch history, in any file. The snapshots before a
   peer's snapshot are archived instead of deleted. A replica still does not fetch the steps of its gap.
-- **Test:** `LogArchiveTest.blocksBeforeAPeersSnapshotStayReadable`, and `ignoresTheBlocksOfAnotherRestoreWithTheSameEpoch`. It was written
-  with the fix, against interfaces that the old code lacks.
+- **Test:** `LogArchiveTest.blocksBeforeAPeersSnapshotStayReadable`, which fails with the fix taken out, and
+  `ignoresTheBlocksOfAnotherRestoreWithTheSameEpoch`.
 - **Reproduction:** The script passes on 7f092c2.

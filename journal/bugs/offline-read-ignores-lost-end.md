@@ -5,6 +5,6 @@
 - **Cause:** Without `--to`, the range ended wherever the files did. Only `inspect` read the manifest, the bounds and the digests.
 - **Fix:** Without `--to`, `trades` fails and `export` exits with 1 if one of those shows a loss. An archive copy that lacks its last files
   altogether shows none.
-- **Test:** `InspectAndExportTest.readingToTheEndFailsIfTheEndIsLost`, and `LogArchiveTest.copyOfAnArchiveShowsThatItsLastFileIsCut`. Not
-  run without the fix.
+- **Test:** `InspectAndExportTest.readingToTheEndFailsIfTheEndIsLost`, and `LogArchiveTest.copyOfAnArchiveShowsThatItsLastFileIsCut`. It
+  fails with the fix taken out.
 - **Reproduction:** The script passes on 0aa4c95.

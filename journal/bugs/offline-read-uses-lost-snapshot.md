@@ -4,5 +4,5 @@
 - **Symptom:** After a restore, `trades --directory` and `export` reported damage in an intact log.
 - **Cause:** They took the newest archived snapshot without checking its epochs.
 - **Fix:** `StoredLog` accepts only archived snapshots that are prefixes of its log's start.
-- **Test:** `LogArchiveTest.ignoresASnapshotOfAReplacedHistory`. It was written with the fix, against interfaces that the old code lacks.
+- **Test:** `LogArchiveTest.ignoresASnapshotOfAReplacedHistory`. It fails with the fix taken out.
 - **Reproduction:** The script passes on 7f092c2.

@@ -6,6 +6,6 @@
 - **Fix:** Only the blocks up to the newest snapshot count as final. `restore` names the steps after the last one known to be final, and
   refuses until `--keep-through-step` gives the end of a block. No rule can decide it from one disk: a block that a quorum flushed and one
   that was revoked leave the same files.
-- **Test:** `UpgradeTest.directoryOfVersion1RestoresWholeOnceTheOperatorHasChosen`. It was written with the fix, against interfaces that the
-  old code lacks.
+- **Test:** `UpgradeTest.directoryOfVersion1RestoresWholeOnceTheOperatorHasChosen`, and the test of [that
+  choice](restore-omits-final-block.md), which fails with the refusal taken out.
 - **Reproduction:** The script passes on 7f092c2.
