@@ -32,7 +32,8 @@ public final class ClientMonitor {
 
     boolean hasChanged(int lane, long nowNanos) {
       long word = words.applyAsLong(lane);
-      if (word != lastWords[lane]) {
+      // The words of a detached lane, and of a new file, are 0.
+      if (word != 0 && word != lastWords[lane]) {
         lastWords[lane] = word;
         expiryNanos[lane] = nowNanos + timeoutNanos;
       }

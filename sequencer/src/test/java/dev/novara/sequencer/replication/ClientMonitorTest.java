@@ -47,6 +47,16 @@ final class ClientMonitorTest {
     assertMasksAfter(SETTLE_NANOS, 0, 0);
   }
 
+  @Test
+  void theZeroedWordsOfADetachedLaneAreNeitherAClientNorARequest() {
+    heartbeats[2] = 0;
+    tails[2] = 0;
+    assertMasksAfter(0, 0, 0);
+    heartbeats[2] = 10;
+    tails[2] = 7;
+    assertMasksAfter(0, 0b100, 0);
+  }
+
   private void assertMasksAfter(long delayNanos, long expectedClients, long expectedSenders) {
     nowNanos += delayNanos;
     monitor.sampleLanes(nowNanos);
