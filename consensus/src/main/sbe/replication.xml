@@ -122,7 +122,9 @@
   <sbe:message name="Heartbeat" id="14">
     <field name="epoch" id="1" type="int32"/>
   </sbe:message>
-  <sbe:message name="RepairRequest" id="19"/>
+  <sbe:message name="RepairRequest" id="19">
+    <field name="lostBlockIndex" id="1" type="int64"/>
+  </sbe:message>
   <sbe:message name="Resign" id="15">
     <field name="epoch" id="1" type="int32"/>
   </sbe:message>

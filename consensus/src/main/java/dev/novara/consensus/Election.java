@@ -58,6 +58,12 @@ final class Election {
       expectedPromise = isObsolete ? session.getPromisedEpoch() : epoch;
     }
 
+    boolean hasNewConnection() {
+      return session.isMember()
+          && session.getConnection() != null
+          && session.getConnection() != connection;
+    }
+
     /** A ballot ends with its connection, because the replica may have restarted. */
     boolean hasReached(Stage minStage) {
       return stage.compareTo(minStage) >= 0 && connection == session.getConnection();
@@ -67,6 +73,8 @@ final class Election {
   private final ConsensusSettings settings;
   private final MessageWriter writer;
   private final int epoch;
+  private final int replacedEpoch;
+  private final boolean isFirstElection;
   private final boolean acceptsDataLoss;
   private final long startNanos;
   private final Ballot[] ballots;
@@ -92,22 +100,38 @@ final class Election {
     this.acceptsDataLoss = acceptsDataLoss;
     startNanos = nowNanos;
     ballots = new Ballot[sessions.length];
-    writer
-        .beginElectionRequest()
-        .epoch(epoch)
-        .replacedEpoch(replacedEpoch)
-        .electionTimeoutNanos(settings.electionTimeoutNanos())
-        .firstElection(MessageWriter.toFlag(isFirstElection));
-    for (int index = 0; index < sessions.length; index++) {
-      var ballot = new Ballot(sessions[index], epoch);
-      ballots[index] = ballot;
-      if (ballot.connection != null && ballot.isObsolete) {
-        ballot.stage = Stage.GRANTED;
-      } else if (ballot.connection != null) {
-        ballot.stage = Stage.REQUESTED;
-        writer.sendTo(ballot.connection);
+    this.replacedEpoch = replacedEpoch;
+    this.isFirstElection = isFirstElection;
+    for (ReplicaSession session : sessions) {
+      requestGrant(session);
+    }
+  }
+
+  private void requestGrant(ReplicaSession session) {
+    var ballot = new Ballot(session, epoch);
+    ballots[session.getReplicaIndex()] = ballot;
+    if (ballot.connection != null && ballot.isObsolete) {
+      ballot.stage = Stage.GRANTED;
+    } else if (ballot.connection != null) {
+      ballot.stage = Stage.REQUESTED;
+      writer
+          .beginElectionRequest()
+          .epoch(epoch)
+          .replacedEpoch(replacedEpoch)
+          .electionTimeoutNanos(settings.electionTimeoutNanos())
+          .firstElection(MessageWriter.toFlag(isFirstElection));
+      writer.sendTo(ballot.connection);
+    }
+  }
+
+  /** Returns whether a member has connected that this election has not asked. */
+  boolean hasNewConnection() {
+    for (Ballot ballot : ballots) {
+      if (ballot.hasNewConnection()) {
+        return true;
       }
     }
+    return false;
   }
 
   void onElectionResponse(ReplicaSession session, ElectionResponseDecoder response) {
@@ -146,6 +170,12 @@ final class Election {
   }
 
   Outcome poll(long nowNanos, long timeoutNanos) {
+    for (Ballot ballot : ballots) {
+      // A late replica can show that this is not the first election, or change a forced one's log.
+      if (!isConfirming && !isFirstElection && !acceptsDataLoss && ballot.hasNewConnection()) {
+        requestGrant(ballot.session);
+      }
+    }
     if (hasQuorum(Stage.CONFIRMED)) {
       return Outcome.WON;
     }

@@ -17,6 +17,7 @@ final class ForcedLogSelector {
   private final LogTail tail;
   private final LogFollower follower;
   private final LogAdoption adoption;
+  private final RepairScheduler repairs;
   private final KeptStepSelector stepSelector;
 
   /** The highest log, or null while none is being fetched. */
@@ -32,11 +33,13 @@ final class ForcedLogSelector {
       SequencerLog log,
       LogFollower follower,
       LogAdoption adoption,
+      RepairScheduler repairs,
       KeptStepSelector stepSelector) {
     this.sessions = sessions;
     this.log = log;
     this.follower = follower;
     this.adoption = adoption;
+    this.repairs = repairs;
     this.stepSelector = stepSelector;
     tail = log.getTail();
   }
@@ -52,12 +55,17 @@ final class ForcedLogSelector {
       highest = current;
       finalBlockIndex = findFinalBlockIndex(current);
       keptStep = -1;
-      if (finalBlockIndex == current.lastBlockIndex()) {
-        keptStep = stepSelector.selectStep(current.lastStep(), current.lastStep());
-      } else {
-        follower.setTarget(
-            new LogSummary(current.history(), finalBlockIndex, log.getFinalStep()), nowNanos);
-      }
+      follower.setTarget(
+          new LogSummary(current.history(), finalBlockIndex, log.getFinalStep()), nowNanos);
+    }
+    if (keptStep < 0
+        && tail.getLastBlockIndex() < finalBlockIndex
+        && follower.isStalled(nowNanos)
+        && follower.isNextBlockLost()) {
+      stepSelector.confirmEarlyEnd(tail.getLastStep());
+      repairs.abandonBlock(tail.getLastBlockIndex() + 1);
+      cancel(nowNanos);
+      return null;
     }
     if (keptStep < 0 && tail.getLastBlockIndex() == finalBlockIndex) {
       keptStep = stepSelector.selectStep(tail.getLastStep(), current.lastStep());

@@ -1,9 +1,11 @@
 package dev.novara.consensus;
 
 import dev.novara.consensus.codec.FetchMode;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.net.Network.Connection;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ final class LogFollower implements LogFetcher.Listener {
 
   /** No later step is appended. */
   private long lastStep = Long.MAX_VALUE;
+
+  /** By replica, the last block that it has answered a request for without supplying it. */
+  private final long[] refusedBlockIndexes = new long[Limits.REPLICA_COUNT];
 
   private int sourceIndex;
   private long nextRequestNanos;
@@ -63,6 +68,7 @@ final class LogFollower implements LogFetcher.Listener {
   /** Follows {@code adoptedLog} from now on, or the final log if it is null. */
   void setTarget(@Nullable LogSummary adoptedLog, long nowNanos) {
     adopted = adoptedLog;
+    Arrays.fill(refusedBlockIndexes, 0);
     lastStep = Long.MAX_VALUE;
     isFetchingAhead = false;
     fetcher.cancel();
@@ -105,6 +111,20 @@ final class LogFollower implements LogFetcher.Listener {
     }
     return nowNanos - progressNanos
         > settings.getProgressTimeoutNanos() + fetcher.getTimeoutNanos();
+  }
+
+  /**
+   * Returns whether all replicas are connected, and each that stores the next block has refused it.
+   */
+  boolean isNextBlockLost() {
+    for (ReplicaSession session : sessions) {
+      if (session.getConnection() == null
+          || (canSupply(session)
+              && refusedBlockIndexes[session.getReplicaIndex()] != tail.getLastBlockIndex() + 1)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void doWork(long nowNanos) {
@@ -256,7 +276,9 @@ final class LogFollower implements LogFetcher.Listener {
   public void onFetchEnded(int byteCount, long nowNanos) {
     if (byteCount > 0) {
       progressNanos = nowNanos;
+      refusedBlockIndexes[sourceIndex] = 0;
     } else {
+      refusedBlockIndexes[sourceIndex] = tail.getLastBlockIndex() + 1;
       sourceIndex = (sourceIndex + 1) % sessions.length;
       nextRequestNanos = nowNanos + settings.getHeartbeatIntervalNanos() / 4;
     }

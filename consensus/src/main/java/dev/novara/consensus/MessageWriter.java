@@ -137,8 +137,8 @@ public final class MessageWriter {
     return begin(pollReport);
   }
 
-  void writeRepairRequest() {
-    begin(repairRequest);
+  RepairRequestEncoder beginRepairRequest() {
+    return begin(repairRequest);
   }
 
   void writeReportsRequest() {

@@ -111,7 +111,8 @@ public final class Proposer {
    * Lets five replicas in any state elect this sequencer once, at the risk of losing final steps.
    */
   public void acceptDataLoss(KeptStepSelector stepSelector) {
-    forcedSelector = new ForcedLogSelector(sessions, log, follower, adoption, stepSelector);
+    forcedSelector =
+        new ForcedLogSelector(sessions, log, follower, adoption, repairs, stepSelector);
   }
 
   /** Stops admitting, waits until every step is final, and leaves the election to a standby. */
@@ -249,10 +250,7 @@ public final class Proposer {
     forcedLog = null;
     if (forcedSelector != null && isForced) {
       forcedLog = forcedSelector.pollLog(cycleNanos);
-      if (forcedLog == null && follower.isStalled(cycleNanos)) {
-        repairs.abandonBlocksAfter(tail.getLastBlockIndex());
-        forcedSelector.cancel(cycleNanos);
-      }
+
     } else if (forcedSelector != null) {
       forcedSelector.cancel(cycleNanos);
     }
@@ -339,9 +337,7 @@ public final class Proposer {
     if (tail.getLastBlockIndex() < target.lastBlockIndex()) {
       follower.doWork(cycleNanos);
       if (follower.isStalled(cycleNanos)) {
-        if (forcedSelector != null && monitor.areAllPresent()) {
-          repairs.abandonBlocksAfter(tail.getLastBlockIndex());
-        }
+
         abandonEpoch(
             "no replica supplies block " + (tail.getLastBlockIndex() + 1) + " of the adopted log");
       }
@@ -391,7 +387,12 @@ public final class Proposer {
       return monitor.isElectionRequired() ? "fewer than 3 replicas are synced and vote" : null;
     }
     long progressNanos = Math.max(roleNanos, current.getProgressNanos());
-    if (cycleNanos - progressNanos <= candidacy.getAttemptTimeoutNanos()) {
+    // A replica that has connected since the election may need another one to become synced.
+    long timeoutNanos =
+        current.hasNewConnection()
+            ? settings.getProgressTimeoutNanos()
+            : candidacy.getAttemptTimeoutNanos();
+    if (cycleNanos - progressNanos <= timeoutNanos) {
       return null;
     }
     candidacy.onAttemptTimedOut();

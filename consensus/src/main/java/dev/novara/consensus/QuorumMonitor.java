@@ -123,7 +123,7 @@ final class QuorumMonitor {
     return isStalled;
   }
 
-  boolean areAllPresent() {
+  private boolean areAllPresent() {
     return quorum.getAbsentCount() == 0;
   }
 

@@ -50,28 +50,28 @@ final class RepairScheduler {
       damaged = damaged == null && session.getDamagedBlockIndex() > 0 ? session : damaged;
     }
     if (damaged != null && syncedCount > Limits.QUORUM_SIZE) {
-      requestRepair(damaged);
+      requestRepair(damaged, 0);
       // The replica closes its connections, and must be seen as empty before the next repair.
       nextRequestNanos = nowNanos + settings.getProgressTimeoutNanos();
     }
   }
 
-  /** Makes the replicas give up their logs from a block on that none of them has supplied. */
-  void abandonBlocksAfter(long blockIndex) {
+  /** Makes the replicas give up their logs from a block on that each holder has failed to read. */
+  void abandonBlock(long blockIndex) {
     for (ReplicaSession session : sessions) {
-      if (session.isMember() && session.getDamagedBlockIndex() > blockIndex) {
-        requestRepair(session);
+      if (session.isMember() && session.getDamagedBlockIndex() >= blockIndex) {
+        requestRepair(session, blockIndex);
       }
     }
   }
 
-  private void requestRepair(ReplicaSession session) {
+  private void requestRepair(ReplicaSession session, long lostBlockIndex) {
     Connection connection = session.getConnection();
     if (connection != null) {
       eventLog.log(
           "replica %d is to repair its damaged block %d",
           session.getReplicaIndex(), session.getDamagedBlockIndex());
-      writer.writeRepairRequest();
+      writer.beginRepairRequest().lostBlockIndex(lostBlockIndex);
       writer.sendTo(connection);
     }
   }

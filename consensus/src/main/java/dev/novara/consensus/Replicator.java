@@ -260,6 +260,9 @@ final class Replicator {
       stream.nextBlockIndex = 0;
     } else if (stream.nextBlockIndex == 0 && lagBytes <= settings.getMaxInFlightBytes()) {
       stream.nextBlockIndex = stream.lastBlockIndex + 1;
+    } else if (stream.nextBlockIndex > 0 && stream.nextBlockIndex <= stream.flushedBlockIndex) {
+      // The replica went on fetching from a peer, and the skipped blocks may have been evicted.
+      stream.nextBlockIndex = stream.lastBlockIndex + 1;
     }
   }
 
@@ -370,6 +373,10 @@ final class Replicator {
       joinedCount += stream != null && stream.hasVoted() ? 1 : 0;
     }
     return joinedCount >= Limits.QUORUM_SIZE;
+  }
+
+  boolean hasNewConnection() {
+    return election.hasNewConnection();
   }
 
   boolean isEpochStartFinal() {

@@ -68,6 +68,7 @@ public final class VoterEndpoint implements Network.Handler {
   private final JoinDecoder join = new JoinDecoder();
   private final AppendDecoder append = new AppendDecoder();
   private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
+  private final RepairRequestDecoder repairRequest = new RepairRequestDecoder();
   private final ResignDecoder resign = new ResignDecoder();
   private final ExitReportDecoder exitReport = new ExitReportDecoder();
   private final PollReportDecoder pollReport = new PollReportDecoder();
@@ -258,7 +259,8 @@ public final class VoterEndpoint implements Network.Handler {
         reader.readFields(controlResponse);
         controlClients.forEach(reader::tryForward);
       }
-      case RepairRequestDecoder.TEMPLATE_ID -> storage.permitRepair();
+      case RepairRequestDecoder.TEMPLATE_ID ->
+          storage.permitRepair(reader.readFields(repairRequest).lostBlockIndex());
       case ResignDecoder.TEMPLATE_ID ->
           voter.onResign(connection, reader.readFields(resign).epoch());
       default -> onFetchMessage(connection, templateId);

@@ -47,6 +47,10 @@ public interface VoterStorage {
   /** Returns the highest final block that is known to be unreadable or missing, or 0. */
   long getDamagedBlockIndex();
 
-  /** Lets the storage discard the log from its first damaged block on, so that peers replace it. */
-  void permitRepair();
+  /**
+   * Lets the storage discard the log from its first damaged block on, so that peers replace it. If
+   * {@code lostBlockIndex} is not 0, no peer can: the storage then discards only that block and the
+   * later ones, and only if it is unreadable.
+   */
+  void permitRepair(long lostBlockIndex);
 }

@@ -190,8 +190,12 @@ final class DiskVoterStorage implements VoterStorage {
   }
 
   @Override
-  public void permitRepair() {
-    directory.permitRepair();
+  public void permitRepair(long lostBlockIndex) {
+    if (lostBlockIndex == 0) {
+      directory.permitRepair();
+    } else {
+      directory.abandonBlock(lostBlockIndex);
+    }
     flushSignal.signal();
   }
 

@@ -62,13 +62,13 @@ final class DiskFaultInjector {
     }
     BackupStore.OldDisk disk = disks.get(environment.random().nextInt(disks.size()));
     // Two disks of an earlier restore of this backup look like the survivors of a rollback.
+    boolean isOfSameBackup = disk.generation() >= backups.getRestoredGeneration();
     boolean isSecondOldDisk =
-        disk.generation() >= backups.getRestoredGeneration()
-            && replicas.stream().anyMatch(ReplicaService::hasOldDisk);
+        isOfSameBackup && replicas.stream().anyMatch(ReplicaService::hasDiskOfEarlierRestore);
     if (!isWithinModel(replica) || isSecondOldDisk) {
       return false;
     }
-    replica.returnOldDisk(disk.image());
+    replica.returnOldDisk(disk.image(), isOfSameBackup);
     rebootAtRandom(replica);
     return true;
   }

@@ -104,7 +104,7 @@ final class FinalCheck {
     leaderlessCount = cluster.findActiveSequencer().isEmpty() ? leaderlessCount + 1 : 0;
     if (leaderlessCount == OLD_DISK_DELAY_CHECKS) {
       cluster.replicas.stream()
-          .filter(ReplicaService::hasOldDisk)
+          .filter(ReplicaService::hasDiskOfEarlierRestore)
           .forEach(ReplicaService::wipeDisk);
     }
     boolean isWaiting =

@@ -62,6 +62,7 @@ final class ReplicaService extends Service {
 
   private boolean hasFlippedBit;
   private boolean hasOldDisk;
+  private boolean isOldDiskOfSameBackup;
 
   /** The final block that an old disk had when it joined, or 0. It was final in another run. */
   private long oldFinalBlockIndex;
@@ -181,6 +182,10 @@ final class ReplicaService extends Service {
     return requireNonNull(instance).directory.getDamagedBlockIndex() > 0;
   }
 
+  boolean hasDiskOfEarlierRestore() {
+    return hasOldDisk && isOldDiskOfSameBackup;
+  }
+
   int getPromisedEpoch() {
     return requireNonNull(instance).node.getVoterView().getPromisedEpoch();
   }
@@ -284,7 +289,8 @@ final class ReplicaService extends Service {
   }
 
   /** Replaces the disk with one of an earlier incarnation. */
-  void returnOldDisk(SimulatedDisk.Image image) {
+  void returnOldDisk(SimulatedDisk.Image image, boolean isOfSameBackup) {
+    isOldDiskOfSameBackup = isOfSameBackup;
     kill();
     disk.restoreImage(image);
     recordDataLoss("is replaced by an old one");

@@ -379,6 +379,26 @@ class ReplicaScenarioTest {
   }
 
   @Test
+  void forcedElectionEndsTheLogBeforeABlockOfWhichNoCopyAndNoSnapshotIsLeft() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      scenario.runMillis(30);
+      scenario.checkPromises();
+      long lostIndex = scenario.cluster.finalLog.getLastBlockIndex() - 5;
+      scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
+      scenario.getReplicas(0, 1, 2, 3).forEach(ReplicaService::wipeDisk);
+      ReplicaService survivor = scenario.getReplica(4);
+      listFiles(survivor, ".snapshot").forEach(survivor.getDisk()::delete);
+      flipBitInBlock(survivor, lostIndex);
+      scenario.cluster.sequencers.getFirst().restartWithOverride();
+      scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
+
+      scenario.cluster.waitUntil("the log is cut", () -> survivor.hasState(ReplicaState.EMPTY));
+
+      assertThat(survivor.getLog().getFlushedBlockIndex()).isEqualTo(lostIndex - 1);
+    }
+  }
+
+  @Test
   void damageThatAPeerUncoversIsRepairedWithoutARestart() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       ReplicaService damaged = scenario.getReplica(0);

@@ -49,7 +49,7 @@ class RestoreScenarioTest {
     }
     try (Scenario second = Scenario.restoreBackup(3, backups)) {
       second.runMillis(30);
-      second.getReplica(0).returnOldDisk(oldDisk);
+      second.getReplica(0).returnOldDisk(oldDisk, true);
       second.cluster.replicas.forEach(Service::kill);
       second.cluster.sequencers.forEach(Service::kill);
       second.checkPromises();

@@ -19,6 +19,7 @@ final class MemoryNetwork implements Network {
   private final Principal self;
   private final Map<InetSocketAddress, MemoryNetwork> listeners;
   private final BiPredicate<Principal, Principal> isLinkUp;
+  private BiPredicate<Principal, Principal> isCongested = (_, _) -> false;
   private final List<End> ends = new ArrayList<>();
 
   private final class End implements Connection {
@@ -49,7 +50,7 @@ final class MemoryNetwork implements Network {
 
     @Override
     public int getQueuedBytes() {
-      return 0;
+      return isCongested.test(self, peer) ? Integer.MAX_VALUE : 0;
     }
 
     @Override
@@ -83,6 +84,11 @@ final class MemoryNetwork implements Network {
     this.self = self;
     this.listeners = listeners;
     this.isLinkUp = isLinkUp;
+  }
+
+  /** Makes the send queue from a sender to a receiver report that it is full. */
+  void setCongestion(BiPredicate<Principal, Principal> predicate) {
+    isCongested = predicate;
   }
 
   @Override

@@ -135,7 +135,7 @@ class MemoryStorage implements VoterStorage, FetchHandler {
   }
 
   @Override
-  public void permitRepair() {
+  public void permitRepair(long lostBlockIndex) {
     // Blocks in memory are never damaged.
   }
 

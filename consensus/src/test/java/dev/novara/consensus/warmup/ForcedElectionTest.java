@@ -3,10 +3,13 @@ package dev.novara.consensus.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.consensus.BlockBuffer;
 import dev.novara.consensus.Proposer;
+import dev.novara.protocol.net.Network.Connection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +38,52 @@ class ForcedElectionTest {
     cluster.runUntil(forced::isServing);
 
     assertThat(cluster.getFinalStep(0)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void givesUpNoFinalBlockOnItsOwn(boolean isResponding) {
+    cluster.killSequencer(0);
+    List.of(0, 1, 2, 3).forEach(cluster::wipeReplica);
+    var survivor =
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, false) {
+          @Override
+          public void onFetchRequest(
+              Connection connection,
+              long requestId,
+              long firstBlockIndex,
+              boolean isFinalOnly,
+              boolean isSnapshotPreferred) {
+            if (isResponding) {
+              onSnapshotRequest(connection, requestId);
+            }
+          }
+
+          @Override
+          public long getDamagedBlockIndex() {
+            return 1;
+          }
+
+          @Override
+          public void permitRepair(long lostBlockIndex) {
+            throw new AssertionError("the survivor was asked to discard its log");
+          }
+        };
+    BlockBuffer blocks = cluster.cutPower(4).getTail().getBlocks();
+    LongStream.rangeClosed(1, 6).forEach(index -> survivor.append(blocks.getBlock(index)));
+    survivor.beginPromise(1);
+    survivor.flush();
+    survivor.advanceFinalBlockIndex(6);
+    cluster.startReplica(4, survivor);
+    cluster.startForcedSequencer(0, OptionalLong.empty());
+
+    if (isResponding) {
+      assertThatThrownBy(() -> cluster.runTimeouts(200))
+          .hasMessageContaining("--keep-through-step 0");
+    } else {
+      cluster.runTimeouts(1000);
+      assertThat(cluster.getProposer(0).getElectionCount()).isZero();
+    }
   }
 
   @Test

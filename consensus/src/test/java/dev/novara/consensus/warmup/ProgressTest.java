@@ -36,6 +36,38 @@ class ProgressTest {
   }
 
   @Test
+  void anElectionThatWaitsForABlockedFlushAsksReplicasThatReturn() {
+    Proposer standby = cluster.startSequencer(1);
+    cluster.partition(1, 3, 4);
+    cluster.stalledDisks.add(2);
+    cluster.killSequencer(0);
+    cluster.runTimeouts(800);
+
+    cluster.healLinks();
+    cluster.runTimeouts(30);
+
+    assertThat(standby.isServing()).isTrue();
+  }
+
+  @Test
+  void aReplicaThatOvertakesItsStreamThroughAPeerGetsTheLastBlocks() {
+    cluster.stalledDisks.add(4);
+    cluster.addSteps(0, 100);
+    MemoryNetwork network = cluster.sequencers.get(0).network();
+    network.setCongestion((_, receiver) -> receiver.index() == 4);
+    cluster.stalledDisks.clear();
+    cluster.addSteps(0, 1000);
+    assertThat(cluster.getFlushedPosition(4).lastStep()).isGreaterThan(1000);
+
+    network.setCongestion((_, _) -> false);
+    cluster.runTimeouts(1);
+    cluster.addSteps(0, 1);
+    cluster.runTimeouts(10);
+
+    assertThat(cluster.getFlushedPosition(4).lastStep()).isEqualTo(1101);
+  }
+
+  @Test
   void aFailoverCompletesWithFlushesOfThirtyTimeouts() {
     List.of(0, 1, 2)
         .forEach(index -> cluster.flushCycles.put(index, 30 * MemoryCluster.CYCLES_PER_TIMEOUT));

@@ -280,6 +280,21 @@ public final class BlockLog {
     return hasDamageReport() ? view.getHighestDamagedIndex() : 0;
   }
 
+  /** Returns whether the block is unreadable, and if so makes it the reported damage. */
+  boolean selectDamagedBlock(long blockIndex) {
+    try (LogReader reader = newReader()) {
+      reader.seekBlock(blockIndex);
+      reader.readFlushedBlock();
+      return false;
+    } catch (LogDamageException exception) {
+      LogState state = view.getState();
+      view.replaceDamage(
+          new LogView.Damage(
+              state.segments().get(state.findSegmentOfBlock(blockIndex)), blockIndex));
+      return true;
+    }
+  }
+
   boolean hasDamageReport() {
     return view.getDamage() != null;
   }

@@ -51,6 +51,10 @@ final class LogView {
     damage.updateAndGet(old -> old == null || found.blockIndex < old.blockIndex ? found : old);
   }
 
+  void replaceDamage(Damage found) {
+    damage.set(found);
+  }
+
   void clearDamage() {
     damage.set(null);
     highestDamagedIndex.set(0);

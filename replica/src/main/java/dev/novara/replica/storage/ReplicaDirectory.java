@@ -22,6 +22,11 @@ public final class ReplicaDirectory implements AutoCloseable {
   private volatile boolean isSnapshotLost;
   private volatile boolean isRepairPermitted;
   private volatile boolean isStartMissing;
+  private volatile long abandonedBlockIndex;
+
+  // The flushing thread keeps these across a full disk.
+  private boolean isDiscardDue;
+  private boolean isDiscardUnreported;
 
   private ReplicaDirectory(
       Disk disk,
@@ -84,7 +89,7 @@ public final class ReplicaDirectory implements AutoCloseable {
       long snapshotBlockIndex = snapshot.position().blockIndex();
       LogRecovery recovery =
           LogRecovery.findIntactPrefix(disk, snapshotBlockIndex, settings.minVerifiedBytes());
-      if (recovery.report().outcome() == Outcome.DAMAGED && !stored.newest().isEmpty()) {
+      if (recovery.report().outcome() == Outcome.DAMAGED) {
         recovery =
             Objects.requireNonNullElse(
                 recovery.skipFinalDamage(disk, snapshotBlockIndex), recovery);
@@ -203,6 +208,14 @@ public final class ReplicaDirectory implements AutoCloseable {
     return Math.max(log.getDamagedBlockIndex(), isStartMissing ? log.getFirstBlockIndex() - 1 : 0);
   }
 
+  /**
+   * Lets {@link #discardDamagedBlocks} cut the log before a block that no snapshot covers, if it is
+   * unreadable.
+   */
+  public void abandonBlock(long blockIndex) {
+    abandonedBlockIndex = blockIndex;
+  }
+
   /** Lets {@link #discardDamagedBlocks} act on the known damage to final blocks. */
   public void permitRepair() {
     isRepairPermitted = getDamagedBlockIndex() > 0;
@@ -221,14 +234,29 @@ public final class ReplicaDirectory implements AutoCloseable {
       isRepairPermitted = false;
       return true;
     }
-    boolean isDeferred =
-        log.getDamagedBlockIndex() <= log.getFinalBlockIndex()
-            && !isRepairPermitted
-            && !metadata.isEmpty();
-    if (!log.hasDamageReport() || isDeferred) {
+    long blockIndex = abandonedBlockIndex;
+    if (blockIndex > 0) {
+      abandonedBlockIndex = 0;
+      isDiscardDue |=
+          blockIndex > snapshots.findNewestPrefix().position().blockIndex()
+              && log.selectDamagedBlock(blockIndex);
+    }
+    isDiscardDue |= log.getDamagedBlockIndex() > log.getFinalBlockIndex();
+    if (!isDiscardDue && !isRepairPermitted) {
       return false;
     }
-    boolean isDiscarded = log.discardDamagedBlocks(() -> metadata.storeEmptyFlag(true));
+    isDiscardUnreported |= log.discardDamagedBlocks(() -> metadata.storeEmptyFlag(true));
+    if (isDiscardUnreported && isDiscardDue) {
+      // Unlike in a permitted repair, no other replica is known to have the snapshot's steps.
+      LogPrefix snapshot = snapshots.findNewestPrefix();
+      if (log.getFlushedBlockIndex() < snapshot.position().blockIndex()) {
+        log.restartAfter(snapshot);
+      }
+      isStartMissing = log.getFirstBlockIndex() > metadata.getBounds().firstBlockIndex();
+    }
+    boolean isDiscarded = isDiscardUnreported;
+    isDiscardUnreported = false;
+    isDiscardDue = false;
     isRepairPermitted = false;
     return isDiscarded;
   }

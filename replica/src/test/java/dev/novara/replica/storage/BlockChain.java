@@ -35,8 +35,12 @@ final class BlockChain {
   }
 
   static ReplicaDirectory openDirectory(Disk disk) {
+    return openDirectory(disk, SETTINGS);
+  }
+
+  static ReplicaDirectory openDirectory(Disk disk, StorageSettings settings) {
     var nanos = new AtomicLong();
-    return ReplicaDirectory.open(disk, IDENTITY, SETTINGS, () -> nanos.addAndGet(1_000_000_000));
+    return ReplicaDirectory.open(disk, IDENTITY, settings, () -> nanos.addAndGet(1_000_000_000));
   }
 
   static SimulatedDisk createFormattedDisk(long seed) {

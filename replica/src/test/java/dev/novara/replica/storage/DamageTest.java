@@ -224,6 +224,29 @@ class DamageTest {
   }
 
   @Test
+  void abandonsOnlyAnUnreadableBlockAfterTheSnapshot() throws Exception {
+    ReplicaDirectory directory = BlockChain.openDirectory(disk);
+    chain.appendGroups(directory, 30);
+    directory.getLog().advanceFinalBlockIndex(Long.MAX_VALUE);
+    directory.getLog().sealTail();
+    List<Segment> segments = directory.getLog().getSegments();
+    BlockChain.writeSnapshot(
+        directory.getSnapshots(), chain.getPrefix(segments.get(2).base().blockIndex()));
+    disk.crashProcess();
+    ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+    List.of(1, 4).forEach(index -> disk.flipBit(segments.get(index).getFileName(), 100 * 8));
+    assertThatThrownBy(() -> BlockChain.readPositions(recovered.getLog().newReader()))
+        .isInstanceOf(LogDamageException.class);
+
+    for (int index = 0; index <= 4; index++) {
+      recovered.abandonBlock(segments.get(index).base().blockIndex() + 1);
+      assertThat(recovered.discardDamagedBlocks()).isEqualTo(index == 4);
+    }
+
+    assertThat(recovered.getLog().getFlushedPosition()).isEqualTo(segments.get(4).base());
+  }
+
+  @Test
   void logThatDamageHasCutBeforeItsSnapshotContinuesAfterIt() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);
     chain.appendGroups(directory, 20);

@@ -17,6 +17,7 @@ final class StorageWorkload {
   private final Disk disk;
   private final SplittableRandom random;
   private final BlockChain chain;
+  private final StorageSettings settings;
   private ReplicaDirectory directory;
   private long durableBlockIndex;
   private long archivableBlockIndex;
@@ -31,6 +32,10 @@ final class StorageWorkload {
     this.disk = disk;
     random = new SplittableRandom(seed);
     chain = new BlockChain(seed);
+    settings =
+        seed % 2 == 0
+            ? BlockChain.SETTINGS
+            : new StorageSettings(48 << 10, 8 << 10, 64 << 10, 0, true);
   }
 
   int getDiskFullCount() {
@@ -39,7 +44,7 @@ final class StorageWorkload {
 
   /** Opens the directory and checks it against the acknowledged state. */
   void recover() {
-    runUntilSpaceSuffices(() -> directory = BlockChain.openDirectory(disk));
+    runUntilSpaceSuffices(() -> directory = BlockChain.openDirectory(disk, settings));
     BlockLog log = directory.getLog();
     assertThat(directory.getRecoveryReport().outcome())
         .as("%s", directory.getRecoveryReport())
