@@ -11,7 +11,6 @@ import dev.novara.audit.check.Promise;
 import dev.novara.audit.check.RunHistory;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaStatus;
-import dev.novara.replica.storage.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
 /** Backs a replica up under load, and restores the cluster twice. Old disks and clients return. */
@@ -124,8 +124,12 @@ final class RestoreScenario {
   }
 
   private static void copyStateFiles(Path source, Path target) throws IOException {
-    for (String name : new FileSystemDisk(source).listFiles()) {
-      Files.copy(source.resolve(name), target.resolve(name));
+    try (Stream<Path> paths = Files.list(source)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        if (!path.endsWith("lock")) {
+          Files.copy(path, target.resolve(path.getFileName()));
+        }
+      }
     }
   }
 
