@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a client starts after a lost state file, a named step or a restore. It is firm 0's. */
 final class ClientStartTest implements LaneListener {
@@ -219,6 +220,18 @@ final class ClientStartTest implements LaneListener {
     restOrder();
     assertThat(lines).containsExactlyInAnyOrder("FILL at 2", "REPLAYED 3", "REPLAYED 4", "FINAL 6");
     assertThat(client.getNextSequence()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resumeReportsTheRevocationOfAnOpenResult() {
+    settle();
+    client.offer(createOrder());
+    pollClient();
+    ResumePoint point = client.getResumePoint();
+    venue.failOver(0, 1, 0);
+    resumeClient(point);
+    assertThat(lines).containsExactly("REVOKED 1");
   }
 
   @Test
@@ -469,6 +482,11 @@ final class ClientStartTest implements LaneListener {
   @Override
   public void onFinal(Response response) {
     lines.add("FINAL " + response.getStep());
+  }
+
+  @Override
+  public void onRevoked(Response response) {
+    lines.add("REVOKED " + response.getStep());
   }
 
   @Override

@@ -46,6 +46,10 @@ final class OrderHeader {
         unknownColumns.add(quoteValue(name));
       }
     }
+    if (isExport && getIndex(OrderColumn.RESULT) == ABSENT) {
+      throw new NovaraException(
+          "an export needs its column named result, which alone shows book_full; remove the step column to replay these rows on an empty book");
+    }
     for (OrderColumn column : List.of(FIRM, TYPE, CLIENT_ORDER_ID)) {
       if (getIndex(column) == ABSENT) {
         throw new NovaraException(

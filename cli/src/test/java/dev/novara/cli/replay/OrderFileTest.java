@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderFileTest {
   private static final int LARGE_ROW_COUNT = 20_000;
@@ -166,16 +167,22 @@ class OrderFileTest {
   @CsvSource({"2, 3, row 1 (line 2): step is 2", "1, 3, row 2 (line 3): step is 3"})
   void anExportWithMissingStepsIsRefused(int firstStep, int secondStep, String cause) {
     String export =
-        "step,epoch,%s%d,1,0,mass_cancel,1%n%d,1,0,mass_cancel,2%n"
+        "step,epoch,result,%s%d,1,,0,mass_cancel,1%n%d,1,,0,mass_cancel,2%n"
             .formatted(HEADER, firstStep, secondStep);
     assertThatThrownBy(() -> replayOffline(export.getBytes(UTF_8))).hasMessageContaining(cause);
+  }
+
+  @Test
+  void anExportWithoutItsResultsIsRefused() {
+    byte[] export = ("step,epoch," + HEADER + "1,1,0,limit,1,buy,5,1\n").getBytes(UTF_8);
+    assertThatThrownBy(() -> replayOffline(export)).hasMessageContaining("column named result");
   }
 
   @Test
   void aCloseInAnExportCancelsTheDayOrdersOfEachFirm() throws IOException {
     String export =
         """
-        step,epoch,firm,type,client_order_id,side,price,quantity,target_order_id,day
+        step,epoch,firm,type,client_order_id,side,price,quantity,target_order_id,day,result
         1,1,3,limit,1,buy,5,1,,true
         2,1,3,limit,2,buy,5,2,,
         3,1,4,post_only,1,buy,6,3,,true
@@ -208,6 +215,15 @@ class OrderFileTest {
     assertThatThrownBy(() -> replayOffline((HEADER + rows.replace('/', '\n')).getBytes(UTF_8)))
         .isInstanceOf(NovaraException.class)
         .hasMessageContainingAll(cause, "the cells may be shifted");
+  }
+
+  /** The quantity is 1,500, and the row omits its last cell. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aThousandsSeparatorInTheOnlyShortRowIsRefused() {
+    assertThatThrownBy(
+            () -> replayOffline((HEADER + "1,limit,1,sell,101,1,500,\n").getBytes(UTF_8)))
+        .isInstanceOf(NovaraException.class);
   }
 
   @Test

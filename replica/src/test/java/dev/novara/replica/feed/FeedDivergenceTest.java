@@ -17,6 +17,7 @@ import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subscriber that knows step 90 of two epochs subscribes again, and gets another history. */
 final class FeedDivergenceTest {
@@ -78,6 +79,15 @@ final class FeedDivergenceTest {
     serveProgress(100);
     serveAfterProgress(200, FIRST_EPOCH, SECOND_EPOCH, new Entry(3, 96, 20, 33));
     assertThat(client.isSubscribed()).isTrue();
+  }
+
+  /** The program has the steps up to 99 from an earlier client, before the restore. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void noticesARestoreBeforeAStoredPosition() {
+    client.subscribe(100, FeedFilter.OWN_LANE);
+    assertThatThrownBy(() -> sendHistory(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96)))
+        .isInstanceOf(HistoryDivergedException.class);
   }
 
   private static Entry createRestore(long firstStep) {
