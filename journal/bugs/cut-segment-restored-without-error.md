@@ -7,3 +7,5 @@
   crashed replica are up to a second old, and a cut within that second is not detected.
 - **Test:** `ReplicaBackupTest.refusesAStoppedReplicaWhoseLastSegmentIsCutBetweenTwoFlushes`. It fails with the fix taken out.
 - **Reproduction:** The script passes on 7f092c2.
+- **Still open:** That last second, and a directory that an earlier release wrote last.
+  `ReplicaBackupTest.inspectionFindsACutWithinTheLastSecondBeforeACrash` is expected to fail.

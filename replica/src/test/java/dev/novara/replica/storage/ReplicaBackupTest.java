@@ -133,6 +133,24 @@ class ReplicaBackupTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a crashed replica's metadata does not name the blocks of its last second",
+      withExceptions = AssertionError.class)
+  void inspectionFindsACutWithinTheLastSecondBeforeACrash() {
+    SortedMap<String, byte[]> earlierFiles;
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      earlierFiles = StoredBytes.readFiles(source);
+      BlockChain.appendBlock(directory.getLog(), chain.addBlock());
+      directory.getLog().flush();
+    }
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(source);
+    String name = findLastSegment(files);
+    files.put(name, Arrays.copyOf(files.get(name), earlierFiles.get(name).length));
+
+    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isNotEmpty();
+  }
+
+  @Test
   void backupKeepsTheBlocksThatTheReplicaReportedButHadNotRecorded() {
     var copy = new SimulatedDisk(4);
     long blockIndex = finalBlockIndex + 5;
