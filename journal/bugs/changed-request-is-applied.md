@@ -10,7 +10,7 @@
 does not match is not applied, so its BUSY is true. The timestamp is covered too, or a later one could get a request applied after its BUSY.
 
 The first version had the opt-in bit in the checksum's own word. An independent model tester of this fix cleared it with one store of 32 bytes, and the changed order
-was applied. The bit is now in the tail word, and `ChangedSlotTest.requestWhoseChecksumIsOverwrittenTooIsNotApplied` failed before that.
+was applied. The bit is now in the tail word, and `ChangedSlotTest.requestWhoseChecksumIsOverwrittenTooIsNotApplied` failed before that. That reproduction passed on 25be79c.
 
 **Cost.** See `changed-slot-gives-wrong-response.md`.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A word of 0 is no change. It costs nothing.
 
-**Test.** `ClientMonitorTest.theZeroedWordsOfADetachedLaneAreNeitherAClientNorARequest`, which failed before the fix.
+**Test.** `ClientMonitorTest.theZeroedWordsOfADetachedLaneAreNeitherAClientNorARequest`, which failed before the fix. The reproduction passed on 25be79c.

@@ -9,4 +9,4 @@
 **Fix.** A tail of 0 is not counted. The next one counts from the last tail or from 0, whichever gives less, because the lane returns with its old file or a new one.
 Ignoring jumps above the ring's capacity would have dropped real requests, since a lane is counted only about every 10 ms. It costs one branch every 200 µs.
 
-**Test.** `RoundEngineTest.detachmentCountsAsNoRequest`, whose two cases failed before the fix.
+**Test.** `RoundEngineTest.detachmentCountsAsNoRequest`, whose two cases failed before the fix. The reproduction passed on 25be79c.
