@@ -217,11 +217,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
         confirmRegistrations(client);
         // While another host leads, a marker would only count towards a move of the lead.
         if (isRecovered
-            && marker.isDue()
+            && marker.isDue(System.nanoTime())
             && !firmsByIdleness.isEmpty()
             && leaders.isLocalEpoch(finalSteps.getLastEpoch())
             && !scheduler.hasRequests(firmsByIdleness.getFirst())) {
-          marker.offerMarker(client, firmsByIdleness.getFirst());
+          marker.offerMarker(client::offer, firmsByIdleness.getFirst(), System.nanoTime());
         }
       }
       if (client != null || nextStep != 0) {

@@ -8,6 +8,7 @@ import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,12 +29,26 @@ final class LeaderLocation {
 
   LeaderLocation(ClusterConfig config, ClusterConfig.Gateway gateway) {
     this.config = config;
-    localFlagsBySequencer =
-        config.sequencers().stream()
+    localFlagsBySequencer = findLocalSequencers(config.sequencers(), gateway.laneDirectory());
+  }
+
+  /**
+   * Behind a translated address, no host is recognized as this one. Every sequencer with {@code
+   * laneDirectory} then counts as local, which only adds markers and delays {@code busy}.
+   */
+  static List<Boolean> findLocalSequencers(
+      List<ClusterConfig.Sequencer> sequencers, Path laneDirectory) {
+    List<Boolean> flags =
+        sequencers.stream()
             .map(
                 sequencer ->
-                    sequencer.laneDirectory().equals(gateway.laneDirectory())
+                    sequencer.laneDirectory().equals(laneDirectory)
                         && Members.isLocalHost(sequencer.host()))
+            .toList();
+    return flags.contains(true)
+        ? flags
+        : sequencers.stream()
+            .map(sequencer -> sequencer.laneDirectory().equals(laneDirectory))
             .toList();
   }
 

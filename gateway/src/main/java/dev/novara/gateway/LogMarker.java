@@ -1,12 +1,12 @@
 package dev.novara.gateway;
 
-import dev.novara.client.LaneClient;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.protocol.NovaraException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Function;
 
 /**
  * Records the age of the store in the venue's log, which no restore of the gateway's host changes.
@@ -28,14 +28,14 @@ final class LogMarker {
 
   private static final long TAG = 0x4604L << 48;
   private static final long TIME_MASK = (1L << 48) - 1;
-  private static final int MAX_ATTEMPT_COUNT = 100;
-  private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MIN_RETRY_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAX_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Path storeDirectory;
 
   private long storedMillis;
-  private int remainingAttemptCount;
-  private boolean isOffered;
+  private boolean needsOffer;
+  private long retryNanos;
   private long nextOfferNanos = System.nanoTime();
 
   LogMarker(Path storeDirectory, long storedMillis) {
@@ -46,25 +46,25 @@ final class LogMarker {
   /** Schedules a marker of {@code timeMillis}, which the store has committed. */
   void scheduleMarker(long timeMillis) {
     storedMillis = timeMillis;
-    remainingAttemptCount = MAX_ATTEMPT_COUNT;
-    isOffered = false;
+    needsOffer = true;
+    retryNanos = MIN_RETRY_NANOS;
   }
 
-  boolean isDue() {
-    return remainingAttemptCount > 0 && !isOffered && System.nanoTime() - nextOfferNanos >= 0;
+  boolean isDue(long nowNanos) {
+    return needsOffer && nowNanos - nextOfferNanos >= 0;
   }
 
   /** The marker counts towards the request rate of {@code firm}. */
-  void offerMarker(LaneClient client, int firm) {
+  void offerMarker(Function<OrderRequest, OfferResult> lane, int firm, long nowNanos) {
     var request = new OrderRequest().setCancel(firm, CLIENT_ORDER_ID, TAG | storedMillis);
-    isOffered = client.offer(request) == OfferResult.ENQUEUED;
-    remainingAttemptCount--;
-    nextOfferNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
+    needsOffer = lane.apply(request) != OfferResult.ENQUEUED;
+    nextOfferNanos = nowNanos + retryNanos;
+    retryNanos = Math.min(2 * retryNanos, MAX_RETRY_NANOS);
   }
 
   /** Repeats the marker, which got BUSY, was revoked, or is logged without its target. */
   void handleFailure() {
-    isOffered = false;
+    needsOffer = true;
   }
 
   /** Throws if {@code targetId}, of a logged cancel with id 1, is a marker of a later store. */
