@@ -8,3 +8,4 @@
   fresh by the gateway's clock would execute the delayed orders of a firm whose clock is ahead.
 - **Test:** Three cases of `SessionTimingTest`. The two with a step fail with the fix taken out.
 - **Reproduction:** It passes.
+- **Still open:** `SessionTimingTest.theFirstOrderAfterAnyOtherStepIsNotStale` is expected to fail.

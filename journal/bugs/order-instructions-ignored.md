@@ -8,3 +8,4 @@
   them, and the venue has no value to compare.
 - **Test:** `FirmTest.anInstructionThatTheVenueLacksIsRejected` and `aMassCancelOfAClassOfInstrumentsIsRejected`. They fail with the fix taken out.
 - **Reproduction:** It still lists the descriptive fields.
+- **Still open:** `FirmTest.anOrderInAnotherCurrencyIsRejected` is expected to fail.

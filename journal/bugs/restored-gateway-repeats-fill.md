@@ -9,3 +9,4 @@
 - **Test:** `GatewayRestartTest.theLogExposesACopyThatLacksOnlyAFill`. It was not run on the old code.
 - **Reproduction:** It passes. Its control, without the copy, now fails: that firm never confirms the fill and then resets, so it gets the
   [flagged repeat](sequence-reset-loses-fill.md).
+- **Still open:** `GatewayRestartTest.anOldCopyRepeatsNoFillThatWasReportedWithoutASequencer` is expected to fail.

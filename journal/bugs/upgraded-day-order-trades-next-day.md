@@ -10,3 +10,4 @@
 - **Test:** `GatewayRestartTest.upgradedOrdersExpireAtACloseWithoutTheGateway`, `StoreTest.theDayFlagOfAnOrderOfVersion1FollowsItsTimeInForce`, and
   `VenueControlsTest` for the step and its rollback. They were not run on the old code.
 - **Reproduction:** It passes.
+- **Still open:** `GatewayRestartTest.anUpgradedOrderDoesNotOutliveACloseAndAResumeBeforeTheFirstStart` is expected to fail.

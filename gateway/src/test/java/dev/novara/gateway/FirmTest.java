@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.Message;
 
 /** The cases that need a request to stay pending, or a cycle to end at a chosen point. */
@@ -102,6 +103,15 @@ final class FirmTest {
   @ValueSource(strings = {"386=1", "849=0.1", "389=1", "835=0", "63=2"})
   void anInstructionThatTheVenueLacksIsRejected(String field) throws Exception {
     subject.exchange("35=D 11=a 54=1 44=90 38=1 " + field, "150=8 58=unsupported");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the venue has no currency to compare it with",
+      withExceptions = AssertionError.class)
+  void anOrderInAnotherCurrencyIsRejected() throws Exception {
+    subject.firm.onCommand(InProcessFirm.parseCommand("35=D 11=a 54=1 44=90 38=1 15=XTS"));
+    assertThat(subject.requests).isEmpty();
   }
 
   @Test

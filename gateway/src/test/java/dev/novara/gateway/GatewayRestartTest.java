@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that starts with an upgraded store, with an old one, or away from the leader. */
 final class GatewayRestartTest {
@@ -64,6 +65,72 @@ final class GatewayRestartTest {
       }
       client.exchange("35=H 11=kept 54=2", "150=I 39=0");
     }
+  }
+
+  @Test
+  void upgradedOrdersExpireAtAFirstStartThatFollowsTheClose() throws Exception {
+    int orderCount = UpgradedOrders.CANCEL_WINDOW_SIZE + 10;
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      closeBeforeUpgrade(venue, client, orderCount);
+      venue.restartGateway();
+      client.logOn("");
+      for (int index = 0; index < orderCount; index++) {
+        client.expect("150=C 39=C 151=0 58=end_of_day");
+      }
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the upgraded gateway knows that it is a day order",
+      withExceptions = AssertionError.class)
+  void anUpgradedOrderDoesNotOutliveACloseAndAResumeBeforeTheFirstStart() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      closeBeforeUpgrade(venue, client, 1);
+      venue.runCommand("resume");
+      assertThat(venue.countRestingOrders(client.firm)).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no marker is logged while this host does not lead",
+      withExceptions = AssertionError.class)
+  void anOldCopyRepeatsNoFillThatWasReportedWithoutASequencer() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      client.logOut();
+      venue.cluster.kill(GATEWAY);
+      copyDirectory(gatewayDirectory, directory.resolve("copy"));
+      venue.runCommand("order", "--side=buy", "--price=100", "--quantity=5");
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
+      venue.cluster.stopSequencers();
+      venue.restartGateway();
+      client.logOn("").expect("150=F");
+      client.logOut();
+      venue.cluster.kill(GATEWAY);
+
+      IoUtil.delete(gatewayDirectory.toFile(), false);
+      copyDirectory(directory.resolve("copy"), gatewayDirectory);
+      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+      venue.restartGateway();
+      client.logOn(" 141=Y").exchange("35=H 11=a 54=2", "150=I");
+    }
+  }
+
+  private void closeBeforeUpgrade(GatewayCluster venue, FixClient client, int orderCount)
+      throws Exception {
+    for (int index = 0; index < orderCount; index++) {
+      client.exchange("35=D 54=2 44=100 38=1 59=1 11=" + index, "150=0");
+    }
+    venue.cluster.kill(GATEWAY);
+    eraseTimeInForce(venue.config, client.firm);
+    venue.runCommand("close");
   }
 
   @Test

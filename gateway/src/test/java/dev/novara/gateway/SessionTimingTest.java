@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Timeouts and the age of orders, on a manual monotonic clock. */
 final class SessionTimingTest {
@@ -45,6 +46,15 @@ final class SessionTimingTest {
     subject.receive("35=0 34=3 112=" + id + " 52=" + formatTime(-40));
     subject.receive(ORDER + "34=4 11=a 52=" + formatTime(-40));
     assertThat(subject.requests).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until the measurement, it cannot be told from a delayed order",
+      withExceptions = AssertionError.class)
+  void theFirstOrderAfterAnyOtherStepIsNotStale() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.receive(ORDER + "34=2 11=a 52=" + formatTime(-40));
   }
 
   @Test
