@@ -18,6 +18,8 @@ final class ForcedLogSelector {
   private final LogFollower follower;
   private final LogAdoption adoption;
   private final RepairScheduler repairs;
+  private final EventLog eventLog;
+  private final BackOffTimer waitingTimer = new BackOffTimer(0);
   private final KeptStepSelector stepSelector;
 
   /** The highest log, or null while none is being fetched. */
@@ -34,12 +36,14 @@ final class ForcedLogSelector {
       LogFollower follower,
       LogAdoption adoption,
       RepairScheduler repairs,
+      EventLog eventLog,
       KeptStepSelector stepSelector) {
     this.sessions = sessions;
     this.log = log;
     this.follower = follower;
     this.adoption = adoption;
     this.repairs = repairs;
+    this.eventLog = eventLog;
     this.stepSelector = stepSelector;
     tail = log.getTail();
   }
@@ -51,6 +55,10 @@ final class ForcedLogSelector {
    */
   @Nullable LogSummary pollLog(long nowNanos) {
     LogSummary current = findHighestLog();
+    if (isIgnoringSteps(current, nowNanos)) {
+      cancel(nowNanos);
+      return null;
+    }
     if (!current.equals(highest) || findFinalBlockIndex(current) != finalBlockIndex) {
       highest = current;
       finalBlockIndex = findFinalBlockIndex(current);
@@ -90,6 +98,23 @@ final class ForcedLogSelector {
       highest = null;
       follower.setTarget(null, nowNanos);
     }
+  }
+
+  /** Returns whether a replica of another incarnation has steps that {@code summary} lacks. */
+  private boolean isIgnoringSteps(LogSummary summary, long nowNanos) {
+    for (ReplicaSession session : sessions) {
+      long commonStep =
+          Math.min(summary.lastStep(), summary.history().findLastCommonStep(session.getHistory()));
+      if (!session.isMember() && session.getLastStep() > commonStep) {
+        if (waitingTimer.isDue(true, nowNanos)) {
+          eventLog.log(
+              "not forcing an election without the steps %d to %d of replica%d, which is of another incarnation. If it is from before a restore, move its directory away; otherwise move those of the empty replicas away",
+              commonStep + 1, session.getLastStep(), session.getReplicaIndex());
+        }
+        return true;
+      }
+    }
+    return false;
   }
 
   private LogSummary findHighestLog() {

@@ -181,7 +181,12 @@ final class IncarnationSelector {
             pending ->
                 established.stream().noneMatch(other -> other.generation == pending.generation))
         .filter(this::hasQuorum)
-        .max(Comparator.comparingInt(Incarnation::generation))
+        // Empty replicas can be a generation ahead of the survivor of an interrupted forced
+        // election.
+        .max(
+            Comparator.<Incarnation>comparingLong(
+                    pending -> acceptsDataLoss ? findLastStep(pending) : 0)
+                .thenComparingInt(Incarnation::generation))
         .orElse(null);
   }
 
@@ -295,6 +300,14 @@ final class IncarnationSelector {
     return incarnation.firstEntry == null
         && countDisks(disk -> disk.incarnation.firstEntry != null && isMember(disk, incarnation))
             == 0;
+  }
+
+  private long findLastStep(Incarnation incarnation) {
+    return disks.stream()
+        .filter(disk -> isMember(disk, incarnation))
+        .mapToLong(disk -> disk.session.getLastStep())
+        .max()
+        .orElse(0);
   }
 
   private long countHolders(Incarnation incarnation) {

@@ -112,7 +112,7 @@ public final class Proposer {
    */
   public void acceptDataLoss(KeptStepSelector stepSelector) {
     forcedSelector =
-        new ForcedLogSelector(sessions, log, follower, adoption, repairs, stepSelector);
+        new ForcedLogSelector(sessions, log, follower, adoption, repairs, eventLog, stepSelector);
   }
 
   /** Stops admitting, waits until every step is final, and leaves the election to a standby. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.consensus.BlockBuffer;
 import dev.novara.consensus.Proposer;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -84,6 +85,32 @@ class ForcedElectionTest {
       cluster.runTimeouts(1000);
       assertThat(cluster.getProposer(0).getElectionCount()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void keepsTheSurvivorIfEmptyReplicasHavePromisedALaterGeneration(int generation) {
+    cluster.killSequencer(0);
+    for (int index = 0; index < 5; index++) {
+      MemoryStorage survivor = cluster.cutPower(index);
+      MemoryStorage storage =
+          index == 4 ? survivor : new MemoryStorage(MemoryCluster.TAIL_BYTES, true);
+      storage.beginPromise(Incarnations.getInitialPromise(index == 4 ? 1 : generation) + 1);
+      storage.flush();
+      cluster.startReplica(index, storage);
+    }
+
+    Proposer forced = cluster.startForcedSequencer(0, OptionalLong.empty());
+    cluster.runTimeouts(50);
+    if (generation == 3) {
+      assertThat(forced.getElectionCount()).isZero();
+      assertThat(cluster.messages)
+          .anyMatch(message -> message.contains("steps 1 to 5 of replica4"));
+      List.of(0, 1, 2, 3).forEach(cluster::wipeReplica);
+    }
+    cluster.runUntil(forced::isServing);
+
+    assertThat(cluster.getFinalStep(0)).isEqualTo(5);
   }
 
   @Test
