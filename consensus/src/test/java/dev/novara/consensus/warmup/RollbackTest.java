@@ -1,4 +1,5 @@
 package dev.novara.consensus.warmup;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,6 +77,29 @@ class RollbackTest {
     cluster.hostRecords.put(0, cluster.hostRecords.get(3));
     cluster.startReplica(0, oldDisks.getFirst());
     assertThat(cluster.getVoter(0).isVerified()).isTrue();
+
+    assertNoElection();
+  }
+
+  @Test
+  @ExpectedToFail(value = "an election allows for one stale host record", withExceptions = AssertionError.class)
+  void twoStaleHostRecordsLoseNoStep() {
+    cluster.killReplica(2);
+    for (int index = 0; index < 2; index++) {
+      cluster.cutPower(index);
+      cluster.hostRecords.put(index, cluster.hostRecords.get(3 + index));
+      cluster.startReplica(index, oldDisks.get(index));
+    }
+
+    assertNoElection();
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing shows a rollback during a reboot", withExceptions = AssertionError.class)
+  void theLossOfAllThreeCopiesIsDetected() {
+    cluster.hostRecords.clear();
+    List.of(0, 1).forEach(this::rollBack);
+    cluster.wipeReplica(2);
 
     assertNoElection();
   }

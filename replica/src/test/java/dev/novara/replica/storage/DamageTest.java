@@ -247,6 +247,21 @@ class DamageTest {
   }
 
   @Test
+  @ExpectedToFail(value = "a reader stops at the first defect of a flush group", withExceptions = LogDamageException.class)
+  void anIntactBlockAfterADamagedOneOfItsGroupIsReadable() {
+    BlockLog log = BlockChain.openDirectory(disk).getLog();
+    BlockChain.appendBlock(log, chain.addBlock());
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.sealTail();
+    disk.flipBit(listSegments().getFirst(), (PAGE_BYTES + 100) * 8L);
+
+    try (LogReader reader = ReplicaDirectory.readLog(disk)) {
+      reader.seekBlock(2);
+      assertThat(reader.readFlushedBlock().getPosition()).isEqualTo(chain.getPositions().get(1));
+    }
+  }
+
+  @Test
   void logThatDamageHasCutBeforeItsSnapshotContinuesAfterIt() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);
     chain.appendGroups(directory, 20);
