@@ -114,7 +114,7 @@ final class ReplicaService extends Service {
     var preemptibleDisk =
         new PreemptibleDisk(disk, process, this::drawFlushNanos, this::injectFlushFailure);
     ReplicaDirectory directory =
-        ReplicaDirectory.open(preemptibleDisk, identity, StorageSettings.SMALL, process);
+        ReplicaDirectory.open(preemptibleDisk, identity, StorageSettings.SIMULATION, process);
     int index = host.getIndex();
     Counters counters = Counters.createInMemory();
     Principal principal = Principal.ofReplica(index);
@@ -284,7 +284,7 @@ final class ReplicaService extends Service {
         backup,
         List.of(new ReplicaBackup.Target(disk, identity)),
         OptionalLong.empty(),
-        StorageSettings.SMALL,
+        StorageSettings.SIMULATION,
         () -> 0);
   }
 

@@ -404,7 +404,9 @@ class ReplicaScenarioTest {
       ReplicaService damaged = scenario.getReplica(0);
       scenario.runMillis(80);
       SimulatedProcess process = damaged.getProcess();
-      damaged.flipBit(listFiles(damaged, ".segment").get(1), 8 * (Disk.PAGE_BYTES + 100));
+      damaged.flipBit(
+          listFiles(damaged, ".segment").get(1),
+          8 * (Disk.PAGE_BYTES + Disk.WRITE_GAP_BYTES + 100));
 
       // Replica 4 catches up from replica 0 first.
       scenario.getReplica(4).wipeDisk();

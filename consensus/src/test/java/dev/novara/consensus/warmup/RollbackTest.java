@@ -1,5 +1,4 @@
 package dev.novara.consensus.warmup;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five steps are final on replicas 0 to 2, and the sequencer is down. */
 class RollbackTest {
@@ -82,7 +82,9 @@ class RollbackTest {
   }
 
   @Test
-  @ExpectedToFail(value = "an election allows for one stale host record", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "an election allows for one stale host record",
+      withExceptions = AssertionError.class)
   void twoStaleHostRecordsLoseNoStep() {
     cluster.killReplica(2);
     for (int index = 0; index < 2; index++) {
@@ -95,7 +97,9 @@ class RollbackTest {
   }
 
   @Test
-  @ExpectedToFail(value = "nothing shows a rollback during a reboot", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "nothing shows a rollback during a reboot",
+      withExceptions = AssertionError.class)
   void theLossOfAllThreeCopiesIsDetected() {
     cluster.hostRecords.clear();
     List.of(0, 1).forEach(this::rollBack);

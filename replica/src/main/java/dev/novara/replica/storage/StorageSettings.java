@@ -19,7 +19,11 @@ public record StorageSettings(
   public static final StorageSettings DEFAULT =
       new StorageSettings(64 << 20, 1 << 20, 32 << 20, 256 << 20, true);
 
-  /** Rolls often and allocates little, for tests and simulation. */
+  /** Writes the groups of {@link #DEFAULT}, but rolls often and allocates little. */
+  public static final StorageSettings SIMULATION =
+      new StorageSettings(256 << 10, 16 << 10, 128 << 10, 0, true);
+
+  /** Rolls often and allocates little, for tests. */
   public static final StorageSettings SMALL = new StorageSettings(64 << 10, 16 << 10, 32 << 10, 0);
 
   public StorageSettings(

@@ -247,7 +247,9 @@ class DamageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a reader stops at the first defect of a flush group", withExceptions = LogDamageException.class)
+  @ExpectedToFail(
+      value = "a reader stops at the first defect of a flush group",
+      withExceptions = LogDamageException.class)
   void anIntactBlockAfterADamagedOneOfItsGroupIsReadable() {
     BlockLog log = BlockChain.openDirectory(disk).getLog();
     BlockChain.appendBlock(log, chain.addBlock());
