@@ -10,22 +10,27 @@ import org.agrona.concurrent.UnsafeBuffer;
  * boot. The next process learns from it whether its disk was rolled back. The voter updates it
  * before each grant and each vote.
  *
+ * <p>An update fills the other of two slots and then selects it, so a kill leaves a whole record.
+ *
  * <pre>
- *  0  i64  1 while the other fields are consistent
- *  8  i64  last flushed block index
- * 16  i32  that block's epoch, then the id of that epoch
- * 24  i32  stored promise
- * 28  i32  1 if the replica was synced or verified
+ *  0  i64  offset of the current slot, or 0
+ *  8       two slots:
+ *      0  i64  last flushed block index
+ *      8  i32  that block's epoch, then the id of that epoch
+ *     16  i32  stored promise
+ *     20  i32  1 if the replica was synced or verified
  * </pre>
  */
 public final class HostRecord {
-  public static final int BYTES = 32;
+  private static final int FIRST_SLOT = 8;
+  private static final int SLOT_BYTES = 24;
+  private static final int SECOND_SLOT = FIRST_SLOT + SLOT_BYTES;
+  private static final int EPOCH_OFFSET = 8;
+  private static final int EPOCH_ID_OFFSET = 12;
+  private static final int PROMISE_OFFSET = 16;
+  private static final int TRUSTED_OFFSET = 20;
 
-  private static final int BLOCK_INDEX_OFFSET = 8;
-  private static final int EPOCH_OFFSET = 16;
-  private static final int EPOCH_ID_OFFSET = 20;
-  private static final int PROMISE_OFFSET = 24;
-  private static final int TRUSTED_OFFSET = 28;
+  public static final int BYTES = SECOND_SLOT + SLOT_BYTES;
 
   /** The result of comparing a disk with the record. */
   enum Finding {
@@ -48,38 +53,47 @@ public final class HostRecord {
   }
 
   Finding compareDisk(int storedPromise, LogTail tail) {
-    if (buffer.getLong(0) != 1) {
+    int slot = getCurrentSlot();
+    if (slot == 0) {
       return Finding.UNKNOWN;
     }
-    long blockIndex = buffer.getLong(BLOCK_INDEX_OFFSET);
+    long blockIndex = buffer.getLong(slot);
     EpochHistory history = tail.getHistory();
-    if (storedPromise < buffer.getInt(PROMISE_OFFSET)
+    if (storedPromise < buffer.getInt(slot + PROMISE_OFFSET)
         || tail.getLastBlockIndex() < blockIndex
-        || history.getEpochOfBlock(blockIndex) != buffer.getInt(EPOCH_OFFSET)
-        || findEpochId(history, blockIndex) != buffer.getInt(EPOCH_ID_OFFSET)) {
+        || history.getEpochOfBlock(blockIndex) != buffer.getInt(slot + EPOCH_OFFSET)
+        || findEpochId(history, blockIndex) != buffer.getInt(slot + EPOCH_ID_OFFSET)) {
       return Finding.ROLLED_BACK;
     }
-    return buffer.getInt(TRUSTED_OFFSET) == 1 ? Finding.VERIFIED : Finding.UNKNOWN;
+    return buffer.getInt(slot + TRUSTED_OFFSET) == 1 ? Finding.VERIFIED : Finding.UNKNOWN;
   }
 
   /** Records that the disk holds {@code storedPromise}, and the log up to {@code blockIndex}. */
   void update(int storedPromise, EpochHistory history, long blockIndex, boolean isTrusted) {
     int epoch = history.getEpochOfBlock(blockIndex);
-    buffer.putLong(0, 0);
+    int slot = getCurrentSlot() == FIRST_SLOT ? SECOND_SLOT : FIRST_SLOT;
+    buffer.putLong(slot, blockIndex);
+    buffer.putInt(slot + EPOCH_OFFSET, epoch);
+    buffer.putInt(slot + EPOCH_ID_OFFSET, findEpochId(history, blockIndex));
+    buffer.putInt(slot + PROMISE_OFFSET, storedPromise);
+    buffer.putInt(slot + TRUSTED_OFFSET, isTrusted ? 1 : 0);
     VarHandle.storeStoreFence();
-    buffer.putLong(BLOCK_INDEX_OFFSET, blockIndex);
-    buffer.putInt(EPOCH_OFFSET, epoch);
-    buffer.putInt(EPOCH_ID_OFFSET, findEpochId(history, blockIndex));
-    buffer.putInt(PROMISE_OFFSET, storedPromise);
-    buffer.putInt(TRUSTED_OFFSET, isTrusted ? 1 : 0);
+    buffer.putLong(0, slot);
     VarHandle.storeStoreFence();
-    buffer.putLong(0, 1);
   }
 
   /** Keeps the promise and the log's end, so that the disk that had them can still return. */
   void clearTrust() {
-    buffer.putInt(TRUSTED_OFFSET, 0);
+    int slot = getCurrentSlot();
+    if (slot != 0) {
+      buffer.putInt(slot + TRUSTED_OFFSET, 0);
+    }
     VarHandle.storeStoreFence();
+  }
+
+  private int getCurrentSlot() {
+    long slot = buffer.getLong(0);
+    return slot == FIRST_SLOT || slot == SECOND_SLOT ? (int) slot : 0;
   }
 
   private static int findEpochId(EpochHistory history, long blockIndex) {

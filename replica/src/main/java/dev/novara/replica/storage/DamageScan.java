@@ -24,26 +24,27 @@ final class DamageScan {
     reader.openSegment(segment);
     cursor.setPosition(head.prefix().position());
     history = head.prefix().history();
+    // The next segment records the end and the history of a closed one.
+    boolean isClosed = lastBlockIndex != Long.MAX_VALUE;
     boolean isAfterGap = false;
     while (cursor.getBlockIndex() < lastBlockIndex) {
       BlockHeader block = reader.readBlock();
       if (block != null) {
         // Epochs ascend, so a gap between two blocks of one epoch hides no epoch start.
         if (isAfterGap
-            ? block.isEpochStart() || block.getEpoch() != history.getLastEpoch()
+            ? !isClosed && (block.isEpochStart() || block.getEpoch() != history.getLastEpoch())
             : !cursor.isFollowedBy(block)) {
           return false;
         }
         isAfterGap = false;
         cursor.advanceTo(block);
         history = block.isEpochStart() ? history.withEntry(block.getEpochEntry()) : history;
-      } else if (lastBlockIndex != Long.MAX_VALUE) {
-        // The next segment records the end and the history of this one.
-        recordDamage(segment, lastBlockIndex);
-        return true;
-      } else if (reader.skipToLaterGroup()) {
+      } else if (reader.skipToLaterGroup() && reader.getNextBlockIndex() <= lastBlockIndex) {
         recordDamage(segment, reader.getNextBlockIndex() - 1);
         isAfterGap = reader.getNextBlockIndex() != cursor.getBlockIndex() + 1;
+      } else if (isClosed) {
+        recordDamage(segment, lastBlockIndex);
+        return true;
       } else {
         return !isAfterGap;
       }

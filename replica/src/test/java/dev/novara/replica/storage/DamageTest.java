@@ -183,10 +183,14 @@ class DamageTest {
       disk.restoreImage(image);
       disk.flipRandomBit();
       ReplicaDirectory recovered = BlockChain.openDirectory(disk);
-      BlockLog log = recovered.getLog();
       if (recovered.getMetadata().isEmpty()) {
         continue;
       }
+      // The first start has closed the last segment, whose end is not final.
+      disk.crashProcess();
+      recovered = BlockChain.openDirectory(disk);
+      assertThat(recovered.getMetadata().isEmpty()).isFalse();
+      BlockLog log = recovered.getLog();
       assertThat(new LogPrefix(log.getFlushedPosition(), log.getEpochHistory()))
           .isEqualTo(chain.getPrefix(chain.getBlockCount()));
       assertThat(recovered.discardDamagedBlocks()).isFalse();
