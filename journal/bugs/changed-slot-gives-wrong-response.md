@@ -27,6 +27,7 @@ A writer that also computes the checksums equals the client, so only accidents a
 | 5 | 8.76M/s, 78.1%, 974, 268 µs | 8.37M/s, 79.1%, 1,454, 50 µs |
 
 The medians are 8.07 and 8.37M/s, but in three reference runs the virtual CPUs waited 13-27 s for the host. The cost is below this noise; it is not shown to be 0.
+A later measurement of all fixes together shows a clear loss: `../cost-of-correctness.md`.
 
 **Test.** `ChangedSlotTest.changedResponseIsDeliveredUnchangedOrNotAtAll` flips each bit of the three words and stores plausible values. All six cases failed before
 the fix. The reproduction passed on 90f9340.

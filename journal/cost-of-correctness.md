@@ -1,0 +1,39 @@
+# What the fixes of 0.5.0 cost
+
+The fixes were kept whatever they cost. These are alternating pairs of `bin/novara bench --workload workloads/open.toml` on a shared 32-vCPU virtual machine that ran nothing else,
+in the phase of 40M/s. Every run had `history_ok` and no revocation.
+
+| Pair | 4f839d1: goodput, BUSY, late, maximum | 86a36ca |
+|---|---|---|
+| 1 | 6.80M/s, 82.8%, 949, 192 µs | 5.83M/s, 85.0%, 3,497, 191 µs |
+| 2 | 9.27M/s, 76.7%, 832, 46 µs | 7.04M/s, 82.4%, 379, 49 µs |
+| 3 | 8.63M/s, 78.4%, 1,728, 284 µs | 6.10M/s, 84.6%, 1,255, 156 µs |
+| 4 | 8.90M/s, 77.8%, 1,897, 37 µs | 7.69M/s, 80.8%, 723, 68 µs |
+| 5 | 9.79M/s, 75.5%, 885, 36 µs | 5.54M/s, 86.2%, 340, 35 µs |
+| 6 | 10.2M/s, 74.4%, 788, 24 µs | 9.16M/s, 77.1%, 1,488, 53 µs |
+
+86a36ca is slower in all six pairs, by 10% to 43%. The medians are 9.1 and 6.6M/s, a loss of 28%. The host decides whether the round thread's core is shared, so the size is uncertain.
+The cost is not divided among the fixes. Five noisier pairs of 90f9340, which had only the first version of the checksums and the limit on the cutoff, showed no loss
+(`bugs/changed-slot-gives-wrong-response.md`).
+
+| Path | What was added |
+|---|---|
+| Round | Two checksums for each request; the checksum flag of each open lane; the cutoff's limit; one comparison in `StepRules`; the registration check when a firm takes permits |
+| Commit | 12 KiB for each flush; a metadata flush each second; the replica's record in shared memory |
+| Client | Two checksums for each request; the registration check in `stage`; a few loads in `poll` |
+
+## The open of 0.4.0
+
+The flow of `open.toml`, with a burst of 4 s, of which the generator offered 38.8-39.9M/s. A step takes about 3.0 bytes. Commit `cfd1069`.
+
+| Run | Goodput | BUSY | Late | Of them `late_other` | Maximum | Finality p99 | Late notices |
+|---|---|---|---|---|---|---|---|
+| 1 | 7.69M/s | 80.3% | 2,793 | 2,330 | 46 µs | 6.8 ms | 21,687 |
+| 2 | 6.73M/s | 83.2% | 3,041 | 2,111 | 50 µs | 6.5 ms | 4,073 |
+| 3 | 8.17M/s | 79.5% | 6,519 | 4,539 | 57 µs | 6.2 ms | 4,457 |
+| 4 | 6.51M/s | 83.1% | 1,937 | 993 | 56 µs | 13.1 ms | 717,795 |
+| 5 | 8.95M/s | 77.0% | 3,555 | 2,968 | 50 µs | 6.5 ms | 3,518 |
+| 6 | 7.37M/s | 81.2% | 2,836 | 2,402 | 44 µs | 4.7 ms | 0 |
+| 7 | 7.27M/s | 81.8% | 3,340 | 2,767 | 44 µs | 4.2 ms | 0 |
+
+On a contended host, runs gave as little as 3.3M/s, with 89% BUSY, 42,631 late responses, a maximum of 5.8 ms and 4.5M late notices.
