@@ -25,10 +25,11 @@ final class ExportCommand implements Callable<Integer> {
     StoredLog log = directory.openLogWithArchive();
     long firstStep = range.getFirstStoredStep(log);
     long lastStep = range.getLastStep(log.findLastStep(), "last stored step");
+    // A prune can move the segments while a slow reader takes the output.
+    String lossDefect = range.hasLastStep() ? null : log.findLossDefect();
     var printer = new ExportPrinter(firstStep, lastStep);
     printer.printStoredRecords(log, this::reportDefect);
     printer.checkOutput();
-    String lossDefect = range.hasLastStep() ? null : log.findLossDefect();
     if (lossDefect != null) {
       reportDefect(lossDefect);
     }

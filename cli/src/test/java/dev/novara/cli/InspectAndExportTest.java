@@ -2,11 +2,15 @@ package dev.novara.cli;
 
 import static dev.novara.cli.CommandResult.runNovara;
 import static dev.novara.replica.storage.Disk.PAGE_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.FileSystemDisk;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -16,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class InspectAndExportTest {
   static final String TRADES =
@@ -62,6 +67,29 @@ class InspectAndExportTest {
                 .skip(1))
         .containsExactly(
             "15,,100,2,sell,3,4,1,3,15-2-0", "20,,110,1,buy,1,5,0,9007199254740993,20-1-0");
+  }
+
+  @Test
+  void exportSucceedsIfAPruneMovesTheSegmentsDuringItsLastRow() {
+    var output =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            super.write(bytes, offset, length);
+            if (toString(UTF_8).contains("\n20,")) {
+              Arrays.stream(directory.toFile().listFiles((_, name) -> name.endsWith(".segment")))
+                  .forEach(File::delete);
+            }
+          }
+        };
+    PrintStream standardOutput = System.out;
+    System.setOut(new PrintStream(output, true, UTF_8));
+    try {
+      assertThat(new CommandLine(new ExportCommand()).execute(directory.toString())).isZero();
+    } finally {
+      System.setOut(standardOutput);
+    }
+    assertThat(output.toString(UTF_8)).hasLineCount(21);
   }
 
   @Test
