@@ -268,6 +268,25 @@ class DamageTest {
   }
 
   @Test
+  void aSecondStartKeepsALogWithDamagedFinalBlocksAndAnUnfinalizedEnd() {
+    BlockLog log = BlockChain.openDirectory(disk, StorageSettings.SMALL).getLog();
+    for (int count = 0; count < 4; count++) {
+      BlockChain.appendBlock(log, chain.addBlock());
+      log.flush();
+      log.advanceFinalBlockIndex(3);
+    }
+    disk.flipBit(listSegments().getFirst(), (2 * PAGE_BYTES + 100) * 8L);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      disk.crashProcess();
+      ReplicaDirectory recovered = BlockChain.openDirectory(disk);
+
+      assertThat(recovered.getDamagedBlockIndex()).isEqualTo(2);
+      assertThat(recovered.getLog().getFlushedBlockIndex()).isEqualTo(4);
+    }
+  }
+
+  @Test
   void logThatDamageHasCutBeforeItsSnapshotContinuesAfterIt() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);
     chain.appendGroups(directory, 20);
