@@ -7,6 +7,7 @@ import org.agrona.concurrent.NanoClock;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.OrigSendingTime;
+import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.SendingTime;
 
@@ -59,13 +60,19 @@ final class FirmClock {
     long nowMillis = getNowMillis();
     long utcMillis = System.currentTimeMillis();
     long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
+    // A resend or a gap fill is newer than the messages that waited behind the gap.
+    boolean isDuplicate =
+        message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y");
     long backwardMillis = lastSendingMillis - sendingMillis;
-    if (backwardMillis > MAX_DEVIATION_MILLIS
+    if (!isDuplicate
+        && backwardMillis > MAX_DEVIATION_MILLIS
         && Math.abs(utcMillis - sendingMillis) <= MAX_DEVIATION_MILLIS) {
       // The clock was corrected, and this message is no older than the previous one.
       offsetMillis += backwardMillis;
     }
-    lastSendingMillis = sendingMillis;
+    if (!isDuplicate) {
+      lastSendingMillis = sendingMillis;
+    }
     // The Logon can have been delayed. One time in the future must not make all others stale.
     offsetMillis = Math.min(offsetMillis, nowMillis - Math.min(sendingMillis, utcMillis));
     if (!isDeviating) {

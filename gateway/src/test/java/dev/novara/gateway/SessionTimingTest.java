@@ -39,6 +39,17 @@ final class SessionTimingTest {
   }
 
   @Test
+  void anOrderBehindAGapFillIsNoClockCorrection() throws Exception {
+    subject.logOn("34=1 52=" + formatTime(0), "35=A");
+    subject.receive(ORDER + "34=3 11=a 52=" + formatTime(0), "35=2 7=2 16=0");
+    subject.advanceClock(100);
+    subject.advanceClock(10_000, "35=2 7=2 16=0");
+    String time = formatTime(10);
+    subject.receive("35=4 34=2 43=Y 123=Y 36=3 52=" + time + " 122=" + time, "150=8 58=stale");
+    assertThat(subject.requests).isEmpty();
+  }
+
+  @Test
   void aTestRequestMeasuresAnyOtherStep() throws Exception {
     subject.logOn("34=1", "35=A");
     subject.receive("35=0 34=2 52=" + formatTime(-40));
