@@ -278,7 +278,7 @@ final class ClientState {
     }
     bindCluster(point.clusterId);
     raiseDeferredFloor();
-    resumeCheck.resumeAt(point, eventStep != 0);
+    resumeCheck.resumeAt(point, eventStep);
     storeResultEnd(results.deliveredEnd);
     results.dropEntriesBelow(results.deliveredEnd);
     events.dropEntriesBelow(receivedEventEnd);

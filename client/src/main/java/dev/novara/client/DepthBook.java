@@ -163,7 +163,9 @@ public final class DepthBook implements AutoCloseable {
     try {
       int totalCount = 0;
       int workCount = client.poll(waitNanos);
-      for (int count = 1; workCount > 0 && count < MAX_READS_PER_POLL; count++) {
+      for (int count = 1;
+          workCount > 0 && !client.isClosed() && count < MAX_READS_PER_POLL;
+          count++) {
         totalCount += workCount;
         workCount = client.poll(0);
       }

@@ -506,8 +506,9 @@ public final class LaneClient implements AutoCloseable {
    * after one keep their sequence numbers only within the epoch that the file names.
    */
   private void flushState() {
-    if (files != null) {
-      files.flushState();
+    if (files != null && files.hasDurableState()) {
+      BlockingCalls.runWithHeartbeats(
+          files::flushState, this::publishHeartbeat, session.getHeartbeatIntervalNanos() / 4);
     }
     flushedEpoch = state.eventEpoch;
   }

@@ -63,11 +63,13 @@ final class LaneFiles implements AutoCloseable {
     return memory;
   }
 
-  /** Writes the state to its disk, unless it is the default file, which no boot keeps. */
+  /** Returns false for the default state file, which no boot keeps. */
+  boolean hasDurableState() {
+    return durableStateFile != null;
+  }
+
   void flushState() {
-    if (durableStateFile != null) {
-      durableStateFile.getSegment().force();
-    }
+    Objects.requireNonNull(durableStateFile).getSegment().force();
   }
 
   /** Returns true if the directory now holds a complete control file of another generation. */

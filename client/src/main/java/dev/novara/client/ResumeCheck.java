@@ -34,8 +34,10 @@ final class ResumeCheck {
   /**
    * Replaces the history with what {@code point} implies. A bare step is of the incarnation in
    * which this state has delivered it, or else of the first.
+   *
+   * @param eventStep the step of the state's position, or 0 if it has none
    */
-  void resumeAt(ResumePoint point, boolean hasPosition) {
+  void resumeAt(ResumePoint point, long eventStep) {
     long step = point.getStep();
     if (point.history.length > 0) {
       history.load(point.history);
@@ -43,7 +45,9 @@ final class ResumeCheck {
     } else {
       int generation = history.findGeneration(step - 1);
       boolean isBare = point.incarnation == ResumePoint.UNKNOWN_INCARNATION;
-      if (isBare && (generation == 0 || (hasPosition && step >= UnsafeApi.getLong(address)))) {
+      boolean isDelivered =
+          eventStep != 0 && step >= UnsafeApi.getLong(address) && step - 1 <= eventStep;
+      if (isBare && (generation == 0 || isDelivered)) {
         storeExpectation(step, (long) generation << Integer.SIZE);
       } else {
         storeExpectation(step, isBare ? 0 : point.incarnation);

@@ -379,6 +379,21 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
+  void bareResumeStepBeyondThePositionOfAStateThatStartedAfterARestoreIsRefused() {
+    restOrder();
+    restOrder();
+    venue.restoreBackup(venue.getHistory(), 1);
+    fillOrder();
+    loseState();
+    openClient(createOptions()).close();
+    for (int count = 0; count < 6; count++) {
+      fillOrder();
+    }
+
+    assertRefusal(ResumePoint.ofStep(7), 1);
+  }
+
+  @Test
   void resumePointOfAnUncheckedBareStepIsCheckedToo() {
     restOrder();
     restOrder();

@@ -61,6 +61,9 @@ public final class FeedClient implements AutoCloseable {
   /** Whether a FINALITY has arrived since the deadline was last extended. */
   private boolean hasHeartbeat;
 
+  /** Whether messages can have waited in the socket for over a timeout. */
+  private boolean hasOldMessages;
+
   private int replicaIndex;
   private @Nullable String fatalFailure;
   private long connectNanos;
@@ -68,7 +71,10 @@ public final class FeedClient implements AutoCloseable {
   private long lastPollNanos;
   private long lastFinalityNanos;
 
-  /** The final step of this request's last FINALITY, or -1 if that came without a sequencer. */
+  /**
+   * The final step of this request's last FINALITY, or -1 if that is old or came without a
+   * sequencer.
+   */
   private long liveFinalStep = -1;
 
   /**
@@ -159,7 +165,8 @@ public final class FeedClient implements AutoCloseable {
 
   /**
    * Returns true if the replica follows a sequencer, has answered within the timeout, and has no
-   * undelivered step that it has reported as final.
+   * undelivered step that it has reported as final. After a pause of over a timeout between polls,
+   * it is false until the replica's next heartbeat.
    */
   public boolean isCurrent() {
     return liveFinalStep >= 0
@@ -204,7 +211,12 @@ public final class FeedClient implements AutoCloseable {
         }
         deadlineNanos += Math.max(0, pauseNanos - timeoutNanos / MIN_POLLS_PER_HANDSHAKE);
       }
+      if (pauseNanos > timeoutNanos) {
+        hasOldMessages = true;
+        liveFinalStep = -1;
+      }
       int workCount = pollNetwork(waitNanos);
+      hasOldMessages &= workCount > 0;
       if (isSubscribed && fatalFailure != null) {
         unsubscribe();
         throw new FeedException(
@@ -278,6 +290,7 @@ public final class FeedClient implements AutoCloseable {
   private void sendRequest() {
     decoder.startRequest().encode(requestBuffer);
     monitor.startRequest();
+    hasOldMessages = false;
     liveFinalStep = -1;
     lastFinalityNanos = clock.nanoTime();
     extendDeadline();
@@ -392,7 +405,7 @@ public final class FeedClient implements AutoCloseable {
     if (hasSequencer && isComplete) {
       failures.recordSuccess();
     }
-    liveFinalStep = hasSequencer ? finalStep : -1;
+    liveFinalStep = hasSequencer && !hasOldMessages ? finalStep : -1;
     decoder.deliverFinality(finalStep);
   }
 

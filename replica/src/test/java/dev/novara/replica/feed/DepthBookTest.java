@@ -137,6 +137,26 @@ final class DepthBookTest extends FeedFixture {
     assertThat(prices).containsExactly(101, 101, 102, 103);
   }
 
+  @Test
+  void listenerMayCloseTheBook() {
+    applyLog();
+    DepthBook book = openBook();
+    followLog(book);
+    var callCount = new AtomicInteger();
+    book.setListener(
+        (_, _, _, _) -> {
+          callCount.incrementAndGet();
+          book.close();
+        });
+    log.addStep(2, OrderType.LIMIT, OrderFlags.SELL, 1, 101, 1, 0);
+    log.sealBlock();
+    applyLog();
+
+    runUntil(() -> book.poll(0) > 0 && callCount.get() > 0);
+
+    assertThat(callCount).hasValue(1);
+  }
+
   private DepthBook openBook() {
     return new DepthBook(
         openQueries(READER), Depth.MAX_LEVEL_COUNT, listener -> openClient(READER, listener));

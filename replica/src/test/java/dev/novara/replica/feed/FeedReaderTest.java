@@ -93,7 +93,7 @@ final class FeedReaderTest extends FeedFixture {
     FeedClient client = openWaitingClient(OPERATOR, subscriber);
     client.subscribe(1, ALL);
     pollUntilComplete(client, intervalCycles);
-    assertThat(client.isCurrent()).isTrue();
+    assertThat(client.isCurrent()).isEqualTo(intervalCycles < TIMEOUT_CYCLES);
     assertThat(client.getLastFailure()).isEmpty();
 
     replicas.get(0).hasSequencer = false;
@@ -102,6 +102,25 @@ final class FeedReaderTest extends FeedFixture {
     replicas.get(2).finalizeBlocks(log);
     pollUntilComplete(client, intervalCycles);
     assertThat(subscriber.rows).isEqualTo(log.rows);
+  }
+
+  @Test
+  void heartbeatsThatWaitedForAPollConfirmNothing() {
+    log.addRandomBlocks(1);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntil(subscriber.client::isCurrent);
+    subscriber.isPaused = true;
+    runCycles(TIMEOUT_CYCLES / 2);
+    replicas.getFirst().isPaused = true;
+    runCycles(2 * TIMEOUT_CYCLES);
+
+    while (subscriber.client.poll(0) > 0) {}
+    assertThat(subscriber.client.isCurrent()).isFalse();
+
+    replicas.getFirst().isPaused = false;
+    subscriber.isPaused = false;
+    runUntil(subscriber.client::isCurrent);
   }
 
   @Test
