@@ -9,3 +9,5 @@
 **Fix.** The step must also be at most one past the state's position. A firm whose state file is older than its stored step must name the incarnation on a restored venue.
 
 **Test.** `ClientStartTest.bareResumeStepBeyondThePositionOfAStateThatStartedAfterARestoreIsRefused`, which failed before the fix.
+
+The reproduction passed on fdee6f3.

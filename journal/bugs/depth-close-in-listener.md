@@ -9,3 +9,5 @@
 **Fix.** The loop ends when the client is closed. It costs nothing.
 
 **Test.** `DepthBookTest.listenerMayCloseTheBook`, which fails without the fix.
+
+The reproduction passed on fdee6f3.

@@ -9,3 +9,5 @@
 **Fix.** It checks before the output, and reports afterwards. It costs nothing.
 
 **Test.** `InspectAndExportTest.exportSucceedsIfAPruneMovesTheSegmentsDuringItsLastRow`, which failed before the fix.
+
+The reproduction passed on 7f7f4d3.

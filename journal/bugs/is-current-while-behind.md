@@ -10,3 +10,5 @@
 
 **Test.** `FeedReaderTest.heartbeatsThatWaitedForAPollConfirmNothing`, which failed before the fix. `connectsAndLeavesSilentAndPartitionedReplicasAtAnyPollInterval` had
 asserted the wrong answer for its longest interval, and now expects false there.
+
+The reproduction passed on fdee6f3.

@@ -9,3 +9,5 @@
 **Fix.** Messages with PossDupFlag take no part in that rule. It costs nothing.
 
 **Test.** `SessionTimingTest.anOrderBehindAGapFillIsNoClockCorrection`, which failed before the fix.
+
+The reproduction passed on fdee6f3.

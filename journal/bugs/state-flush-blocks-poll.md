@@ -9,3 +9,5 @@
 **Fix.** The flush runs on another thread, while `poll` publishes heartbeats. That `poll` still waits for the disk, and starts one thread for each epoch.
 
 **Test.** `BlockingCallsTest`, written with the fix, covers the heartbeats. Only the reproduction covers their use in `LaneClient`.
+
+The reproduction passed on fdee6f3.
