@@ -10,6 +10,7 @@ import dev.novara.simulator.FinalLog.Input;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,9 +252,10 @@ class FailoverScenarioTest {
     }
   }
 
-  @Test
-  void clientsThatLoseTheirHostResolveEveryOpenRequest() {
-    try (var scenario = new Scenario(1, Scenario.TWO_HOSTS)) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void clientsThatLoseTheirHostResolveEveryOpenRequest(int seed) {
+    try (var scenario = new Scenario(seed, Scenario.TWO_HOSTS)) {
       Cluster cluster = scenario.cluster;
       Host host = scenario.getActive().getHost();
       int epoch = scenario.getActive().getEpoch();
@@ -262,12 +264,17 @@ class FailoverScenarioTest {
       scenario.runMillis(10);
       cluster.cutPower(host);
       int firstUnanswered = clientHistory.getResponseCount();
-      assertThat(clientHistory.getRequestCount()).isGreaterThan(firstUnanswered);
+      int requestCount = clientHistory.getRequestCount();
 
       cluster.clients.getFirst().setPolling(true);
       scenario.waitForFinalResults();
 
-      assertThat(clientHistory.getResponse(firstUnanswered).epoch()).isEqualTo(epoch);
+      // Any request can be BUSY. For those, checkPromises verifies that the log lacks them.
+      assertThat(
+              IntStream.range(firstUnanswered, requestCount).mapToObj(clientHistory::getResponse))
+          .filteredOn(result -> !result.equals(FinalLog.Result.BUSY))
+          .first()
+          .returns(epoch, FinalLog.Result::epoch);
       cluster.restorePower(host);
       scenario.checkPromises();
     }
