@@ -4,6 +4,7 @@ import dev.novara.client.FinalityView.Outcome;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.ControlBlock;
 import java.lang.foreign.Arena;
+import java.util.function.LongConsumer;
 import org.agrona.UnsafeApi;
 
 /**
@@ -151,6 +152,35 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
   }
 
   /**
+   * Ends the {@linkplain ClientState#hasInheritedEntries inherited entries} that are decided, and
+   * reports at most {@code limit} revocations of each kind.
+   *
+   * @param isProbeFinal whether an entry that the history does not decide is of a lost incarnation
+   */
+  void endInheritedEntries(boolean isProbeFinal, int limit) {
+    endInheritedEntries(
+        events, isProbeFinal, limit, entry -> listener.onEventRevoked(event.wrap(entry)));
+    endInheritedEntries(
+        results, isProbeFinal, limit, entry -> listener.onRevoked(response.wrap(entry)));
+  }
+
+  private void endInheritedEntries(
+      OpenQueue queue, boolean isProbeFinal, int limit, LongConsumer revocationHandler) {
+    long limitCount = callbackCount + limit;
+    while (queue.head < queue.deliveredEnd && callbackCount < limitCount) {
+      Outcome outcome = getOutcome(queue, queue.head);
+      if (outcome == Outcome.OPEN && !isProbeFinal) {
+        return;
+      }
+      if (outcome != Outcome.FINAL) {
+        revocationHandler.accept(queue.getEntryAddress(queue.head));
+        callbackCount++;
+      }
+      queue.removeHead();
+    }
+  }
+
+  /**
    * Reports at most {@code limit} results and as many events that have passed the finality bound.
    *
    * @param isWaitingForEvents whether a final result waits for its events, and so counts as delayed
@@ -284,8 +314,7 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
 
   private void removeHead(OpenQueue queue) {
     callbackCount++;
-    queue.head++;
-    queue.delayedEnd = Math.max(queue.delayedEnd, queue.head);
+    queue.removeHead();
   }
 
   private boolean isNextDelayed(OpenQueue queue, long nowNanos, boolean includesDecided) {

@@ -202,23 +202,30 @@ final class ClientState {
 
   /** Refuses a file whose pages are of different ages, as they can be after a crash of the host. */
   void checkOpenEntries() {
-    boolean isIntact = true;
-    for (long index = events.head; index < receivedEventEnd && isIntact; index++) {
-      long entry = events.getEntryAddress(index);
-      isIntact =
-          UnsafeApi.getLong(entry + OrderEvent.SEQUENCE_OFFSET) == index
-              && events.getEpoch(index) > 0;
-    }
-    if (!isIntact || !areResultsIntact() || !areRequestsIntact()) {
+    if (!areEventsIntact() || !areResultsIntact() || !areRequestsIntact()) {
       throw new NovaraException(
           "the state file's open results are damaged, as after a crash of its host: name a resume step");
     }
   }
 
+  private boolean areEventsIntact() {
+    return LongStream.range(events.head, receivedEventEnd)
+        .allMatch(
+            index ->
+                UnsafeApi.getLong(events.getEntryAddress(index) + OrderEvent.SEQUENCE_OFFSET)
+                        == index
+                    && events.getEpoch(index) > 0);
+  }
+
+  /** An interrupted poll can have reported the results from {@code results.deliveredEnd} to it. */
+  private long getStoredResultEnd() {
+    return Math.max(results.deliveredEnd, getWord(STORED_RESULT_END_OFFSET));
+  }
+
   /** An older entry has a lower sequence number than the oldest open result. */
   private boolean areResultsIntact() {
     long minSequence = getWord(getHeadSequenceOffset(commitCount)) - 1;
-    long end = Math.max(results.deliveredEnd, getWord(STORED_RESULT_END_OFFSET));
+    long end = getStoredResultEnd();
     for (long index = results.head; index < end; index++) {
       long sequence = getResultSequence(index);
       if (sequence < minSequence
@@ -269,7 +276,10 @@ final class ClientState {
     UnsafeApi.putLongRelease(null, address + STORED_RESULT_END_OFFSET, index);
   }
 
-  /** Drops all that is open, and moves the event position to {@code point}. */
+  /**
+   * Drops the unanswered requests, and moves the event position to {@code point}. The open results
+   * and events become {@linkplain #hasInheritedEntries inherited}, unless they are damaged.
+   */
   void resumeAt(ResumePoint point) {
     long boundId = getWord(CLUSTER_ID_OFFSET);
     if (boundId != 0 && point.clusterId != 0 && point.clusterId != boundId) {
@@ -279,10 +289,20 @@ final class ClientState {
     bindCluster(point.clusterId);
     raiseDeferredFloor();
     resumeCheck.resumeAt(point, eventStep);
-    storeResultEnd(results.deliveredEnd);
-    results.dropEntriesBelow(results.deliveredEnd);
-    events.dropEntriesBelow(receivedEventEnd);
-    skipEventSequences();
+    if (areResultsIntact()) {
+      results.deliveredEnd = getStoredResultEnd();
+    } else {
+      storeResultEnd(results.deliveredEnd);
+      results.dropEntriesBelow(results.deliveredEnd);
+    }
+    events.deliveredEnd = receivedEventEnd;
+    if (!areEventsIntact()) {
+      events.dropEntriesBelow(receivedEventEnd);
+    }
+    // The program has passed those steps with another state file, and can have used their ids
+    // again.
+    results.dropEntriesThrough(history.getFinalStep());
+    events.dropEntriesThrough(history.getFinalStep());
     answeredEnd = publishedEnd;
     answeredEpoch = 0;
     answeredStep = 0;
@@ -297,9 +317,19 @@ final class ClientState {
     storeStartGap(0, 0);
   }
 
+  /**
+   * Returns true while results or events from before a resume are open. The replay begins after
+   * them, and repeats those that are final.
+   */
+  boolean hasInheritedEntries() {
+    return eventEpoch == 0
+        && replayStep != 0
+        && (results.head != results.deliveredEnd || events.head != receivedEventEnd);
+  }
+
   /** Keeps the times of another boot's clock from delaying the notices of open entries. */
   void limitOpenTimes(long nowNanos) {
-    results.limitTimes(Math.max(results.deliveredEnd, getWord(STORED_RESULT_END_OFFSET)), nowNanos);
+    results.limitTimes(getStoredResultEnd(), nowNanos);
     events.limitTimes(receivedEventEnd, nowNanos);
   }
 
@@ -383,8 +413,10 @@ final class ClientState {
   ResumePoint getResumePoint() {
     long step =
         eventEpoch == 0 ? eventStep : Math.min(eventStep, history.getFinalStep(eventEpoch) + 1);
-    step = Math.min(step, results.findMinStep(results.deliveredEnd));
-    step = Math.min(step, events.findMinStep(receivedEventEnd));
+    if (!hasInheritedEntries()) {
+      step = Math.min(step, results.findMinStep(results.deliveredEnd));
+      step = Math.min(step, events.findMinStep(receivedEventEnd));
+    }
     if (getStartGapFirstStep() != 0) {
       step = Math.min(step, getStartGapFirstStep());
     }

@@ -1,5 +1,6 @@
 package dev.novara.client;
 
+import dev.novara.client.FinalityView.Outcome;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
@@ -280,7 +281,9 @@ public final class LaneClient implements AutoCloseable {
     ConnectionState sessionState = session.getConnectionState();
     if (isClosed
         || divergence != null
-        || (sessionState == ConnectionState.CONNECTED && state.eventEpoch == 0)) {
+        || (sessionState == ConnectionState.CONNECTED
+            && state.eventEpoch == 0
+            && !state.hasInheritedEntries())) {
       return ConnectionState.DISCONNECTED;
     }
     return sessionState == ConnectionState.CONNECTED
@@ -457,9 +460,13 @@ public final class LaneClient implements AutoCloseable {
       }
       dispatcher.deliverEvents();
     }
-    // A decided result can wait several polls for its events, for example one for each new epoch.
-    boolean isWaitingForEvents = !dispatcher.deliverOutcomes(limit) || receiver.isRefilling();
-    dispatcher.deliverDelays(nowNanos, isWaitingForEvents, limit);
+    if (state.hasInheritedEntries()) {
+      endInheritedEntries(nowNanos, limit);
+    } else {
+      // A decided result can wait several polls for its events, for example one for each new epoch.
+      boolean isWaitingForEvents = !dispatcher.deliverOutcomes(limit) || receiver.isRefilling();
+      dispatcher.deliverDelays(nowNanos, isWaitingForEvents, limit);
+    }
     if (dispatcher.getCallbackCount() != committedCallbackCount) {
       commitState();
     }
@@ -467,6 +474,16 @@ public final class LaneClient implements AutoCloseable {
     isIdle = callbackCount < limit && recovery == null && receiver.isCaughtUp();
     idleEndNanos = dispatcher.limitToNextDelay(session.getNextHeartbeatNanos());
     return callbackCount;
+  }
+
+  private void endInheritedEntries(long nowNanos, int limit) {
+    if (recovery != null && finality.isCurrent()) {
+      dispatcher.endInheritedEntries(recovery.getProbeOutcome() == Outcome.FINAL, limit);
+      if (!state.hasInheritedEntries()) {
+        // It gives the replay its position.
+        exchangeHeartbeats(nowNanos);
+      }
+    }
   }
 
   private void bindStateToLane() {

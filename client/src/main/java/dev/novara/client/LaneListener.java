@@ -27,7 +27,10 @@ public interface LaneListener {
   /** The result is still open at the finality bound. It will still become final or be revoked. */
   default void onFinalityDelayed(Response response) {}
 
-  /** The result was lost in a failover: the request had no effect, and its id was not used up. */
+  /**
+   * The result was lost in a failover: the request had no effect, and its id was not used up. The
+   * response can have gone to an earlier client of the state file, also after a resume.
+   */
   default void onRevoked(Response response) {}
 
   /** An order event, in step order, after the first response of the order that it concerns. */
@@ -39,7 +42,10 @@ public interface LaneListener {
   /** The event is still open one finality bound after it was received. */
   default void onEventFinalityDelayed(OrderEvent event) {}
 
-  /** The event was lost in a failover: the order is as it was before. */
+  /**
+   * The event was lost in a failover: the order is as it was before. The event can have gone to an
+   * earlier client of the state file, also after a resume.
+   */
   default void onEventRevoked(OrderEvent event) {}
 
   /**

@@ -54,7 +54,8 @@ final class LaneTracker implements LaneListener {
 
   private final ArrayDeque<Change> eventChanges = new ArrayDeque<>();
 
-  // A callback is repeated if the firm's own listener throws.
+  // A callback is repeated if the firm's own listener throws. The revocations of an earlier client
+  // precede all responses and events, and the checkpoint does not include what they revoke.
   private long lastResponseSequence = -1;
   private long lastResultOutcomeSequence = -1;
   private long lastEventSequence = -1;
@@ -253,7 +254,8 @@ final class LaneTracker implements LaneListener {
   }
 
   private void endResult(Response response, boolean isRevoked) {
-    if (response.getSequence() > lastResultOutcomeSequence) {
+    if (response.getSequence() > lastResultOutcomeSequence
+        && response.getSequence() <= lastResponseSequence) {
       lastResultOutcomeSequence = response.getSequence();
       OrderTracker tracker = getTracker(response.getFirm());
       endChange(tracker, resultChanges.removeFirst(), isRevoked);
@@ -266,7 +268,8 @@ final class LaneTracker implements LaneListener {
   }
 
   private void endEvent(OrderEvent event, boolean isRevoked) {
-    if (event.getSequence() <= lastEventOutcomeSequence) {
+    if (event.getSequence() <= lastEventOutcomeSequence
+        || event.getSequence() > lastEventSequence) {
       return;
     }
     lastEventOutcomeSequence = event.getSequence();

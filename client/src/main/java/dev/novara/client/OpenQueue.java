@@ -48,6 +48,18 @@ final class OpenQueue {
     VarHandle.storeStoreFence();
   }
 
+  void removeHead() {
+    head++;
+    delayedEnd = Math.max(delayedEnd, head);
+  }
+
+  /** Removes the oldest entries while their step is at most {@code lastStep}. */
+  void dropEntriesThrough(long lastStep) {
+    while (head < deliveredEnd && getStep(head) <= lastStep) {
+      removeHead();
+    }
+  }
+
   /** Makes {@code end} the head of an empty queue. */
   void dropEntriesBelow(long end) {
     head = end;

@@ -61,14 +61,18 @@ final class RequestRecovery {
     return state.answeredEnd != state.getPublishedEnd();
   }
 
+  /** Returns REVOKED until a probe has a result. */
+  Outcome getProbeOutcome() {
+    return probeEpoch == 0 ? Outcome.REVOKED : finality.getOutcome(probeEpoch, probeStep);
+  }
+
   /** Returns true when every old request is answered and no probe is in flight. */
   boolean poll(long nowNanos) {
     channel.poll(nowNanos, probeHandler, 1);
     if (channel.getFirstUndelivered() != channel.getNextSequence()) {
       return false;
     }
-    Outcome outcome =
-        probeEpoch == 0 ? Outcome.REVOKED : finality.getOutcome(probeEpoch, probeStep);
+    Outcome outcome = getProbeOutcome();
     if (outcome == Outcome.FINAL && probeStep < state.replayStep) {
       throw new NovaraException(
           "cannot resume from step %d, because the venue's log ended at step %d"

@@ -17,12 +17,16 @@ final class StartPosition {
     this.ringSource = ringSource;
   }
 
-  /** Gives the state its position if it has none and one is known. */
+  /** Gives the state its position if it has none and one is known. A commit must follow. */
   void initialize() {
     long finalStep = finality.getFinalStep();
-    if (state.eventEpoch != 0 || !finality.isCurrent() || state.eventStep > finalStep + 1) {
+    if (state.eventEpoch != 0
+        || !finality.isCurrent()
+        || state.eventStep > finalStep + 1
+        || state.hasInheritedEntries()) {
       return;
     }
+    state.skipEventSequences();
     if (state.eventStep == 0) {
       state.storeStartGap(findFirstPossibleEventStep(), finalStep);
       state.eventStep = finalStep + 1;

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a client starts after a lost state file, a named step or a restore. It is firm 0's. */
 final class ClientStartTest implements LaneListener {
@@ -223,7 +222,6 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resumeReportsTheRevocationOfAnOpenResult() {
     settle();
     client.offer(createOrder());
@@ -232,6 +230,110 @@ final class ClientStartTest implements LaneListener {
     venue.failOver(0, 1, 0);
     resumeClient(point);
     assertThat(lines).containsExactly("REVOKED 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resumeReplaysOrRevokesAllThatWasOpenWhereverItsClientIsKilled(boolean isResumedAgain) {
+    ResumePoint point = leaveStepsOpen();
+    byte[] stateBytes = state.toArray(ValueLayout.JAVA_BYTE);
+    venue.failOver(0, 1, 3);
+    fillOrder();
+    for (int pollCount = 0; pollCount < 3; pollCount++) {
+      state.copyFrom(MemorySegment.ofArray(stateBytes));
+      lines.clear();
+      client = openClient(createOptions().setFeed(createFeed()).setResumePoint(point));
+      for (int count = 0; count < pollCount; count++) {
+        client.poll(venue.clock.nanoTime(), 1);
+      }
+      LaneClientOptions options = createOptions().setFeed(createFeed());
+      client =
+          openClient(isResumedAgain ? options.setResumePoint(client.getResumePoint()) : options);
+      settle();
+      assertThat(lines)
+          .as("after %d polls", pollCount)
+          .containsExactlyInAnyOrder(
+              "REVOKED 4", "REVOKED FILL at 5", "REPLAYED 2", "FILL at 3", "FILL at 4");
+      assertThat(lines.subList(0, 2)).allMatch(line -> line.startsWith("REVOKED"));
+      assertThat(client.hasOpenResults()).isFalse();
+    }
+  }
+
+  @Test
+  void resumeWaitsForTheOutcomesOfWhatWasOpen() {
+    ResumePoint point = leaveStepsOpen();
+    client = openClient(createOptions().setFeed(createFeed()).setResumePoint(point));
+    pollClient();
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.RECOVERING);
+    assertThat(client.getResumePoint().getStep()).isEqualTo(2);
+    venue.failOver(0, 1, 4);
+    settle();
+    assertThat(lines)
+        .containsExactlyInAnyOrder("REVOKED FILL at 5", "REPLAYED 2", "REPLAYED 4", "FILL at 3");
+  }
+
+  @Test
+  void resumeAtABareStepReportsTheRevocationsOfEarlierSteps() {
+    leaveStepsOpen();
+    venue.failOver(0, 1, 1);
+    for (int count = 0; count < 3; count++) {
+      fillOrder();
+    }
+    client = openClient(createOptions().setFeed(createFeed()).setResumeStep(5));
+    assertThat(client.getResumePoint().getStep()).isEqualTo(5);
+    settle();
+    assertThat(lines)
+        .containsExactly("REVOKED FILL at 3", "REVOKED FILL at 5", "REVOKED 2", "REVOKED 4");
+  }
+
+  @Test
+  void resumeReportsNoRevocationThatItsPointHasPassedWithAnotherStateFile() {
+    ResumePoint point = leaveStepsOpen();
+    MemorySegment oldState = state;
+    venue.failOver(0, 1, 1);
+    loseState();
+    resumeClient(point);
+    for (int count = 0; count < 4; count++) {
+      restOrder();
+    }
+    state = oldState;
+    lines.clear();
+    resumeClient(client.getResumePoint());
+    assertThat(lines).isEmpty();
+  }
+
+  @Test
+  void resumeRevokesAResultWhosePollWasInterrupted() {
+    settle();
+    ResumePoint point = client.getResumePoint();
+    LaneListener crashingListener =
+        _ -> {
+          throw new CallbackChecker.SimulatedCrash();
+        };
+    client = venue.openClient(0, 0, state, crashingListener, createOptions());
+    client.offer(createOrder());
+    assertThatThrownBy(this::pollClient).isInstanceOf(CallbackChecker.SimulatedCrash.class);
+    venue.failOver(0, 1, 0);
+    resumeClient(point);
+    assertThat(lines).containsExactly("REVOKED 1");
+  }
+
+  @Test
+  void resumeRevokesAResultOfAnEpochAboveThoseOfTheRestoredVenue() {
+    restOrder();
+    EpochHistory backup = venue.getHistory();
+    venue.restoreBackup(backup, 1);
+    venue.failOver(0, 1, 1);
+    client = openClient(createOptions().setFeed(createFeed()));
+    settle();
+    client.offer(createOrder());
+    pollClient();
+    venue.restoreBackup(backup, 1);
+    lines.clear();
+    resumeClient(ResumePoint.ofStep(2));
+    settle();
+    assertThat(lines).containsExactly("REVOKED 2");
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
   }
 
   @Test
@@ -510,6 +612,11 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Override
+  public void onEventRevoked(OrderEvent event) {
+    lines.add("REVOKED FILL at " + event.getStep());
+  }
+
+  @Override
   public void onEventGap(long firstStep, long lastStep) {
     lines.add("GAP " + firstStep + "-" + lastStep);
   }
@@ -567,6 +674,19 @@ final class ClientStartTest implements LaneListener {
     settle();
   }
 
+  /** Leaves orders open at steps 2 and 4, and fills at steps 3 and 5. */
+  private ResumePoint leaveStepsOpen() {
+    restOrder();
+    for (int count = 0; count < 2; count++) {
+      client.offer(createOrder());
+      pollClient();
+      sendOpenFill();
+      pollClient();
+    }
+    lines.clear();
+    return client.getResumePoint();
+  }
+
   /** Makes a fill by firm 1 final, without a poll of the client. */
   private void fillOrder() {
     sendFill();
@@ -575,6 +695,10 @@ final class ClientStartTest implements LaneListener {
 
   private void sendFill() {
     venue.finalizeAll();
+    sendOpenFill();
+  }
+
+  private void sendOpenFill() {
     runTicks();
     LaneClient taker =
         venue.openClient(0, 1, venue.allocateState(createOptions()), _ -> {}, createOptions());

@@ -11,6 +11,7 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.OpenOrders;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
   private final RequestRetrier retrier = new RequestRetrier(venue.clock, this::onTimeout);
   private final List<Runnable> queryTasks = new ArrayList<>();
   private final List<String> lines = new ArrayList<>();
+  private final List<Long> revokedIds = new ArrayList<>();
   private LaneClient client;
 
   @BeforeEach
@@ -151,6 +153,38 @@ final class LaneTrackerTest extends MakerTakerFixture implements TradingListener
     retrier.poll(client);
     assertThat(lines).containsExactly("BUSY RUN", "TIMEOUT 2", "TIMEOUT 2");
     assertThat(retrier.isIdle()).isTrue();
+  }
+
+  @Test
+  void passesOnTheRevocationsOfAnEarlierSessionAndDoesNotRevertThem() {
+    MemorySegment state = venue.allocateState(createOptions());
+    client = venue.openClient(0, 0, state, _ -> {}, createOptions());
+    client.offer(request.setOrder(0, 2, LIMIT, SELL, 105, 7));
+    runTicks(2);
+    send(taker, request.setOrder(1, 1, MARKET, BUY, 0, 1));
+    client.poll();
+    venue.failOver(0, 1, 1);
+    LaneClientOptions options =
+        createOptions().setFeed(new ScriptedFeed(venue, 0, () -> 7)).setResumeStep(2);
+    client = venue.openClient(0, 0, state, new TrackingListener(tracker, retrier, this), options);
+    for (int count = 0; count < 4; count++) {
+      venue.finalizeAll();
+      pollTracker();
+    }
+
+    assertThat(revokedIds).containsExactlyInAnyOrder(1L, 2L);
+    assertThat(tracker.getTracker(0).getProvisionalPosition()).isZero();
+    assertThat(queryTasks).hasSize(1);
+  }
+
+  @Override
+  public void onRevoked(Response response) {
+    revokedIds.add(response.getClientOrderId());
+  }
+
+  @Override
+  public void onEventRevoked(OrderEvent event) {
+    revokedIds.add(event.getClientOrderId());
   }
 
   @Override

@@ -68,6 +68,9 @@ final class LaneChecker {
   private int index;
   private int resumeIndex = -1;
 
+  /** Whether no replayed step, response or event has followed the last resume. */
+  private boolean isBeforeReplay;
+
   LaneChecker(
       int lane,
       List<Entry> entries,
@@ -186,20 +189,33 @@ final class LaneChecker {
   }
 
   private void checkEntry(Entry entry) {
+    if (entry.kind() == Kind.REPLAYED
+        || entry.kind() == Kind.RESPONSE
+        || entry.kind() == Kind.EVENT) {
+      isBeforeReplay = false;
+    }
     switch (entry.kind()) {
       case OPEN -> checkOpen(entry);
       case OFFER -> unansweredOffers.add(entry);
       case RESPONSE -> checkResponse(entry);
       case BUSY_RANGE -> busyCount += removeAnsweredOffer(entry) == null ? 0 : 1;
       case DELAYED -> checkDelay(entry);
-      case FINAL, REVOKED -> checkOutcome(entry);
+      case FINAL, REVOKED -> {
+        if (!acceptInheritedRevocation(entry, Kind.REVOKED, Kind.RESPONSE)) {
+          checkOutcome(entry);
+        }
+      }
       case EVENT -> checkEvent(entry);
       case EVENT_DELAYED -> {
         if (!openEvents.containsKey(entry.sequence())) {
           report(Promise.CALLBACKS, "the event is not open: " + entry);
         }
       }
-      case EVENT_FINAL, EVENT_REVOKED -> checkEventOutcome(entry);
+      case EVENT_FINAL, EVENT_REVOKED -> {
+        if (!acceptInheritedRevocation(entry, Kind.EVENT_REVOKED, Kind.EVENT)) {
+          checkEventOutcome(entry);
+        }
+      }
       case IDLE_POLL -> checkDelaysAreAnnounced(entry.timeNanos());
       case REFUSALS -> {
         refusalCount += entry.detail();
@@ -235,6 +251,7 @@ final class LaneChecker {
     }
     hasResumed = true;
     resumeIndex = index;
+    isBeforeReplay = true;
     repeatableCallbacks.clear();
     findings.addCount("resumes", 1);
     unansweredOffers.forEach(
@@ -251,6 +268,24 @@ final class LaneChecker {
     lastEvent = Entry.createMarker(Kind.EVENT, 0, 0, 0);
     nextEventSequence = 0;
     lastFinalStep = 0;
+  }
+
+  /**
+   * Before its replay, a resumed client revokes what its state file had open. A kill can have kept
+   * the original from the record.
+   */
+  private boolean acceptInheritedRevocation(Entry outcome, Kind outcomeKind, Kind originalKind) {
+    if (outcome.kind() != outcomeKind || !isBeforeReplay) {
+      return false;
+    }
+    findings.addCount("revocations after a resume", 1);
+    Entry original =
+        entries.subList(0, resumeIndex).reversed().stream()
+            .filter(entry -> entry.kind() == originalKind && outcome.hasSameContent(entry))
+            .findFirst()
+            .orElse(outcome);
+    addRevocation(outcome, original);
+    return true;
   }
 
   private void checkReplayedStep(Entry entry) {

@@ -47,6 +47,22 @@ class DoctoredReplayTest extends CorrectHistory {
   }
 
   @Test
+  void acceptsARevocationOfTheEarlierClientOnlyBeforeTheReplay() {
+    entries.remove(REVOCATION);
+    entries.add(entries.indexOf(REPLAYED_SELL), REVOCATION);
+    assertThat(checkHistory()).isEmpty();
+    entries.remove(REVOCATION);
+    insertAfter(REPLAYED_SELL, REVOCATION);
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void rejectsTheRevocationOfAnOpenResultThatTheLogHas() {
+    entries.add(entries.indexOf(REPLAYED_SELL), BUY_FINAL.copyAs(Kind.REVOKED, 0));
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
   void rejectsAFillFromBeforeTheResumeStep() {
     replaceEntry(RESUMED, Entry.createMarker(Kind.RESUMED, 0, 0, 3));
     entries.remove(REPLAYED_SELL);
