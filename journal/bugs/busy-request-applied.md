@@ -22,4 +22,5 @@ on each side of the cutoff, which the new limit of one bound respects. The close
 **Cost.** Two comparisons in each commit, and no further clock read. `changed-slot-gives-wrong-response.md` has the measurement.
 
 **Test.** `CutoffLeadTest` makes responses slow on a manual clock, for bounds from 5 µs to 1 s. Its case of 20 ms and 6 µs failed before the fix, with a cutoff that decreased.
-The reproduction passed on 90f9340, but it depends on timing. The whole-cluster simulator still has no slow steps.
+The reproduction passed on 90f9340, but it depends on timing. The simulator's fault `SLOW_STEPS` shows it as `BUSY_APPLIED` in 4 of 400 seeds with the limit of the lead removed (`CUTOFF_FAR_AHEAD_OF_CLOCK`).
+That needed larger blocks too: the simulator's rounds had at most 7 steps, and the planner samples none below 6.

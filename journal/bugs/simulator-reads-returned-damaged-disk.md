@@ -1,12 +1,12 @@
-# The simulator's observer fails on an old disk with a flipped bit (open)
+# The simulator's observer failed on an old disk with a flipped bit
 
-**Found by** `bin/novara simulate` on 52a385f. Of the seeds 1 to 20,000, only 12800 fails.
+**Found by** `bin/novara simulate` on 52a385f. Of the seeds 1 to 20,000, only 12800 failed.
 
 **How it showed.** `ReplicaService.recordFinalBlocks`, which is the simulator's own reader, threw `LogDamageException`. The replica had detected the damage and kept running.
 
-**Cause.** From the trace and by reading: a bit was flipped on a disk, which came back after a later restore. A replica now keeps its log's end
-until the repair, so the observer reaches the damaged block. It tolerates that only while `hasFlippedBit` is set, and the returned disk does not set it.
+**Cause.** The trace shows a bit flipped in replica 1's third segment in the second cluster, that disk's return in the third cluster, and the exception for the same segment.
+The observer tolerates damage only after a flip, and that flag belonged to the process's supervisor, not to the disk.
 
-**Fix.** Not attempted. The flag should travel with the disk's image. The rest of that seed has therefore not been checked.
+**Fix.** The flag is part of the disk and of its images. That is stricter elsewhere: a wipe, or a rollback to an intact image, now clears it.
 
-**Test.** None; `novara simulate --seed 12800` shows it on that commit.
+**Test.** `SimulatedDiskTest.flippedBitMovesWithTheImage`. Seed 12800 fails on 85dd046, and passes to its end with only this change. Later faults have changed what each seed does.

@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class ClientService extends Service {
   private OfferResult lastOfferResult = OfferResult.DISCONNECTED;
   private boolean isOffering = true;
   private boolean isPolling = true;
+  private boolean isSpinning;
+  private int burstSize;
+  private LongConsumer pollListener = _ -> {};
   private @Nullable UnaryOperator<LaneClientOptions> optionsFunction;
   private LongUnaryOperator timestampFunction = LongUnaryOperator.identity();
 
@@ -83,6 +87,11 @@ final class ClientService extends Service {
     isOffering = shouldOffer;
   }
 
+  /** Makes the program poll as often as a busy sequencer runs a round. */
+  void setSpinning(boolean shouldSpin) {
+    isSpinning = shouldSpin;
+  }
+
   void setPolling(boolean shouldPoll) {
     isPolling = shouldPoll;
   }
@@ -95,6 +104,16 @@ final class ClientService extends Service {
   /** Offers {@code input} before any drawn request, until it is enqueued. */
   void addScriptedRequest(Input input) {
     scriptedRequests.add(input);
+  }
+
+  /** Offers {@code requestCount} passive orders in the next duty cycle. */
+  void requestBurst(int requestCount) {
+    burstSize = requestCount;
+  }
+
+  /** After each poll, {@code listener} gets the host's elapsed time at its start. */
+  void setPollListener(LongConsumer listener) {
+    pollListener = listener;
   }
 
   void discardScriptedRequests() {
@@ -172,8 +191,9 @@ final class ClientService extends Service {
     if (optionsFunction != null) {
       return optionsFunction.apply(options);
     }
-    return lane == 0 && environment.profile().cancelsOnDisconnect()
-        ? options.setCancelOnDisconnect(Duration.ofNanos(Profile.FINALITY_BOUND_NANOS), lane)
+    long timeoutNanos = environment.profile().disconnectTimeoutNanos();
+    return lane == 0 && timeoutNanos > 0
+        ? options.setCancelOnDisconnect(Duration.ofNanos(timeoutNanos), lane)
         : options;
   }
 
@@ -181,6 +201,10 @@ final class ClientService extends Service {
     if (!scriptedRequests.isEmpty()) {
       if (stageRequest(laneClient, process, scriptedRequests.getFirst())) {
         scriptedRequests.removeFirst();
+      }
+    } else if (burstSize > 0) {
+      for (; burstSize > 0; burstSize--) {
+        stageRequest(laneClient, process, generator.createPassiveOrder());
       }
     } else if (isOffering && environment.drawChance(environment.profile().offerProbability())) {
       for (int count = 1 + environment.random().nextInt(MAX_BATCH_SIZE); count > 0; count--) {
@@ -194,17 +218,19 @@ final class ClientService extends Service {
     }
     clientHistory.recordPublished();
     if (isPolling) {
+      long startNanos = getHost().getElapsedNanos();
       laneClient.poll(process.nanoTime(), environment.profile().pollLimit());
       clientHistory.recordPollEnd();
+      pollListener.accept(startNanos);
     }
-    return 0;
+    return isSpinning ? 1 : 0;
   }
 
   private boolean stageRequest(LaneClient laneClient, SimulatedProcess process, Input input) {
     request.setWords(
         input.header(), input.clientOrderId(), input.targetOrderId(), input.priceQuantity());
     if (environment.drawChance(0.05)) {
-      request.setSlackNanos((int) environment.drawSkewedNanos(Profile.BOUND_NANOS));
+      request.setSlackNanos((int) environment.drawSkewedNanos(environment.profile().boundNanos()));
     }
     lastOfferResult = laneClient.stage(request, timestampFunction.applyAsLong(process.nanoTime()));
     boolean isStaged = lastOfferResult == OfferResult.ENQUEUED;

@@ -29,7 +29,11 @@ public final class Coverage {
     CLIENT_MOVES,
     OPERATOR_OVERRIDES,
     RESTORES,
-    REFUSED_DISKS
+    REFUSED_DISKS,
+    DISCONNECT_CANCELS,
+    PERSISTENT_HUNG_DISKS,
+    PERSISTENT_SILENT_REPLICAS,
+    PERSISTENT_SLOW_FLUSHES
   }
 
   private final long[] eventCounts = new long[Event.values().length];

@@ -25,6 +25,7 @@ public enum Fault {
   FILL_DISK,
   FAIL_FLUSH,
   SLOW_DISK,
+  HANG_DISK,
   PRUNE_LOG,
   PARTITION,
   ONE_WAY_PARTITION,
@@ -34,5 +35,6 @@ public enum Fault {
   SLOW_LINK,
   RESET_CONNECTION,
   CLOCK_JUMP,
-  LONG_STOP
+  LONG_STOP,
+  SLOW_STEPS
 }

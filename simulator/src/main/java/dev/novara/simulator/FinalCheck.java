@@ -24,11 +24,16 @@ final class FinalCheck {
     log = cluster.finalLog;
   }
 
-  void run() {
+  /** Each of {@code phases} starts on a drained cluster, and must leave no fault in force. */
+  void run(Runnable... phases) {
     Coverage coverage = cluster.environment.coverage();
     try {
       waitForNewFinalResults();
       drain();
+      for (Runnable phase : phases) {
+        phase.run();
+        drain();
+      }
     } finally {
       // A broken promise explains a lack of progress better than the timeout does.
       cluster.clients.forEach(client -> client.getHistory().checkReportedOutcomes(log));
@@ -50,6 +55,11 @@ final class FinalCheck {
 
   /** Waits until every lane has had a request that was sent from now on applied and finalized. */
   void waitForNewFinalResults() {
+    waitForNewFinalResults(cluster, this::actAsOperator, "");
+  }
+
+  /** Runs {@code operator} before each check. {@code suffix} ends the message of a timeout. */
+  static void waitForNewFinalResults(Cluster cluster, Runnable operator, String suffix) {
     cluster.clients.forEach(client -> client.setOffering(true));
     int[] requestCounts =
         cluster.clients.stream()
@@ -59,9 +69,9 @@ final class FinalCheck {
       ClientHistory clientHistory = cluster.clients.get(lane).getHistory();
       int firstSequence = requestCounts[lane];
       cluster.waitUntil(
-          "a new request of lane " + lane + " is final",
+          "a new request of lane " + lane + " is final" + suffix,
           () -> {
-            actAsOperator();
+            operator.run();
             return clientHistory.getLastFinalSequence() >= firstSequence;
           });
     }
@@ -133,7 +143,8 @@ final class FinalCheck {
   }
 
   /**
-   * Counts the empty replicas, the old disks, and the directories that missed the first election.
+   * Counts the replicas that a fault has emptied, the old disks, and the directories that missed
+   * the first election.
    */
   private long countLostReplicas() {
     boolean hasStarted = cluster.replicas.stream().anyMatch(ReplicaService::hasStartedIncarnation);
@@ -146,7 +157,7 @@ final class FinalCheck {
     return cluster.replicas.stream()
         .filter(
             replica ->
-                replica.hasState(ReplicaState.EMPTY)
+                (replica.hasState(ReplicaState.EMPTY) && replica.isSuspect())
                     || replica.hasOldDisk()
                     || (replica.isUnused()
                         && (hasStarted || (isRestored && replica.getPromisedEpoch() == 0))))

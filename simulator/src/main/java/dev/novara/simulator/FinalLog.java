@@ -13,6 +13,7 @@ import dev.novara.protocol.lane.EventWords;
 import dev.novara.simulator.Violation.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Every block that any replica has ever exposed as final, and the results of replaying them. */
@@ -139,6 +140,19 @@ final class FinalLog implements AutoCloseable {
 
   long computeStateHash() {
     return book.computeStateHash();
+  }
+
+  /** Also compares each firm's first order step, which the state hash does not cover. */
+  boolean hasSameState(OrderBook other) {
+    return other.computeStateHash() == book.computeStateHash()
+        && IntStream.range(0, venue.firmCount())
+            .allMatch(firm -> findFirstOrderStep(other, firm) == findFirstOrderStep(book, firm));
+  }
+
+  private static long findFirstOrderStep(OrderBook source, int firm) {
+    return source
+        .getControls()
+        .findFirstOrderStep(firm, source.getLastOrderId(firm), source.getLastStep());
   }
 
   @Override

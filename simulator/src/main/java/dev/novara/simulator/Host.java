@@ -27,6 +27,11 @@ final class Host {
     return environment.scheduler().getNowNanos() + clockOffsetNanos;
   }
 
+  /** Returns the time on the monotonic clocks of all boots together. */
+  long getElapsedNanos() {
+    return environment.scheduler().getNowNanos() + skippedNanos;
+  }
+
   /** Returns a UTC clock that differs between hosts and boots, and steps back periodically. */
   long getUtcMicros() {
     long micros = environment.scheduler().getNowNanos() / 1000;

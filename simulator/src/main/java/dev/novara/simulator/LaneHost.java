@@ -33,7 +33,7 @@ final class LaneHost {
         new LaneSettings(
             profile.venue(),
             seatCount,
-            Profile.BOUND_NANOS,
+            profile.boundNanos(),
             Profile.FINALITY_BOUND_NANOS,
             profile.requestRingCapacity());
     laneAddresses = new long[profile.venue().laneCount()];
@@ -53,7 +53,11 @@ final class LaneHost {
   }
 
   ControlBlock mapControl(SimulatedProcess process) {
-    return new ControlBlock(process.getMemory(), controlAddress);
+    return mapControl(process.getMemory());
+  }
+
+  ControlBlock mapControl(SharedMemory memory) {
+    return new ControlBlock(memory, controlAddress);
   }
 
   int getNotifiedSeat() {

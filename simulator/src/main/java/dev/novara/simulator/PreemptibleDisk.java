@@ -4,6 +4,7 @@ import static dev.novara.simulator.SimulatedProcess.WRITE_WEIGHT;
 
 import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.ForwardingDisk;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Makes flushes take time, and lets a process be suspended or killed before any disk change. */
@@ -11,23 +12,31 @@ final class PreemptibleDisk extends ForwardingDisk {
   private final SimulatedProcess process;
   private final LongSupplier flushNanos;
   private final Runnable flushListener;
+  private final BooleanSupplier isHung;
 
   PreemptibleDisk(
-      Disk delegate, SimulatedProcess process, LongSupplier flushNanos, Runnable flushListener) {
+      Disk delegate,
+      SimulatedProcess process,
+      LongSupplier flushNanos,
+      Runnable flushListener,
+      BooleanSupplier isHung) {
     super(delegate);
     this.process = process;
     this.flushNanos = flushNanos;
     this.flushListener = flushListener;
+    this.isHung = isHung;
   }
 
   @Override
   protected void beforeWrite(String name) {
     process.reachPreemptionPoint(WRITE_WEIGHT);
+    blockWhileHung();
   }
 
   @Override
   protected void beforeFlush(String name) {
     process.block(flushNanos.getAsLong());
+    blockWhileHung();
     flushListener.run();
   }
 
@@ -52,6 +61,13 @@ final class PreemptibleDisk extends ForwardingDisk {
   @Override
   public void syncDirectory() {
     process.block(flushNanos.getAsLong());
+    blockWhileHung();
     super.syncDirectory();
+  }
+
+  private void blockWhileHung() {
+    while (isHung.getAsBoolean() && process.isCurrent()) {
+      process.block(SimulatedProcess.SLEEPING_NANOS);
+    }
   }
 }

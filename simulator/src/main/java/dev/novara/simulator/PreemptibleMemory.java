@@ -4,12 +4,16 @@ import static dev.novara.simulator.SimulatedProcess.READ_WEIGHT;
 import static dev.novara.simulator.SimulatedProcess.WRITE_WEIGHT;
 
 import dev.novara.protocol.lane.SharedMemory;
+import java.util.function.LongSupplier;
 
 /** Lets the scheduler suspend or kill a process before any of its shared-memory accesses. */
 final class PreemptibleMemory extends SharedMemory {
   private final SimulatedProcess process;
+  private final LongSupplier releaseNanos;
 
-  PreemptibleMemory(SimulatedProcess process) {
+  /** {@code releaseNanos} is the duration of each release store. */
+  PreemptibleMemory(SimulatedProcess process, LongSupplier releaseNanos) {
+    this.releaseNanos = releaseNanos;
     this.process = process;
   }
 
@@ -34,6 +38,9 @@ final class PreemptibleMemory extends SharedMemory {
   @Override
   public void putLongRelease(long address, long value) {
     process.reachPreemptionPoint(WRITE_WEIGHT);
+    if (releaseNanos.getAsLong() > 0) {
+      process.block(releaseNanos.getAsLong());
+    }
     super.putLongRelease(address, value);
   }
 

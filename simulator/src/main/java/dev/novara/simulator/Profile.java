@@ -10,24 +10,26 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * The topology, sizes and timing of one run. Buffers are tiny so that they wrap and fill. The
+ * The topology, sizes and timing of one run. Buffers are tiny so that they wrap and fill. The usual
  * response bound is 100 times that of production and the other timeouts are shorter, so that a run
  * needs few duty cycles.
  *
  * @param sequencerHosts for each sequencer, the index of its lane host
+ * @param disconnectTimeoutNanos the cancel-on-disconnect timeout of firm 0, or 0
  * @param offerProbability the chance that a client offers a batch in one duty cycle
  * @param maxPreemptionWeight the most access weight that a process uses between two preemptions
  * @param limits those of the cluster file
  */
 record Profile(
     VenueSettings venue,
+    int boundNanos,
     List<Integer> sequencerHosts,
     int guardsPerHost,
     int requestRingCapacity,
     int eventRingCapacity,
     int openCapacity,
     int pollLimit,
-    boolean cancelsOnDisconnect,
+    long disconnectTimeoutNanos,
     double offerProbability,
     int maxBlockSteps,
     int tailBytes,
@@ -42,6 +44,10 @@ record Profile(
 
   static final long MILLISECOND = 1_000_000;
   static final int BOUND_NANOS = 500_000;
+
+  /** The bound of a cluster whose responders sleep. */
+  static final int LONG_BOUND_NANOS = 20_000_000;
+
   static final int FINALITY_BOUND_NANOS = 5_000_000;
   static final long ELECTION_TIMEOUT_NANOS = 3 * MILLISECOND;
   static final long FEED_TIMEOUT_NANOS = 20 * MILLISECOND;
@@ -59,8 +65,13 @@ record Profile(
 
   static Profile draw(SplittableRandom random) {
     int laneCount = 1 + random.nextInt(3);
+    // The queue of a round holds a few blocks, so only large blocks permit large rounds.
+    boolean hasLargeRounds = random.nextInt(6) == 0;
     return new Profile(
         new VenueSettings(laneCount, 2 * laneCount, choose(random, 32, 128)),
+        hasLargeRounds
+            ? choose(random, BOUND_NANOS, LONG_BOUND_NANOS, LONG_BOUND_NANOS)
+            : BOUND_NANOS,
         choose(
             random,
             TWO_HOSTS,
@@ -71,14 +82,14 @@ record Profile(
             List.of(0, 0, 0),
             List.of(0)),
         choose(random, 1, 2),
-        choose(random, 4, 16, 64),
+        hasLargeRounds ? 256 : choose(random, 4, 16, 64),
         choose(random, 8, 64, 1024),
-        choose(random, 16, 128, 512),
+        hasLargeRounds ? 512 : choose(random, 16, 128, 512),
         choose(random, 2, 256, 256),
-        random.nextInt(4) == 0,
+        random.nextInt(4) == 0 ? choose(random, 1, 3) * FINALITY_BOUND_NANOS : 0,
         choose(random, 0.02, 0.1, 0.3),
-        choose(random, 4, 16),
-        choose(random, 8 << 10, 16 << 10, 64 << 10),
+        hasLargeRounds ? 256 : choose(random, 4, 16),
+        hasLargeRounds ? 256 << 10 : choose(random, 8 << 10, 16 << 10, 64 << 10),
         choose(random, 50, 200, 1_000_000),
         choose(random, 8 << 10, 64 << 10),
         choose(random, 1 << 10, 64 << 10),
@@ -94,13 +105,14 @@ record Profile(
       List<Integer> sequencerHosts, int snapshotIntervalSteps, boolean cancelsOnDisconnect) {
     return new Profile(
         new VenueSettings(3, 6, 128),
+        BOUND_NANOS,
         sequencerHosts,
         2,
         16,
         256,
         512,
         256,
-        cancelsOnDisconnect,
+        cancelsOnDisconnect ? FINALITY_BOUND_NANOS : 0,
         0.1,
         16,
         16 << 10,
@@ -125,6 +137,11 @@ record Profile(
         SEAL_NANOS,
         maxBlockSteps,
         tailBytes);
+  }
+
+  /** Returns whether a round can have enough steps for the planner to measure their cost. */
+  boolean hasLargeRounds() {
+    return maxBlockSteps >= 256;
   }
 
   int getLaneHostCount() {

@@ -60,7 +60,9 @@ final class ReplicaService extends Service {
   /** The first boot that follows the last loss of data, or 0 once such a boot has become synced. */
   private int firstRepairingBoot;
 
-  private boolean hasFlippedBit;
+  /** Whether no reboot or loss of data has occurred since the replica was synced. */
+  private boolean mustBeVerified;
+
   private boolean hasOldDisk;
   private boolean isOldDiskOfSameBackup;
 
@@ -69,6 +71,7 @@ final class ReplicaService extends Service {
 
   private boolean isRefused;
   private boolean isFlushFailurePending;
+  private int hangCount;
 
   ReplicaService(
       Environment environment,
@@ -112,7 +115,8 @@ final class ReplicaService extends Service {
     bootCount++;
     process.addExitAction(disk::crashProcess);
     var preemptibleDisk =
-        new PreemptibleDisk(disk, process, this::drawFlushNanos, this::injectFlushFailure);
+        new PreemptibleDisk(
+            disk, process, this::drawFlushNanos, this::injectFlushFailure, () -> hangCount > 0);
     ReplicaDirectory directory =
         ReplicaDirectory.open(preemptibleDisk, identity, StorageSettings.SIMULATION, process);
     int index = host.getIndex();
@@ -163,11 +167,14 @@ final class ReplicaService extends Service {
   void losePower() {
     disk.losePower();
     hostRecord = HostRecord.createInMemory();
+    mustBeVerified = false;
   }
 
-  /** Returns whether the replica is restarted, and has no host record that vouches for its disk. */
+  /** Returns whether the replica is restarted, and a fault explains that it is not verified. */
   boolean isUnverified() {
-    return hasState(ReplicaState.RESTARTED) && !requireNonNull(instance).node.isVerified();
+    return hasState(ReplicaState.RESTARTED)
+        && !requireNonNull(instance).node.isVerified()
+        && !mustBeVerified;
   }
 
   SimulatedDisk getDisk() {
@@ -207,6 +214,7 @@ final class ReplicaService extends Service {
     }
     if (bootCount >= firstRepairingBoot && hasState(ReplicaState.SYNCED)) {
       firstRepairingBoot = 0;
+      mustBeVerified = !isSuspect();
     }
     long finalIndex = getLog().getFinalBlockIndex();
     LogReader reader = instance.reader;
@@ -228,7 +236,7 @@ final class ReplicaService extends Service {
         recordedBlockIndex = block.getBlockIndex();
       }
     } catch (LogDamageException exception) {
-      if (!hasFlippedBit) {
+      if (!disk.hasFlippedBit()) {
         throw exception;
       }
     }
@@ -250,16 +258,15 @@ final class ReplicaService extends Service {
   }
 
   void checkDrained() {
-    if (requireNonNull(instance).feed.getApplier().getBook().computeStateHash()
-        != finalLog.computeStateHash()) {
+    if (!finalLog.hasSameState(requireNonNull(instance).feed.getApplier().getBook())) {
       throw new Violation(
           Kind.DIVERGENCE, "the book of " + getName() + " differs from a replay of the final log");
     }
   }
 
-  /** A flipped bit can stay undetected, so its replica is suspect for the rest of the run. */
+  /** A flipped bit can stay undetected, so its replica is suspect until the disk is replaced. */
   boolean isSuspect() {
-    return firstRepairingBoot > 0 || hasFlippedBit;
+    return firstRepairingBoot > 0 || disk.hasFlippedBit();
   }
 
   void wipeDisk() {
@@ -345,12 +352,10 @@ final class ReplicaService extends Service {
 
   /** Damage in the last flush group passes for a torn write, which is a rollback. */
   void flipRandomBit() {
-    hasFlippedBit = true;
     recordDataLoss("has a flipped bit in " + disk.flipRandomBit());
   }
 
   void flipBit(String fileName, long bitIndex) {
-    hasFlippedBit = true;
     disk.flipBit(fileName, bitIndex);
     recordDataLoss("has a flipped bit in " + fileName);
   }
@@ -372,6 +377,17 @@ final class ReplicaService extends Service {
     isFlushFailurePending = true;
   }
 
+  /** Blocks each write and flush until as many calls of {@link #resumeDisk}. */
+  void hangDisk() {
+    environment.trace("the disk of " + getName() + " hangs");
+    hangCount++;
+  }
+
+  void resumeDisk() {
+    environment.trace("the disk of " + getName() + " resumes");
+    hangCount--;
+  }
+
   void setExtraFlushNanos(long durationNanos) {
     extraFlushNanos = durationNanos;
   }
@@ -391,7 +407,7 @@ final class ReplicaService extends Service {
   private void recordDataLoss(String description) {
     environment.trace("the disk of " + getName() + " " + description);
     firstRepairingBoot = bootCount + 1;
-
+    mustBeVerified = false;
     isRefused = false;
   }
 

@@ -84,6 +84,11 @@ final class RequestGenerator {
     return earlier;
   }
 
+  /** Returns an order that cannot trade when it arrives, and so never ends a round. */
+  Input createPassiveOrder() {
+    return createInput(lane, OrderType.POST_ONLY, OrderFlags.BUY, 0, MID_PRICE - 1, 1);
+  }
+
   private Input createInput(int firm, int type, int flags, long targetId, int price, int quantity) {
     return new Input(
         StepBatch.packHeader(firm, type, flags),

@@ -13,6 +13,8 @@ import dev.novara.sequencer.publish.RingDamage;
 import dev.novara.sequencer.round.RoundCounters;
 import dev.novara.simulator.Violation.Kind;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
+import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
 
 /** A production sequencer. */
@@ -28,6 +30,8 @@ final class SequencerService extends Service {
   private @Nullable Instance instance;
   private boolean acceptsDataLoss;
   private int suspectedEpoch;
+  private long stepNanos;
+  private LongConsumer disconnectListener = _ -> {};
 
   SequencerService(
       Environment environment,
@@ -71,7 +75,7 @@ final class SequencerService extends Service {
     Counters counters = Counters.createInMemory();
     var lanes =
         new LaneSeat(
-            laneHost.mapControl(process),
+            laneHost.mapControl(new PreemptibleMemory(process, () -> stepNanos)),
             laneHost.getLaneAddresses(),
             laneHost.mapEventFiles(process),
             seat,
@@ -109,10 +113,16 @@ final class SequencerService extends Service {
         node.getRoundAgent(),
         () -> holdsEpoch() ? SimulatedProcess.SPINNING_NANOS : SimulatedProcess.POLLING_NANOS);
     process.startAgent(node.getEncoderAgent(), SimulatedProcess.POLLING_NANOS);
+    AtomicCounter cancelCounter = counters.getCounter("disconnect_cancels_total");
     process.startDutyCycle(
         () -> {
+          long startNanos = environment.scheduler().getNowNanos();
+          long cancelCount = cancelCounter.get();
           int workCount = node.getReplicationAgent().doWork();
           checkQuorumRules();
+          if (cancelCounter.get() != cancelCount) {
+            disconnectListener.accept(startNanos);
+          }
           return workCount;
         },
         SimulatedProcess.POLLING_NANOS);
@@ -175,6 +185,16 @@ final class SequencerService extends Service {
   /** Makes this standby's failure detector report that the active sequencer is down. */
   void suspectActiveSequencer() {
     suspectedEpoch = instance != null && !holdsEpoch() ? getProposer().getHighestEpoch() : 0;
+  }
+
+  /** Makes each response take {@code durationNanos}. The round's planner takes it for a step. */
+  void setStepNanos(long durationNanos) {
+    stepNanos = durationNanos;
+  }
+
+  /** {@code listener} gets the start of each duty cycle that requests a cancel on disconnect. */
+  void setDisconnectListener(LongConsumer listener) {
+    disconnectListener = listener;
   }
 
   void requestHandover() {

@@ -78,6 +78,9 @@ final class SimulatedFaultInjector {
       double share = choose(List.of(0.2, 0.4, 0.7, 1.0));
       candidates.stream().filter(_ -> environment.drawChance(share)).forEach(faults::add);
     }
+    if (environment.profile().hasLargeRounds()) {
+      faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.SLOW_STEPS));
+    }
     if (backups != null && backups.getRestoredGeneration() > 0) {
       faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.RETURN_OLD_DISK));
     }
@@ -162,6 +165,10 @@ final class SimulatedFaultInjector {
         replica.setExtraFlushNanos(environment.drawSkewedNanos(10 * MILLISECOND));
         scheduleEnd(() -> replica.setExtraFlushNanos(0));
       }
+      case HANG_DISK -> {
+        replica.hangDisk();
+        scheduleEnd(replica::resumeDisk);
+      }
       case PRUNE_LOG -> {
         return diskFaults.tryPruneLogs();
       }
@@ -174,6 +181,9 @@ final class SimulatedFaultInjector {
       case RESET_CONNECTION -> cluster.network.resetRandomConnection();
       case CLOCK_JUMP -> jumpClock(choose(cluster.services));
       case LONG_STOP -> stopResponders();
+      case SLOW_STEPS -> {
+        return SlowStepInjector.tryInject(cluster, choose(cluster.clients));
+      }
     }
     return true;
   }

@@ -31,7 +31,7 @@ final class SimulatedProcess implements NanoClock {
   private final Scheduler scheduler;
   private final String name;
   private final Host host;
-  private final SharedMemory memory = new PreemptibleMemory(this);
+  private final SharedMemory memory = new PreemptibleMemory(this, () -> 0);
   private final List<AgentTask> tasks = new ArrayList<>();
   private final List<AgentTask> pausedTasks = new ArrayList<>();
   private final List<Runnable> exitActions = new ArrayList<>();
@@ -164,10 +164,15 @@ final class SimulatedProcess implements NanoClock {
     if (!isAlive) {
       throw new Scheduler.AbortError();
     }
-    if (scheduler.getCurrentTask() instanceof AgentTask task && task.getProcess() == this) {
+    if (isCurrent()) {
       suspensionListener.run();
       scheduler.suspendCurrentTask(durationNanos);
     }
+  }
+
+  /** Returns whether the caller is a thread of this process. */
+  boolean isCurrent() {
+    return scheduler.getCurrentTask() instanceof AgentTask task && task.getProcess() == this;
   }
 
   private void drawNextPreemption() {

@@ -20,6 +20,8 @@ public final class Simulation {
 
   private static final int RESTORE_COUNT = 2;
 
+  private static final double PERSISTENT_FAULT_PROBABILITY = 0.25;
+
   /**
    * The result of a range of seeds.
    *
@@ -53,6 +55,7 @@ public final class Simulation {
       if (backups != null && backups.hasBackup()) {
         backups.restoreCluster(cluster);
       }
+      var disconnectCheck = new DisconnectCheck(cluster);
       if (environment.drawChance(0.8)) {
         cluster.waitUntil("a sequencer is active", () -> cluster.findActiveSequencer().isPresent());
       }
@@ -62,7 +65,15 @@ public final class Simulation {
       new SimulatedFaultInjector(cluster, backups).run(FAULT_PHASE_NANOS);
       cluster.operator.setDrawing(false);
       environment.trace("all faults have ended");
-      new FinalCheck(cluster).run();
+      new FinalCheck(cluster)
+          .run(
+              () -> {
+                if (environment.drawChance(PERSISTENT_FAULT_PROBABILITY)) {
+                  new PersistentFaultCheck(cluster).run();
+                }
+              },
+              disconnectCheck::disconnectFirm);
+      disconnectCheck.checkLog();
       if (backups != null) {
         backups.retireCluster(cluster);
       }

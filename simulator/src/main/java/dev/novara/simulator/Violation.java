@@ -20,7 +20,9 @@ public final class Violation extends Error {
     DIVERGENCE,
     /** P6: a result did not end as exactly one of FINAL and REVOKED. */
     OUTCOME,
-    /** The healed cluster did not resume service. */
+    /** A rule of cancel on disconnect is broken. */
+    DISCONNECT,
+    /** The cluster did not resume service, although it was healed or tolerates its faults. */
     NO_PROGRESS,
     /** Production code threw an exception that no injected fault explains. */
     EXCEPTION

@@ -69,6 +69,54 @@ enum PlantedBug {
           "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
       new Edit("client.SlotChecker", "isNextResponse", replaceResult(1))),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
+  CUTOFF_FAR_AHEAD_OF_CLOCK(
+      "sequencer.round.DecisionWriter", "tryCommit", replaceCall("min", CodeBuilder::pop2)),
+  COUNT_REPLICA_WITH_HUNG_DISK("consensus.Replicator", "isVoteOverdue", replaceResult(0)),
+  FIXED_ELECTION_TIMEOUT(
+      "consensus.Candidacy",
+      "getAttemptTimeoutNanos",
+      replaceField("timeoutFactor", code -> code.pop().iconst_1())),
+  /** The wait for a silent peer then outlasts each epoch, whose end resets the count of peers. */
+  FORGET_FAILED_PEERS(
+      new Edit(
+          "consensus.PeerCatchUp",
+          "doWork",
+          replaceCall("getConnectionTimeoutNanos", code -> code.pop().lconst_0())),
+      new Edit(
+          "consensus.Candidacy",
+          "getAttemptTimeoutNanos",
+          replaceField("timeoutFactor", code -> code.pop().iconst_1()))),
+  /** The client's check is disabled too, because the sequencer's alone decides few requests. */
+  ORDERS_WITHOUT_REGISTRATION(
+      new Edit("sequencer.round.RegistrationGate", "isRegistrationMissing", replaceResult(0)),
+      new Edit("client.DisconnectRegistration", "isRequestBlocked", replaceResult(0))),
+  NO_CANCEL_ON_DISCONNECT(
+      "sequencer.control.DisconnectMonitor", "isDisconnected", replaceResult(0)),
+  EARLY_CANCEL_ON_DISCONNECT(
+      "sequencer.control.DisconnectMonitor",
+      "isDisconnected",
+      replaceCall(
+          "getDisconnectTimeoutNanos",
+          code ->
+              code.invokevirtual(
+                      describeClass("book.VenueControls"),
+                      "getDisconnectTimeoutNanos",
+                      MethodTypeDesc.ofDescriptor("(I)J"))
+                  .iconst_1()
+                  .lshr())),
+  IGNORE_POLLS_ON_OTHER_HOSTS(
+      "sequencer.control.VenueController",
+      "onPollReport",
+      replaceCall("onPollReport", CodeBuilder::pop2)),
+  REGISTER_WITHOUT_CLIENT(
+      new Edit(
+          "sequencer.control.DisconnectMonitor",
+          "continuePass",
+          replaceField("hasClient", code -> code.pop().iconst_1())),
+      new Edit(
+          "sequencer.control.DisconnectMonitor",
+          "scanLane",
+          replaceCall("isRequestPending", code -> code.pop().iconst_1()))),
   CONTROL_ANSWERED_BEFORE_FINAL(
       "sequencer.control.OperatorRequests",
       "isFinal",

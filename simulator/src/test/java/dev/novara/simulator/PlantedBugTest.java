@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.simulator.Violation.Kind;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +27,25 @@ class PlantedBugTest {
     }
   }
 
+  /**
+   * Returns whether a seed's violation matches a pattern. Other violations do not end the search.
+   */
+  public static final class PatternSearch implements BiPredicate<String, Integer> {
+    @Override
+    public boolean test(String pattern, Integer minBoundNanos) {
+      return LongStream.rangeClosed(1, 1000)
+          .filter(seed -> Profile.draw(new SplittableRandom(seed)).boundNanos() >= minBoundNanos)
+          .anyMatch(
+              seed ->
+                  Simulation.runSeeds(seed, 1, 1, _ -> {}).violations().values().stream()
+                      .anyMatch(
+                          violation ->
+                              Pattern.compile(pattern)
+                                  .matcher(violation.getMessage())
+                                  .lookingAt()));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "VOTE_BEFORE_FLUSH, FINAL_WITHOUT_QUORUM",
@@ -35,7 +58,12 @@ class PlantedBugTest {
     "IGNORE_LOST_EXCHANGE, BUSY_APPLIED",
     "CONTROL_ANSWERED_BEFORE_FINAL, FINAL_CHANGED",
     "CONTROL_COPIES_APPLIED, DIVERGENCE",
-    "FINAL_BY_STEP_ALONE, FINAL_CHANGED|OUTCOME"
+    "FINAL_BY_STEP_ALONE, FINAL_CHANGED|OUTCOME",
+    "ORDERS_WITHOUT_REGISTRATION, DISCONNECT",
+    "NO_CANCEL_ON_DISCONNECT, NO_PROGRESS",
+    "EARLY_CANCEL_ON_DISCONNECT, DISCONNECT",
+    "IGNORE_POLLS_ON_OTHER_HOSTS, DISCONNECT",
+    "REGISTER_WITHOUT_CLIENT, DISCONNECT"
   })
   @SuppressWarnings("unchecked")
   void randomSeedsFindTheBug(PlantedBug bug, String expectedKinds) throws Exception {
@@ -43,6 +71,22 @@ class PlantedBugTest {
     var search = (Function<Integer, String>) createInLoader(SeedSearch.class.getName());
 
     assertThat(search.apply(1000)).containsPattern("^(" + expectedKinds + "): ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CUTOFF_FAR_AHEAD_OF_CLOCK, BUSY_APPLIED, " + Profile.LONG_BOUND_NANOS,
+    "COUNT_REPLICA_WITH_HUNG_DISK, NO_PROGRESS.*despite .replica. has a hung disk], 0",
+    "FORGET_FAILED_PEERS, NO_PROGRESS.*despite .replica. is silent], 0",
+    "FIXED_ELECTION_TIMEOUT, NO_PROGRESS.*despite .replica. flushes slowly, 0"
+  })
+  @SuppressWarnings("unchecked")
+  void slowOrPersistentFaultFindsTheBug(PlantedBug bug, String pattern, int minBoundNanos)
+      throws Exception {
+    PlantedBugLoader.enableBug(bug);
+    var search = (BiPredicate<String, Integer>) createInLoader(PatternSearch.class.getName());
+
+    assertThat(search.test(pattern, minBoundNanos)).isTrue();
   }
 
   /** Random seeds need up to several hundred runs for these. */

@@ -32,9 +32,11 @@ public final class SimulatedDisk implements Disk {
   /** A copy of the durable state. */
   public static final class Image {
     private final SortedMap<String, SimulatedFile> files;
+    private final boolean hasFlippedBit;
 
-    private Image(SortedMap<String, SimulatedFile> files) {
+    private Image(SortedMap<String, SimulatedFile> files, boolean hasFlippedBit) {
       this.files = files;
+      this.hasFlippedBit = hasFlippedBit;
     }
   }
 
@@ -58,6 +60,7 @@ public final class SimulatedDisk implements Disk {
   private long fullOperation = Long.MAX_VALUE;
   private boolean isFlushFailing;
   private boolean isLocked;
+  private boolean hasFlippedBit;
   private int processGeneration;
 
   public SimulatedDisk(long seed) {
@@ -85,18 +88,20 @@ public final class SimulatedDisk implements Disk {
 
   /** Crashes the process and deletes every file. */
   public synchronized void wipe() {
-    restoreImage(new Image(new TreeMap<>()));
     archive = null;
+    restoreImage(new Image(new TreeMap<>(), false));
   }
 
   public synchronized Image copyImage() {
-    return new Image(copyDurableContent(durableFiles));
+    return new Image(copyDurableContent(durableFiles), hasFlippedBit);
   }
 
   /** Crashes the process and rolls the disk back to {@code image}. */
   public synchronized void restoreImage(Image image) {
     crashProcess();
     replaceFiles(copyDurableContent(image.files));
+    // The archive is not rolled back, and can have a copy of a damaged file.
+    hasFlippedBit = image.hasFlippedBit || (hasFlippedBit && archive != null);
   }
 
   /**
@@ -133,6 +138,12 @@ public final class SimulatedDisk implements Disk {
 
   public synchronized void flipBit(String name, long bitIndex) {
     getFile(name).flipBit(bitIndex);
+    hasFlippedBit = true;
+  }
+
+  /** Returns whether a bit was flipped since the last wipe, here or in the restored image. */
+  public synchronized boolean hasFlippedBit() {
+    return hasFlippedBit;
   }
 
   /** Flips one bit of a random non-empty file, and returns its name, or "" if there is none. */
