@@ -12,6 +12,8 @@ import dev.novara.protocol.NovaraException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,21 +40,48 @@ final class ClusterCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
   private volatile boolean isStopping;
+  private volatile boolean hasFailed;
 
   @Override
   public Integer call() throws InterruptedException {
-    LocalCluster cluster =
+    Supplier<LocalCluster> launcher =
         configFile == null
-            ? LocalCluster.start(starter.createOptions())
-            : startPersistentCluster(configFile);
-    cluster.getSupervisor().removeShutdownHook();
-    ShutdownSignal.registerStopAction(
+            ? () -> LocalCluster.launchProcesses(starter.createOptions())
+            : preparePersistentCluster(configFile);
+    var launched = new CompletableFuture<LocalCluster>();
+    // The sequencers can answer requests before the whole cluster is ready.
+    ShutdownSignal.startUntilSignal(
         () -> {
-          isStopping = true;
-          cluster.stopSequencers();
-          cluster.close();
-          System.err.println("The cluster has stopped.");
-        });
+          LocalCluster cluster = launcher.get();
+          cluster.getSupervisor().removeShutdownHook();
+          launched.complete(cluster);
+          return () -> stopCluster(cluster);
+        },
+        () -> announceWhenReady(launched.join()),
+        true);
+    ShutdownSignal.waitForExit();
+    return 0;
+  }
+
+  private void stopCluster(LocalCluster cluster) {
+    isStopping = true;
+    cluster.stopInOrder();
+    cluster.close();
+    if (!hasFailed) {
+      System.err.println("The cluster has stopped.");
+    }
+  }
+
+  private void announceWhenReady(LocalCluster cluster) {
+    try {
+      cluster.waitUntilReady();
+    } catch (NovaraException exception) {
+      if (isStopping) {
+        return;
+      }
+      hasFailed = true;
+      throw exception;
+    }
     for (Member member : Members.listAll(cluster.getConfig())) {
       ChildProcess child = cluster.getProcess(member);
       var unused = child.getProcess().onExit().thenRun(() -> reportExit(child));
@@ -62,11 +91,10 @@ final class ClusterCommand implements Callable<Integer> {
         cluster.getDirectory());
     System.out.println(
         "export NOVARA_CONFIG='" + cluster.getConfigFile().toString().replace("'", "'\\''") + "'");
-    ShutdownSignal.waitForExit();
-    return 0;
   }
 
-  private LocalCluster startPersistentCluster(Path file) {
+  /** Returns the action that starts its processes. */
+  private Supplier<LocalCluster> preparePersistentCluster(Path file) {
     if (Files.notExists(file)) {
       starter.writeFile(file);
       System.err.println("Wrote " + file + ".");
@@ -86,7 +114,7 @@ final class ClusterCommand implements Callable<Integer> {
       ClusterFormatter.formatCluster(config);
       System.err.println("Formatted a new cluster.");
     }
-    return LocalCluster.start(file, config.keyDirectory().resolveSibling("logs"));
+    return () -> LocalCluster.launchProcesses(file, config.keyDirectory().resolveSibling("logs"));
   }
 
   /** The process is not restarted, so that an operator can try the runbooks. */

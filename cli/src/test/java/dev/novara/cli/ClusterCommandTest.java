@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,11 +37,7 @@ class ClusterCommandTest {
 
   @Test
   void aPortInUseIsOneLineAndTheSameClusterStartsAndStopsAfterwards() throws Exception {
-    Path file = directory.resolve("cluster.toml");
-    CommandResult.runNovara(
-            "init", "--config", file, "--sleep", "--lanes", 1, "--book-capacity", 100)
-        .assertSuccess();
-    CommandResult.runNovara("format", "--config", file).assertSuccess();
+    Path file = createFormattedCluster();
     ClusterConfig config = ClusterFile.read(file);
     int port = config.replicas().get(3).port();
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
@@ -60,6 +57,63 @@ class ClusterCommandTest {
     assertThat(children).hasSize(CHILD_COUNT).noneMatch(ProcessHandle::isAlive);
     assertThat(config.countersDirectory().getParent()).doesNotExist();
     assertThat(config.replicas().getFirst().directory()).isNotEmptyDirectory();
+  }
+
+  @Test
+  void aSignalStopsEvenAPausedSequencerAndTheReplicasInOrder() throws Exception {
+    Path file = createFormattedCluster();
+    Path output = startLauncher("cluster", "--config", file);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(output).content().contains("NOVARA_CONFIG"));
+    CommandResult.runNovara("halt", "--config", file).assertSuccess();
+    long processId =
+        Counters.read(ClusterFile.read(file).getCountersPath("sequencer0")).processId();
+    CommandResult.runProcess(new ProcessBuilder("sh", "-c", "kill -STOP " + processId))
+        .assertSuccess();
+
+    assertSignalStops("sequencer0", "sequencer1", "replica0", "replica4");
+  }
+
+  @Test
+  void aSignalDuringTheStartStopsTheSequencersInOrder() throws Exception {
+    Path file = createFormattedCluster();
+    // Three empty replicas elect no sequencer, so the start never ends.
+    ClusterFile.read(file)
+        .replicas()
+        .subList(0, 3)
+        .forEach(replica -> IoUtil.delete(replica.directory().toFile(), false));
+    startLauncher("cluster", "--config", file);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(getLogFile("sequencer0")).content().contains("sequencer0 started"));
+
+    assertSignalStops("sequencer0");
+  }
+
+  private void assertSignalStops(String... names) throws InterruptedException {
+    launcher.destroy();
+
+    assertThat(launcher.waitFor(TIMEOUT)).isTrue();
+    for (String name : names) {
+      assertThat(getLogFile(name)).content().contains(name + " stopped");
+    }
+    assertThat(launcher.exitValue()).isZero();
+    assertThat(directory.resolve("launcher.out")).content().doesNotContain("novara: ");
+  }
+
+  private Path getLogFile(String name) {
+    return directory.resolve("data/logs/" + name + ".log");
+  }
+
+  private Path createFormattedCluster() {
+    Path file = directory.resolve("cluster.toml");
+    CommandResult.runNovara(
+            "init", "--config", file, "--sleep", "--lanes", 1, "--book-capacity", 100)
+        .assertSuccess();
+    CommandResult.runNovara("format", "--config", file).assertSuccess();
+    return file;
   }
 
   @Test

@@ -24,7 +24,8 @@ public final class ShutdownSignal {
    * @param waitsForStart whether a signal waits for {@code starter}; otherwise the JVM exits at
    *     once
    */
-  static void startUntilSignal(Supplier<Runnable> starter, Runnable warmUp, boolean waitsForStart) {
+  public static void startUntilSignal(
+      Supplier<Runnable> starter, Runnable warmUp, boolean waitsForStart) {
     var stopAction = new CompletableFuture<Runnable>();
     var hasFailed = new AtomicBoolean();
     Runnable hook =

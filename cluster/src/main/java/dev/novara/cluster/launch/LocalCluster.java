@@ -31,7 +31,15 @@ import java.util.stream.Stream;
 public final class LocalCluster implements AutoCloseable {
   public static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * Only ends a process that hangs. A stop takes as long as a handover and a running long order.
+   */
+  private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
+
+  /** A sequencer gives up its handover after this many election timeouts. */
+  private static final int HANDOVER_TIMEOUTS = 20;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ProcessSupervisor supervisor;
@@ -56,6 +64,26 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Formats a new cluster in temporary directories, starts it and waits until it is ready. */
   public static LocalCluster start(LocalClusterOptions options) {
+    return closeUnlessReady(launchProcesses(options));
+  }
+
+  /** As {@link #launchProcesses(Path, Path)}, and waits until the cluster is ready. */
+  public static LocalCluster start(Path configFile, Path logDirectory) {
+    return closeUnlessReady(launchProcesses(configFile, logDirectory));
+  }
+
+  private static LocalCluster closeUnlessReady(LocalCluster cluster) {
+    try {
+      cluster.waitUntilReady();
+      return cluster;
+    } catch (RuntimeException exception) {
+      cluster.close();
+      throw exception;
+    }
+  }
+
+  /** Formats a new cluster in temporary directories, and starts its processes. */
+  public static LocalCluster launchProcesses(LocalClusterOptions options) {
     String name = createUniqueName();
     Path dataDirectory = options.getParentDirectory().toAbsolutePath().normalize().resolve(name);
     Path memoryDirectory = SHARED_MEMORY_DIRECTORY.resolve(name);
@@ -83,10 +111,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Starts every process of a formatted cluster, and waits until it is ready. Lane and counters
-   * directories that did not exist before are deleted when it stops.
+   * Starts every process of a formatted cluster. Lane and counters directories that did not exist
+   * before are deleted when it stops.
    */
-  public static LocalCluster start(Path configFile, Path logDirectory) {
+  public static LocalCluster launchProcesses(Path configFile, Path logDirectory) {
     ClusterConfig config = ClusterFile.read(configFile);
     List<Path> newDirectories =
         Stream.concat(
@@ -120,7 +148,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Waits until every process is ready, every replica is synced and a sequencer is active. */
-  private void waitUntilReady() {
+  public void waitUntilReady() {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       for (Member member : Members.listAll(config)) {
@@ -231,12 +259,31 @@ public final class LocalCluster implements AutoCloseable {
     startProcess(member);
   }
 
+  /**
+   * Stops the gateways, the standbys, the active sequencer and then the replicas with SIGTERM, so
+   * that nothing is revoked and the replicas' files show every final step as final.
+   */
+  public void stopInOrder() {
+    processes.values().forEach(ChildProcess::resume);
+    terminateAll(Role.GATEWAY);
+    stopSequencers();
+    terminateAll(Role.REPLICA);
+  }
+
   /** Stops the standbys and then the active sequencer with SIGTERM, so that nothing is revoked. */
   public void stopSequencers() {
+    Duration timeout = STOP_TIMEOUT.plusNanos(HANDOVER_TIMEOUTS * config.electionTimeoutNanos());
     int activeIndex = findActiveSequencer().orElse(-1);
     Members.listByRole(config, Role.SEQUENCER).stream()
         .sorted(Comparator.comparing(member -> member.index() == activeIndex))
-        .forEach(member -> getProcess(member).terminate(STOP_TIMEOUT));
+        .forEach(member -> getProcess(member).terminate(timeout));
+  }
+
+  private void terminateAll(Role role) {
+    List<ChildProcess> children =
+        Members.listByRole(config, role).stream().map(this::getProcess).toList();
+    children.forEach(child -> child.getProcess().destroy());
+    children.forEach(child -> child.terminate(STOP_TIMEOUT));
   }
 
   /** Kills every process, and deletes the temporary directories. */
@@ -252,7 +299,6 @@ public final class LocalCluster implements AutoCloseable {
     for (Member member : Members.listAll(config)) {
       startProcess(member);
     }
-    waitUntilReady();
   }
 
   private void startProcess(Member member) {
