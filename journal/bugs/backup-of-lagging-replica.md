@@ -5,7 +5,6 @@
 - **Cause:** `backup` read only the directory, whose empty flag does not show a lag.
 - **Fix:** `backup` asks all replicas for their status. At most two of those that answer lack a final step, which bounds the last one. It
   waits until its replica is synced and final through that bound, or refuses. A stopped replica's files are held to the same bound. The
-  command now needs the cluster file and the replica's key. If no quorum runs, nothing can show that a stopped replica is behind; the
-  command says so, and `ReplicaBackupTest.backupOfAStoppedClusterRefusesAReplicaThatMissedFinalSteps` is expected to fail.
+  command now needs the cluster file and the replica's key. For a stopped cluster, see `backup-of-stopped-cluster.md`.
 - **Test:** `BackupFinalityTest`, and `ReplicaBackupTest.backupRefusesACopyThatMayLackAFinalStep`. It fails with the fix taken out.
 - **Reproduction:** The script passes on 7f092c2.

@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ConfigOption;
+import dev.novara.cluster.config.Members;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaStatus;
@@ -21,7 +22,8 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = {
       "Copies a replica's log and snapshots, and verifies the copy. It never overwrites.",
-      "It asks the running replicas, with this replica's key, and refuses if the copy would lack a final step.",
+      "It asks the running replicas, with this replica's key, and refuses if the copy could lack a final step.",
+      "For a stopped cluster, it needs the directories of three replicas on this host.",
       "The archive, the keys and the cluster file are not copied."
     })
 final class BackupCommand implements Runnable {
@@ -47,10 +49,6 @@ final class BackupCommand implements Runnable {
         ReplicaBackup.createBackup(replica, new FileSystemDisk(outputDirectory), finality);
     System.out.println(
         "Copied the log up to step " + contents.finalStep() + " to " + outputDirectory + ".");
-    if (finality.maxFinalStep().isEmpty()) {
-      System.out.println(
-          "No quorum runs. If this replica stopped before the others, they have later steps.");
-    }
   }
 
   private ReplicaBackup.Finality queryFinality(FileSystemDisk replica) {
@@ -67,7 +65,16 @@ final class BackupCommand implements Runnable {
     var evaluator = new BackupFinality(origin);
     try (FeedQueries queries = access.openQueries()) {
       if (!replica.isLocked()) {
-        return evaluator.evaluateStopped(queryStatuses(queries));
+        Map<Integer, ReplicaStatus> statuses = queryStatuses(queries);
+        for (int index = 0; index < config.replicas().size(); index++) {
+          ClusterConfig.Replica peer = config.replicas().get(index);
+          if (Members.isLocalHost(peer.host())) {
+            statuses.computeIfAbsent(
+                index,
+                key -> evaluator.readStoredStatus(new FileSystemDisk(peer.directory()), key));
+          }
+        }
+        return evaluator.evaluateStopped(statuses);
       }
       // An idle replica learns of finality from a heartbeat.
       long deadlineNanos =

@@ -5,7 +5,10 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.ReplicaBackup;
+import dev.novara.replica.storage.ReplicaIdentity;
+import dev.novara.replica.storage.StoredLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,36 @@ final class BackupFinality {
   BackupFinality(ReplicaBackup.Origin origin) {
     this.origin = origin;
     name = "replica" + origin.identity().replicaIndex();
+  }
+
+  /**
+   * Returns the status that a replica would report after a start on {@code disk}, as far as a
+   * backup needs it, or null unless that is the intact directory of replica {@code index}.
+   */
+  @Nullable ReplicaStatus readStoredStatus(Disk disk, int index) {
+    try {
+      ReplicaBackup.Origin stored = ReplicaBackup.readOrigin(disk);
+      var log = new StoredLog(disk);
+      ReplicaIdentity own = origin.identity();
+      if (!stored.identity().equals(new ReplicaIdentity(own.clusterId(), index, own.venue()))
+          || log.findLossDefect() != null) {
+        return null;
+      }
+      return new ReplicaStatus(
+          ReplicaState.RESTARTED,
+          false,
+          false,
+          stored.promisedEpoch(),
+          log.findLastStep(),
+          log.findFinalStep(),
+          0,
+          0,
+          0,
+          0,
+          0);
+    } catch (NovaraException _) {
+      return null;
+    }
   }
 
   /** For a directory that no replica uses. {@code statuses} has the answers, by replica index. */

@@ -121,10 +121,13 @@ final class DirectoryInspector implements StoredLog.Visitor {
     storedLog.visitArchivedBlocks(
         0,
         this,
-        lastStep ->
-            notes.add(
-                "steps %d to %d are not in the archive"
-                    .formatted(cursor.getLastStep() + 1, lastStep)));
+        lastStep -> {
+          long firstStep = cursor.getLastStep() + 1;
+          // The operator may delete the oldest files.
+          boolean isLost = blockCount > 0 && storedLog.hasArchivedRange(firstStep, lastStep);
+          (isLost ? defects : notes)
+              .add("steps %d to %d are not in the archive".formatted(firstStep, lastStep));
+        });
     List<StoredFile> files = storedLog.listArchivedFiles();
     for (StoredFile file : files) {
       if (file.isSegment() && file.hasWrongDigest()) {

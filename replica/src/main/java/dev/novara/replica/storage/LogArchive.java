@@ -90,6 +90,7 @@ public final class LogArchive {
     List<Segment> segments = log.getSegments();
     long boundary = Math.min(blockIndex, segments.getFirst().base().blockIndex());
     long addedBytes = 0;
+    ArchivedRange range = null;
     for (int index = 0; index < segments.size() - 1; index++) {
       LogPosition end = segments.get(index + 1).base();
       if (end.blockIndex() > blockIndex
@@ -104,12 +105,32 @@ public final class LogArchive {
         if (!isIntact) {
           newDefects.add(describeDefect(name));
         }
+        range =
+            new ArchivedRange(
+                segments.getFirst().base().lastStep() + 1,
+                end.lastStep(),
+                StoredFile.parseDigest(name));
       } catch (DiskFailureException exception) {
         throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
       }
       boundary = end.blockIndex();
     }
+    if (range != null && range.firstStep() <= range.lastStep()) {
+      addRange(range);
+    }
     return boundary;
+  }
+
+  private void addRange(ArchivedRange range) {
+    try {
+      Disk archive = disk.openArchive();
+      // The operator may have moved the whole archive meanwhile.
+      if (archive != null) {
+        range.createFile(archive);
+      }
+    } catch (DiskFailureException exception) {
+      throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
+    }
   }
 
   private boolean isSegmentIntact(Segment segment, LogPosition end) {

@@ -1,6 +1,7 @@
 package dev.novara.replica.storage;
 
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
@@ -24,11 +25,12 @@ public final class ReplicaBackup {
   public record Target(Disk disk, ReplicaIdentity identity) {}
 
   /**
-   * What the running replicas reported when a backup began.
+   * What the replicas, or the directories of stopped ones, showed when a backup began.
    *
    * @param finalBlockIndex a block that the copied replica reported as final, or 0
    * @param minFinalStep the copy must be final through this step
-   * @param maxFinalStep the copy must not be final beyond this step; empty if no quorum answered
+   * @param maxFinalStep the copy must not be final beyond this step; empty if no quorum showed its
+   *     log
    */
   public record Finality(long finalBlockIndex, long minFinalStep, OptionalLong maxFinalStep) {
     /** No replica answered. */
@@ -171,20 +173,27 @@ public final class ReplicaBackup {
   }
 
   private static void checkFinality(Contents contents, Finality finality, String location) {
+    String advice = "start the cluster and repeat the backup, or copy the directory as it is";
+    if (finality.maxFinalStep.isEmpty()) {
+      throw new NovaraException(
+          "%s is final through step %d, but may lack later steps: fewer than %d replicas answer or have an intact directory on this host; %s"
+              .formatted(location, contents.finalStep, Limits.QUORUM_SIZE, advice));
+    }
     if (contents.finalStep < finality.minFinalStep) {
       throw new NovaraException(
-          "%s has not caught up: it is final through step %d, but the other replicas have step %d"
-              .formatted(location, contents.finalStep, finality.minFinalStep));
+          "%s has not caught up: it is final through step %d, but the other replicas have step %d%s"
+              .formatted(
+                  location,
+                  contents.finalStep,
+                  finality.minFinalStep,
+                  contents.lastStep < finality.minFinalStep
+                      ? "; back up another replica"
+                      : "; " + describeUndecidedSteps(contents, "it") + "; " + advice));
     }
-    if (contents.finalStep > finality.maxFinalStep.orElse(Long.MAX_VALUE)) {
+    if (contents.finalStep > finality.maxFinalStep.getAsLong()) {
       throw new NovaraException(
-          "%s is final through step %d, but the running replicas only through step %d"
+          "%s is final through step %d, but the other replicas only through step %d"
               .formatted(location, contents.finalStep, finality.maxFinalStep.getAsLong()));
-    }
-    if (finality.maxFinalStep.isEmpty() && contents.lastStep > contents.finalStep) {
-      throw new NovaraException(
-          describeUndecidedSteps(contents, location)
-              + "; start the cluster and repeat the backup, or copy the directory as it is");
     }
   }
 

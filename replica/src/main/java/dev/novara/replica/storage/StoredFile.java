@@ -54,6 +54,11 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
             Locale.ROOT, "%019d-%d-%s%s", file.readFirstStep(), file.number, digest, file.suffix);
   }
 
+  /** Returns the digest in a result of {@link #computeArchivedName} for a segment. */
+  static String parseDigest(String archivedName) {
+    return archivedName.substring(archivedName.lastIndexOf('-') + 1, archivedName.indexOf('.'));
+  }
+
   boolean isSegment() {
     return suffix.equals(FileNames.SEGMENT_SUFFIX);
   }

@@ -29,14 +29,19 @@ public final class StoredLog {
   private final SegmentChain chain;
   private final Supplier<List<StoredFile>> archivedFiles;
 
+  /** Is empty unless the directory is a copy of an archive. */
+  private final List<ArchivedRange> ranges;
+
   /** Opens the log without its archive. */
   public StoredLog(Disk disk) {
-    this(disk, List::of);
+    this(disk, List::of, List.of());
   }
 
-  private StoredLog(Disk disk, Supplier<List<StoredFile>> archivedFiles) {
+  private StoredLog(
+      Disk disk, Supplier<List<StoredFile>> archivedFiles, List<ArchivedRange> ranges) {
     this.disk = disk;
     this.archivedFiles = archivedFiles;
+    this.ranges = ranges;
     chain = SegmentChain.read(disk);
   }
 
@@ -46,11 +51,13 @@ public final class StoredLog {
    */
   public static StoredLog openWithArchive(Disk disk) {
     if (ReplicaMetadata.readCopies(disk) != null) {
-      return new StoredLog(disk, () -> StoredFile.listArchivedFiles(disk));
+      return new StoredLog(disk, () -> StoredFile.listArchivedFiles(disk), List.of());
     }
+    // A prune adds its range after its segments.
+    List<ArchivedRange> ranges = ArchivedRange.listRanges(disk);
     var files = new ArrayList<>(StoredFile.listFiles(disk));
     files.addAll(StoredFile.listArchivedFiles(disk));
-    return new StoredLog(findNewestSegment(files, disk), () -> files);
+    return new StoredLog(findNewestSegment(files, disk), () -> files, ranges);
   }
 
   /**
@@ -135,7 +142,22 @@ public final class StoredLog {
         }
       }
     }
-    return BackupVerifier.findDefect(disk, chain.segments(), findEnd().blockIndex());
+    LogPosition end = findEnd();
+    for (ArchivedRange range : ranges) {
+      if (range.lastStep() > end.lastStep()
+          && archivedFiles.get().stream()
+              .noneMatch(file -> range.lastSegmentDigest().equals(file.digest()))) {
+        return "the copy ends at step %d, and lacks the files through step %d that %s names"
+            .formatted(end.lastStep(), range.lastStep(), range.getFileName());
+      }
+    }
+    return BackupVerifier.findDefect(disk, chain.segments(), end.blockIndex());
+  }
+
+  /** Returns whether this is a copy of an archive to which a prune added one of these steps. */
+  boolean hasArchivedRange(long firstStep, long lastStep) {
+    return ranges.stream()
+        .anyMatch(range -> range.firstStep() <= lastStep && range.lastStep() >= firstStep);
   }
 
   /** Returns the last step that the log, a snapshot or a backup's manifest shows as final. */

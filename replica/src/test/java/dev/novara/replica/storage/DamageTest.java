@@ -310,7 +310,7 @@ class DamageTest {
     BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
     assertThat(directory.archiveSegments(Long.MAX_VALUE))
         .isPositive()
-        .isEqualTo(disk.listArchivedFiles().size());
+        .isEqualTo(StoredFile.listArchivedFiles(disk).size());
     disk.crashProcess();
     disk.flipBit("%019d.snapshot".formatted(chain.getBlockCount()), 300);
 

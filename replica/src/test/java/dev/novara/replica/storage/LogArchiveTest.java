@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LogArchiveTest {
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(1);
@@ -165,7 +166,7 @@ final class LogArchiveTest {
   void ignoresTheBlocksOfAnotherRestoreWithTheSameEpoch() {
     SimulatedDisk lost = createPrunedDisk(1);
     SimulatedDisk current = createPrunedDisk(2);
-    String name = current.listArchivedFiles().getFirst();
+    String name = StoredFile.listArchivedFiles(current).getFirst().name();
     Disk archive = current.openArchive();
     archive.delete(name);
     StoredBytes.readFiles(lost.openArchive())
@@ -240,7 +241,8 @@ final class LogArchiveTest {
   @Test
   void inspectionFindsDamageToAnyArchivedFile() {
     SimulatedDisk archive = disk.openArchive();
-    for (String name : archive.listFiles()) {
+    for (StoredFile file : StoredFile.listFiles(archive)) {
+      String name = file.name();
       archive.flipBit(name, 8 * 100);
       assertThat(DirectoryInspection.inspect(disk).defects()).anyMatch(text -> text.contains(name));
       assertThat(DirectoryInspection.inspect(archive).defects())
@@ -262,6 +264,97 @@ final class LogArchiveTest {
       assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findLossDefect())
           .contains(name);
     }
+  }
+
+  @Test
+  void copyOfAnArchiveShowsThatItLacksItsLastFiles() {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    List<String> names = listSegments(files);
+    for (String name : names.reversed().subList(0, names.size() - 1)) {
+      files.remove(name);
+      SimulatedDisk copy = StoredBytes.createDisk(files);
+      assertThat(StoredLog.openWithArchive(copy).findLossDefect()).contains("lacks");
+      assertThat(DirectoryInspection.inspect(copy).defects()).anyMatch(t -> t.contains("lacks"));
+    }
+  }
+
+  @Test
+  void copyOfAnArchiveMayLackItsFirstSegmentsButNoneBetweenOthers() {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    List<String> names = listSegments(files);
+    files.remove(names.getFirst());
+    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isEmpty();
+
+    files.remove(names.get(2));
+    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects())
+        .singleElement()
+        .asString()
+        .contains("are not in the archive");
+  }
+
+  @Test
+  void rangeOfAReplacedHistoryNeedsOnlyItsOwnSegment() {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    String digest = StoredFile.parseDigest(listSegments(files).getFirst());
+    files.put(new ArchivedRange(1, Integer.MAX_VALUE, digest).getFileName(), new byte[0]);
+
+    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a copy without any file of the last prune equals the archive before that prune",
+      withExceptions = AssertionError.class)
+  void copyOfAnArchiveShowsThatItLacksAWholePrune() throws Exception {
+    SimulatedDisk copy = StoredBytes.createDisk(StoredBytes.readFiles(disk.openArchive()));
+    appendFinalDay(directory, chain);
+    directory.archiveSegments(Long.MAX_VALUE);
+
+    assertThat(DirectoryInspection.inspect(copy).defects()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pruneThatCrashedAtAnyOperationLosesNothingAndCanBeRepeated(boolean isPowerLoss)
+      throws Exception {
+    appendFinalDay(directory, chain);
+    directory.close();
+    var image = disk.copyImage();
+    List<LogPosition> expected =
+        chain.getPositions().subList(countArchived(0), chain.getBlockCount());
+    int operationCount = 0;
+    for (boolean hasCrashed = true; hasCrashed; operationCount++) {
+      var crashing = new SimulatedDisk(operationCount);
+      crashing.restoreImage(image);
+      ReplicaDirectory opened = BlockChain.openDirectory(crashing);
+      crashing.crashAfter(operationCount);
+      try {
+        opened.archiveSegments(Long.MAX_VALUE);
+        hasCrashed = false;
+      } catch (SimulatedDisk.CrashError _) {
+        // The next start recovers.
+      }
+      if (isPowerLoss) {
+        crashing.losePower();
+      } else {
+        crashing.crashProcess();
+      }
+      assertThat(DirectoryInspection.inspect(crashing).defects()).isEmpty();
+      assertThat(readPositions(crashing)).isEqualTo(expected);
+
+      try (ReplicaDirectory reopened = BlockChain.openDirectory(crashing)) {
+        reopened.archiveSegments(Long.MAX_VALUE);
+        assertThat(reopened.getMetadata().isEmpty()).isFalse();
+      }
+      assertThat(DirectoryInspection.inspect(crashing).defects()).isEmpty();
+      assertThat(DirectoryInspection.inspect(crashing.openArchive()).defects()).isEmpty();
+      assertThat(readPositions(crashing.openArchive())).isEqualTo(expected);
+    }
+    assertThat(operationCount).isGreaterThan(10);
+  }
+
+  private static List<String> listSegments(SortedMap<String, byte[]> files) {
+    return files.keySet().stream().filter(name -> name.endsWith(".segment")).toList();
   }
 
   @Test

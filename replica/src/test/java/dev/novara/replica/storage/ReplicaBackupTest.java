@@ -169,14 +169,14 @@ class ReplicaBackupTest {
     assertBackupIsRefused(
         new ReplicaBackup.Finality(0, step + 1, OptionalLong.of(step + 1)), "has not caught up");
     assertBackupIsRefused(
+        new ReplicaBackup.Finality(0, contents.lastStep(), OptionalLong.of(contents.lastStep())),
+        "does not show whether");
+    assertBackupIsRefused(
         new ReplicaBackup.Finality(0, 0, OptionalLong.of(step - 1)), "only through step");
-    assertBackupIsRefused(ReplicaBackup.Finality.UNKNOWN, "does not show whether");
+    assertBackupIsRefused(ReplicaBackup.Finality.UNKNOWN, "may lack later steps");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "while no quorum runs, nothing shows that a replica stopped before the others",
-      withExceptions = AssertionError.class)
   void backupOfAStoppedClusterRefusesAReplicaThatMissedFinalSteps() throws Exception {
     SimulatedDisk earlyReplica = BlockChain.createFormattedDisk(5);
     try (ReplicaDirectory directory = BlockChain.openDirectory(earlyReplica)) {
@@ -188,7 +188,7 @@ class ReplicaBackupTest {
 
     assertThatThrownBy(
             () -> ReplicaBackup.createBackup(earlyReplica, target, ReplicaBackup.Finality.UNKNOWN))
-        .hasMessageContaining("has not caught up");
+        .hasMessageContaining("may lack later steps");
   }
 
   @Test
