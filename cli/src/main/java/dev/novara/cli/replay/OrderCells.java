@@ -11,6 +11,8 @@ final class OrderCells {
   /** A data frame saves a column with empty cells as decimals. 15 digits are exact in a double. */
   private static final Pattern INTEGER = Pattern.compile("[+-]?(?:[0-9]{1,100}|[0-9]{1,15}\\.00?)");
 
+  private static final Pattern SPLIT_NUMBER = Pattern.compile("[1-9][0-9]{0,2},[0-9]{3}");
+
   private final OrderHeader header;
   private final CsvRow row;
 
@@ -56,6 +58,25 @@ final class OrderCells {
     }
     Arrays.fill(isReadAsInteger, false);
     return index < row.getFieldCount() ? index : -1;
+  }
+
+  /**
+   * Returns the index of the first of two cells that can be one number with a thousands separator,
+   * or -1. Only numbers are between them and {@code unreadIndex}, which the separator would shift.
+   */
+  int findSplitNumber(int unreadIndex) {
+    int splitIndex = -1;
+    for (int index = unreadIndex - 1; index >= 0 && isInteger(index); index--) {
+      if (SPLIT_NUMBER.matcher(joinCells(index)).matches()) {
+        splitIndex = index;
+      }
+    }
+    return splitIndex;
+  }
+
+  /** Returns the cell at {@code index} and the next one, with a comma between them. */
+  String joinCells(int index) {
+    return row.getCell(index) + "," + row.getCell(index + 1);
   }
 
   NovaraException createValueException(OrderColumn column, String expected) {

@@ -35,8 +35,18 @@ final class OrderFile {
   /** The position and the value of the first number that its row does not use. */
   private @Nullable String firstUnreadNumber;
 
+  /** The position and the cells of the first such number that a thousands separator explains. */
+  private @Nullable String firstSplitNumber;
+
+  /**
+   * Whether the file can have a split number: it has commas, and fills no unused cell but with 0.
+   */
+  private boolean mayHaveSplitNumber;
+
   private OrderFile(BufferedReader reader) throws IOException {
-    row = new CsvRow(reader, findSeparator(reader));
+    char separator = findSeparator(reader);
+    mayHaveSplitNumber = separator == ',';
+    row = new CsvRow(reader, separator);
     header = new OrderHeader(readHeaderCells(row));
     cells = new OrderCells(header, row);
   }
@@ -71,6 +81,11 @@ final class OrderFile {
         page.setCount(0);
       }
     }
+    if (mayHaveSplitNumber && firstSplitNumber != null) {
+      throw new NovaraException(
+          firstSplitNumber
+              + ", since a cell that this row does not use has a number; remove the thousands separator, or empty that cell");
+    }
     steps.appendPage(page);
   }
 
@@ -95,17 +110,29 @@ final class OrderFile {
     if (firstShortRowNumber == 0 && row.getFieldCount() < header.getColumnCount()) {
       firstShortRowNumber = rowNumber;
     }
-    if (firstUnreadNumber == null) {
-      int index = cells.findUnreadNumber();
-      if (index >= 0) {
-        firstUnreadNumber =
-            formatPosition() + "cell %d is %s".formatted(index + 1, row.getCell(index));
-      }
+    int index = firstUnreadNumber == null || mayHaveSplitNumber ? cells.findUnreadNumber() : -1;
+    if (index >= 0 && firstUnreadNumber == null) {
+      firstUnreadNumber =
+          formatPosition() + "cell %d is %s".formatted(index + 1, row.getCell(index));
+    }
+    if (index >= 0 && !row.getCell(index).equals("0")) {
+      recordSplitNumber(cells.findSplitNumber(index));
     }
     if (firstShortRowNumber != 0 && firstUnreadNumber != null) {
       throw new NovaraException(
           "%s, but this row uses no number there, and row %d is shorter than the header, so the cells may be shifted; remove thousands separators, and give every row all %d cells"
               .formatted(firstUnreadNumber, firstShortRowNumber, header.getColumnCount()));
+    }
+  }
+
+  /** A row with a thousands separator that omits its last cell has the header's cell count. */
+  private void recordSplitNumber(int index) {
+    mayHaveSplitNumber &= index >= 0;
+    if (index >= 0 && firstSplitNumber == null) {
+      firstSplitNumber =
+          formatPosition()
+              + "cells %d and %d can be the one number %s"
+                  .formatted(index + 1, index + 2, cells.joinCells(index));
     }
   }
 

@@ -24,7 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderFileTest {
   private static final int LARGE_ROW_COUNT = 20_000;
@@ -217,19 +216,37 @@ class OrderFileTest {
         .hasMessageContainingAll(cause, "the cells may be shifted");
   }
 
-  /** The quantity is 1,500, and the row omits its last cell. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aThousandsSeparatorInTheOnlyShortRowIsRefused() {
-    assertThatThrownBy(
-            () -> replayOffline((HEADER + "1,limit,1,sell,101,1,500,\n").getBytes(UTF_8)))
-        .isInstanceOf(NovaraException.class);
+  /** Each row omits as many cells at its end as it has thousands separators. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1,limit,1,sell,101,1,500,    | cells 6 and 7 can be the one number 1,500
+          1,limit,1,sell,1,500,10,     | cells 5 and 6 can be the one number 1,500
+          1,market,1,sell,,25,000,     | cells 6 and 7 can be the one number 25,000
+          1,limit,1,sell,5,1,000,000   | cells 6 and 7 can be the one number 1,000
+          1,cancel,2,,,,1,500          | cells 7 and 8 can be the one number 1,500
+          """)
+  void aThousandsSeparatorInTheOnlyShortRowIsRefused(String row, String cause) {
+    String header = HEADER.replace("self_trade_prevention", "note");
+    assertThatThrownBy(() -> replayOffline((header + row + "\n").getBytes(UTF_8)))
+        .isInstanceOf(NovaraException.class)
+        .hasMessageContainingAll("row 1 (line 2)", cause);
   }
 
-  @Test
-  void anUnusedNumberIsIgnoredIfEveryRowIsComplete() throws IOException {
-    assertThat(replayOffline((HEADER + "1,limit,1,sell,101,1,500,\n").getBytes(UTF_8)))
-        .endsWith("\n1,rest,1,1,101,1,,,\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,limit,1,sell,101,1,7,",
+        "1,limit,1,sell,101,1,5000,",
+        "1,limit,1,sell,101,1,, / 1,limit,2,sell,101,500,0,",
+        "1,limit,1,sell,101,1,500, / 1,limit,2,sell,101,1,7,",
+        "1,limit,1,sell,101,1,, / 1,cancel,2,sell,101,500,1,"
+      })
+  void anUnusedNumberIsIgnoredIfEveryRowIsComplete(String rows) throws IOException {
+    assertThat(replayOffline((HEADER + rows.replace('/', '\n')).getBytes(UTF_8)))
+        .contains("\n1,rest,1,1,101,1,,,\n");
   }
 
   @ParameterizedTest
