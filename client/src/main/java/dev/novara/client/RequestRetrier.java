@@ -15,8 +15,8 @@ import org.agrona.concurrent.SystemNanoClock;
  * are not retried, but count for the back-off of the next request.
  *
  * <p>A cancel, reduce or mass cancel never waits for an order. Ids must increase, so the orders
- * before it are sent at once, directly ahead of it. One that gets BUSY while a later request of its
- * firm is applied can no longer use its id, and times out early.
+ * before it are sent at once, directly ahead of it. One that finds no slot, is refused or gets BUSY
+ * while a later request of its firm is applied can no longer use its id, and times out early.
  *
  * <p>Call {@link #poll} in the client's duty cycle, and {@link #onResponse} from its listener.
  */
@@ -28,6 +28,7 @@ public final class RequestRetrier {
     final long deadlineNanos;
     final boolean isCancel;
     long sentSequence = NO_SEQUENCE;
+    boolean isImmediateRetry;
 
     Entry(OrderRequest request, long deadlineNanos) {
       this.request = request;
@@ -118,7 +119,7 @@ public final class RequestRetrier {
     } else if (!entries.isEmpty()
         && sentEntries.isEmpty()
         && orderBackOff.isDue(nowNanos)
-        && !trySend(client, entries.getFirst())) {
+        && sendEntry(client, entries.getFirst()) != OfferResult.ENQUEUED) {
       orderBackOff.onFailure(nowNanos);
     }
   }
@@ -134,7 +135,11 @@ public final class RequestRetrier {
       removePassedOrders(entry);
       removeEntry(entry);
     }
-    if (response.isBusy() || response.getStatus() == ResponseStatus.REJECTED) {
+    if (entry.isCancel && response.isBusy() && !entry.isImmediateRetry) {
+      // After a delay, a cancel can miss its round for cold caches alone, and would each time.
+      entry.isImmediateRetry = true;
+    } else if (response.isBusy() || response.getStatus() == ResponseStatus.REJECTED) {
+      entry.isImmediateRetry = false;
       (entry.isCancel ? cancelBackOff : orderBackOff).onFailure(clock.nanoTime());
     } else {
       cancelBackOff.onSuccess();
@@ -149,28 +154,31 @@ public final class RequestRetrier {
     int remainingSentCount = sentEntries.size();
     for (Entry entry : entries) {
       if (entry.isCancel) {
-        return trySend(client, entry);
+        return sendEntry(client, entry) == OfferResult.ENQUEUED;
       }
       if (remainingSentCount > 0) {
         remainingSentCount -= entry.sentSequence == NO_SEQUENCE ? 0 : 1;
       } else if (nowNanos - entry.deadlineNanos <= 0
           // The last free slot is the cancel's.
-          && client.getFreeSlotCount() > 1
-          && !trySend(client, entry)) {
-        return false;
+          && client.getFreeSlotCount() > 1) {
+        OfferResult result = sendEntry(client, entry);
+        // A firm's registration for cancel on disconnect refuses only its orders.
+        if (result != OfferResult.ENQUEUED && result != OfferResult.DISCONNECTED) {
+          return false;
+        }
       }
     }
     return false;
   }
 
-  private boolean trySend(LaneClient client, Entry entry) {
+  private OfferResult sendEntry(LaneClient client, Entry entry) {
     long sequence = client.getNextSequence();
-    if (client.offer(entry.request) != OfferResult.ENQUEUED) {
-      return false;
+    OfferResult result = client.offer(entry.request);
+    if (result == OfferResult.ENQUEUED) {
+      entry.sentSequence = sequence;
+      sentEntries.add(entry);
     }
-    entry.sentSequence = sequence;
-    sentEntries.add(entry);
-    return true;
+    return result;
   }
 
   private void removeTimedOutEntries(ArrayDeque<Entry> queue, long nowNanos) {

@@ -110,6 +110,33 @@ final class RequestRetrierTest implements LaneListener {
     assertThat(retrier.isIdle()).isFalse();
   }
 
+  @Test
+  void cancelPassesAnOrderThatWaitsForItsFirmsRegistration() {
+    retrier.submit(createOrder(1), LONG_TIMEOUT);
+    runFor(Duration.ofMillis(1));
+    client.setCancelOnDisconnect(LONG_TIMEOUT, 2);
+    retrier.submit(request.setOrder(2, 7, RequestType.LIMIT, Side.SELL, 100, 1), LONG_TIMEOUT);
+    retrier.submit(request.setCancel(0, 2, 1), Duration.ofNanos(ScriptedVenue.TICK_NANOS));
+    runFor(Duration.ofMillis(60));
+    assertThat(lines).containsExactly("ACCEPTED 1", "ACCEPTED 2", "ACCEPTED 7");
+  }
+
+  @Test
+  void repeatsACancelAtOnceAfterEachDelayedAttempt() {
+    venue.setSequencerStopped(true);
+    retrier.submit(request.setMassCancel(0, 1), LONG_TIMEOUT);
+    runFor(Duration.ofMillis(200));
+    Duration tick = Duration.ofNanos(ScriptedVenue.TICK_NANOS);
+    for (int quietTicks = 0, lastCount = busyCount; quietTicks < 10 || busyCount == lastCount; ) {
+      quietTicks = busyCount == lastCount ? quietTicks + 1 : 0;
+      lastCount = busyCount;
+      runFor(tick);
+    }
+    int delayedAttemptCount = busyCount;
+    runFor(Duration.ofMillis(5));
+    assertThat(busyCount).isEqualTo(delayedAttemptCount + 1);
+  }
+
   @Override
   public void onResponse(Response response) {
     retrier.onResponse(response);
