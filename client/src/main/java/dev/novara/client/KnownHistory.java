@@ -13,7 +13,7 @@ import org.agrona.collections.Long2LongHashMap;
  * of finality must agree with it.
  *
  * <pre>
- * offset 0   epoch count
+ * offset 0   epoch count in the low half; in the high half, the oldest index at the last truncation
  * offset 8   final step
  * offset 16  a ring of the newest epochs: the {@link FinalityRecord#packEpoch} word, the first step
  * </pre>
@@ -36,8 +36,10 @@ final class KnownHistory {
     if (bytes.remaining() < EPOCHS_OFFSET) {
       return false;
     }
-    long epochCount = bytes.getLong(bytes.position());
-    return epochCount >= 0 && bytes.remaining() == getEncodedLength(epochCount);
+    long countWord = bytes.getLong(bytes.position());
+    int epochCount = (int) countWord;
+    return epochCount >= countWord >>> Integer.SIZE
+        && bytes.remaining() == getEncodedLength(epochCount);
   }
 
   /** Returns the encoding of a history without epochs. */
@@ -54,7 +56,7 @@ final class KnownHistory {
       }
       UnsafeApi.putLong(entry, epochWord);
       UnsafeApi.putLong(entry + Long.BYTES, firstStep);
-      UnsafeApi.putLongRelease(null, address, index + 1L);
+      storeEpochCount(index + 1L, getTruncatedOldestIndex());
       advanceFinalStep(firstStep - 1);
     } else if (index < getOldestIndex()
         ? (int) epochWord >= getEpoch(getOldestIndex())
@@ -74,7 +76,7 @@ final class KnownHistory {
   }
 
   long getEpochCount() {
-    return UnsafeApi.getLong(address);
+    return (int) UnsafeApi.getLong(address);
   }
 
   /** Returns the last step that is known to be final before any epoch above {@code epoch}. */
@@ -124,19 +126,32 @@ final class KnownHistory {
     }
   }
 
-  /** Forgets the steps after {@code lastStep}, and the epochs that begin after it. */
+  /**
+   * Forgets the steps after {@code lastStep}, and the epochs that begin after it. If the ring has
+   * overwritten earlier epochs, its oldest stays, because that alone shows a restore before it.
+   */
   void truncate(long lastStep) {
     UnsafeApi.putLongRelease(null, address + FINAL_STEP_OFFSET, Math.min(getFinalStep(), lastStep));
     long count = getEpochCount();
-    while (count > getOldestIndex() && getFirstStep(count - 1) > lastStep) {
+    long oldestIndex = getOldestIndex();
+    long minCount = oldestIndex == 0 ? 0 : oldestIndex + 1;
+    while (count > minCount && getFirstStep(count - 1) > lastStep) {
       count--;
     }
-    if (count < getEpochCount() && getOldestIndex() > 0) {
-      // A lower count would bring overwritten entries back into the ring.
-      UnsafeApi.putLongRelease(null, address + FINAL_STEP_OFFSET, 0);
-      count = 0;
+    if (lastStep == 0) {
+      storeEpochCount(0, 0);
+    } else if (count < getEpochCount()) {
+      storeEpochCount(count, oldestIndex);
     }
-    UnsafeApi.putLongRelease(null, address, count);
+  }
+
+  private void storeEpochCount(long count, long truncatedOldestIndex) {
+    UnsafeApi.putLongRelease(null, address, truncatedOldestIndex << Integer.SIZE | count);
+  }
+
+  /** Keeps a lower count from bringing overwritten entries back into the ring. */
+  private long getTruncatedOldestIndex() {
+    return UnsafeApi.getLong(address) >>> Integer.SIZE;
   }
 
   /** Returns the words that are in use, big-endian. */
@@ -168,7 +183,7 @@ final class KnownHistory {
   }
 
   private long getOldestIndex() {
-    return Math.max(0, getEpochCount() - EPOCH_CAPACITY);
+    return Math.max(getTruncatedOldestIndex(), getEpochCount() - EPOCH_CAPACITY);
   }
 
   private int getEpoch(long index) {

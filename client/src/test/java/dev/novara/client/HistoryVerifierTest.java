@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class HistoryVerifierTest {
   private static final EpochHistory HISTORY = EpochHistory.EMPTY.withEpoch(1, 1, 1);
@@ -24,6 +27,31 @@ final class HistoryVerifierTest {
     var verifier = new HistoryVerifier(createPoint(), 12);
     verifier.verifyFinality(14, HISTORY.withEpoch(2, 13, 5));
     assertThat(verifier.getVerifiedStep()).isEqualTo(14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4999, 4500, 905, 904, 10})
+  void detectsARestoreInAHistoryThatExceedsItsCapacity(int lastUsedStep) {
+    EpochHistory history = EpochHistory.EMPTY;
+    for (int epoch = 1; epoch <= 5000; epoch++) {
+      history = history.withEpoch(epoch, epoch, epoch);
+    }
+    var first = new HistoryVerifier(ResumePoint.ofStep(1), 0);
+    first.verifyFinality(5000, history);
+    ResumePoint point =
+        new HistoryVerifier(first.getResumePoint(1), lastUsedStep).getResumePoint(1);
+    point = ResumePoint.decode(point.encode());
+
+    var unchanged = new HistoryVerifier(point, lastUsedStep);
+    unchanged.verifyFinality(5000, history);
+    assertThat(unchanged.getVerifiedStep()).isEqualTo(5000);
+    EpochHistory restored =
+        history
+            .getFirstEntries(lastUsedStep - 1)
+            .withEpoch(Incarnations.getInitialPromise(1) + 1, lastUsedStep, lastUsedStep);
+    var verifier = new HistoryVerifier(point, lastUsedStep);
+    assertThatThrownBy(() -> verifier.verifyFinality(6000, restored))
+        .isInstanceOf(HistoryDivergedException.class);
   }
 
   /** Returns the point of step 10 in a history that is final up to step 20. */
