@@ -99,7 +99,6 @@ final class RequestChannel {
     memory = control.getMemory();
     decision = new DecisionReader(control);
     LaneSettings settings = control.getSettings();
-    checker = new SlotChecker(control, decision);
     indexMask = settings.ringCapacity() - 1;
     boundNanos = settings.boundNanos();
     stampShift = TailWord.getStampShift(boundNanos);
@@ -121,6 +120,11 @@ final class RequestChannel {
         firstUndelivered < 0
             ? publishedEnd
             : Math.max(firstUndelivered, publishedEnd - settings.ringCapacity());
+    checker =
+        new SlotChecker(
+            control,
+            decision,
+            deliveredEnd < publishedEnd && (tailWord & TailWord.CHECKSUM_FLAG) == 0);
     for (long sequence = deliveredEnd; sequence < publishedEnd; sequence++) {
       recoverRequest(sequence, settings.seatCount());
     }
@@ -485,7 +489,7 @@ final class RequestChannel {
       int epoch = LaneLayout.getResponseEpoch(response);
       updateHandles(slot, epoch, ResultDetail.getHandle(code, detail));
       handler.onResponse(sequence, code, epoch, step, ResultDetail.removeHandle(code, detail));
-      checker.recordDelivery(epoch, step);
+      checker.recordDelivery(response, step);
     }
     deliveredEnd = end;
   }

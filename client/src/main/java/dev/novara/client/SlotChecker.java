@@ -27,7 +27,14 @@ final class SlotChecker {
   private int deliveredEpoch = 1;
   private long deliveredStep;
 
-  SlotChecker(ControlBlock control, DecisionReader decision) {
+  /**
+   * Whether a lost round can leave the response 0. It cannot while the requests have checksums and
+   * the sequencer answers with them.
+   */
+  private boolean permitsZeroResponse;
+
+  SlotChecker(ControlBlock control, DecisionReader decision, boolean hasRequestsWithoutChecksum) {
+    permitsZeroResponse = hasRequestsWithoutChecksum;
     this.control = control;
     memory = control.getMemory();
     this.decision = decision;
@@ -40,8 +47,9 @@ final class SlotChecker {
         && slots.getLong(slot + STEP_OFFSET) != 0;
   }
 
-  void recordDelivery(int epoch, long step) {
-    deliveredEpoch = epoch;
+  void recordDelivery(long response, long step) {
+    permitsZeroResponse = (response & SlotChecksum.RESPONSE_FLAG) == 0;
+    deliveredEpoch = LaneLayout.getResponseEpoch(response);
     deliveredStep = step;
   }
 
@@ -73,7 +81,8 @@ final class SlotChecker {
 
   private boolean isEmptyOrLost(long sequence, long slot, long response) {
     if (response == 0) {
-      return !SlotChecksum.isCheckedStepWord(memory.getLongAcquire(slot + STEP_OFFSET));
+      return permitsZeroResponse
+          && !SlotChecksum.isCheckedStepWord(memory.getLongAcquire(slot + STEP_OFFSET));
     }
     // A stalled round can also write to the slot of a later lap.
     int tag = LaneLayout.getTag(response);

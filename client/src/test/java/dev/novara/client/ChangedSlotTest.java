@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.book.OrderBook;
 import dev.novara.client.LaneFixture.Answer;
@@ -63,6 +64,21 @@ class ChangedSlotTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "-1, false", "5000, false", "2, true", "-1, true"})
+  void erasedResponseBesideAnyStepWordIsNotBusy(long stepWord, boolean isRestarted) {
+    try (var venue = new Venue()) {
+      long slot = venue.sendBuyOrder();
+      venue.runRound();
+      MEMORY.putLong(slot + LaneLayout.RESPONSE_OFFSET, 0);
+      MEMORY.putLong(slot + LaneLayout.STEP_OFFSET, stepWord);
+      venue.lanes.expireBound();
+      LaneFixture.Client client = isRestarted ? venue.lanes.new Client(0, 1) : venue.client;
+
+      assertThatThrownBy(client::poll).hasMessageContaining("request file was damaged");
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 8, 16, 24, 32})
   void changedRequestIsNotApplied(int offset) {
     for (LongUnaryOperator change : CHANGES) {
@@ -111,7 +127,7 @@ class ChangedSlotTest {
           .isEqualTo(isRoundWon ? 1L << 40 | 2 << 8 | ResultCode.FILLED : 0);
       assertThat(MEMORY.getLong(slot + LaneLayout.STEP_OFFSET)).isEqualTo(2);
       venue.lanes.expireBound();
-      assertThat(venue.client.poll().getLast())
+      assertThat(venue.lanes.new Client(0, 1).poll().getLast())
           .isEqualTo(isRoundWon ? FILL : new Answer(2, OrderType.LIMIT, 0, 0, 0, 0));
     }
   }

@@ -8,6 +8,7 @@ import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.lane.TailWord;
 import dev.novara.protocol.runtime.MappedFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -563,6 +564,8 @@ final class ClientStartTest implements LaneListener {
     long slot = venue.getLaneAddress(0) + LaneLayout.getRingOffset(ScriptedVenue.SETTINGS, 0);
     UnsafeApi.putLong(slot + LaneLayout.RESPONSE_OFFSET, 0);
     UnsafeApi.putLong(slot + LaneLayout.HANDLE_OFFSET, 0);
+    long tail = venue.getLaneAddress(0) + LaneLayout.getTailOffset(0);
+    UnsafeApi.putLong(tail, UnsafeApi.getLong(tail) & ~TailWord.CHECKSUM_FLAG);
     int versionOffset = 8;
     state.set(ValueLayout.JAVA_LONG, versionOffset, 2);
     Path file = Files.write(directory.resolve("state"), state.toArray(ValueLayout.JAVA_BYTE));
