@@ -1,13 +1,14 @@
-# A flush of the state file let cancel on disconnect remove a polling client's orders
+# A flush of the state file blocked `poll`, and let cancel on disconnect remove a polling client's orders
 
 **Found by** an independent model tester of the client library's fixes, on 94c4053.
 
 **How it showed.** With a flush of 3 s, a handover made one `poll` take 3 s, and the order was canceled.
 
-**Cause.** The fix in `sequence-numbers-reused-after-power-loss.md` flushes a named state file at each new epoch, and nothing published a heartbeat meanwhile.
+**Cause.** The fix in `sequence-numbers-reused-after-power-loss.md` flushes a named state file at each new epoch, and did so on the polling thread.
 
-**Fix.** The flush runs on another thread, while `poll` publishes heartbeats. That `poll` still waits for the disk, and starts one thread for each epoch.
+**Fix.** `StateFlusher` runs the flush on another thread, and `poll` goes on. Only the new epoch's events wait for it, because their sequence numbers depend on the file's epoch, and so do the
+outcomes behind them, which get their delay notices. A first fix published heartbeats, but still kept `poll` waiting. Deriving the numbers from the epoch would need no flush, but makes them skip at each failover.
 
-**Test.** `BlockingCallsTest`, written with the fix, covers the heartbeats. Only the reproduction covers their use in `LaneClient`.
+**Cost.** One thread for each epoch, and one comparison in a `poll` that has input.
 
-The reproduction passed on fdee6f3.
+**Test.** `StateFlushTest`. The reproduction passes.

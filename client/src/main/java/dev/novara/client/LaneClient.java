@@ -50,12 +50,12 @@ public final class LaneClient implements AutoCloseable {
   private final EventReceiver receiver;
   private final CallbackDispatcher dispatcher;
   private final LaneSession session;
+  private final StateFlusher flusher;
   private final @Nullable LaneFiles files;
   private final @Nullable ReplicaFeed feed;
   private @Nullable RequestRecovery recovery;
   private @Nullable HistoryDivergedException divergence;
   private long committedCallbackCount;
-  private int flushedEpoch;
 
   /** Whether only new input, or the time {@link #idleEndNanos}, can cause another callback. */
   private boolean isIdle;
@@ -67,15 +67,17 @@ public final class LaneClient implements AutoCloseable {
   /** Attaches to memory that the caller owns, for simulation. */
   public LaneClient(
       LaneMemory memory, NanoClock clock, LaneListener listener, LaneClientOptions options) {
-    this(memory, clock, listener, options, null);
+    this(memory, clock, listener, options, null, new StateFlusher(() -> StateFlusher.NO_FLUSH));
   }
 
-  private LaneClient(
+  LaneClient(
       LaneMemory memory,
       NanoClock clock,
       LaneListener listener,
       LaneClientOptions options,
-      @Nullable LaneFiles files) {
+      @Nullable LaneFiles files,
+      StateFlusher flusher) {
+    this.flusher = flusher;
     this.clock = clock;
     this.listener = listener;
     this.files = files;
@@ -139,7 +141,8 @@ public final class LaneClient implements AutoCloseable {
     }
     session.getRegistration().initialize(options);
     exchangeHeartbeats(nowNanos);
-    flushState();
+    flusher.waitForFlush(
+        state.eventEpoch, this::publishHeartbeat, session.getHeartbeatIntervalNanos() / 4);
   }
 
   /** Returns the venue's limits and bounds, which name a firm's lane, without opening a lane. */
@@ -166,8 +169,10 @@ public final class LaneClient implements AutoCloseable {
     LaneFiles files = null;
     try {
       files = new LaneFiles(laneDirectory, lane, options);
+      var flusher = new StateFlusher(files::startFlush);
       var client =
-          new LaneClient(files.getMemory(), SystemNanoClock.INSTANCE, listener, options, files);
+          new LaneClient(
+              files.getMemory(), SystemNanoClock.INSTANCE, listener, options, files, flusher);
       client.waitForRegistration();
       return client;
     } catch (RuntimeException exception) {
@@ -405,7 +410,7 @@ public final class LaneClient implements AutoCloseable {
       commitState();
       session.publishExit(getUnansweredCount() != 0);
       dispatcher.detachArguments();
-      CloseHelper.closeAll(feed, files);
+      CloseHelper.closeAll(flusher, feed, files);
     }
   }
 
@@ -452,19 +457,18 @@ public final class LaneClient implements AutoCloseable {
       bindStateToLane();
     }
     dispatcher.deliverEvents();
-    if (receiver.receiveEvents(nowNanos, listener, limit)) {
+    boolean isFlushed = flusher.pollFlush(state.eventEpoch);
+    if (receiver.receiveEvents(nowNanos, listener, isFlushed ? limit : 0)) {
       // An event is stored before its callback, so that a crash cannot lose its revocation.
       commitState();
-      if (state.eventEpoch != flushedEpoch) {
-        flushState();
-      }
       dispatcher.deliverEvents();
     }
     if (state.hasInheritedEntries()) {
       endInheritedEntries(nowNanos, limit);
     } else {
       // A decided result can wait several polls for its events, for example one for each new epoch.
-      boolean isWaitingForEvents = !dispatcher.deliverOutcomes(limit) || receiver.isRefilling();
+      boolean isWaitingForEvents =
+          !dispatcher.deliverOutcomes(limit) || receiver.isRefilling() || !isFlushed;
       dispatcher.deliverDelays(nowNanos, isWaitingForEvents, limit);
     }
     if (dispatcher.getCallbackCount() != committedCallbackCount) {
@@ -516,18 +520,6 @@ public final class LaneClient implements AutoCloseable {
       LockSupport.parkNanos(session.getHeartbeatIntervalNanos() / 4);
       exchangeHeartbeats(clock.nanoTime());
     }
-  }
-
-  /**
-   * Makes the sequence floor and the event epoch survive a power loss. Events that are repeated
-   * after one keep their sequence numbers only within the epoch that the file names.
-   */
-  private void flushState() {
-    if (files != null && files.hasDurableState()) {
-      BlockingCalls.runWithHeartbeats(
-          files::flushState, this::publishHeartbeat, session.getHeartbeatIntervalNanos() / 4);
-    }
-    flushedEpoch = state.eventEpoch;
   }
 
   private void commitState() {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -63,13 +64,13 @@ final class LaneFiles implements AutoCloseable {
     return memory;
   }
 
-  /** Returns false for the default state file, which no boot keeps. */
-  boolean hasDurableState() {
-    return durableStateFile != null;
-  }
-
-  void flushState() {
-    Objects.requireNonNull(durableStateFile).getSegment().force();
+  /** Flushes the state file on another thread, unless it is the default, which no boot keeps. */
+  CompletableFuture<Void> startFlush() {
+    return durableStateFile == null
+        ? StateFlusher.NO_FLUSH
+        : CompletableFuture.runAsync(
+            durableStateFile.getSegment()::force,
+            task -> Thread.ofPlatform().name("novara-flush").daemon().start(task));
   }
 
   /** Returns true if the directory now holds a complete control file of another generation. */

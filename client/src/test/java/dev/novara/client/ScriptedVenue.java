@@ -105,15 +105,17 @@ final class ScriptedVenue implements AutoCloseable {
 
   LaneClient openClient(
       int host, int lane, MemorySegment state, LaneListener listener, LaneClientOptions options) {
-    var memory =
-        new LaneMemory(
-            hosts[host].control,
-            hosts[host].files,
-            lane,
-            hosts[host].laneAddresses[lane],
-            state.address(),
-            state.byteSize());
-    return new LaneClient(memory, clock, listener, options);
+    return new LaneClient(createMemory(host, lane, state), clock, listener, options);
+  }
+
+  LaneMemory createMemory(int host, int lane, MemorySegment state) {
+    return new LaneMemory(
+        hosts[host].control,
+        hosts[host].files,
+        lane,
+        hosts[host].laneAddresses[lane],
+        state.address(),
+        state.byteSize());
   }
 
   /** Runs {@code action}, and reverts its store to the tail word of {@code lane} on host 0. */
