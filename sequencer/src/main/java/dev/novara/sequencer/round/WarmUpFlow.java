@@ -80,6 +80,9 @@ final class WarmUpFlow {
       int range = random.nextInt(10) == 0 ? orders.size() : Math.min(orders.size(), 16);
       target = orders.remove(orders.size() - 1 - random.nextInt(range));
     }
+    if (type == OrderType.MASS_CANCEL) {
+      orders.clear();
+    }
     boolean isAggressive = type == OrderType.IOC || type == OrderType.FOK;
     int distance = (1 + (int) (random.nextExponential() * 20)) * (isAggressive ? -1 : 1);
     int price = target.side == OrderFlags.SELL ? MID_PRICE + distance : MID_PRICE - distance;
@@ -100,6 +103,10 @@ final class WarmUpFlow {
     int draw = random.nextInt(1000);
     if (draw < 30) {
       return draw < 27 ? OrderType.IOC : OrderType.MARKET;
+    }
+    // Interpreted, the first cancellations of a mass cancel would lose its round at each retry.
+    if (draw < 33) {
+      return OrderType.MASS_CANCEL;
     }
     if (openOrderCount <= random.nextInt(ORDERS_PER_FIRM)) {
       return draw < 995 ? OrderType.LIMIT : draw < 998 ? OrderType.POST_ONLY : OrderType.FOK;
