@@ -78,6 +78,22 @@ class FirmGateTest {
   }
 
   @Test
+  void aCancelWithId1TakesNoToken() {
+    activateWithRate(5);
+    for (int count = 0; count < 3; count++) {
+      long lastOrderId = client.lastOrderId;
+      client.lastOrderId = 0;
+      client.send(OrderType.CANCEL, 0, 0, 0, 0);
+      runCycle();
+      assertThat(client.poll().getLast().isBusy()).isFalse();
+      client.lastOrderId = lastOrderId + 1;
+      assertThat(sendOrders(client, 1)).containsExactly(ResultCode.ACCEPTED);
+    }
+
+    assertThat(sendOrders(client, 3)).containsExactly(1, 1, ResultCode.RATE_LIMIT);
+  }
+
+  @Test
   void venueStepsOfAnotherFirmUseNoneOfAFirmsRate() {
     activateWithRate(2000);
 

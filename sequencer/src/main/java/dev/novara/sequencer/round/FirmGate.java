@@ -54,6 +54,9 @@ final class FirmGate {
 
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
+  /** A cancel with this id, as a gateway's log marker is, takes none of its firm's tokens. */
+  private static final long MARKER_ID = 1;
+
   private final VenueControls controls;
   private final LongOrderPenalties penalties;
   private final RegistrationGate registrationGate = new RegistrationGate();
@@ -87,7 +90,7 @@ final class FirmGate {
     long address = getEntryAddress(permitsAddress, header);
     int entry = getInt(address);
     if ((entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) != lane
-        || clientOrderId < 1
+        || clientOrderId <= MARKER_ID
         || ((int) header & SPECIAL_BITS) != 0
         || (PLAIN_OPERATIONS >>> (header >>> OPERATION_SHIFT) & 1) == 0) {
       return false;
@@ -130,6 +133,9 @@ final class FirmGate {
     }
     if (controls.getLane(firm) != lane) {
       return ResultCode.INVALID_FIRM;
+    }
+    if (type == OrderType.CANCEL && clientOrderId == MARKER_ID) {
+      return EXEMPT;
     }
     if (isRepeatableLongOrder(type, StepBatch.unpackFlags(header))
         && penalties.hasUncappedPenalty(firm, nowNanos)) {
