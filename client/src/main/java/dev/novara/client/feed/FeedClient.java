@@ -66,6 +66,7 @@ public final class FeedClient implements AutoCloseable {
 
   private int replicaIndex;
   private @Nullable String fatalFailure;
+  private boolean isKeyRevoked;
   private long connectNanos;
   private long deadlineNanos;
   private long lastPollNanos;
@@ -154,6 +155,14 @@ public final class FeedClient implements AutoCloseable {
     disconnect();
   }
 
+  /** Continues on the next replica at once, for a caller that knows this one to be behind. */
+  public void leaveReplica() {
+    endConnectTask();
+    if (connection != null) {
+      switchReplica("the replica is behind", false);
+    }
+  }
+
   public boolean isSubscribed() {
     return isSubscribed;
   }
@@ -220,7 +229,9 @@ public final class FeedClient implements AutoCloseable {
       if (isSubscribed && fatalFailure != null) {
         unsubscribe();
         throw new FeedException(
-            "no replica serves step " + (getCompleteStep() + 1) + ": " + fatalFailure);
+            "no replica serves step " + (getCompleteStep() + 1) + ": " + fatalFailure,
+            false,
+            isKeyRevoked);
       }
       return workCount;
     } finally {
@@ -342,6 +353,7 @@ public final class FeedClient implements AutoCloseable {
         if (error == FeedError.KEY_REVOKED) {
           // The revocation is a final step, so the other replicas need not be asked.
           fatalFailure = failures.getLastFailure();
+          isKeyRevoked = true;
         }
         return;
       }

@@ -7,18 +7,29 @@ public final class FeedException extends NovaraException {
   private static final long serialVersionUID = 1;
 
   private final boolean isOutage;
+  private final boolean isKeyRevoked;
 
   FeedException(String message) {
     this(message, false);
   }
 
   FeedException(String message, boolean isOutage) {
+    this(message, isOutage, false);
+  }
+
+  FeedException(String message, boolean isOutage, boolean isKeyRevoked) {
     super(message);
     this.isOutage = isOutage;
+    this.isKeyRevoked = isKeyRevoked;
   }
 
   /** Returns true if a query failed only because the replicas were unreachable or not ready. */
   public boolean isOutage() {
     return isOutage;
+  }
+
+  /** Returns true if a subscription ended because its key is revoked. */
+  public boolean isKeyRevoked() {
+    return isKeyRevoked;
   }
 }
