@@ -1,11 +1,10 @@
-# Order instructions that the venue lacks were ignored
+# Order fields that the venue lacks were ignored
 
 - **Found by:** an independent model tester of the clients.
-- **Symptom:** Orders for a trading session, with a participation rate, a peg or discretion rested as plain limit orders, and a mass cancel for a
-  security type removed all orders.
-- **Cause:** The lists of unsupported tags were incomplete.
-- **Fix:** Those tags and settlement terms are rejected. Descriptive fields such as Currency stay ignored, as the manual now says: stock clients send
-  them, and the venue has no value to compare.
-- **Test:** `FirmTest.anInstructionThatTheVenueLacksIsRejected` and `aMassCancelOfAClassOfInstrumentsIsRejected`. They fail with the fix taken out.
-- **Reproduction:** It still lists the descriptive fields.
-- **Still open:** `FirmTest.anOrderInAnotherCurrencyIsRejected` is expected to fail.
+- **Symptom:** Orders with a trading session, a peg, discretion, a foreign Currency, a QtyType or a MaturityMonthYear rested as plain limit orders. A market order's
+  Price was no limit, and a mass cancel for a security type removed all orders.
+- **Cause:** The gateway listed the unsupported tags. A longer list, the first attempt, still lacked those that describe another instrument.
+- **Fix:** It lists the permitted tags. Currency is compared with the new `currency` of the cluster file. A cancel passes whatever it states. Cost: a firm that
+  sends Currency needs that key, and one that sends SecurityType or other attributes must omit them.
+- **Test:** `FirmTest.anInstructionThatTheVenueLacksIsRejected` and `aReplacementForAnotherInstrumentIsRejectedButACancelIsNot`. They failed before the fix.
+- **Reproduction:** It passes.

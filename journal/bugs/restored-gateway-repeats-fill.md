@@ -9,4 +9,6 @@
 - **Test:** `GatewayRestartTest.theLogExposesACopyThatLacksOnlyAFill`. It was not run on the old code.
 - **Reproduction:** It passes. Its control, without the copy, now fails: that firm never confirms the fill and then resets, so it gets the
   [flagged repeat](sequence-reset-loses-fill.md).
-- **Still open:** `GatewayRestartTest.anOldCopyRepeatsNoFillThatWasReportedWithoutASequencer` is expected to fail.
+- **Still open:** `GatewayRestartTest.anOldCopyRepeatsNoFillThatWasReportedWithoutASequencer` is expected to fail. After the restore, the host
+  is the same whether or not the report was sent, and a firm that resets tells nothing. Only the log can differ, and a gateway cannot write to it while
+  its host does not lead. So it must either withhold fills then, or repeat them with PossResend, which firms handle after each reset too.

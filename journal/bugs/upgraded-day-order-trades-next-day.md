@@ -10,4 +10,6 @@
 - **Test:** `GatewayRestartTest.upgradedOrdersExpireAtACloseWithoutTheGateway`, `StoreTest.theDayFlagOfAnOrderOfVersion1FollowsItsTimeInForce`, and
   `VenueControlsTest` for the step and its rollback. They were not run on the old code.
 - **Reproduction:** It passes.
-- **Still open:** `GatewayRestartTest.anUpgradedOrderDoesNotOutliveACloseAndAResumeBeforeTheFirstStart` is expected to fail.
+- **Still open:** `GatewayRestartTest.anUpgradedOrderDoesNotOutliveACloseAndAResumeBeforeTheFirstStart` is expected to fail, and so is
+  `anUpgradedGoodTillCancelOrderOutlivesAClose`. Release 0.2.0 read TimeInForce only to choose the order type, and put it neither into its store, its reports nor the log. Day
+  and good-till-cancel orders are therefore equal in all stored data, and in the book they also equal those of lane clients, which no close may remove.

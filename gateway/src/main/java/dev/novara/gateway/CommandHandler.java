@@ -11,6 +11,7 @@ import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrigClOrdID;
+import quickfix.field.TimeInForce;
 
 /** Turns each command of one firm into one lane request, or answers it. */
 final class CommandHandler {
@@ -191,9 +192,7 @@ final class CommandHandler {
         return Rejection.ALREADY_PENDING;
       } else if (target.side != command.side()) {
         return Rejection.WRONG_SIDE;
-      } else if (command.timeInForce() != 0
-          && target.timeInForce != 0
-          && command.timeInForce() != target.timeInForce) {
+      } else if (command.timeInForce() != 0 && !target.permitsTimeInForce(command.timeInForce())) {
         return Rejection.WRONG_TIME_IN_FORCE;
       }
     }
@@ -203,7 +202,7 @@ final class CommandHandler {
   private void submitCommand(Command command, @Nullable Order target) {
     switch (command.kind()) {
       case NEW -> {
-        Order order = Order.create(pendingRequests.getNextId(), command);
+        Order order = Order.create(pendingRequests.takeRequestId(), command);
         orders.saveOrder(order);
         pendingRequests.submitRequest(
             command, order, order.type, order.bookOrderId, order.price, order.quantity);
@@ -216,6 +215,12 @@ final class CommandHandler {
 
   /** The request holds the change of the total, which a concurrent fill does not affect. */
   private void submitReplacement(Command command, Order order) {
+    if (order.isUpgraded()
+        && !order.isGoodTillCancel
+        && command.timeInForce() == TimeInForce.GOOD_TILL_CANCEL) {
+      // A close could come between the report and a later request.
+      submitCancel(Command.CLEAR_DAY_FLAG, order);
+    }
     int change = command.quantity() - order.quantity;
     if (change < 0 && command.price() == order.price) {
       pendingRequests.submitRequest(

@@ -4,6 +4,8 @@ import dev.novara.client.RequestType;
 import dev.novara.gateway.Command.Kind;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
@@ -11,6 +13,58 @@ import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.*;
+import quickfix.field.Account;
+import quickfix.field.AccountType;
+import quickfix.field.AcctIDSource;
+import quickfix.field.CashMargin;
+import quickfix.field.ClOrdID;
+import quickfix.field.ClOrdLinkID;
+import quickfix.field.ClearingFeeIndicator;
+import quickfix.field.ComplianceID;
+import quickfix.field.CoveredOrUncovered;
+import quickfix.field.Currency;
+import quickfix.field.CustOrderCapacity;
+import quickfix.field.EncodedSecurityDesc;
+import quickfix.field.EncodedSecurityDescLen;
+import quickfix.field.EncodedText;
+import quickfix.field.EncodedTextLen;
+import quickfix.field.ExDestination;
+import quickfix.field.ExecInst;
+import quickfix.field.ForexReq;
+import quickfix.field.HandlInst;
+import quickfix.field.IOIID;
+import quickfix.field.ListID;
+import quickfix.field.LocateReqd;
+import quickfix.field.MassCancelRequestType;
+import quickfix.field.MsgType;
+import quickfix.field.NoPartyIDs;
+import quickfix.field.OrdStatusReqID;
+import quickfix.field.OrdType;
+import quickfix.field.OrderCapacity;
+import quickfix.field.OrderID;
+import quickfix.field.OrderQty;
+import quickfix.field.OrderRestrictions;
+import quickfix.field.OrigClOrdID;
+import quickfix.field.OrigOrdModTime;
+import quickfix.field.PositionEffect;
+import quickfix.field.PrevClosePx;
+import quickfix.field.Price;
+import quickfix.field.PriceType;
+import quickfix.field.ProcessCode;
+import quickfix.field.QtyType;
+import quickfix.field.SecondaryClOrdID;
+import quickfix.field.SecurityDesc;
+import quickfix.field.SecurityExchange;
+import quickfix.field.SecurityID;
+import quickfix.field.SecurityIDSource;
+import quickfix.field.SettlType;
+import quickfix.field.Side;
+import quickfix.field.SolicitedFlag;
+import quickfix.field.Symbol;
+import quickfix.field.Text;
+import quickfix.field.TimeInForce;
+import quickfix.field.TradeOriginationDate;
+import quickfix.field.TransactTime;
 
 /** Converts one application message, which has passed dictionary validation, to a command. */
 final class CommandParser {
@@ -26,55 +80,78 @@ final class CommandParser {
       Pattern.compile("(?=.{1,64}$)([0-9]+\\.?|[0-9]*\\.[0-9]+)");
   private static final BigDecimal MAX_UNIT_COUNT = BigDecimal.valueOf(Integer.MAX_VALUE);
 
-  /** Instructions that would change an order's meaning, so that they must not be ignored. */
-  private static final List<Integer> UNSUPPORTED_ORDER_TAGS =
-      List.of(
-          MinQty.FIELD,
-          MaxFloor.FIELD,
-          MaxShow.FIELD,
-          StopPx.FIELD,
-          EffectiveTime.FIELD,
-          ExpireTime.FIELD,
-          ExpireDate.FIELD,
-          CashOrderQty.FIELD,
-          OrderPercent.FIELD,
-          PegOffsetValue.FIELD,
-          PegMoveType.FIELD,
-          PegOffsetType.FIELD,
-          PegLimitType.FIELD,
-          PegRoundDirection.FIELD,
-          PegScope.FIELD,
-          DiscretionInst.FIELD,
-          DiscretionOffsetValue.FIELD,
-          DiscretionMoveType.FIELD,
-          DiscretionOffsetType.FIELD,
-          DiscretionLimitType.FIELD,
-          DiscretionRoundDirection.FIELD,
-          DiscretionScope.FIELD,
-          TargetStrategy.FIELD,
-          TargetStrategyParameters.FIELD,
-          ParticipationRate.FIELD,
-          NoTradingSessions.FIELD,
-          NoStipulations.FIELD,
-          SettlDate.FIELD,
-          SettlDate2.FIELD,
-          Yield.FIELD,
-          Spread.FIELD,
-          Price2.FIELD,
-          OrderQty2.FIELD);
-
-  /** Fields that would limit a mass cancel to some orders. */
-  private static final List<Integer> UNSUPPORTED_MASS_CANCEL_TAGS =
-      List.of(
+  /** The fields of an order or a replacement that {@link #parseCommand} reads. */
+  private static final Set<Integer> ORDER_TAGS =
+      Set.of(
+          ClOrdID.FIELD,
+          OrigClOrdID.FIELD,
+          Account.FIELD,
+          Symbol.FIELD,
+          SecurityID.FIELD,
           Side.FIELD,
-          TradingSessionID.FIELD,
-          TradingSessionSubID.FIELD,
-          UnderlyingSymbol.FIELD,
-          UnderlyingSecurityID.FIELD);
+          OrdType.FIELD,
+          TimeInForce.FIELD,
+          ExecInst.FIELD,
+          Price.FIELD,
+          OrderQty.FIELD,
+          Currency.FIELD,
+          Tags.SELF_TRADE_PREVENTION);
 
-  /** Fields that would limit a mass cancel of all orders to a class of instruments. */
-  private static final List<Integer> INSTRUMENT_CLASS_TAGS =
-      List.of(Product.FIELD, CFICode.FIELD, SecurityType.FIELD);
+  private static final Set<Integer> MASS_CANCEL_TAGS =
+      Set.of(ClOrdID.FIELD, MassCancelRequestType.FIELD, Symbol.FIELD, SecurityID.FIELD);
+
+  /** They neither select an instrument nor change what is traded, so they are ignored. */
+  private static final Set<Integer> DESCRIPTIVE_TAGS =
+      Set.of(
+          TransactTime.FIELD,
+          Text.FIELD,
+          EncodedTextLen.FIELD,
+          EncodedText.FIELD,
+          SecurityIDSource.FIELD,
+          SecurityDesc.FIELD,
+          EncodedSecurityDescLen.FIELD,
+          EncodedSecurityDesc.FIELD,
+          PrevClosePx.FIELD,
+          HandlInst.FIELD,
+          NoPartyIDs.FIELD,
+          SecondaryClOrdID.FIELD,
+          ClOrdLinkID.FIELD,
+          OrderID.FIELD,
+          OrigOrdModTime.FIELD,
+          ListID.FIELD,
+          IOIID.FIELD,
+          ComplianceID.FIELD,
+          TradeOriginationDate.FIELD,
+          AcctIDSource.FIELD,
+          AccountType.FIELD,
+          OrderCapacity.FIELD,
+          OrderRestrictions.FIELD,
+          CustOrderCapacity.FIELD,
+          SolicitedFlag.FIELD,
+          ClearingFeeIndicator.FIELD,
+          CashMargin.FIELD,
+          PositionEffect.FIELD,
+          CoveredOrUncovered.FIELD);
+
+  /** Each of these fields may state the one value that the venue implements. */
+  private static final Map<Integer, String> FIXED_VALUES_BY_TAG =
+      Map.of(
+          SettlType.FIELD,
+          "0",
+          PriceType.FIELD,
+          "2",
+          QtyType.FIELD,
+          "0",
+          ProcessCode.FIELD,
+          "0",
+          LocateReqd.FIELD,
+          "N",
+          ForexReq.FIELD,
+          "N",
+          ExDestination.FIELD,
+          Logon.VENUE_COMP_ID,
+          SecurityExchange.FIELD,
+          Logon.VENUE_COMP_ID);
 
   private final Message message;
   private final Instrument instrument;
@@ -183,21 +260,21 @@ final class CommandParser {
           "unknown_symbol: MassCancelRequestType(530)=1 needs Symbol(55)",
           OrdRejReason.UNKNOWN_SYMBOL);
     }
-    rejectTags(UNSUPPORTED_MASS_CANCEL_TAGS);
-    if (type == '7') {
-      rejectTags(INSTRUMENT_CLASS_TAGS);
+    rejectOtherTags(MASS_CANCEL_TAGS);
+  }
+
+  private void checkCurrency() {
+    if (!getText(Currency.FIELD, instrument.currency()).equals(instrument.currency())) {
+      rejectAsUnsupported(
+          instrument.currency().isEmpty()
+              ? "Currency(15) must be omitted, because the cluster file states no currency"
+              : "Currency(15) must be " + instrument.currency());
     }
   }
 
   private RequestType parseType(Kind kind) throws FieldNotFound {
-    rejectTags(UNSUPPORTED_ORDER_TAGS);
-    if (!getText(SettlType.FIELD, "0").equals("0")) {
-      rejectAsUnsupported("SettlType(63) must be 0");
-    }
-    if (message.isSetField(PriceType.FIELD)
-        && message.getInt(PriceType.FIELD) != PriceType.PER_UNIT) {
-      rejectAsUnsupported("PriceType(423) must be 2");
-    }
+    rejectOtherTags(ORDER_TAGS);
+    checkCurrency();
     List<String> values =
         List.of(
             message.getString(OrdType.FIELD),
@@ -217,6 +294,9 @@ final class CommandParser {
           "OrdType(40)=%s with TimeInForce(59)=%s and ExecInst(18)=%.32s"
               .formatted(values.get(0), values.get(1), values.get(2)));
       return RequestType.LIMIT;
+    }
+    if (type == RequestType.MARKET && !getText(Price.FIELD, "0").matches("[0.]+")) {
+      rejectAsUnsupported("a market order has no limit, so Price(44) must be omitted or 0");
     }
     return type;
   }
@@ -243,9 +323,16 @@ final class CommandParser {
     return message.getOptionalString(tag).orElse(defaultText);
   }
 
-  private void rejectTags(List<Integer> tags) {
-    for (int tag : tags) {
-      if (message.isSetField(tag)) {
+  /** Any field that is not known to be harmless could change the request's meaning. */
+  private void rejectOtherTags(Set<Integer> parsedTags) {
+    for (var fields = message.iterator(); fields.hasNext(); ) {
+      int tag = fields.next().getTag();
+      String fixedValue = FIXED_VALUES_BY_TAG.get(tag);
+      if (fixedValue != null) {
+        if (!getText(tag, "").equals(fixedValue)) {
+          rejectAsUnsupported("tag " + tag + " must be " + fixedValue);
+        }
+      } else if (!parsedTags.contains(tag) && !DESCRIPTIVE_TAGS.contains(tag)) {
         rejectAsUnsupported("tag " + tag);
       }
     }

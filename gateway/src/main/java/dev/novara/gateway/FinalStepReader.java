@@ -34,6 +34,7 @@ final class FinalStepReader implements FeedListener {
   private final Runnable closeListener;
   private final HistoryVerifier history;
   private EpochHistory epochs = EpochHistory.EMPTY;
+  private long eventCount;
 
   FinalStepReader(LogMarker marker, HistoryVerifier history, Runnable closeListener) {
     this.history = history;
@@ -44,6 +45,10 @@ final class FinalStepReader implements FeedListener {
   /** Returns the last epoch whose start is final, or 0. */
   int getLastEpoch() {
     return epochs.getLastEpoch();
+  }
+
+  long getEventCount() {
+    return eventCount;
   }
 
   /** There must be a {@linkplain #getLastEpoch last epoch}. */
@@ -103,6 +108,7 @@ final class FinalStepReader implements FeedListener {
 
   @Override
   public void onEvent(FeedEvent event) {
+    eventCount++;
     if (event.getKind() == EventBatch.COMPLETE) {
       if (event.getQuantity() > 0) {
         getStep(event, event.getTakerFirm()).isOrderResting = true;

@@ -5,6 +5,8 @@ import dev.novara.gateway.ProvisionalNotices.ResultName;
 import dev.novara.gateway.Store.Counter;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
+import quickfix.Message;
+import quickfix.field.ClOrdID;
 
 /** Joins one firm's session, orders and notices. The session thread alone uses it. */
 final class Firm implements FixSession.Listener {
@@ -23,6 +25,9 @@ final class Firm implements FixSession.Listener {
   private @Nullable Logon waitingLogon;
   private boolean areEarlierResultsReported;
   private boolean hasProvisionalResults;
+
+  /** Whether the steps that are being read are from a time in which the gateway lacked the lane. */
+  private final Counter returnFlag;
 
   // The firm's position in the log, which can be ahead of its lane's resume point.
   private final Counter appliedStep;
@@ -59,9 +64,10 @@ final class Firm implements FixSession.Listener {
     var reports = new Reports(tickSizes::getInstrument);
     commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
     upgradedOrders = new UpgradedOrders(store, firm, orders, sessionStore, commands::submitCancel);
+    returnFlag = store.loadCounter(firm, "is_returning", 0);
     results =
         new ResultHandler(
-            orders, pendingRequests, commands, upgradedOrders, reports, session::sendReport);
+            orders, pendingRequests, commands, upgradedOrders, reports, this::sendResultReport);
     notices = new ProvisionalNotices(store, firm, reports, session::sendReport);
     disconnectState = new DisconnectState(store, firm, pendingRequests);
     appliedStep = store.loadCounter(firm, "applied_step", 0);
@@ -114,9 +120,29 @@ final class Firm implements FixSession.Listener {
       return false;
     }
     if (appliedPartCount.getValue() < step.getPartCount()) {
+      if (appliedPartCount.getValue() == 0
+          && step.result != null
+          && step.request == null
+          && sessionStore.isMarkingPossibleResends()) {
+        // It can be a request of a later store or of another gateway, with a ClOrdID.
+        orders.markForgottenIds();
+      }
       results.applyPart(step, (int) appliedPartCount.getAndIncrement());
     }
     return appliedPartCount.getValue() >= step.getPartCount();
+  }
+
+  /** Until {@link #endCatchUp}, reports only the orders that were entered through this gateway. */
+  void skipForeignOrders() {
+    returnFlag.setValue(1);
+  }
+
+  /** Records that all steps which were final at the start are reported. */
+  void endCatchUp() {
+    sessionStore.endPossibleResends();
+    if (returnFlag.getValue() != 0) {
+      returnFlag.setValue(0);
+    }
   }
 
   /** Revokes a notice that an earlier lane client left open, and returns true if none is left. */
@@ -189,6 +215,12 @@ final class Firm implements FixSession.Listener {
     hasProvisionalResults = false;
     if (disconnectState.endSession()) {
       commands.executeCommand(Command.DISCONNECT_CANCEL);
+    }
+  }
+
+  private void sendResultReport(Message report) {
+    if (returnFlag.getValue() == 0 || report.isSetField(ClOrdID.FIELD)) {
+      session.sendReport(report);
     }
   }
 

@@ -33,6 +33,11 @@ final class FirmClock {
   private boolean isDeviating;
   private long measurementDueMillis;
 
+  /**
+   * Whether the SendingTime has gone back, and not to the true time, since the last measurement.
+   */
+  private boolean hasUnmeasuredStep;
+
   FirmClock(NanoClock clock) {
     this.clock = clock;
   }
@@ -42,6 +47,7 @@ final class FirmClock {
     lastSendingMillis = getTimeMillis(logon, SendingTime.FIELD);
     offsetMillis = NANOSECONDS.toMillis(receiveNanos) - lastSendingMillis;
     isDeviating = false;
+    hasUnmeasuredStep = false;
   }
 
   /** Corrects the offset by the {@code answer} to a TestRequest of {@code requestNanos}. */
@@ -53,6 +59,7 @@ final class FirmClock {
             NANOSECONDS.toMillis(requestNanos) - sendingMillis,
             getNowMillis() - sendingMillis);
     isDeviating = false;
+    hasUnmeasuredStep = false;
   }
 
   /** Takes the SendingTime of each message that is processed. */
@@ -60,17 +67,15 @@ final class FirmClock {
     long nowMillis = getNowMillis();
     long utcMillis = System.currentTimeMillis();
     long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
-    // A resend or a gap fill is newer than the messages that waited behind the gap.
-    boolean isDuplicate =
-        message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y");
-    long backwardMillis = lastSendingMillis - sendingMillis;
-    if (!isDuplicate
-        && backwardMillis > MAX_DEVIATION_MILLIS
-        && Math.abs(utcMillis - sendingMillis) <= MAX_DEVIATION_MILLIS) {
-      // The clock was corrected, and this message is no older than the previous one.
-      offsetMillis += backwardMillis;
+    if (isSteppedBack(message)) {
+      if (isTrueTime(sendingMillis)) {
+        // The clock was corrected, and this message is no older than the previous one.
+        offsetMillis += lastSendingMillis - sendingMillis;
+      } else {
+        hasUnmeasuredStep = true;
+      }
     }
-    if (!isDuplicate) {
+    if (!isDuplicate(message)) {
       lastSendingMillis = sendingMillis;
     }
     // The Logon can have been delayed. One time in the future must not make all others stale.
@@ -88,6 +93,18 @@ final class FirmClock {
     return isDue;
   }
 
+  /**
+   * Returns whether {@code message}, which is not yet observed, is stale unless the firm's clock
+   * was stepped back. No delay makes a SendingTime precede that of an earlier message.
+   */
+  boolean needsMeasurement(Message message) throws FieldNotFound {
+    boolean followsStep =
+        isSteppedBack(message)
+            ? !isTrueTime(getTimeMillis(message, SendingTime.FIELD))
+            : hasUnmeasuredStep && !isDuplicate(message);
+    return followsStep && isStale(message);
+  }
+
   void recordReset(Message logon) throws FieldNotFound {
     resetTimeMillis = getTimeMillis(logon, SendingTime.FIELD);
   }
@@ -102,6 +119,20 @@ final class FirmClock {
     return message.getHeader().getOptionalString(PossResend.FIELD).orElse("").equals("Y")
         || (message.getHeader().isSetField(OrigSendingTime.FIELD)
             && getFirstTimeMillis(message) <= resetTimeMillis);
+  }
+
+  private boolean isSteppedBack(Message message) throws FieldNotFound {
+    return !isDuplicate(message)
+        && lastSendingMillis - getTimeMillis(message, SendingTime.FIELD) > MAX_DEVIATION_MILLIS;
+  }
+
+  /** A resend or a gap fill is newer than the messages that waited behind the gap. */
+  private static boolean isDuplicate(Message message) {
+    return message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y");
+  }
+
+  private static boolean isTrueTime(long timeMillis) {
+    return Math.abs(System.currentTimeMillis() - timeMillis) <= MAX_DEVIATION_MILLIS;
   }
 
   private long getNowMillis() {

@@ -1,5 +1,6 @@
 package dev.novara.gateway;
 
+import dev.novara.gateway.TestRequests.TestRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -26,6 +27,7 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.*;
+import quickfix.field.RefMsgType;
 
 /**
  * One firm's QuickFIX/J session, driven by the session thread alone. It bounds the work, the memory
@@ -46,6 +48,9 @@ final class FixSession {
 
   /** How long after its Logon a session's requests wait for the last one's cancel on disconnect. */
   static final long EARLIER_CANCEL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How long an order waits for the measurement of a step of the firm's clock. */
+  static final long CLOCK_MEASUREMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final MessageFactory MESSAGE_FACTORY = new DefaultMessageFactory();
   private static final Set<String> REQUEST_TYPES =
@@ -128,6 +133,9 @@ final class FixSession {
    * The NextExpectedMsgSeqNum of the next Logon reply, or 0 if the firm does not use that field.
    */
   private int logonExpectedNumber;
+
+  /** The TestRequest for which orders wait, until the next answer to one is processed. */
+  private @Nullable TestRequest clockRequest;
 
   private int unreadRequestCount;
 
@@ -296,6 +304,13 @@ final class FixSession {
     checkTimers();
   }
 
+  /** Sends a Logout, and disconnects at once. The firm may log on again. */
+  void endSession(String reason) {
+    if (session.hasResponder()) {
+      callSession(() -> refuseSession(reason));
+    }
+  }
+
   private boolean isConfirmationDue() {
     return store.getUnconfirmedCount() > 0
         && !resender.isActive()
@@ -304,16 +319,21 @@ final class FixSession {
   }
 
   /** A firm may answer it while it still awaits a resend, so it then confirms no report. */
-  private void sendTestRequest() {
+  private TestRequest sendTestRequest() {
     timer.recordTestRequest();
     testedEndIndex = store.getSentEndIndex();
-    session.generateTestRequest(
-        testRequests.addRequest(clock.nanoTime(), resender.isActive() ? 0 : testedEndIndex));
+    TestRequest request =
+        testRequests.addRequest(clock.nanoTime(), resender.isActive() ? 0 : testedEndIndex);
+    session.generateTestRequest(request.id());
+    return request;
   }
 
   private @Nullable Message removeNextMessage(Connection source) {
     Message message = gapBuffer.removeNextMessage();
-    if (message != null || input.isEmpty() || (input.element().isApp() && mustRequestsWait())) {
+    if (message != null
+        || input.isEmpty()
+        || (input.element().isApp()
+            && (mustRequestsWait() || awaitsClockMeasurement(input.element())))) {
       return message;
     }
     source.countProcessedInput();
@@ -324,6 +344,32 @@ final class FixSession {
     return unreadRequestCount >= MAX_UNREAD_REQUEST_COUNT
         || (listener.isCancelingEarlierOrders()
             && clock.nanoTime() - logonNanos < EARLIER_CANCEL_TIMEOUT_NANOS);
+  }
+
+  /** The answer to the TestRequest is queued behind {@code request}, and is read ahead of it. */
+  private boolean awaitsClockMeasurement(Message request) {
+    try {
+      String type = request.getHeader().getString(MsgType.FIELD);
+      if (!(type.equals(MsgType.ORDER_SINGLE) || type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST))
+          || parseNumber(request.getHeader(), MsgSeqNum.FIELD) != store.getNextTargetMsgSeqNum()
+          || !firmClock.needsMeasurement(request)) {
+        return false;
+      }
+      TestRequest measurement = clockRequest == null ? sendTestRequest() : clockRequest;
+      clockRequest = measurement;
+      for (Message later : input) {
+        if (later.getHeader().getString(MsgType.FIELD).equals(MsgType.HEARTBEAT)
+            && later.getOptionalString(TestReqID.FIELD).orElse("").equals(measurement.id())) {
+          firmClock.measureOffset(later, measurement.sendNanos());
+          return false;
+        }
+      }
+      return endOfInputReason == null
+          && clock.nanoTime() - measurement.sendNanos() < CLOCK_MEASUREMENT_TIMEOUT_NANOS;
+    } catch (FieldNotFound | FieldException _) {
+      // QuickFIX/J rejects that message in its turn.
+      return false;
+    }
   }
 
   private void receiveMessage(Message message) throws Exception {
@@ -550,6 +596,7 @@ final class FixSession {
     gapBuffer.clear();
     resender.clear();
     testRequests.clear();
+    clockRequest = null;
     heldLogout = null;
     isConfirmingLogout = false;
   }
@@ -616,6 +663,12 @@ final class FixSession {
         throws FieldNotFound, UnsupportedMessageType, IncorrectTagValue {
       checkUserDefinedTags(message);
       firmClock.observeMessage(message);
+      if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.BUSINESS_MESSAGE_REJECT)) {
+        // An engine that rejects the answer too would never stop.
+        log.onErrorEvent(
+            "the firm rejected a message of type " + message.getString(RefMsgType.FIELD));
+        return;
+      }
       Command command =
           CommandParser.parse(
               message, instrument, firmClock.isPossibleResend(message), firmClock.isStale(message));
@@ -636,6 +689,7 @@ final class FixSession {
         if (request != null) {
           store.confirmReports(request.reportEndIndex());
           firmClock.measureOffset(message, request.sendNanos());
+          clockRequest = null;
         }
       } else if (type.equals(MsgType.RESEND_REQUEST)) {
         if (!tryStartResend(message)) {

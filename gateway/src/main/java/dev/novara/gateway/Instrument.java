@@ -3,8 +3,12 @@ package dev.novara.gateway;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
-/** The venue's instrument as FIX shows it. The book counts prices in units of {@code tickSize}. */
-record Instrument(String symbol, BigDecimal tickSize) {
+/**
+ * The venue's instrument as FIX shows it. The book counts prices in units of {@code tickSize}.
+ *
+ * @param currency empty if the cluster file states none
+ */
+record Instrument(String symbol, String currency, BigDecimal tickSize) {
   private static final int AVERAGE_PRICE_DIGITS = 5;
 
   String formatPrice(int ticks) {

@@ -14,6 +14,7 @@ import dev.novara.client.Response;
 import dev.novara.client.ResponseStatus;
 import dev.novara.client.ResumePoint;
 import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.gateway.DisconnectState.Change;
 import dev.novara.gateway.DisconnectState.Mode;
@@ -25,6 +26,7 @@ import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
@@ -35,16 +37,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** How long a start waits for a sequencer on this host to tell the venue's final step. */
   private static final long LOCAL_SEQUENCER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long KEY_LOAD_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int OPEN_CAPACITY = 1 << 13;
   private static final int BUSY_TIMEOUT_FINALITY_BOUNDS = 10;
 
@@ -81,15 +84,18 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private final LogMarker marker;
   private final LeaderLocation leaders;
 
-  /** The firms of the lane, beginning with the one whose last request is the oldest. */
-  private final SequencedSet<Integer> firmsByIdleness = new LinkedHashSet<>();
-
   private final OrderRequest orderRequest = new OrderRequest();
   private final Map<Integer, Firm.Options> optionsByFirm = new HashMap<>();
   private final Map<Integer, Change> unconfirmedChangesByFirm = new HashMap<>();
 
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
+
+  /** The firms whose last session's orders the venue has canceled on disconnect by itself. */
+  private final Set<Integer> firmsCanceledByVenue = new HashSet<>();
+
+  /** Up to this step, {@link #openRequests} lacks the orders that an earlier process reported. */
+  private final long reportedStep;
 
   private final UnappliedIds unappliedIds = new UnappliedIds();
 
@@ -98,6 +104,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   private final HistoryVerifier history;
   private final FinalStepReader finalSteps;
+  private final FeedStallDetector feedStalls = new FeedStallDetector();
+  private @Nullable Credentials credentials;
+  private long revokedKeyStep = -1;
+  private long nextKeyLoadNanos = System.nanoTime();
   private FeedFilter feedFilter = FeedFilter.OWN_LANE;
   private @Nullable LaneClient client;
   private @Nullable FeedClient feed;
@@ -146,14 +156,12 @@ final class LaneLink implements LaneListener, AutoCloseable {
     this.config = config;
     this.gateway = gateway;
     this.lane = lane;
+    this.reportedStep = reportedStep;
     feedAddresses = config.getFeedAddresses();
 
     this.sessions = sessions;
     isClaimed = resumePoint != null;
     leaders = new LeaderLocation(config, gateway);
-    IntStream.range(0, config.venue().firmCount())
-        .filter(firm -> config.venue().getLane(firm) == lane)
-        .forEach(firmsByIdleness::add);
     marker = new LogMarker(gateway.directory().resolve("store"), markerMillis);
     nextStep = resumePoint == null ? 0 : resumePoint.getStep();
     history =
@@ -198,6 +206,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   void setOptions(int firm, Firm.Options options) {
     Firm.Options oldOptions = optionsByFirm.put(firm, options);
+    if (isRegistered(firm)) {
+      firmsCanceledByVenue.remove(firm);
+    }
     if (client != null
         && (oldOptions == null || !oldOptions.registration().equals(options.registration()))) {
       applyRegistration(client, firm, options.registration());
@@ -208,31 +219,25 @@ final class LaneLink implements LaneListener, AutoCloseable {
   int poll() {
     int workCount = 0;
     try {
-      if (client == null) {
-        openClient();
-      } else if (client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
-        closeClient();
-      } else {
-        workCount = client.poll();
-        confirmRegistrations(client);
-        // While another host leads, a marker would only count towards a move of the lead.
-        if (isRecovered
-            && marker.isDue(System.nanoTime())
-            && !firmsByIdleness.isEmpty()
-            && leaders.isLocalEpoch(finalSteps.getLastEpoch())
-            && !scheduler.hasRequests(firmsByIdleness.getFirst())) {
-          marker.offerMarker(client::offer, firmsByIdleness.getFirst(), System.nanoTime());
+      Credentials key = isClaimed ? loadCredentials() : null;
+      if (key != null) {
+        workCount = pollClient(key);
+        if (client != null || nextStep != 0) {
+          workCount += pollFeed(key);
         }
       }
-      if (client != null || nextStep != 0) {
-        workCount += pollFeed();
+    } catch (FeedException exception) {
+      if (!exception.isKeyRevoked()) {
+        throw exception;
       }
+      handleRevokedKey();
     } catch (HistoryDivergedException exception) {
       throw new NovaraException(
           "the venue has lost the steps after %d, which %s includes: move that directory away, and start the gateway again"
               .formatted(exception.getLastCommonStep(), gateway.directory().resolve("store")),
           exception);
     }
+    firmsCanceledByVenue.removeIf(this::tryDropDisconnectCancel);
     return workCount + scheduler.offerRequests(System.nanoTime());
   }
 
@@ -319,6 +324,62 @@ final class LaneLink implements LaneListener, AutoCloseable {
     CloseHelper.closeAll(client, feed);
   }
 
+  /** Returns null while the lane's key file is unusable or revoked. */
+  private @Nullable Credentials loadCredentials() {
+    if (credentials == null && System.nanoTime() - nextKeyLoadNanos >= 0) {
+      nextKeyLoadNanos = System.nanoTime() + KEY_LOAD_INTERVAL_NANOS;
+      try {
+        Credentials key =
+            KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
+        if (key.getKeyStep() == revokedKeyStep) {
+          logFailure("its key is revoked: run `novara key replace --lane " + lane + "`");
+        } else {
+          credentials = key;
+          lastOpenFailure = "";
+        }
+      } catch (NovaraException exception) {
+        logFailure(String.valueOf(exception.getMessage()));
+      }
+      sessions.postKeyState(lane, credentials != null);
+    }
+    return credentials;
+  }
+
+  /** The lane starts again from {@link #nextStep} once it has another key. */
+  private void handleRevokedKey() {
+    revokedKeyStep = Objects.requireNonNull(credentials).getKeyStep();
+    credentials = null;
+    closeClient();
+    CloseHelper.close(feed);
+    feed = null;
+    finalSteps.removeSteps(Long.MAX_VALUE);
+    isCaughtUp = false;
+    catchUpStep = -1;
+    sessions.postKeyRevocation(lane);
+  }
+
+  private int pollClient(Credentials key) {
+    if (client == null) {
+      openClient(key);
+      return 0;
+    }
+    if (client.getConnectionState() == ConnectionState.DIRECTORY_REPLACED) {
+      closeClient();
+      return 0;
+    }
+    int workCount = client.poll();
+    confirmRegistrations(client);
+    // While another host leads, a marker would only count towards a move of the lead.
+    if (isRecovered
+        && marker.isDue(System.nanoTime())
+        && lane < config.venue().firmCount()
+        && leaders.isLocalEpoch(finalSteps.getLastEpoch())) {
+      // The lane's first firm has its number.
+      marker.offerMarker(client::offer, lane, System.nanoTime());
+    }
+    return workCount;
+  }
+
   private void closeClient() {
     CloseHelper.close(client);
     client = null;
@@ -326,6 +387,23 @@ final class LaneLink implements LaneListener, AutoCloseable {
     recoveryEndStep = -1;
     remotePositionQuery = null;
     scheduler.dropOfferedRequests();
+  }
+
+  /** A second cancel of the session could only remove orders that other programs entered since. */
+  private boolean tryDropDisconnectCancel(int firm) {
+    boolean hasOpenOrderRequest =
+        openRequests.values().stream()
+            .anyMatch(request -> request.firm() == firm && !request.isCancel());
+    LaneRequest cancel = hasOpenOrderRequest ? null : scheduler.removeDisconnectCancel(firm);
+    if (cancel != null) {
+      sessions.postResult(
+          firm,
+          state -> {
+            state.pendingRequests.removeRequest(cancel);
+            return true;
+          });
+    }
+    return cancel != null;
   }
 
   private void failRequest(LaneRequest request) {
@@ -352,14 +430,13 @@ final class LaneLink implements LaneListener, AutoCloseable {
     boolean isEnqueued =
         client.offer(request.copyTo(orderRequest, targetId)) == OfferResult.ENQUEUED;
     if (isEnqueued) {
-      firmsByIdleness.addLast(request.firm());
       addOpenRequest(request);
     }
     return isEnqueued;
   }
 
-  private void openClient() {
-    if (!isClaimed || System.nanoTime() - nextOpenNanos < 0) {
+  private void openClient(Credentials key) {
+    if (System.nanoTime() - nextOpenNanos < 0) {
       return;
     }
     nextOpenNanos = System.nanoTime() + OPEN_INTERVAL_NANOS;
@@ -376,7 +453,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
     options.setFeed(
         new DeferredFeed(
-            ReplicaFeed.open(config.keyDirectory(), lane, feedAddresses),
+            ReplicaFeed.wrapClient(listener -> FeedClient.create(key, feedAddresses, listener)),
             this::isAwaitingFinalStep));
     try {
       // With firms in its options, the call would block until the venue has confirmed them.
@@ -387,20 +464,21 @@ final class LaneLink implements LaneListener, AutoCloseable {
     } catch (HistoryDivergedException exception) {
       throw exception;
     } catch (NovaraException exception) {
-      String failure = String.valueOf(exception.getMessage());
-      if (!failure.equals(lastOpenFailure)) {
-        LOGGER.log(Level.WARNING, "waiting for lane " + lane + ": " + failure);
-      }
-      lastOpenFailure = failure;
+      logFailure(String.valueOf(exception.getMessage()));
     }
   }
 
-  private int pollFeed() {
+  private void logFailure(String failure) {
+    if (!failure.equals(lastOpenFailure)) {
+      LOGGER.log(Level.WARNING, "waiting for lane " + lane + ": " + failure);
+    }
+    lastOpenFailure = failure;
+  }
+
+  private int pollFeed(Credentials key) {
     long nowNanos = System.nanoTime();
     if (feed == null) {
-      var credentials =
-          KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
-      feed = FeedClient.create(credentials, feedAddresses, finalSteps);
+      feed = FeedClient.create(key, feedAddresses, finalSteps);
       feed.subscribe(Math.max(1, nextStep), nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter);
       feedOpenNanos = nowNanos;
     }
@@ -420,6 +498,18 @@ final class LaneLink implements LaneListener, AutoCloseable {
     long endStep = Math.min(history.getVerifiedStep(), feed.getCompleteStep()) + 1;
     if (nextStep != 0 && endStep >= nextStep) {
       passOnFinalSteps(endStep, nowNanos);
+    }
+    boolean isBehind =
+        isAwaited
+            && isRecovered
+            && client != null
+            && !isPassedOn(client.getFinalStep())
+            && !sessions.isBacklogFull(lane);
+    if (feedStalls.isStalled(isBehind, nextStep + finalSteps.getEventCount(), nowNanos)) {
+      feed.leaveReplica();
+      LOGGER.log(
+          Level.INFO,
+          "lane " + lane + " changes its replica, which withholds the final step " + nextStep);
     }
     return workCount;
   }
@@ -500,7 +590,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private void postSteps(long endStep, boolean postsEmptyList) {
     List<FinalStep> steps = finalSteps.removeSteps(endStep);
     if (postsEmptyList || !steps.isEmpty()) {
-      steps.forEach(this::attachRequest);
+      for (FinalStep step : steps) {
+        attachRequest(step);
+        trackVenueCancel(step);
+      }
       sessions.postFinalSteps(lane, steps, history.getResumePoint(endStep));
       postedEndStep = endStep;
       nextProgressNanos = System.nanoTime() + IDLE_PROGRESS_INTERVAL_NANOS;
@@ -517,6 +610,16 @@ final class LaneLink implements LaneListener, AutoCloseable {
           unappliedIds.addRequest(request);
         }
       }
+    }
+  }
+
+  private void trackVenueCancel(FinalStep step) {
+    if (step.request != null && !step.request.isCancel()) {
+      firmsCanceledByVenue.remove(step.firm);
+    } else if (step.cancelCause == CancelCause.CANCEL_ON_DISCONNECT
+        && step.step > reportedStep
+        && !isRegistered(step.firm)) {
+      firmsCanceledByVenue.add(step.firm);
     }
   }
 
@@ -575,9 +678,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   private int[] listRegisteredFirms() {
-    return optionsByFirm.entrySet().stream()
-        .filter(entry -> entry.getValue().registration().mode() == Mode.REGISTERED)
-        .mapToInt(Map.Entry::getKey)
+    return optionsByFirm.keySet().stream()
+        .mapToInt(Integer::intValue)
+        .filter(this::isRegistered)
         .toArray();
+  }
+
+  private boolean isRegistered(int firm) {
+    Firm.Options options = optionsByFirm.get(firm);
+    return options != null && options.registration().mode() == Mode.REGISTERED;
   }
 }

@@ -74,19 +74,26 @@ final class LeaderLocation {
 
   /** A majority has promised every epoch that was led, so none is above its highest promise. */
   Optional<RemotePosition> findRemotePosition(List<ReplicaStatus> statuses) {
-    List<ReplicaStatus> synced =
-        statuses.stream().filter(status -> status.state() == ReplicaState.SYNCED).toList();
-    int epoch = synced.stream().mapToInt(ReplicaStatus::promisedEpoch).max().orElse(0);
-    if (2 * synced.size() <= config.replicas().size() || isLocalEpoch(epoch)) {
+    int epoch =
+        statuses.stream()
+            .filter(status -> status.state() == ReplicaState.SYNCED)
+            .mapToInt(ReplicaStatus::promisedEpoch)
+            .max()
+            .orElse(0);
+    // A gateway that was moved has offered its requests on the other host. A sequencer that is
+    // paused or cut off there can still send their steps.
+    List<ReplicaStatus> followers =
+        statuses.stream()
+            .filter(
+                status ->
+                    status.state() == ReplicaState.SYNCED
+                        && status.promisedEpoch() == epoch
+                        && status.hasSequencer())
+            .toList();
+    if (2 * followers.size() <= config.replicas().size() || isLocalEpoch(epoch)) {
       return Optional.empty();
     }
-    // A gateway that was moved has offered its requests on the other host.
-    long step =
-        synced.stream()
-            .filter(status -> status.promisedEpoch() == epoch)
-            .mapToLong(ReplicaStatus::flushedStep)
-            .max()
-            .orElseThrow();
+    long step = followers.stream().mapToLong(ReplicaStatus::flushedStep).max().orElseThrow();
     return Optional.of(new RemotePosition(epoch, step));
   }
 }

@@ -20,11 +20,8 @@ import java.util.function.Function;
 final class LogMarker {
   static final long CLIENT_ORDER_ID = 1;
 
-  /** A lane logs a marker when it starts, and then with its requests at most this often. */
-  static final Duration REQUEST_INTERVAL = Duration.ofSeconds(10);
-
-  /** It also logs one after each reported fill or removal, at most this often. */
-  static final Duration EVENT_INTERVAL = Duration.ofSeconds(1);
+  /** A lane logs one at its start and after requests, fills and removals, at most this often. */
+  static final Duration INTERVAL = Duration.ofSeconds(1);
 
   private static final long TAG = 0x4604L << 48;
   private static final long TIME_MASK = (1L << 48) - 1;
@@ -54,7 +51,7 @@ final class LogMarker {
     return needsOffer && nowNanos - nextOfferNanos >= 0;
   }
 
-  /** The marker counts towards the request rate of {@code firm}. */
+  /** {@code firm} is any of the lane. The marker takes none of its request rate. */
   void offerMarker(Function<OrderRequest, OfferResult> lane, int firm, long nowNanos) {
     var request = new OrderRequest().setCancel(firm, CLIENT_ORDER_ID, TAG | storedMillis);
     needsOffer = lane.apply(request) != OfferResult.ENQUEUED;

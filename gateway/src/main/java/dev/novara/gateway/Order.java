@@ -6,6 +6,7 @@ import dev.novara.client.RequestType;
 import dev.novara.gateway.FinalStep.Event;
 import quickfix.field.OrdStatus;
 import quickfix.field.Side;
+import quickfix.field.TimeInForce;
 
 /**
  * The final state of a FIX order, across its replacements. It is stored but for transient fields.
@@ -42,7 +43,7 @@ final class Order {
   /** Whether other ClOrdIDs than {@link #clOrdId} name the order. */
   boolean hasAliases;
 
-  /** Set only in an upgraded order: its last replacement with a TimeInForce had the value 1. */
+  /** Set only in an upgraded order: a replacement has stated TimeInForce 1. */
   boolean isGoodTillCancel;
 
   /** Set only in an upgraded order: the book has it as a day order. */
@@ -97,6 +98,13 @@ final class Order {
   /** Returns whether it is one of the {@link UpgradedOrders}. */
   boolean isUpgraded() {
     return timeInForce == 0;
+  }
+
+  /** An upgraded order takes either value until a replacement has made it good till cancel. */
+  boolean permitsTimeInForce(char value) {
+    return isUpgraded()
+        ? !isGoodTillCancel || value == TimeInForce.GOOD_TILL_CANCEL
+        : value == timeInForce;
   }
 
   boolean isDone() {

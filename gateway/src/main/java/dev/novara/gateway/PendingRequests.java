@@ -17,6 +17,12 @@ final class PendingRequests {
   /** A firm with this many requests that are not final gets BUSY for further orders. */
   static final int MAX_COUNT = 4096;
 
+  /**
+   * Other programs continue at a firm's last applied id. The id of a request that a crash leaves
+   * unapplied must not be among their next ones, because the log does not name a request's sender.
+   */
+  private static final int MIN_ID_DISTANCE = 16;
+
   private final Store store;
   private final int firm;
   private final OrderTable orders;
@@ -83,12 +89,18 @@ final class PendingRequests {
     return nextId.getAndIncrement();
   }
 
+  /** Returns the id of a new request, which is at least the time in microseconds. */
+  long takeRequestId() {
+    skipIds(Math.max(getNextId() + MIN_ID_DISTANCE, HighResolutionClock.epochMicros()));
+    return takeId();
+  }
+
   /** Makes all further ids greater than {@code lastId}. */
   void skipIds(long lastId) {
     nextId.setValue(Math.max(nextId.getValue(), lastId + 1));
   }
 
-  /** Stores a request under {@link #getNextId}, and sends it after the next commit. */
+  /** Stores a request, and sends it after the next commit. A new order's id is already taken. */
   void submitRequest(
       Command command,
       @Nullable Order order,
@@ -100,7 +112,7 @@ final class PendingRequests {
         new LaneRequest(
             command,
             firm,
-            takeId(),
+            command.kind() == Kind.NEW ? bookOrderId : takeRequestId(),
             order == null ? 0 : order.orderId,
             type,
             bookOrderId,

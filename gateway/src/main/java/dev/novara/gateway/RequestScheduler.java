@@ -76,8 +76,17 @@ final class RequestScheduler {
         .add(new QueuedRequest(request, deadlineNanos));
   }
 
-  boolean hasRequests(int firm) {
-    return queuesByFirm.containsKey(firm);
+  /** Removes and returns the next request of {@code firm} if it is a cancel on disconnect. */
+  @Nullable LaneRequest removeDisconnectCancel(int firm) {
+    FirmQueue queue = queuesByFirm.get(firm);
+    if (queue == null
+        || queue.offeredRequest != null
+        || queue.requests.isEmpty()
+        || queue.requests.getFirst().request.command().kind() != Command.Kind.DISCONNECT_CANCEL) {
+      return null;
+    }
+    queue.resetBackOff();
+    return queue.requests.removeFirst().request;
   }
 
   /** Offers what is due, and returns the count of enqueued requests. */
@@ -112,8 +121,11 @@ final class RequestScheduler {
     }
     if (isBusy) {
       queue.requests.addFirst(queue.offeredRequest);
-      queue.backOff.onFailure(nowNanos);
       queue.busyCount++;
+      // After a delay a mass cancel's code is not in the sequencer's caches, so it loses its round.
+      if (!queue.offeredRequest.request.isCancel() || queue.busyCount % 2 == 0) {
+        queue.backOff.onFailure(nowNanos);
+      }
     } else {
       queue.resetBackOff();
       long id = queue.offeredRequest.request.id();

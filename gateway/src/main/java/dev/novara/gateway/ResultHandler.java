@@ -168,7 +168,7 @@ final class ResultHandler {
     Message report = reports.createExecutionReport(order, execType, stamp);
     report.setString(OrigClOrdID.FIELD, origClOrdId);
     saveAndReport(order, report);
-    upgradedOrders.updateDayFlag(order);
+    upgradedOrders.handleReplacementEnd(order);
   }
 
   private void rejectRequest(LaneRequest request, Rejection rejection, Stamp stamp) {
@@ -202,6 +202,9 @@ final class ResultHandler {
         order.isReduced = false;
         int quantity = order.isWithdrawn ? order.quantity : 0;
         removeQuantity(order, quantity, CancelCause.INCOMPLETE_REPLACEMENT, commands.createStamp());
+      }
+      if (command.kind() == Kind.REPLACE) {
+        upgradedOrders.handleReplacementEnd(order);
       }
     }
   }

@@ -64,6 +64,7 @@ final class SessionAgent implements Agent {
   private final AtomicCounter connectionCount;
   private final AtomicCounter messageCount;
   private final AtomicCounter failureCount;
+  private final AtomicCounter keylessLaneCount;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final List<Runnable> cycleTasks = new ArrayList<>();
   private final List<Runnable> committedActions = new ArrayList<>();
@@ -77,7 +78,7 @@ final class SessionAgent implements Agent {
   private boolean hasWork;
 
   private static final class LaneState {
-    final CountDownLatch catchUpLatch = new CountDownLatch(1);
+    volatile CountDownLatch catchUpLatch = new CountDownLatch(1);
     final AtomicLong backlogSize = new AtomicLong();
 
     /** Whether the store has held the lane, or knows its firms' earlier requests. It is locked. */
@@ -88,6 +89,10 @@ final class SessionAgent implements Agent {
 
     boolean hasAdvanced;
     boolean isRecovered;
+    boolean lacksKey;
+
+    /** Whether the gateway has run without the lane, and has not caught up with it since. */
+    boolean isReturning;
 
     /** Whether a lost, later state of the store may have sent the reports that are due. */
     boolean mayRepeatReports;
@@ -97,7 +102,7 @@ final class SessionAgent implements Agent {
 
     long markerNanos;
 
-    /** Whether a fill or a removal was reported since that marker. */
+    /** Whether a request was stored, or a fill or a removal reported, since that marker. */
     boolean hasUnmarkedEvents;
   }
 
@@ -112,7 +117,7 @@ final class SessionAgent implements Agent {
     public void submitRequest(LaneRequest request) {
       long creationNanos = System.nanoTime();
       postAfterCommit(firm, link -> link.submitRequest(request, creationNanos));
-      markLogIfDue(getLane(firm), LogMarker.REQUEST_INTERVAL);
+      getLaneState(getLane(firm)).hasUnmarkedEvents = true;
     }
 
     @Override
@@ -147,25 +152,31 @@ final class SessionAgent implements Agent {
     this.config = config;
     this.store = store;
     this.lanes = lanes;
-    instrument = new Instrument(gateway.symbol(), gateway.tickSize());
+    instrument = new Instrument(gateway.symbol(), gateway.currency(), gateway.tickSize());
     connectionCount = counters.getCounter("fix_sessions");
     messageCount = counters.getCounter("fix_received_messages_total");
     failureCount = counters.getCounter("fix_busy_requests_total");
+    keylessLaneCount = counters.getCounter("fix_lanes_without_key");
+    for (int lane = 0; lane < config.venue().laneCount(); lane++) {
+      if (!gateway.lanes().contains(lane) && findResumePoint(lane) != null) {
+        store.putValue(Table.RELEASED_LANE, lane, 0L, true);
+      }
+    }
     for (int lane : gateway.lanes()) {
-      byte[] point = store.findValue(Table.RESUME_POINT, lane, 0L, byte[].class);
+      ResumePoint point = findResumePoint(lane);
       var state = new LaneState();
-      state.endPoint = point == null ? null : ResumePoint.decode(point);
+      state.endPoint = point;
       state.isHistoryKnown = point != null;
-      state.mayRepeatReports = point != null && store.mayBeOldCopy();
-      // The markers of a lost store are earlier than a new one.
+      state.isReturning = store.findValue(Table.RELEASED_LANE, lane, 0L, Boolean.class) != null;
+      state.mayRepeatReports = point != null && (store.mayBeOldCopy() || state.isReturning);
+      // The markers of a lost store, or of a gateway that had the lane, are earlier than a new one.
       state.markerMillis =
-          point == null
+          point == null || state.isReturning
               ? System.currentTimeMillis()
               : Objects.requireNonNullElse(
                   store.findValue(Table.LOG_MARKER, lane, 0L, Long.class), 0L);
       store.putValue(Table.LOG_MARKER, lane, 0L, state.markerMillis);
-      state.markerNanos =
-          System.nanoTime() - (point == null ? 0 : LogMarker.REQUEST_INTERVAL.toNanos());
+      state.markerNanos = System.nanoTime() - (point == null ? 0 : LogMarker.INTERVAL.toNanos());
       laneStates.put(lane, state);
       List<Integer> numbers = store.listValues(Table.FIRM, lane, Integer.class);
       long reportedStep =
@@ -287,10 +298,12 @@ final class SessionAgent implements Agent {
           saveResumePoints();
 
           state.mayRepeatReports = false;
+          state.isReturning = false;
+          store.deleteValue(Table.RELEASED_LANE, lane, 0L);
           addResultToFirms(
               lane,
               firm -> {
-                firm.sessionStore.endPossibleResends();
+                firm.endCatchUp();
                 return true;
               });
           committedActions.add(state.catchUpLatch::countDown);
@@ -302,12 +315,35 @@ final class SessionAgent implements Agent {
     tasks.add(() -> addResultToFirms(lane, Firm::continueRecovery));
   }
 
+  /** Logs the firms of {@code lane} out. Their logons wait for its next catch-up. */
+  void postKeyRevocation(int lane) {
+    tasks.add(
+        () -> {
+          LaneState state = getLaneState(lane);
+          state.isRecovered = false;
+          state.catchUpLatch = new CountDownLatch(1);
+          listFirms(lane)
+              .forEach(
+                  number ->
+                      getFirm(number).session.endSession("the key of the firm's lane was revoked"));
+        });
+  }
+
+  void postKeyState(int lane, boolean hasKey) {
+    tasks.add(
+        () -> {
+          getLaneState(lane).lacksKey = !hasKey;
+          keylessLaneCount.setRelease(
+              laneStates.values().stream().filter(state -> state.lacksKey).count());
+        });
+  }
+
   /** Reports that {@code lane} can send requests. */
   void postRecovery(int lane) {
     tasks.add(
         () -> {
           getLaneState(lane).isRecovered = true;
-          markLogIfDue(lane, LogMarker.REQUEST_INTERVAL);
+          markLogIfDue(lane);
         });
   }
 
@@ -388,7 +424,7 @@ final class SessionAgent implements Agent {
     laneStates.forEach(
         (lane, state) -> {
           if (state.hasUnmarkedEvents) {
-            markLogIfDue(lane, LogMarker.EVENT_INTERVAL);
+            markLogIfDue(lane);
           }
         });
     if (store.hasChanges() || System.nanoTime() - nextResumePointNanos >= 0) {
@@ -445,9 +481,10 @@ final class SessionAgent implements Agent {
   }
 
   /** Until the lane has recovered, a new time could hide the marker of a later store. */
-  private void markLogIfDue(int lane, Duration interval) {
+  private void markLogIfDue(int lane) {
     LaneState state = getLaneState(lane);
-    if (state.isRecovered && System.nanoTime() - state.markerNanos >= interval.toNanos()) {
+    if (state.isRecovered
+        && System.nanoTime() - state.markerNanos >= LogMarker.INTERVAL.toNanos()) {
       state.markerNanos = System.nanoTime();
       state.hasUnmarkedEvents = false;
       long timeMillis = Math.max(state.markerMillis + 1, System.currentTimeMillis());
@@ -455,6 +492,11 @@ final class SessionAgent implements Agent {
       store.putValue(Table.LOG_MARKER, lane, 0L, timeMillis);
       committedActions.add(() -> lanes.postToLane(lane, link -> link.scheduleMarker(timeMillis)));
     }
+  }
+
+  private @Nullable ResumePoint findResumePoint(int lane) {
+    byte[] bytes = store.findValue(Table.RESUME_POINT, lane, 0L, byte[].class);
+    return bytes == null ? null : ResumePoint.decode(bytes);
   }
 
   private long getEndStep(int lane) {
@@ -479,6 +521,9 @@ final class SessionAgent implements Agent {
     var firm = new Firm(store, number, instrument, SystemNanoClock.INSTANCE, new FirmLane(number));
     if (getLaneState(getLane(number)).mayRepeatReports) {
       firm.sessionStore.startPossibleResends();
+    }
+    if (getLaneState(getLane(number)).isReturning) {
+      firm.skipForeignOrders();
     }
     return firm;
   }

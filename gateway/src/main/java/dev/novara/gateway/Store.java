@@ -13,10 +13,10 @@ import com.sleepycat.je.DatabaseEntry;
 import com.sleepycat.je.DatabaseException;
 import com.sleepycat.je.Environment;
 import com.sleepycat.je.EnvironmentConfig;
-import com.sleepycat.je.EnvironmentLockedException;
 import com.sleepycat.je.Get;
 import com.sleepycat.je.Transaction;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -55,7 +55,9 @@ final class Store implements AutoCloseable {
     LOG_MARKER(12),
     /** It replaces {@link #SENT_MESSAGE}, whose ring is smaller, from version 5 on. */
     RETAINED_MESSAGE(13),
-    FIRM_TICK_SIZES(14);
+    FIRM_TICK_SIZES(14),
+    /** The gateway has run without the lane, so another may have served its firms. */
+    RELEASED_LANE(15);
 
     private final int code;
 
@@ -78,6 +80,7 @@ final class Store implements AutoCloseable {
           .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
           .setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
 
+  private final ProcessLock lock;
   private final Environment environment;
   private final Database database;
   private final List<CommitMarker> markers;
@@ -146,12 +149,16 @@ final class Store implements AutoCloseable {
     config.setCacheSize(CACHE_BYTES).setCacheMode(CacheMode.EVICT_LN);
     config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
     config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
+    // Beside a running gateway, the check would take a commit that is being written for damage.
+    lock = ProcessLock.acquire(directory.resolve("lock"), directory.toString());
     try {
       LastLogFile.checkDamage(directory, diskMarkerFile, memoryMarkerFile);
       environment = new Environment(directory.toFile(), config);
-    } catch (EnvironmentLockedException exception) {
-      throw new NovaraException("another gateway is running on " + directory, exception);
+    } catch (NovaraException exception) {
+      lock.close();
+      throw exception;
     } catch (DatabaseException | IOException exception) {
+      lock.close();
       throw new NovaraException(
           "cannot open " + directory + ": " + exception.getMessage(), exception);
     }
@@ -307,6 +314,7 @@ final class Store implements AutoCloseable {
     markers.forEach(CommitMarker::close);
     database.close();
     environment.close();
+    lock.close();
   }
 
   private void writeChanges(Map<Key, byte[]> encodedChanges) {

@@ -16,13 +16,12 @@ final class TestRequests {
   /** {@code reportEndIndex} follows the reports that the answer confirms. */
   record TestRequest(String id, long sendNanos, long reportEndIndex) {}
 
-  /** Returns the TestReqID of a new request. */
-  String addRequest(long nowNanos, long reportEndIndex) {
+  TestRequest addRequest(long nowNanos, long reportEndIndex) {
     if (openRequests.size() == MAX_COUNT) {
       openRequests.remove();
     }
     openRequests.add(new TestRequest(Long.toString(nextId++), nowNanos, reportEndIndex));
-    return openRequests.getLast().id;
+    return openRequests.getLast();
   }
 
   /** Returns null if {@code id} is not that of an open request. */

@@ -44,7 +44,8 @@ final class TickSizes {
     earlierSizes.forEach(
         (endId, size) ->
             instrumentsByEndId.put(
-                endId, new Instrument(instrument.symbol(), new BigDecimal(size))));
+                endId,
+                new Instrument(instrument.symbol(), instrument.currency(), new BigDecimal(size))));
   }
 
   /** An order that the gateway rejected, or that another program entered, has the current size. */

@@ -4,7 +4,9 @@ import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
+import java.lang.System.Logger.Level;
 import java.math.BigInteger;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -18,11 +20,15 @@ import java.security.SecureRandom;
 import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -30,6 +36,8 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -40,7 +48,9 @@ import org.bouncycastle.util.IPAddress;
 
 /** The gateway's certificate chain and private key, as the PEM files tls.crt and tls.key. */
 final class TlsFiles {
+  private static final System.Logger LOGGER = System.getLogger(TlsFiles.class.getName());
   private static final Duration VALIDITY = Duration.ofDays(3650);
+  private static final X500Name GENERATED_NAME = new X500Name("CN=Novara FIX gateway");
 
   private TlsFiles() {}
 
@@ -72,6 +82,9 @@ final class TlsFiles {
       if (!isKeyPair(key, chain[0].getPublicKey())) {
         throw new NovaraException(
             keyFile + " is not the key of the first certificate in " + certificateFile);
+      }
+      if (chain.length == 1 && chain[0] instanceof X509Certificate certificate) {
+        chain[0] = addHost(certificateFile, certificate, key, host);
       }
       keyStore.setKeyEntry("gateway", key, new char[0], chain);
       var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
@@ -116,24 +129,56 @@ final class TlsFiles {
     var generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(256);
     KeyPair keys = generator.generateKeyPair();
-    var name = new X500Name("CN=Novara FIX gateway");
-    int hostType = IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName;
+    writePem(certificateFile, createCertificate(keys, List.of(createHostName(host))));
+    writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null).generate());
+  }
+
+  /** Replaces a generated certificate that lacks {@code host}, and returns the current one. */
+  private static X509Certificate addHost(
+      Path file, X509Certificate certificate, PrivateKey key, String host)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    var holder = new JcaX509CertificateHolder(certificate);
+    GeneralNames names =
+        GeneralNames.fromExtensions(holder.getExtensions(), Extension.subjectAlternativeName);
+    boolean isGenerated = holder.getIssuer().equals(GENERATED_NAME) && key instanceof ECKey;
+    boolean isWildcard = IPAddress.isValid(host) && InetAddress.getByName(host).isAnyLocalAddress();
+    if (!isGenerated
+        || isWildcard
+        || names == null
+        || List.of(names.getNames()).contains(createHostName(host))) {
+      return certificate;
+    }
+    List<GeneralName> newNames = new ArrayList<>(List.of(names.getNames()));
+    newNames.add(createHostName(host));
+    X509Certificate newCertificate =
+        createCertificate(new KeyPair(certificate.getPublicKey(), key), newNames);
+    writePem(file, newCertificate);
+    LOGGER.log(Level.WARNING, file + " now names " + host + " too: give the firms this file");
+    return newCertificate;
+  }
+
+  private static GeneralName createHostName(String host) {
+    return new GeneralName(
+        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+  }
+
+  private static X509Certificate createCertificate(KeyPair keys, List<GeneralName> hostNames)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
     Instant start = Instant.now().minus(Duration.ofDays(1));
     var builder =
         new JcaX509v3CertificateBuilder(
-                name,
+                GENERATED_NAME,
                 new BigInteger(64, new SecureRandom()),
                 Date.from(start),
                 Date.from(start.plus(VALIDITY)),
-                name,
+                GENERATED_NAME,
                 keys.getPublic())
             .addExtension(
                 Extension.subjectAlternativeName,
                 false,
-                new GeneralNames(new GeneralName(hostType, host)));
+                new GeneralNames(hostNames.toArray(GeneralName[]::new)));
     var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
-    writePem(certificateFile, builder.build(signer));
-    writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null).generate());
+    return new JcaX509CertificateConverter().getCertificate(builder.build(signer));
   }
 
   private static void writePem(Path file, Object value) throws IOException {

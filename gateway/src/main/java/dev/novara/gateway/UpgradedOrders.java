@@ -68,11 +68,15 @@ final class UpgradedOrders {
     submitDayFlags();
   }
 
-  /** Makes the book's day flag follow the TimeInForce of {@code order}, if that is upgraded. */
-  void updateDayFlag(Order order) {
+  /** Continues with {@code order}, which waited for the outcome of its replacement. */
+  void handleReplacementEnd(Order order) {
     if (order.isUpgraded()) {
       unflaggedOrders.add(order);
       submitDayFlags();
+      if (isCanceling) {
+        uncanceledOrders.add(order);
+        cancelNextOrder();
+      }
     }
   }
 
@@ -81,7 +85,7 @@ final class UpgradedOrders {
       Order next = unflaggedOrders.removeFirst();
       boolean needsChange =
           next.isGoodTillCancel ? next.hasDayFlag : !next.hasDayFlag && !isCanceling;
-      if (needsChange && !next.isDone() && flaggingOrderIds.add(next.orderId)) {
+      if (needsChange && isSettled(next) && flaggingOrderIds.add(next.orderId)) {
         requestSink.accept(
             next.isGoodTillCancel ? Command.CLEAR_DAY_FLAG : Command.SET_DAY_FLAG, next);
       }
@@ -113,11 +117,16 @@ final class UpgradedOrders {
 
   void cancelNextOrder() {
     for (Order order = uncanceledOrders.poll(); order != null; order = uncanceledOrders.poll()) {
-      if (!order.isDone() && !order.isGoodTillCancel) {
+      if (isSettled(order) && !order.isGoodTillCancel) {
         requestSink.accept(Command.EXPIRY, order);
         return;
       }
     }
+  }
+
+  /** Returns whether {@code order} is open, and no pending replacement can set its TimeInForce. */
+  private static boolean isSettled(Order order) {
+    return !order.isDone() && order.replacementBookOrderId == 0;
   }
 
   private void linkEarlierId(Message report) {

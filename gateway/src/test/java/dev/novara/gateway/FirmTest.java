@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.Message;
 
 /** The cases that need a request to stay pending, or a cycle to end at a chosen point. */
@@ -100,18 +99,56 @@ final class FirmTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"386=1", "849=0.1", "389=1", "835=0", "63=2"})
+  @ValueSource(
+      strings = {
+        "386=1",
+        "849=0.1",
+        "389=1",
+        "835=0",
+        "63=2",
+        "15=XTS",
+        "854=1",
+        "200=202812",
+        "202=5",
+        "167=FUT",
+        "65=WI",
+        "207=XNYS",
+        "100=XNYS",
+        "114=Y",
+        "120=XTS",
+        "12=1",
+        "40=1"
+      })
   void anInstructionThatTheVenueLacksIsRejected(String field) throws Exception {
     subject.exchange("35=D 11=a 54=1 44=90 38=1 " + field, "150=8 58=unsupported");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "15=EUR 21=1 58=note 528=A 526=b",
+        "854=0 63=0 423=2 114=N 207=NOVARA",
+        "40=1 44=0.00"
+      })
+  void aFieldThatKeepsTheMeaningIsAccepted(String fields) throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=1 " + fields);
+    assertThat(subject.requests).hasSize(1);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the venue has no currency to compare it with",
-      withExceptions = AssertionError.class)
-  void anOrderInAnotherCurrencyIsRejected() throws Exception {
-    subject.firm.onCommand(InProcessFirm.parseCommand("35=D 11=a 54=1 44=90 38=1 15=XTS"));
-    assertThat(subject.requests).isEmpty();
+  void aReplacementForAnotherInstrumentIsRejectedButACancelIsNot() throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=1");
+    subject.exchange("35=G 11=b 41=a 54=1 44=91 38=1 200=202812", "35=9 58=unsupported");
+    subject.exchange("35=q 11=c 530=1 55=NOVARA 200=202812", "35=r 531=0 58=unsupported");
+    subject.exchange("35=F 11=d 41=a 54=1 200=202812");
+    assertThat(subject.requests).hasSize(2);
+  }
+
+  @Test
+  void aBusinessMessageRejectOfTheFirmGetsNoAnswer() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.receive("35=j 34=2 372=r 380=3");
+    subject.receive("35=1 34=3 112=x", "35=0 112=x");
   }
 
   @Test

@@ -22,7 +22,8 @@ import quickfix.UnsupportedMessageType;
  * tried as a whole message, and as a body in a valid frame.
  */
 public final class FixMessageFuzzer {
-  private static final Instrument INSTRUMENT = new Instrument("NOVARA", new BigDecimal("0.25"));
+  private static final Instrument INSTRUMENT =
+      new Instrument("NOVARA", "EUR", new BigDecimal("0.25"));
 
   private FixMessageFuzzer() {}
 

@@ -63,7 +63,7 @@ final class FixSessionTest {
   @Test
   void rejectsStaleOrdersByTheFirmsOwnClock() throws Exception {
     client.exchangeRaw(ORDER + " 11=a 34=2 43=Y 122=" + formatTime(-25), "150=8 103=8 58=stale");
-    client.exchangeRaw(ORDER + " 11=a 34=3 52=" + formatTime(-25), "150=8 103=8");
+    client.exchangeRaw(ORDER + " 11=a 34=3 52=" + formatTime(-25), "35=1", "150=8 103=8");
     client.exchangeRaw("35=q 11=b 530=7 34=4 52=" + formatTime(-25));
     // These SendingTimes cause one TestRequest after 1 s, which can precede a slow answer.
     Message reply = client.readMessage();

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.novara.cli.CommandResult;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.config.ClusterFileWriter;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
@@ -17,6 +18,7 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,18 @@ final class GatewayCluster implements AutoCloseable {
   static LocalClusterOptions createOptions() {
     return new LocalClusterOptions(new VenueSettings(3, 90, 100_000), CpuLayout.createSleeping())
         .setGatewayLanes(List.of(1, 2));
+  }
+
+  /** Writes a cluster file in which sequencer 1 and guard 1 have a lane directory of their own. */
+  static Path writeTwoHosts(LocalClusterOptions options, Path directory) throws IOException {
+    Path file = directory.resolve("cluster.toml");
+    ClusterFileWriter.write(file, options.createConfig(directory, directory));
+    String text = Files.readString(file);
+    for (String table : List.of("[[sequencer]]", "[[guard]]")) {
+      int index = text.indexOf("lanes\"", text.lastIndexOf(table));
+      text = text.substring(0, index) + "other-" + text.substring(index);
+    }
+    return Files.writeString(file, text);
   }
 
   static void waitUntil(Callable<Boolean> condition) {

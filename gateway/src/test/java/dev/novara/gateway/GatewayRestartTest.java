@@ -10,14 +10,19 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
 import dev.novara.client.Response;
+import dev.novara.client.ResumePoint;
 import dev.novara.client.Side;
-import dev.novara.cluster.config.ClusterFileWriter;
+import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +31,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -212,6 +218,18 @@ final class GatewayRestartTest {
     }
   }
 
+  /** The marker of the first order is too recent for the second to have one at once. */
+  @Test
+  void aMarkerFollowsTheLastOrder() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      client.send("35=D 11=b 54=2 44=100 38=5");
+      String step = getValue(client.expect("150=0"), 17).split("-", -1)[0];
+      waitUntil(() -> venue.runCommand("tail", "--from", step).contains(",cancel,"));
+    }
+  }
+
   @Test
   void answersAndReportsWithoutASequencerOnItsHost() throws Exception {
     try (var venue = startTwoHosts();
@@ -230,6 +248,111 @@ final class GatewayRestartTest {
       client.expect("150=4 11=a");
       client.logOut();
       client.connect().exchangeRaw(client.getLogonFields() + " 34=1 141=Y 7001=Y", "35=5");
+    }
+  }
+
+  /** A wait of 2 s for each lane's registrations would exceed the 10 s that a Logon may take. */
+  @Test
+  void aRestartAwayFromTheLeaderWaitsForNoRegistration() throws Exception {
+    int laneCount = 12;
+    var options =
+        new LocalClusterOptions(
+                new VenueSettings(laneCount, laneCount, 1000), CpuLayout.createSleeping())
+            .setGatewayLanes(IntStream.range(0, laneCount).boxed().toList());
+    try (var venue = startTwoHosts(options)) {
+      for (int firm = 0; firm < laneCount; firm++) {
+        venue.createClient(firm).logOn("").logOut();
+      }
+      venue.cluster.kill(GATEWAY);
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      waitUntil(() -> venue.cluster.findActiveSequencer().equals(OptionalInt.of(1)));
+
+      venue.restartGateway();
+      try (var client = venue.createClient(laneCount - 1).logOn(" 141=Y")) {
+        client.exchange("35=H 11=a 54=1", "150=I 58=unknown_order");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gateway reaches only a sequencer on its own host",
+      withExceptions = AssertionError.class)
+  void anOrderIsAcceptedWhileAnotherHostLeads() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient().logOn("")) {
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      waitUntil(() -> venue.cluster.findActiveSequencer().equals(OptionalInt.of(1)));
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "store version 1 has no TimeInForce",
+      withExceptions = AssertionError.class)
+  void anUpgradedGoodTillCancelOrderOutlivesAClose() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      closeBeforeUpgrade(venue, client, 1);
+      venue.restartGateway();
+      client.logOn("").exchange("35=q 11=all 530=7", "35=r 533=1");
+    }
+  }
+
+  /** The resume point can be behind the firms' reports, as it is while one firm has a backlog. */
+  @Test
+  void exitsIfTheVenueHasLostAReportedStepAboveTheResumePoint() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn("")) {
+      int lane = venue.config.venue().getLane(client.firm);
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      Path replicaDirectory = venue.config.replicas().getFirst().directory();
+      venue.runCommand("backup", replicaDirectory, "-o", directory.resolve("backup"));
+      client.exchange("35=F 11=b 41=a 54=2", "150=4");
+
+      List<Member> members = Members.listAll(venue.config);
+      members.forEach(venue.cluster::kill);
+      try (var store = openStore(venue.config)) {
+        var point = ResumePoint.decode(store.findValue(Table.RESUME_POINT, lane, 0L, byte[].class));
+        store.putValue(Table.RESUME_POINT, lane, 0L, point.withStep(1).encode());
+        store.commit(() -> {}).join();
+      }
+      venue
+          .config
+          .replicas()
+          .forEach(replica -> IoUtil.delete(replica.directory().toFile(), false));
+      IoUtil.delete(venue.config.gateways().getFirst().laneDirectory().toFile(), false);
+      venue.runCommand("restore", directory.resolve("backup"));
+      members.forEach(venue.cluster::restart);
+      venue.runCommand("resume");
+      venue.runCommand("key", "confirm");
+
+      waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+      assertThat(venue.cluster.getProcess(GATEWAY).describeExit())
+          .contains("the venue has lost the steps after");
+    }
+  }
+
+  @Test
+  void anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient().logOn(" 7001=Y")) {
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      venue.cluster.kill(GATEWAY);
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
+      venue.runCommand(
+          "order", "--firm", client.firm, "--side=sell", "--price=101", "--quantity=1");
+
+      venue.restartGateway();
+      client.logOn(" 7001=Y").expect("150=4 11=a 58=cancel_on_disconnect");
+      client.exchange("35=D 11=b 54=2 44=100 38=5", "150=0");
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 2);
+
+      // The venue's cancel does not stand in for that of the next session.
+      client.logOut();
+      client.logOn("").expect("150=4 58=cancel_on_disconnect");
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
     }
   }
 
@@ -252,18 +375,13 @@ final class GatewayRestartTest {
         directory.resolve("memory-marker"));
   }
 
-  /** Sequencer 1 and guard 1 have a lane directory of their own, as on a second host. */
   private GatewayCluster startTwoHosts() throws IOException {
-    ClusterConfig config = GatewayCluster.createOptions().createConfig(directory, directory);
-    Path file = directory.resolve("cluster.toml");
-    ClusterFileWriter.write(file, config);
-    String text = Files.readString(file);
-    for (String table : List.of("[[sequencer]]", "[[guard]]")) {
-      int index = text.indexOf("lanes\"", text.lastIndexOf(table));
-      text = text.substring(0, index) + "other-" + text.substring(index);
-    }
-    Files.writeString(file, text);
-    ClusterFormatter.formatCluster(config);
+    return startTwoHosts(GatewayCluster.createOptions());
+  }
+
+  private GatewayCluster startTwoHosts(LocalClusterOptions options) throws IOException {
+    Path file = GatewayCluster.writeTwoHosts(options, directory);
+    ClusterFormatter.formatCluster(ClusterFile.read(file));
     return new GatewayCluster(LocalCluster.start(file, directory));
   }
 

@@ -28,7 +28,7 @@ final class HungDiskTest {
     Path laneDirectory = venue.config.gateways().getFirst().laneDirectory();
     var gateway =
         new ClusterConfig.Gateway(
-            "", 0, directory, laneDirectory, List.of(0), "NOVARA", BigDecimal.ONE, List.of());
+            "", 0, directory, laneDirectory, List.of(0), "NOVARA", "", BigDecimal.ONE, List.of());
     var lanes = new LaneAgent();
     var store =
         new Store(

@@ -23,7 +23,7 @@ import quickfix.Message;
 final class InProcessFirm implements Firm.Lane, AutoCloseable {
   static final int NUMBER = 1;
   static final long CLUSTER_ID = 7;
-  static final Instrument INSTRUMENT = new Instrument("NOVARA", new BigDecimal("0.05"));
+  static final Instrument INSTRUMENT = new Instrument("NOVARA", "EUR", new BigDecimal("0.05"));
 
   final List<LaneRequest> requests = new ArrayList<>();
   final Store store;

@@ -3,10 +3,16 @@ package dev.novara.gateway;
 import static dev.novara.gateway.LeaderLocation.findLocalSequencers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ClusterConfig.Sequencer;
+import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.protocol.feed.ReplicaStatus;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class LeaderLocationTest {
   private static final Path LANES = Path.of("/lanes");
@@ -19,5 +25,28 @@ final class LeaderLocationTest {
     assertThat(findLocalSequencers(List.of(translated, otherDirectory), LANES))
         .containsExactly(true, false);
     assertThat(findLocalSequencers(List.of(translated, local), LANES)).containsExactly(false, true);
+  }
+
+  /**
+   * A moved gateway has offered its requests to that sequencer, which may still send their steps.
+   */
+  @Test
+  void aRemoteSequencerThatIsSilentDecidesNoRequest(@TempDir Path directory) throws Exception {
+    ClusterConfig config =
+        ClusterFile.read(GatewayCluster.writeTwoHosts(GatewayCluster.createOptions(), directory));
+    var leaders = new LeaderLocation(config, config.gateways().getFirst());
+    assertThat(leaders.findRemotePosition(createStatuses(true, true, true)))
+        .contains(new LeaderLocation.RemotePosition(2, 9));
+    assertThat(leaders.findRemotePosition(createStatuses(false, false, false))).isEmpty();
+    assertThat(leaders.findRemotePosition(createStatuses(true, true, false, false, false)))
+        .isEmpty();
+  }
+
+  private static List<ReplicaStatus> createStatuses(Boolean... sequencerFlags) {
+    return Stream.of(sequencerFlags)
+        .map(
+            hasSequencer ->
+                new ReplicaStatus(ReplicaState.SYNCED, hasSequencer, false, 2, 9, 8, 8, 1, 1, 0, 0))
+        .toList();
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.Message;
 
 /** Which order a ClOrdID or a book id names. */
@@ -154,9 +155,10 @@ final class OrderIdentityTest {
     reopen("0.01");
     long id = enterOrder("b");
     subject.close();
-    assertThatThrownBy(() -> new InProcessFirm(directory, new Instrument("NOVARA", BigDecimal.TEN)))
+    assertThatThrownBy(
+            () -> new InProcessFirm(directory, new Instrument("NOVARA", "EUR", BigDecimal.TEN)))
         .hasMessageContaining("open orders were entered with 0.01");
-    subject = new InProcessFirm(directory, new Instrument("NOVARA", new BigDecimal("0.01")));
+    subject = new InProcessFirm(directory, new Instrument("NOVARA", "EUR", new BigDecimal("0.01")));
     subject.fillOrder(id, Side.BUY, 10, "44=18 6=18");
     reopen("1");
     subject.exchange("35=H 11=a 54=1", "44=90 6=90");
@@ -165,7 +167,8 @@ final class OrderIdentityTest {
 
   private void reopen(String tickSize) throws Exception {
     subject.close();
-    subject = new InProcessFirm(directory, new Instrument("NOVARA", new BigDecimal(tickSize)));
+    subject =
+        new InProcessFirm(directory, new Instrument("NOVARA", "EUR", new BigDecimal(tickSize)));
   }
 
   /** Returns the id of a resting order for 10 at 1,800 ticks. */
@@ -194,5 +197,43 @@ final class OrderIdentityTest {
         quantity,
         RESTING,
         removedQuantity << 32);
+  }
+
+  /** {@code novara order} and a trading session continue at the firm's last applied id. */
+  @Test
+  void anEqualOrderUnderOneOfTheNextIdsIsAnotherPrograms() throws Exception {
+    long lastAppliedId = enterOrder("a");
+    subject.exchange("35=D 11=b 54=1 44=90 38=10");
+    LaneRequest request = subject.requests.removeFirst();
+    assertThat(request.id()).isGreaterThan(lastAppliedId + 15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the log does not record which program sent a request",
+      withExceptions = AssertionError.class)
+  void anEqualOrderUnderTheSameIdIsAnotherPrograms() throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=10");
+    LaneRequest request = subject.requests.removeFirst();
+    assertThat(request.matches(createResult(request, request.type(), request.getFlags(), 10, 0)))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResentOrderIsNotExecutedIfAnOldCopyMayLackIt(boolean mayBeOldCopy) throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=10");
+    FinalStep step = subject.createStep(subject.requests.getFirst(), RESTING, 0);
+    subject.firm.results.failRequest(subject.requests.removeFirst());
+    subject.expectReports("58=busy");
+    step.request = null;
+    if (mayBeOldCopy) {
+      subject.firm.sessionStore.startPossibleResends();
+    }
+    subject.applyStep(step);
+    subject.firm.sessionStore.endPossibleResends();
+
+    resendOrder("b", mayBeOldCopy ? new String[] {"58=forgotten_cl_ord_id"} : new String[0]);
+    assertThat(subject.requests).hasSize(mayBeOldCopy ? 0 : 1);
   }
 }

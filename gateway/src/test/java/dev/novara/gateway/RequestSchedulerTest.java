@@ -75,6 +75,24 @@ final class RequestSchedulerTest {
     assertThat(failedIds).containsExactly(1L, 2L);
   }
 
+  /** The lane applies a request only while the previous attempt has left its code in the caches. */
+  @Test
+  void aCancelIsRepeatedAtOnceAfterEachDelay() throws Exception {
+    addRequest(1, RequestType.MASS_CANCEL, nowNanos);
+    long lastOfferNanos = 0;
+    for (; appliedIds.isEmpty() && failedIds.isEmpty(); nowNanos += POLL_NANOS) {
+      if (scheduler.offerRequests(nowNanos) > 0) {
+        boolean isApplied = nowNanos > TIMEOUT_NANOS && nowNanos - lastOfferNanos == POLL_NANOS;
+        scheduler.handleResponse(1, !isApplied, nowNanos);
+        lastOfferNanos = nowNanos;
+        if (isApplied) {
+          appliedIds.add(1L);
+        }
+      }
+    }
+    assertThat(appliedIds).containsExactly(1L);
+  }
+
   private LaneRequest addRequest(long id, RequestType type, long creationNanos) throws Exception {
     Command command = InProcessFirm.parseCommand("35=q 11=a 530=7");
     var request = new LaneRequest(command, 1, id, 0, type, 0, 0, 0, 0, null);

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Timeouts and the age of orders, on a manual monotonic clock. */
@@ -35,7 +37,8 @@ final class SessionTimingTest {
     subject.logOn("34=1 52=" + formatTime(60), "35=A");
     subject.receive(ORDER + "34=2 11=a");
     assertThat(subject.requests).hasSize(1);
-    subject.receive(ORDER + "34=3 11=b 52=" + formatTime(-25), "150=8 58=stale");
+    subject.receive(ORDER + "34=3 11=b 52=" + formatTime(-25), "35=1");
+    subject.advanceClock(1000, "150=8 58=stale");
   }
 
   @Test
@@ -59,13 +62,41 @@ final class SessionTimingTest {
     assertThat(subject.requests).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordersAfterAStepBackWaitForItsMeasurement(boolean followsHeartbeat) throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.receive("35=0 34=2 52=" + formatTime(followsHeartbeat ? -40 : 0));
+    String id =
+        getValue(
+            subject.receive(ORDER + "34=3 11=a 52=" + formatTime(-40), "35=1").getFirst(), 112);
+    subject.receive("35=F 34=4 11=b 41=a 54=1 52=" + formatTime(-40));
+    assertThat(subject.requests).isEmpty();
+    subject.receive("35=0 34=5 112=" + id + " 52=" + formatTime(-40));
+    assertThat(subject.requests)
+        .extracting(request -> request.command().clOrdId())
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void anOldOrderStaysStaleAfterTheMeasurement() throws Exception {
+    subject.logOn("34=1", "35=A");
+    String id =
+        getValue(
+            subject.receive(ORDER + "34=2 11=a 52=" + formatTime(-40), "35=1").getFirst(), 112);
+    subject.receive(ORDER + "34=3 11=b 52=" + formatTime(-40));
+    subject.receive("35=0 34=4 112=" + id + " 52=" + formatTime(-30), "58=stale", "58=stale");
+  }
+
+  /** The firm sends nothing for 20 s, in which its clock is stepped back by 10 s. */
   @Test
   @ExpectedToFail(
-      value = "until the measurement, it cannot be told from a delayed order",
+      value = "it equals an order that a paused machine sends 10 s late",
       withExceptions = AssertionError.class)
-  void theFirstOrderAfterAnyOtherStepIsNotStale() throws Exception {
-    subject.logOn("34=1", "35=A");
-    subject.receive(ORDER + "34=2 11=a 52=" + formatTime(-40));
+  void anOrderAfterAStepThatIsShorterThanTheSilenceIsNotStale() throws Exception {
+    subject.logOn("34=1 52=" + formatTime(-60), "35=A");
+    subject.advanceClock(20_000);
+    subject.receive(ORDER + "34=2 11=a 52=" + formatTime(-50));
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.gateway.Store.Table;
+import dev.novara.protocol.ResultCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -18,9 +19,11 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StoreTest {
-  private static final Instrument INSTRUMENT = new Instrument("NOVARA", BigDecimal.ONE);
+  private static final Instrument INSTRUMENT = new Instrument("NOVARA", "EUR", BigDecimal.ONE);
   private static final String LOG_FILE = "store/00000000.jdb";
 
   @TempDir private Path directory;
@@ -165,8 +168,36 @@ final class StoreTest {
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
       subject.firm.continueRecovery();
       subject.exchange("35=G 11=b2 41=b1 54=1 44=4 38=10 59=1");
+      assertThat(subject.requests).extracting(LaneRequest::getFlags).containsExactly(8, 0);
+      subject.completeRequest(ACCEPTED);
+      subject.completeRequest(ResultCode.HALTED, "35=9");
+      assertThat(subject.requests).extracting(LaneRequest::getFlags).containsExactly(12);
+      subject.completeRequest(ACCEPTED);
+
+      // The flag is cleared before the report, so no close after the report can remove the order.
+      subject.exchange("35=G 11=b3 41=b1 54=1 44=4 38=10 59=1");
+      subject.completeRequest(ACCEPTED);
       subject.applyStep(subject.createStep(subject.requests.removeFirst(), RESTING, 10), "150=5");
-      assertThat(subject.requests).extracting(LaneRequest::getFlags).containsExactly(8);
+      assertThat(subject.requests).isEmpty();
+      subject.exchange("35=G 11=b4 41=b3 54=1 44=5 38=10 59=0", "35=9 58=unsupported");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCloseAwaitsThePendingReplacementOfAnOrderOfVersion1(int timeInForce) throws Exception {
+    copyFixture("store-v1-chains");
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.expectReports("11=a3 150=5");
+      subject.exchange("35=G 11=b2 41=b1 54=1 44=4 38=10 59=" + timeInForce);
+      LaneRequest replacement = subject.requests.removeLast();
+      subject.requests.clear();
+      subject.firm.upgradedOrders.handleClose();
+      subject.applyStep(subject.createStep(replacement, RESTING, 10), "150=5");
+      assertThat(subject.requests)
+          .filteredOn(request -> request.orderId() == replacement.orderId())
+          .filteredOn(request -> request.command().equals(Command.EXPIRY))
+          .hasSize(1 - timeInForce);
     }
   }
 
@@ -185,7 +216,8 @@ final class StoreTest {
       subject.completeRequest(ACCEPTED);
       subject.expectMessages("11=open2 150=4 44=91");
     }
-    try (var subject = new InProcessFirm(directory, new Instrument("NOVARA", BigDecimal.TEN))) {
+    try (var subject =
+        new InProcessFirm(directory, new Instrument("NOVARA", "EUR", BigDecimal.TEN))) {
       subject.logOn("34=3", "35=A");
       subject.receive(
           "35=2 34=4 7=200002 16=200006",
@@ -195,6 +227,19 @@ final class StoreTest {
           "11=open");
       subject.receive("35=H 34=5 11=done 54=1", "39=4 44=90");
       subject.receive("35=2 34=6 7=100004 16=0", "35=5");
+    }
+  }
+
+  @Test
+  void aSecondGatewayReportsNoDamageInAStoreThatIsInUse() throws Exception {
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.store.putValue(Table.HISTORY_RING, 9, 0L, "a".repeat(2000));
+      subject.store.commit(() -> {}).join();
+      byte[] intactLog = Files.readAllBytes(directory.resolve(LOG_FILE));
+      tearValue(intactLog, "a");
+      assertThatThrownBy(() -> new InProcessFirm(directory, INSTRUMENT))
+          .hasMessageContaining("is in use");
+      Files.write(directory.resolve(LOG_FILE), intactLog);
     }
   }
 

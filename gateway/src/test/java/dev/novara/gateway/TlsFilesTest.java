@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,5 +37,29 @@ final class TlsFilesTest {
     Files.copy(otherDirectory.resolve("tls.key"), directory.resolve("tls.key"), REPLACE_EXISTING);
     assertThatThrownBy(() -> TlsFiles.loadContext(directory, "localhost"))
         .hasMessageContaining("tls.key is not the key of the first certificate");
+  }
+
+  @Test
+  void aGeneratedCertificateGainsANewHostAndKeepsItsKey(@TempDir Path directory) throws Exception {
+    TlsFiles.loadContext(directory, "old.example");
+    X509Certificate first = readCertificate(directory);
+    TlsFiles.loadContext(directory, "0.0.0.0");
+    assertThat(readCertificate(directory)).isEqualTo(first);
+
+    TlsFiles.loadContext(directory, "192.0.2.1");
+    X509Certificate second = readCertificate(directory);
+    assertThat(second.getSubjectAlternativeNames())
+        .extracting(name -> (String) name.getLast())
+        .containsExactly("old.example", "192.0.2.1");
+    second.verify(first.getPublicKey());
+
+    TlsFiles.loadContext(directory, "old.example");
+    assertThat(readCertificate(directory)).isEqualTo(second);
+  }
+
+  private static X509Certificate readCertificate(Path directory) throws Exception {
+    try (var input = Files.newInputStream(directory.resolve("tls.crt"))) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
   }
 }

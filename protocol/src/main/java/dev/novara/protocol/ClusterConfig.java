@@ -80,6 +80,7 @@ public record ClusterConfig(
    * @param directory holds its store, its TLS files and its firms' passwords
    * @param lanes the lanes that it owns
    * @param symbol the FIX Symbol of the instrument
+   * @param currency the FIX Currency of its prices, or empty if the cluster file states none
    */
   public record Gateway(
       String host,
@@ -88,6 +89,7 @@ public record ClusterConfig(
       Path laneDirectory,
       List<Integer> lanes,
       String symbol,
+      String currency,
       BigDecimal tickSize,
       List<Integer> cpus) {
     public static final String DEFAULT_SYMBOL = "NOVARA";

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -157,6 +158,7 @@ public final class ClusterFile {
       Path laneDirectory,
       List<Integer> lanes,
       @Nullable String symbol,
+      @Nullable String currency,
       @Nullable Double tickSize,
       @Nullable List<Integer> cpus) {
     Gateway {
@@ -165,6 +167,9 @@ public final class ClusterFile {
       checkCpus("cpus", cpus);
       if (symbol != null && !symbol.matches("\\p{Print}{1,64}")) {
         throw new NovaraException("symbol must have 1 to 64 printable ASCII characters");
+      }
+      if (currency != null && !currency.matches("[A-Za-z]{3}")) {
+        throw new NovaraException("currency must have three letters, but is \"" + currency + "\"");
       }
       // A double keeps 15 decimal digits, so a shorter number is recovered exactly.
       if (tickSize != null
@@ -187,6 +192,7 @@ public final class ClusterFile {
           laneDirectory,
           lanes,
           requireNonNullElse(symbol, ClusterConfig.Gateway.DEFAULT_SYMBOL),
+          requireNonNullElse(currency, ""),
           convertTickSize(tickSize),
           requireNonNullElse(cpus, List.of()));
     }
@@ -208,6 +214,9 @@ public final class ClusterFile {
       BigDecimal firstTickSize = Gateway.convertTickSize(gateways.getFirst().tickSize());
       if (Gateway.convertTickSize(gateway.tickSize()).compareTo(firstTickSize) != 0) {
         throw new NovaraException(prefix + "tick_size must equal that of gateway[0]");
+      }
+      if (!Objects.equals(gateway.currency(), gateways.getFirst().currency())) {
+        throw new NovaraException(prefix + "currency must equal that of gateway[0]");
       }
       if (sequencers.stream()
           .noneMatch(sequencer -> sequencer.laneDirectory().equals(gateway.laneDirectory()))) {

@@ -104,6 +104,9 @@ public final class ClusterFileWriter {
       appendEntry("lane_directory", gateway.laneDirectory());
       appendEntry("lanes", gateway.lanes());
       appendEntry("symbol", gateway.symbol());
+      if (!gateway.currency().isEmpty()) {
+        appendEntry("currency", gateway.currency());
+      }
       appendEntry("tick_size", gateway.tickSize());
       appendEntry("cpus", gateway.cpus());
     }

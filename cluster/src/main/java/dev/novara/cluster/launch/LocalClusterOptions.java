@@ -153,6 +153,7 @@ public final class LocalClusterOptions {
                     laneDirectory,
                     gatewayLanes,
                     ClusterConfig.Gateway.DEFAULT_SYMBOL,
+                    "",
                     BigDecimal.ONE,
                     List.of())));
   }

@@ -85,6 +85,14 @@ class ClusterFileTest {
     assertThatThrownBy(
             () -> readVariant(text -> text + first + table.formatted(7411, "1") + tickSize))
         .hasMessageEndingWith("gateway[1].tick_size must equal that of gateway[0]");
+    String currency = "currency = \"EUR\"\n";
+    assertThat(readVariant(text -> text + first + currency).gateways().getFirst().currency())
+        .isEqualTo("EUR");
+    assertThatThrownBy(() -> readVariant(text -> text + first + "currency = \"euro\"\n"))
+        .hasMessageContaining("currency must have three letters");
+    assertThatThrownBy(
+            () -> readVariant(text -> text + first + currency + table.formatted(7411, "1")))
+        .hasMessageEndingWith("gateway[1].currency must equal that of gateway[0]");
   }
 
   @Test

@@ -1,0 +1,99 @@
+package dev.novara.gateway;
+
+import static dev.novara.gateway.FixMessages.getValue;
+import static dev.novara.gateway.GatewayCluster.GATEWAY;
+import static dev.novara.gateway.GatewayCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import quickfix.Message;
+
+/** What happens to one lane of a gateway does not stop the others. */
+final class LaneAvailabilityTest {
+  private static final String ORDER = "35=D 54=2 44=100 38=5 ";
+
+  @Test
+  void aRevokedOrMissingKeyStopsOnlyItsLaneUntilItIsReplaced() throws Exception {
+    try (var venue = new GatewayCluster();
+        var bystander = venue.createClient(1).logOn("");
+        var client = venue.createClient(2).logOn("")) {
+      client.exchange(ORDER + "11=a", "150=0");
+      venue.runCommand("key", "revoke", "--lane=2");
+      client.expect("35=5");
+      bystander.exchange("35=D 11=a 54=1 44=100 38=1", "150=0", "150=F");
+      assertThat(venue.readGatewayCounter("fix_lanes_without_key")).isEqualTo(1);
+      venue.runCommand("key", "replace", "--lane=2");
+      client.logOn("").expect("150=F 11=a 14=1");
+      client.exchange(ORDER + "11=b", "150=0");
+      assertThat(venue.readGatewayCounter("fix_lanes_without_key")).isZero();
+
+      venue.cluster.kill(GATEWAY);
+      Path keyFile = venue.config.keyDirectory().resolve("lane2.key");
+      Path movedFile = Files.move(keyFile, keyFile.resolveSibling("moved"));
+      venue.restartGateway();
+      bystander.logOn("").exchange("35=D 11=b 54=1 44=100 38=1", "150=0", "150=F");
+      Files.move(movedFile, keyFile);
+      client.logOn("").expect("150=F 11=a 14=2");
+    }
+  }
+
+  @Test
+  void aLaneReturnsFromAnotherGateway() throws Exception {
+    try (var venue = new GatewayCluster();
+        var bystander = venue.createClient(1).logOn("");
+        var client = venue.createClient(2).logOn("")) {
+      String text = Files.readString(venue.cluster.getConfigFile());
+      client.exchange(ORDER + "11=a", "150=0");
+      client.logOut();
+      restartGateway(venue, text.replace("lanes = [1, 2]", "lanes = [1]"));
+      bystander.logOn("").logOut();
+
+      restartGateway(
+          venue, text.replace("lanes = [1, 2]", "lanes = [2]").replace("gateway0", "other"));
+      var otherGateway = ClusterFile.read(venue.cluster.getConfigFile()).gateways().getFirst();
+      try (var moved = new FixClient(otherGateway, 2).logOn("")) {
+        moved.exchange(ORDER + "11=b", "150=0");
+        venue.runCommand("order", "--side=buy", "--price=100", "--quantity=6");
+        Message fill = moved.expect("150=F 11= 32=5");
+        moved.expect("150=F 11=b");
+        String step = getValue(fill, 17).split("-", -1)[0];
+        waitUntil(() -> venue.runCommand("tail", "--from", step).contains(",cancel,"));
+
+        restartGateway(venue, text);
+        client.logOn(" 141=Y").expect("150=F 11=a 39=2 97=Y 17=" + getValue(fill, 17));
+      }
+      client.exchange(ORDER + "11=b 97=Y", "35=j 58=forgotten_cl_ord_id");
+      bystander.logOn("").exchange("35=D 11=a 54=1 44=100 38=1", "150=0", "150=F");
+      client.expect("150=F 11= 32=1 97=");
+    }
+  }
+
+  @Test
+  void aFeedLeavesAPausedReplicaBeforeItsTimeout() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1).logOn("")) {
+      var attemptCount = new AtomicInteger();
+      waitUntil(
+          () -> {
+            int index = attemptCount.incrementAndGet();
+            var replica = new Member(Role.REPLICA, index % venue.config.replicas().size());
+            venue.cluster.pause(replica);
+            client.exchange(ORDER + "11=" + index, "11=" + index);
+            venue.cluster.resume(replica);
+            return venue.readGatewayLog().contains("lane 1 changes its replica");
+          });
+    }
+  }
+
+  private static void restartGateway(GatewayCluster venue, String clusterText) throws Exception {
+    venue.cluster.kill(GATEWAY);
+    Files.writeString(venue.cluster.getConfigFile(), clusterText);
+    venue.restartGateway();
+  }
+}

@@ -1,0 +1,9 @@
+# An ended session's cancel on disconnect ran a second time, and removed later orders
+
+- **Found by:** an independent model tester of the FIX gateway.
+- **Symptom:** The venue canceled after 3 s, while another host led or the gateway was down. When the gateway could send again, its own mass cancel removed an order that was entered since.
+- **Cause:** Nothing ended the waiting mass cancel.
+- **Fix:** The lane drops it if its feed shows the venue's cancel of that firm, and no order of the gateway follows that step or is still open. If the lane
+  can send before its feed has that step, both cancels remain.
+- **Test:** `GatewayRestartTest.anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder`, which failed before the fix.
+- **Reproduction:** It passes.
