@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class DiskTransfer implements AutoCloseable {
   private final ReplicaDirectory directory;
   private final int batchBytes;
+  private final boolean isForReplica;
   private final MessageWriter response = new MessageWriter();
   private @Nullable LogReader reader;
   private int readerRewriteCount;
@@ -26,7 +27,14 @@ final class DiskTransfer implements AutoCloseable {
   private int prefixPosition;
   private UnsafeBuffer chunk = new UnsafeBuffer(new byte[0]);
 
-  DiskTransfer(ReplicaDirectory directory, int batchBytes) {
+  /**
+   * Opens no file yet.
+   *
+   * @param isForReplica whether the requester stores the log. It then gets the oldest snapshot that
+   *     serves, because it never fetches the blocks that a snapshot replaces.
+   */
+  DiskTransfer(ReplicaDirectory directory, int batchBytes, boolean isForReplica) {
+    this.isForReplica = isForReplica;
     this.directory = directory;
     this.batchBytes = batchBytes;
   }
@@ -44,7 +52,11 @@ final class DiskTransfer implements AutoCloseable {
     }
     List<Long> blockIndexes = directory.getSnapshots().listSnapshots();
     if (!blockIndexes.isEmpty() && blockIndexes.getFirst() >= firstBlockIndex) {
-      snapshot = directory.getSnapshots().openNewestFile();
+      long minBlockIndex = Math.max(firstBlockIndex, directory.getLog().getFirstBlockIndex() - 1);
+      snapshot =
+          isForReplica
+              ? directory.getSnapshots().openOldestFile(minBlockIndex)
+              : directory.getSnapshots().openNewestFile();
     }
     if (snapshot != null && snapshot.getPrefix().position().blockIndex() < firstBlockIndex) {
       closeSnapshot();

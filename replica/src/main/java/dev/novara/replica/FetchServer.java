@@ -4,6 +4,7 @@ import dev.novara.consensus.FetchHandler;
 import dev.novara.consensus.LogTail;
 import dev.novara.consensus.MessageWriter;
 import dev.novara.protocol.net.Network.Connection;
+import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,7 +186,8 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   private Client getClient(Connection connection) {
     Client client = findClient(connection);
     if (client == null) {
-      client = new Client(connection, new DiskTransfer(directory, batchBytes));
+      boolean isReplica = connection.getPeer().role() == Principal.Role.REPLICA;
+      client = new Client(connection, new DiskTransfer(directory, batchBytes, isReplica));
       clients.add(client);
     }
     return client;

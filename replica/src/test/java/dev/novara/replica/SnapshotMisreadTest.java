@@ -109,7 +109,7 @@ final class SnapshotMisreadTest {
   /** Returns the messages of the prefix and the content, or no bytes if the transfer is aborted. */
   private byte[] transferSnapshot() {
     var messages = new ByteArrayOutputStream();
-    try (var transfer = new DiskTransfer(directory, content.length)) {
+    try (var transfer = new DiskTransfer(directory, content.length, true)) {
       if (!transfer.openSnapshot(1, true)) {
         return new byte[0];
       }

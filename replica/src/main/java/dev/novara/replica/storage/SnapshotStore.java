@@ -63,6 +63,13 @@ public final class SnapshotStore {
     return listCandidates().openFirst(_ -> true);
   }
 
+  /** As {@link #openNewestFile}, for the oldest one that includes {@code blockIndex}. */
+  public @Nullable SnapshotFile openOldestFile(long blockIndex) {
+    return listCandidates()
+        .reverseOrder()
+        .openFirst(prefix -> prefix.position().blockIndex() >= blockIndex);
+  }
+
   /** Returns the prefix of the newest intact snapshot, or the empty prefix. */
   public LogPrefix findNewestPrefix() {
     return Objects.requireNonNullElse(listCandidates().findFirstPrefix(_ -> true), LogPrefix.EMPTY);
