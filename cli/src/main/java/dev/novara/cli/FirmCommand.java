@@ -48,11 +48,10 @@ final class FirmCommand {
     LaneCommand.checkNewFirm(config, firm);
     Principal holder = Principal.ofFirm(firm);
     var issuer = new KeyIssuer(options.control, holder);
+    issuer.skipLostKeys();
     options.submitControl(ControlKind.ADD_FIRM, "exists on lane " + config.venue().getLane(firm));
+    issuer.publishCurrentKey();
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
-    if (keys.findKeyFileStep(holder).isEmpty()) {
-      issuer.updateKeyFile();
-    }
     System.out.println("Its key is " + keys.getKeyPath(holder) + ".");
   }
 

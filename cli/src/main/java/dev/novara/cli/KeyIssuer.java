@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Revokes and issues the key of one firm or lane. The replicas tell which key is current, because
@@ -34,6 +35,14 @@ final class KeyIssuer {
   private static final long MIN_TIME_KEY_STEP = 1L << 50;
 
   private static final long RECENT_MICROS = 3_600_000_000L;
+
+  /**
+   * Separates new keys from those of a history that a restore has lost.
+   *
+   * @param minKeyStep exceeds the key steps of that history
+   * @param trustedKeyStep that history has not replaced a key with at least this key step
+   */
+  private record KeyStepBound(long minKeyStep, long trustedKeyStep) {}
 
   private final ControlOptions control;
   private final Principal holder;
@@ -88,21 +97,20 @@ final class KeyIssuer {
    * writes the same replacement, so that all stay valid.
    */
   void replaceGrantedKey() {
-    boolean hasLostHistory =
-        IncarnationQuery.findIncarnation(access.withTimeout(CHECK_TIMEOUT), control.getTimeout())
-            != 0;
-    long keyStep = findCurrentKeyStep();
-    // After a restore, a later grant may have been lost, so only a recent key counts.
+    replaceGrantedKey(findCurrentKeyStep());
+  }
+
+  /** {@code keyStep} was current when the command began. */
+  void replaceGrantedKey(long keyStep) {
+    KeyStepBound bound = findBound();
     if (isUngranted(keyStep)
         && keys.findKeyFileStep(holder).orElse(keyStep) < keyStep
-        && (!hasLostHistory || readTimeMicros() - keyStep < RECENT_MICROS)) {
+        && keyStep >= bound.trustedKeyStep) {
       System.out.printf("This host's key of %s is already revoked.%n", holder.getName());
       keys.recordRevocation(holder, keyStep);
       writeKeyFile(keyStep);
     } else {
-      // Without the time, commands that run at once on several hosts choose the same key step.
-      long lowerBound = hasLostHistory ? readTimeMicros() : MIN_TIME_KEY_STEP;
-      writeKeyFile(revokeKey(keyStep, lowerBound, GRANT_END_BIT));
+      writeKeyFile(revokeKey(keyStep, bound.minKeyStep, GRANT_END_BIT));
     }
   }
 
@@ -110,9 +118,56 @@ final class KeyIssuer {
   void prepareGrantedKey() {
     long keyStep = findCurrentKeyStep();
     if (isUngranted(keyStep)) {
-      revokeKey(keyStep, 0, 0);
+      revokeKey(keyStep, findBound().minKeyStep, 0);
     }
     updateKeyFile();
+  }
+
+  /**
+   * Call it before a firm is added. A history that a restore has lost may have given that firm's
+   * first key to someone else, or have revoked it.
+   */
+  void skipLostKeys() {
+    if (keys.findKeyFileStep(holder).isEmpty() && findFirstRestoredStep().isPresent()) {
+      try (FeedQueries queries = access.openQueries()) {
+        if (!queries.getFirms(queries.getFinalStep()).contains(holder.index())) {
+          keys.recordRevocation(holder, readTimeMicros() & ~GRANT_END_BIT);
+        }
+      }
+    }
+  }
+
+  /** Logs a revocation that only this host knows of, and writes the current key. */
+  void publishCurrentKey() {
+    long keyStep = findRecordedKeyStep();
+    try (FeedQueries queries = access.openQueries()) {
+      if (queries.getKeyStep(holder) < keyStep) {
+        queryKeyStepsAfter(control.submitControl(createRevocation(keyStep)));
+      }
+    }
+    updateKeyFile();
+  }
+
+  /** The result is the same on every host, so that commands that run at once choose one key. */
+  private KeyStepBound findBound() {
+    OptionalLong firstStep = findFirstRestoredStep();
+    if (firstStep.isEmpty()) {
+      return new KeyStepBound(MIN_TIME_KEY_STEP, MIN_TIME_KEY_STEP);
+    }
+    try (FeedQueries queries = access.openQueries()) {
+      if (queries.getFinalStep() < firstStep.getAsLong()) {
+        // It creates that step, and revokes no key that the caller would keep.
+        control.submitControl(createRevocation(0));
+      }
+    }
+    OptionalLong startMicros =
+        IncarnationQuery.findTimeMicros(access, firstStep.getAsLong(), control.getTimeout());
+    long micros = startMicros.orElseGet(KeyIssuer::readTimeMicros);
+    return new KeyStepBound(micros, startMicros.isPresent() ? micros : micros - RECENT_MICROS);
+  }
+
+  private OptionalLong findFirstRestoredStep() {
+    return IncarnationQuery.findFirstStep(access.withTimeout(CHECK_TIMEOUT), control.getTimeout());
   }
 
   private static boolean isUngranted(long keyStep) {
@@ -125,7 +180,7 @@ final class KeyIssuer {
   }
 
   /** Makes this host's key file hold the current key. */
-  void updateKeyFile() {
+  private void updateKeyFile() {
     long keyStep = findCurrentKeyStep();
     if (keys.findKeyFileStep(holder).orElse(-1) == keyStep) {
       return;
@@ -140,8 +195,12 @@ final class KeyIssuer {
 
   private long findCurrentKeyStep() {
     try (FeedQueries queries = access.openQueries()) {
-      return Math.max(queries.getKeyStep(holder), keys.findLastKeyStep(holder));
+      return Math.max(queries.getKeyStep(holder), findRecordedKeyStep());
     }
+  }
+
+  private long findRecordedKeyStep() {
+    return KeyDirectory.open(config.keyDirectory()).findLastKeyStep(holder);
   }
 
   private List<Long> queryKeyStepsAfter(long step) {

@@ -76,6 +76,12 @@ final class LaneCommand {
               + options.lane
               + " belongs to a gateway; remove it from that table's lanes first");
     }
+    LaneGrant ended = LaneGrant.readEnded(config.keyDirectory(), options.lane);
+    if (ended != null) {
+      throw new NovaraException(
+          "%s may still have a valid key of lane %d; repeat 'novara lane revoke' first"
+              .formatted(ended.userName(), ended.lane()));
+    }
     var grant = new LaneGrant(options.lane, userName, userId, firms);
     checkFirms(config, grant);
     new KeyIssuer(options.control, Principal.ofLane(grant.lane())).prepareGrantedKey();
@@ -89,21 +95,26 @@ final class LaneCommand {
       description = "Ends the grant, also for a running process, and replaces the lane's key.")
   void revokeLane(@Mixin LaneOptions options) {
     ClusterConfig config = options.readConfig();
-    LaneGrant grant = LaneGrant.read(config.keyDirectory(), options.lane);
+    LaneGrant current = LaneGrant.read(config.keyDirectory(), options.lane);
+    LaneGrant grant =
+        current != null ? current : LaneGrant.readEnded(config.keyDirectory(), options.lane);
     if (grant == null) {
       throw new NovaraException("lane " + options.lane + " is not granted on this host");
     }
     var issuer = new KeyIssuer(options.control, Principal.ofLane(grant.lane()));
-    openGrants(config).removeGrant(grant);
+    if (current != null) {
+      openGrants(config).removeGrant(grant);
+    }
     System.out.printf("%s can no longer open lane %d.%n", grant.userName(), grant.lane());
     try {
       issuer.replaceGrantedKey();
     } catch (NovaraException exception) {
       throw new NovaraException(
-          "run 'novara key replace --lane %d', because the lane's key was not replaced: %s"
+          "repeat 'novara lane revoke --lane %d', because the lane's key was not replaced: %s"
               .formatted(grant.lane(), exception.getMessage()),
           exception);
     }
+    grant.deleteEnded(config.keyDirectory());
     waitForNewFiles(config, grant, options.control.getTimeout());
   }
 

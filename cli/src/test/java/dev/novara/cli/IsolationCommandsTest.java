@@ -13,6 +13,7 @@ import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.FreePorts;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.ClusterConfig;
@@ -27,9 +28,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
@@ -72,6 +75,10 @@ class IsolationCommandsTest {
     runCommand("key", "revoke", "--firm=6").assertSuccess();
     assertKeyIsRevoked(secondKey, 6);
     queryOrders(loadKey(Principal.ofFirm(2)), 2);
+
+    // It must not name the revoked file as the firm's key.
+    runCommand("firm", "add", "--firm=6").assertSuccess();
+    queryOrders(loadKey(firm), 6);
   }
 
   @Test
@@ -153,6 +160,30 @@ class IsolationCommandsTest {
 
     hosts.forEach(file -> runNovara("book", "--lane=0", "-c", file).assertSuccess());
     runCommand("lane", "revoke", "--lane=0").assertSuccess();
+  }
+
+  @Test
+  void laneRevokeThatDidNotReplaceTheKeyBlocksAGrantUntilItIsRepeated() throws IOException {
+    grantLaneZero(cluster.getConfigFile());
+    FeedAccess grantedKey = loadKey(Principal.ofLane(0));
+    // The command ends after its local part, as it gets no answer from a replica.
+    Path cutOffFile = cluster.getDirectory().resolve("cut-off.toml");
+    Iterator<Integer> ports = FreePorts.findPorts(LocalClusterOptions.PORT_COUNT).iterator();
+    Files.writeString(
+        cutOffFile,
+        Pattern.compile("port = \\d+")
+            .matcher(Files.readString(cluster.getConfigFile()))
+            .replaceAll(_ -> "port = " + ports.next()));
+    runNovara("lane", "revoke", "--lane=0", "--timeout=1", "-c", cutOffFile)
+        .assertUserError("key was not replaced");
+
+    runCommand("lane", "grant", "--lane=0", "--user=root", "--firms=0,2,6")
+        .assertUserError("lane revoke");
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+
+    assertKeyIsRevoked(grantedKey, 0);
+    assertThat(getPermissions(config.keyDirectory())).doesNotContainKey("lane0.key");
+    runCommand("lane", "revoke", "--lane=0").assertUserError("not granted");
   }
 
   private static KeyIssuer createLaneKeyIssuer(Path configFile) {

@@ -2,22 +2,32 @@ package dev.novara.cli;
 
 import static dev.novara.cli.CommandResult.runNovara;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
+import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
 
 /** Revokes keys that a history issued which a restore has lost, on real processes. */
 class RestoredKeysTest {
   @TempDir private Path directory;
   private Path configFile;
+  private Instant restoreTime;
 
   @Test
   void revokesKeysOfWhichNoRecordIsLeft() throws IOException {
@@ -62,10 +72,75 @@ class RestoredKeysTest {
     }
   }
 
+  @Test
+  void firmThatIsAddedAgainGetsNoKeyOfTheLostHistory() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    Path keyFile = directory.resolve("data/keys/firm8.key");
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("firm add --firm 8").assertSuccess();
+    }
+    Path lostKey = Files.move(keyFile, directory.resolve("lost.key"));
+    restoreBackup();
+
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      runCommand("firm add --firm 8").assertSuccess();
+      Path newKey = Files.move(keyFile, directory.resolve("new.key"));
+      Files.move(lostKey, keyFile);
+      runCommand("book --key-of-firm 8").assertUserError("revoked");
+      Files.move(newKey, keyFile, REPLACE_EXISTING);
+      runCommand("book --key-of-firm 8").assertSuccess();
+    }
+  }
+
+  @Test
+  void laneRevokeOnTwoHostsAtOnceWritesOneKey() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    restoreBackup();
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      assertHostsChooseOneKeyStep();
+    }
+  }
+
+  /** Both read the current key step before either revokes it. */
+  private void assertHostsChooseOneKeyStep() {
+    long restoreMicros = ChronoUnit.MICROS.between(Instant.EPOCH, restoreTime);
+    KeyDirectory keys = KeyDirectory.open(directory.resolve("data/keys"));
+    var keySteps = new HashSet<Long>();
+    for (int host = 0; host < 2; host++) {
+      new KeyIssuer(
+              CommandLine.populateCommand(new ControlOptions(), "-c", configFile.toString()),
+              Principal.ofLane(0))
+          .replaceGrantedKey(0);
+      keySteps.add(keys.findKeyFileStep(Principal.ofLane(0)).orElseThrow());
+    }
+    assertThat(keySteps).singleElement().matches(keyStep -> keyStep > restoreMicros);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without the first step after the restore, each host uses its own clock",
+      withExceptions = AssertionError.class)
+  void laneRevokeOnTwoHostsAtOnceWritesOneKeyWithoutTheArchives() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    restoreBackup();
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      List.of("halt", "snapshot", "prune").forEach(line -> runCommand(line).assertSuccess());
+      cluster.stopInOrder();
+    }
+    for (int index = 0; index < 5; index++) {
+      IoUtil.delete(directory.resolve("data/replica" + index + "/archive").toFile(), false);
+    }
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      assertHostsChooseOneKeyStep();
+    }
+  }
+
   private void restoreBackup() {
     for (int index = 0; index < 5; index++) {
       IoUtil.delete(directory.resolve("data/replica" + index).toFile(), false);
     }
+    restoreTime = Instant.now();
     runNovara("restore", directory.resolve("backup"), "-c", configFile).assertSuccess();
   }
 

@@ -35,7 +35,15 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
 
   /** Returns null if the lane is not granted. */
   public static @Nullable LaneGrant read(Path keyDirectory, int lane) {
-    Path path = getPath(keyDirectory, lane);
+    return readFile(getPath(keyDirectory, lane), lane);
+  }
+
+  /** Returns a grant that has ended, but whose user's key may still be valid, or null. */
+  public static @Nullable LaneGrant readEnded(Path keyDirectory, int lane) {
+    return readFile(getEndedPath(keyDirectory, lane), lane);
+  }
+
+  private static @Nullable LaneGrant readFile(Path path, int lane) {
     var properties = new Properties();
     try (InputStream input = Files.newInputStream(path)) {
       properties.load(input);
@@ -73,9 +81,20 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     syncDirectory(keyDirectory);
   }
 
-  void delete(Path keyDirectory) throws IOException {
-    Files.delete(getPath(keyDirectory, lane));
+  void markEnded(Path keyDirectory) throws IOException {
+    Files.move(getPath(keyDirectory, lane), getEndedPath(keyDirectory, lane), ATOMIC_MOVE);
     syncDirectory(keyDirectory);
+  }
+
+  /** Deletes the record of an ended grant. Call it once its user's key is revoked. */
+  public void deleteEnded(Path keyDirectory) {
+    try {
+      Files.deleteIfExists(getEndedPath(keyDirectory, lane));
+      syncDirectory(keyDirectory);
+    } catch (IOException exception) {
+      throw IoErrors.createException(
+          "cannot delete " + getEndedPath(keyDirectory, lane), exception);
+    }
   }
 
   /** Returns the error for another owner that would use this lane. */
@@ -92,6 +111,10 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }
+  }
+
+  private static Path getEndedPath(Path keyDirectory, int lane) {
+    return keyDirectory.resolve("lane" + lane + ".ended-grant");
   }
 
   private static Path getPath(Path keyDirectory, int lane) {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 
@@ -43,6 +44,7 @@ public final class LaneGrants {
       try {
         LaneGrant grant = LaneGrant.read(keyDirectory, lane);
         if (grant != null) {
+          checkUserId(keyDirectory, grant);
           setLaneAccess(laneDirectory, grant, READ_WRITE, true);
         }
       } catch (IOException | NovaraException exception) {
@@ -52,6 +54,21 @@ public final class LaneGrants {
                 "cannot restore the grant of lane " + lane + ": " + exception.getMessage());
       }
     }
+  }
+
+  /** The key directory may come from a host on which the users have other ids. */
+  private static void checkUserId(Path keyDirectory, LaneGrant grant) throws IOException {
+    OptionalInt userId = AccessControlLists.findUserId(grant.userName());
+    if (userId.equals(OptionalInt.of(grant.userId()))) {
+      return;
+    }
+    // A name is also unknown while a directory service is down.
+    if (userId.isPresent()) {
+      setKeyAccess(keyDirectory, grant, NONE);
+    }
+    throw new NovaraException(
+        "%s does not have the user id %s on this host; run 'novara lane revoke', and grant the lane again"
+            .formatted(grant.userName(), Integer.toUnsignedString(grant.userId())));
   }
 
   /** Stores and applies {@code grant}, which may replace one of the same user. */
@@ -70,7 +87,7 @@ public final class LaneGrants {
     }
   }
 
-  /** Removes {@code grant}, and replaces the files that its user's processes may have open. */
+  /** Ends {@code grant}, and replaces the files that its user's processes may have open. */
   public void removeGrant(LaneGrant grant) {
     boolean hasOtherLane =
         IntStream.range(0, Limits.MAX_LANES)
@@ -91,17 +108,22 @@ public final class LaneGrants {
       for (Path directory : directories) {
         LaneFileReplacement.replaceFiles(directory, grant.lane());
       }
-      grant.delete(keyDirectory);
+      grant.markEnded(keyDirectory);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot revoke lane " + grant.lane(), exception);
     }
   }
 
-  private void setAccess(LaneGrant grant, boolean hasLane, boolean hasAnyLane) throws IOException {
+  private static void setKeyAccess(Path keyDirectory, LaneGrant grant, int permissions)
+      throws IOException {
     Path keyFile = KeyDirectory.open(keyDirectory).getKeyPath(Principal.ofLane(grant.lane()));
     if (Files.exists(keyFile)) {
-      AccessControlLists.setUserPermissions(keyFile, grant.userId(), hasLane ? READ : NONE);
+      AccessControlLists.setUserPermissions(keyFile, grant.userId(), permissions);
     }
+  }
+
+  private void setAccess(LaneGrant grant, boolean hasLane, boolean hasAnyLane) throws IOException {
+    setKeyAccess(keyDirectory, grant, hasLane ? READ : NONE);
     setDirectoryAccess(keyDirectory, grant, hasAnyLane);
     for (Path directory : laneDirectories) {
       if (Files.exists(LaneDirectory.getControlPath(directory))) {

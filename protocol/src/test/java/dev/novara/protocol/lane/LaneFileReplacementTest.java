@@ -1,10 +1,12 @@
 package dev.novara.protocol.lane;
 
+import static dev.novara.protocol.runtime.AccessControlLists.getUserPermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.runtime.AccessControlLists;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -16,7 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LaneFileReplacementTest {
-  private final LaneGrant grant = new LaneGrant(1, "nobody", 65_534, List.of(1));
+  private final LaneGrant grant =
+      new LaneGrant(1, "nobody", AccessControlLists.findUserId("nobody").orElseThrow(), List.of(1));
 
   @TempDir private Path root;
   private Path directory;
@@ -48,6 +51,22 @@ class LaneFileReplacementTest {
     assertThat(new String(stat.getInputStream().readAllBytes(), StandardCharsets.UTF_8).lines())
         .as("allocated blocks")
         .containsExactly("0", "0", "0");
+  }
+
+  @Test
+  void grantIsNotRestoredForAnIdThatItsUserNoLongerHas() throws IOException {
+    Path keys = root.resolve("keys");
+    grants.addGrant(new LaneGrant(0, "nobody", 54_321, List.of(0)));
+    Path newDirectory = root.resolve("new-lanes");
+    LaneDirectory.prepare(
+        newDirectory, new LaneSettings(new VenueSettings(2, 2, 100), 1, 5_000, 10_000_000));
+
+    LaneGrants.restoreGrants(keys, newDirectory, 2);
+
+    assertThat(getUserPermissions(newDirectory.resolve("lane-0.requests"), 54_321)).isZero();
+    assertThat(getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
+    assertThat(getUserPermissions(newDirectory.resolve("lane-1.requests"), grant.userId()))
+        .isPositive();
   }
 
   @Test

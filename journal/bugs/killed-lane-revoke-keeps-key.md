@@ -1,0 +1,7 @@
+# An interrupted `lane revoke` left the user's key valid for the next grant
+
+- **Found by:** an independent model tester of the operator's tools.
+- **Symptom:** The repeated command said that the lane was not granted. The next user got the same key, and the previous one read its orders.
+- **Cause:** The command deleted the grant's file before it revoked the key.
+- **Fix:** It renames the file to `laneN.ended-grant`, which opens nothing, and deletes that once the key is replaced. A repeat continues from there, and `lane grant` refuses meanwhile.
+- **Test:** `IsolationCommandsTest.laneRevokeThatDidNotReplaceTheKeyBlocksAGrantUntilItIsRepeated`. Only the reproduction was seen to fail before the fix.
