@@ -57,17 +57,23 @@ final class SegmentMaintenance implements Agent {
     nextWorkNanos = nowNanos + INTERVAL_NANOS;
 
     try {
-      boolean isCleanupDue = nowNanos - nextArchivalNanos >= 0;
-      return (isCleanupDue && tryCleanupTask()) || prepareSpare() || tryCompactPart() ? 1 : 0;
-    } catch (ArchiveFailureException exception) {
-      System.getLogger(SegmentMaintenance.class.getName())
-          .log(System.Logger.Level.WARNING, exception.getMessage() + "; it stays in the directory");
-      nextArchivalNanos = nowNanos + ARCHIVE_FAILURE_INTERVAL_NANOS;
-      return 0;
+      return tryDueCleanupTask(nowNanos) || prepareSpare() || tryCompactPart() ? 1 : 0;
     } catch (DiskFullException exception) {
       // The log reports a full disk when it needs the space itself.
       nextWorkNanos = nowNanos + DISK_FULL_INTERVAL_NANOS;
       return 0;
+    }
+  }
+
+  /** The archive can be another file system, so even a full one must not stop the other work. */
+  private boolean tryDueCleanupTask(long nowNanos) {
+    try {
+      return nowNanos - nextArchivalNanos >= 0 && tryCleanupTask();
+    } catch (ArchiveFailureException | DiskFullException exception) {
+      System.getLogger(SegmentMaintenance.class.getName())
+          .log(System.Logger.Level.WARNING, exception.getMessage() + "; it stays in the directory");
+      nextArchivalNanos = nowNanos + ARCHIVE_FAILURE_INTERVAL_NANOS;
+      return false;
     }
   }
 

@@ -44,6 +44,28 @@ class CompactionTest {
   }
 
   @Test
+  void aFullArchiveDoesNotStopCompaction() throws Exception {
+    writeLog(2 * SEGMENT_STEPS);
+    disk.crashProcess();
+    directory =
+        BlockChain.openDirectory(
+            new ForwardingDisk(disk) {
+              @Override
+              public void addToArchive(String name, String archivedName) {
+                throw new DiskFullException("archive");
+              }
+            },
+            SETTINGS);
+    BlockLog log = directory.getLog();
+    log.getMaintenance().scheduleArchival(log.getSegments().getFirst().sequence());
+    log.advanceFinalBlockIndex(Long.MAX_VALUE);
+
+    runMaintenance();
+
+    assertThat(sumSegmentBytes()).isLessThan(1000L * positions.size());
+  }
+
+  @Test
   void openReadersContinueInTheCopy() throws Exception {
     writeLog(SEGMENT_STEPS - 10);
     List<LogReader> readers = new ArrayList<>();
