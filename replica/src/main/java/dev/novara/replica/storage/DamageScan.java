@@ -27,15 +27,26 @@ final class DamageScan {
     // The next segment records the end and the history of a closed one.
     boolean isClosed = lastBlockIndex != Long.MAX_VALUE;
     boolean isAfterGap = false;
+    boolean isHistoryLost = false;
     while (cursor.getBlockIndex() < lastBlockIndex) {
+      LogPrefix checkpoint =
+          !isClosed && (isAfterGap || isHistoryLost)
+              ? reader.readCheckpoint(head.prefix().history())
+              : null;
+      if (checkpoint != null) {
+        cursor.setPosition(checkpoint.position());
+        history = checkpoint.history();
+        isAfterGap = false;
+        isHistoryLost = false;
+      }
       BlockHeader block = reader.readBlock();
       if (block != null) {
-        // Epochs ascend, so a gap between two blocks of one epoch hides no epoch start.
-        if (isAfterGap
-            ? !isClosed && (block.isEpochStart() || block.getEpoch() != history.getLastEpoch())
-            : !cursor.isFollowedBy(block)) {
+        if (!isAfterGap && !cursor.isFollowedBy(block)) {
           return false;
         }
+        // Epochs ascend, so a gap between two blocks of one epoch hides no epoch start.
+        isHistoryLost |=
+            isAfterGap && (block.isEpochStart() || block.getEpoch() != history.getLastEpoch());
         isAfterGap = false;
         cursor.advanceTo(block);
         history = block.isEpochStart() ? history.withEntry(block.getEpochEntry()) : history;
@@ -46,7 +57,7 @@ final class DamageScan {
         recordDamage(segment, lastBlockIndex);
         return true;
       } else {
-        return !isAfterGap;
+        return !isAfterGap && !isHistoryLost;
       }
     }
     return true;

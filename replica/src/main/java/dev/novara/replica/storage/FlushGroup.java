@@ -82,6 +82,12 @@ final class FlushGroup {
             lastField)
         .encode(buffer.getBytes());
     int length = prefixOffset + prefixBytes;
+    if (position > 0) {
+      int paddingBytes = PageBuffer.alignToPage(length) - length;
+      length +=
+          GroupCheckpoint.encode(
+              start, history, segment.base(), buffer.getBytes(), length, paddingBytes);
+    }
     int gapBytes = hasWriteGap ? Disk.WRITE_GAP_BYTES : 0;
     buffer.ensureCapacity(length + gapBytes);
     buffer.getBytes().setMemory(length, gapBytes, (byte) 0);

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The header of a flush group: the bytes of one write and one flush. A group starts on a page of
  * its own, so no write touches a page that an earlier flush made durable. Blocks follow the header.
- * The first group of a segment then has a {@link LogPrefix}. Zeros pad the last page.
+ * The first group of a segment then has a {@link LogPrefix}, and a later one may have a {@link
+ * GroupCheckpoint}. Zeros pad the last page.
  *
  * <pre>
  *  0       record frame

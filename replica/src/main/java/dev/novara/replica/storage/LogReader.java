@@ -107,10 +107,12 @@ public final class LogReader implements AutoCloseable {
     }
   }
 
-  /**
-   * After a {@link LogDamageException}, moves to the next flush group or segment that is readable.
-   */
+  /** After a {@link LogDamageException}, moves to the next block or segment that is readable. */
   public void skipDamage() {
+    if (segmentReader.skipToBlock(nextBlockIndex, segmentLastBlockIndex)) {
+      nextBlockIndex = segmentReader.getNextBlockIndex();
+      return;
+    }
     GroupHeader group = segmentReader.findLaterGroup();
     while (group != null && group.firstBlockIndex() < segmentReader.getNextBlockIndex()) {
       segmentReader.moveToGroup(group.position(), segmentReader.getNextBlockIndex());
@@ -154,7 +156,14 @@ public final class LogReader implements AutoCloseable {
         long blockIndex =
             Math.clamp(
                 segmentReader.getNextBlockIndex(), current.base().blockIndex() + 1, nextBlockIndex);
-        view.reportDamage(new LogView.Damage(current, blockIndex), nextBlockIndex);
+        boolean isSkipped =
+            segmentReader.getNextBlockIndex() < nextBlockIndex
+                && segmentReader.skipToBlock(nextBlockIndex, nextBlockIndex);
+        view.reportDamage(
+            new LogView.Damage(current, blockIndex), isSkipped ? blockIndex : nextBlockIndex);
+        if (isSkipped) {
+          continue;
+        }
         throw new LogDamageException(
             "block "
                 + blockIndex

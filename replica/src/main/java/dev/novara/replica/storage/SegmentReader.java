@@ -2,6 +2,7 @@ package dev.novara.replica.storage;
 
 import static dev.novara.replica.storage.Disk.PAGE_BYTES;
 
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
@@ -95,27 +96,101 @@ final class SegmentReader implements AutoCloseable {
       blocksEndPosition = group.getBlocksEndPosition();
       nextGroupPosition = group.getNextGroupPosition();
     }
-    int offset = window.load(blockPosition, BlockHeader.BYTES);
+    BlockHeader block = loadBlock(blockPosition, blocksEndPosition, nextBlockIndex);
+    if (block != null) {
+      blockPosition += block.getLength();
+      nextBlockIndex++;
+    }
+    return block;
+  }
+
+  /**
+   * After a defect, moves to the first intact block of the same group whose index is from {@code
+   * minIndex} to {@code maxIndex}. Returns false, and does not move, if there is none.
+   */
+  boolean skipToBlock(long minIndex, long maxIndex) {
+    boolean hasHeader = blockPosition != blocksEndPosition;
+    long startPosition = hasHeader ? blockPosition : groupPosition + GroupHeader.BYTES;
+    long endPosition = hasHeader ? blocksEndPosition : findEndOfGroup();
+    // A damaged length hides the next block's position, so each byte is a candidate.
+    for (long position = startPosition; position < endPosition; position++) {
+      int offset = window.load(position, BlockHeader.BYTES);
+      if (offset < 0) {
+        return false;
+      }
+      long highestIndex = nextBlockIndex + (position - startPosition) / BlockHeader.BYTES;
+      long index = header.wrap(window.getBytes(), offset).getBlockIndex();
+      if (index >= minIndex
+          && index <= Math.min(maxIndex, highestIndex)
+          && loadBlock(position, endPosition, index) != null) {
+        blockPosition = position;
+        nextBlockIndex = index;
+        if (!hasHeader) {
+          blocksEndPosition = findEndOfIntactBlocks(endPosition);
+          nextGroupPosition = endPosition;
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a position at or after the end of the current group, whose header is invalid. */
+  private long findEndOfGroup() {
+    GroupHeader later = findLaterGroup();
+    return later == null
+        ? groupPosition + PAGE_BYTES + GroupHeader.MAX_PART_BYTES
+        : later.position();
+  }
+
+  private long findEndOfIntactBlocks(long endPosition) {
+    long position = blockPosition;
+    for (long index = nextBlockIndex; ; index++) {
+      BlockHeader block = loadBlock(position, endPosition, index);
+      if (block == null) {
+        return position;
+      }
+      position += block.getLength();
+    }
+  }
+
+  /** Returns null unless an intact block with {@code blockIndex} is at {@code position}. */
+  private @Nullable BlockHeader loadBlock(long position, long endPosition, long blockIndex) {
+    int offset = window.load(position, BlockHeader.BYTES);
     int length = offset < 0 ? 0 : header.wrap(window.getBytes(), offset).getLength();
     if (length < BlockHeader.BYTES
-        || length > Math.min(BlockHeader.MAX_BLOCK_BYTES, blocksEndPosition - blockPosition)) {
+        || length > Math.min(BlockHeader.MAX_BLOCK_BYTES, endPosition - position)) {
       return null;
     }
-    offset = window.load(blockPosition, length);
+    offset = window.load(position, length);
     if (offset < 0) {
       return null;
     }
     try {
       BlockHeader block = validator.validate(window.getBytes(), offset, length);
-      if (block.getBlockIndex() != nextBlockIndex) {
-        return null;
-      }
-      blockPosition += length;
-      nextBlockIndex++;
-      return block;
+      return block.getBlockIndex() == blockIndex ? block : null;
     } catch (MalformedDataException exception) {
       return null;
     }
+  }
+
+  /**
+   * Returns the log prefix before the next block, if the reader is at the start of a group that has
+   * a checkpoint. {@code baseHistory} is that of the segment's base.
+   */
+  @Nullable LogPrefix readCheckpoint(EpochHistory baseHistory) {
+    GroupHeader group =
+        blockPosition == blocksEndPosition ? readGroupHeader(nextGroupPosition) : null;
+    if (group == null || group.prefixBytes() > 0) {
+      return null;
+    }
+    int paddingBytes = Math.floorMod(-group.getBlocksEndPosition(), PAGE_BYTES);
+    int offset = window.load(group.getBlocksEndPosition(), paddingBytes);
+    LogPrefix prefix =
+        offset < 0
+            ? null
+            : GroupCheckpoint.decode(window.getBytes(), offset, paddingBytes, baseHistory);
+    return prefix != null && prefix.position().blockIndex() == nextBlockIndex - 1 ? prefix : null;
   }
 
   /**

@@ -15,7 +15,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamageTest {
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(7);
@@ -210,9 +209,6 @@ class DamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the last segment stores an epoch's entry only in its start block",
-      withExceptions = AssertionError.class)
   void damageToAFinalEpochStartKeepsTheLogsEnd() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);
     for (int count = 0; count < 2; count++) {
@@ -251,9 +247,6 @@ class DamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a reader stops at the first defect of a flush group",
-      withExceptions = LogDamageException.class)
   void anIntactBlockAfterADamagedOneOfItsGroupIsReadable() {
     BlockLog log = BlockChain.openDirectory(disk).getLog();
     BlockChain.appendBlock(log, chain.addBlock());

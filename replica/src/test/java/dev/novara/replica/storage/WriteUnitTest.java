@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.Arrays;
 import java.util.SortedMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An interrupted write invalidates each 16 KiB unit that it touches. A file starts at any page. */
 class WriteUnitTest {
@@ -20,6 +22,18 @@ class WriteUnitTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void anInterruptedFlushLosesNoFlushedBlock(int firstPageInUnit) throws Exception {
+    assertNoLoss(UNIT_BYTES, firstPageInUnit);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gap covers only the units up to its own size",
+      withExceptions = AssertionError.class)
+  void anInterruptedFlushOfALargerUnitLosesNoFlushedBlock() throws Exception {
+    assertNoLoss(4 * UNIT_BYTES, 0);
+  }
+
+  private void assertNoLoss(int unitBytes, int firstPageInUnit) throws Exception {
     var chain = new BlockChain(7);
     String name = directory.getLog().getSegments().getLast().getFileName();
     for (int count = 0; count < 8; count++) {
@@ -27,7 +41,7 @@ class WriteUnitTest {
       SortedMap<String, byte[]> files = StoredBytes.readFiles(disk);
       int position = files.get(name).length;
       files.put(name, Arrays.copyOf(files.get(name), position + PAGE_BYTES));
-      invalidateUnits(files.get(name), position, position + PAGE_BYTES, firstPageInUnit);
+      invalidateUnits(files.get(name), position, position + PAGE_BYTES, unitBytes, firstPageInUnit);
 
       ReplicaDirectory recovered = BlockChain.openDirectory(StoredBytes.createDisk(files));
 
@@ -46,7 +60,7 @@ class WriteUnitTest {
       SortedMap<String, byte[]> files = StoredBytes.readFiles(disk);
       byte[] content = files.get(FileNames.METADATA);
       int position = Arrays.mismatch(previous, content) / PAGE_BYTES * PAGE_BYTES;
-      invalidateUnits(content, position, position + 2 * PAGE_BYTES, firstPageInUnit);
+      invalidateUnits(content, position, position + 2 * PAGE_BYTES, UNIT_BYTES, firstPageInUnit);
 
       ReplicaMetadata metadata =
           BlockChain.openDirectory(StoredBytes.createDisk(files)).getMetadata();
@@ -56,10 +70,11 @@ class WriteUnitTest {
     }
   }
 
-  private static void invalidateUnits(byte[] content, int start, int end, int firstPageInUnit) {
+  private static void invalidateUnits(
+      byte[] content, int start, int end, int unitBytes, int firstPageInUnit) {
     int shift = firstPageInUnit * PAGE_BYTES;
-    int unitStart = (start + shift) / UNIT_BYTES * UNIT_BYTES - shift;
-    int unitEnd = Math.ceilDiv(end + shift, UNIT_BYTES) * UNIT_BYTES - shift;
+    int unitStart = (start + shift) / unitBytes * unitBytes - shift;
+    int unitEnd = Math.ceilDiv(end + shift, unitBytes) * unitBytes - shift;
     Arrays.fill(content, Math.max(0, unitStart), Math.min(content.length, unitEnd), (byte) 0xA5);
   }
 }
