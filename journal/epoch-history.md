@@ -29,5 +29,5 @@ Appending an epoch copied the list, so scanning a log of n epochs took n² time.
 ## What remains
 
 An epoch takes about 400 bytes of a sequencer's heap, by calculation: one entry for itself and one for each replica. The default heap
-of 512 MiB therefore holds about a million, which is an election every 30 s for a year. `-Xmx` raises it. Each segment and snapshot
+of 1 GiB therefore holds about a million beside the largest snapshot, which is an election every 30 s for a year. `-Xmx` raises it. Each segment and snapshot
 repeats the history, at 24 bytes an epoch.
