@@ -6,7 +6,6 @@
 |---|---|---|---|
 | The host stops every responder | No process can move the cutoff | No fix in software | `responseIsOnTimeWhileTheHostStopsAllResponders` |
 | Three disks stall | No quorum has flushed, so a notice would be false | No fix in software; the client gets FINALITY_DELAYED | `finalityIsOnTimeWhileThreeDisksStall` |
-| The active sequencer stalls for an election timeout | The successor adopts only the replicas' logs | Not attempted | `stallOfTheActiveSequencerRevokesNothing` |
+| The active sequencer is paused or cut off, or starves for longer than the settle time | Its last answered steps are only in its own memory | No fix: a successor cannot tell it from a crashed one, and gives the same step numbers to other requests | `stallOfTheActiveSequencerRevokesNothing` |
 
-Benchmarks also revoked results while only the replicas were starved. `ReplicaStallScenarioTest` pauses three to five replicas for up to 13 election timeouts in the simulator, and
-nothing is revoked, so that cause is still unknown. It has not been tried on a spinning cluster with loaded CPUs.
+A standby on the same host could read those steps if the step queue were in shared memory; that was not built. [Shorter stalls](stalled-replicas-depose-sequencer.md) revoke nothing.

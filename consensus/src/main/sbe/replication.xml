@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="5" byteOrder="littleEndian">
+                   id="1" version="6" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -73,6 +73,8 @@
     <field name="verified" id="17" type="Flag"/>
     <field name="electionTimeoutNanos" id="18" type="int64"/>
     <field name="damagedBlockIndex" id="19" type="int64"/>
+    <field name="fencingToken" id="20" type="int64"/>
+    <field name="syncedFencingToken" id="21" type="int64"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>
@@ -106,6 +108,7 @@
   </sbe:message>
   <sbe:message name="ConfirmRequest" id="11">
     <field name="epoch" id="1" type="int32"/>
+    <field name="fencingToken" id="2" type="int64"/>
   </sbe:message>
   <sbe:message name="Join" id="12">
     <field name="epoch" id="1" type="int32"/>
@@ -121,6 +124,7 @@
   </sbe:message>
   <sbe:message name="Heartbeat" id="14">
     <field name="epoch" id="1" type="int32"/>
+    <field name="fencingToken" id="2" type="int64"/>
   </sbe:message>
   <sbe:message name="RepairRequest" id="19">
     <field name="lostBlockIndex" id="1" type="int64"/>

@@ -93,10 +93,11 @@ public final class ClusterObserver implements Network.Handler {
   private View createView() {
     Map<Integer, Report> copies = new TreeMap<>();
     for (int index = 0; index < reports.getCount(); index++) {
-      SequencerReport report = reports.getReport(index);
+      SequencerReport report =
+          reports.findReport(reports.getReport(index).getSequencerIndex(), nowNanos);
       if (report.isPresent(nowNanos)) {
         copies.put(
-            index,
+            report.getSequencerIndex(),
             new Report(
                 report.getState(),
                 report.getStall(),

@@ -35,6 +35,7 @@ final class Election {
     Stage stage = Stage.EXCLUDED;
     ReplicaState state;
     boolean isVerified;
+    FencingTokens tokens;
     long bootId;
 
     /**
@@ -54,6 +55,7 @@ final class Election {
       connection = session.isMember() || isObsolete ? session.getConnection() : null;
       state = session.getState();
       isVerified = session.isVerified();
+      tokens = session.getFencingTokens();
       bootId = isObsolete ? session.getBootId() : 0;
       expectedPromise = isObsolete ? session.getPromisedEpoch() : epoch;
     }
@@ -80,6 +82,7 @@ final class Election {
   private final Ballot[] ballots;
   private final ElectionQuorum quorum = new ElectionQuorum();
   private boolean isConfirming;
+  private long fencingToken;
 
   /**
    * Requests the grants. A replica that still receives heartbeats of {@code replacedEpoch} grants
@@ -148,6 +151,7 @@ final class Election {
     ballot.stage = Stage.GRANTED;
     ballot.state = MessageReader.toReplicaState(response.stateRaw());
     ballot.isVerified = response.verifiedRaw() == Flag.TRUE.value();
+    ballot.tokens = session.getFencingTokens();
     ballot.bootId = response.bootId();
     ballot.log =
         new LogSummary(session.getHistory(), response.lastBlockIndex(), response.lastStep());
@@ -202,12 +206,31 @@ final class Election {
 
   private void requestConfirmations() {
     isConfirming = true;
-    writer.beginConfirmRequest().epoch(epoch);
+    fencingToken = selectFencingToken();
+    writer.beginConfirmRequest().epoch(epoch).fencingToken(fencingToken);
     for (Ballot ballot : ballots) {
       if (ballot.hasReached(Stage.GRANTED) && ballot.connection != null) {
         writer.sendTo(ballot.connection);
       }
     }
+  }
+
+  /** A quorum with an unsynced granter has three other members, which all store the token. */
+  private long selectFencingToken() {
+    long token = getGranters().getFencingToken();
+    for (Ballot ballot : ballots) {
+      if (isGranter(ballot.session)
+          && ballot.state != ReplicaState.SYNCED
+          && ballot.tokens.needsNewToken(ballot.isVerified, token)) {
+        return FencingTokens.createNextToken(token, epoch);
+      }
+    }
+    return token;
+  }
+
+  /** Returns the token of the confirmation round. */
+  long getFencingToken() {
+    return fencingToken;
   }
 
   private boolean hasQuorum(Stage minStage) {
@@ -218,7 +241,7 @@ final class Election {
     quorum.clear();
     for (Ballot ballot : ballots) {
       if (ballot.hasReached(minStage)) {
-        quorum.add(ballot.state, ballot.isVerified);
+        quorum.add(ballot.state, ballot.isVerified, ballot.tokens);
       }
     }
     return quorum;

@@ -10,6 +10,10 @@ final class ElectionQuorum {
   /** Disks that may be rolled back without a host record to show it. */
   private static final int MAX_HIDDEN_ROLLBACKS = 2;
 
+  /** The first {@link #verifiedCount} are those of the verified replicas. */
+  private final FencingTokens[] verifiedTokens = new FencingTokens[Limits.REPLICA_COUNT];
+
+  private long fencingToken;
   private int syncedCount;
   private int verifiedCount;
   private int restartedCount;
@@ -17,6 +21,7 @@ final class ElectionQuorum {
   private boolean isSuperseded;
 
   void clear() {
+    fencingToken = 0;
     syncedCount = 0;
     verifiedCount = 0;
     isSuperseded = false;
@@ -28,16 +33,19 @@ final class ElectionQuorum {
   void add(ReplicaSession session) {
     isSuperseded |= session.getMembership() == ReplicaSession.Membership.SUPERSEDING;
     if (session.isMember() || session.getMembership() == ReplicaSession.Membership.OBSOLETE) {
-      add(session.getState(), session.isVerified());
+      add(session.getState(), session.isVerified(), session.getFencingTokens());
     }
   }
 
-  void add(ReplicaState state, boolean isVerified) {
+  void add(ReplicaState state, boolean isVerified, FencingTokens tokens) {
+    fencingToken = Math.max(fencingToken, tokens.highest());
     switch (state) {
       case SYNCED -> syncedCount++;
       case RESTARTED -> {
         restartedCount++;
-        verifiedCount += isVerified ? 1 : 0;
+        if (isVerified) {
+          verifiedTokens[verifiedCount++] = tokens;
+        }
       }
       default -> emptyCount++;
     }
@@ -45,19 +53,34 @@ final class ElectionQuorum {
 
   /**
    * A final block was on three replicas. Absent and empty replicas cannot show it, and neither can
-   * two restarted ones whose disks were rolled back. Of the verified ones, one may have a stale
-   * host record. With all five present, no copy is left to wait for. Two empty replicas and a
-   * rollback, however, are three lost promises, which can give an epoch two winners.
+   * two restarted ones whose disks were rolled back. Of the verified ones, each outdated one, and
+   * in any case one, may have a stale host record. With all five present, no copy is left to wait
+   * for. Two empty replicas and a rollback, however, are three lost promises, which can give an
+   * epoch two winners.
    */
   boolean isSafe() {
     int unverifiedCount = restartedCount - verifiedCount;
-    int suspectCount = Math.min(unverifiedCount + Math.min(verifiedCount, 1), MAX_HIDDEN_ROLLBACKS);
+    int staleCount = Math.max(countOutdatedRecords(), Math.min(verifiedCount, 1));
+    int suspectCount = Math.min(unverifiedCount + staleCount, MAX_HIDDEN_ROLLBACKS);
     if (isSuperseded && syncedCount < Limits.QUORUM_SIZE) {
       return false;
     }
     return getAbsentCount() == 0
         ? emptyCount + Math.min(unverifiedCount, 1) <= TOLERATED_LOSS_COUNT
         : getAbsentCount() + emptyCount + suspectCount <= TOLERATED_LOSS_COUNT;
+  }
+
+  private int countOutdatedRecords() {
+    int count = 0;
+    for (int index = 0; index < verifiedCount; index++) {
+      count += verifiedTokens[index].isOutdated(fencingToken) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the highest token of the counted replicas. */
+  long getFencingToken() {
+    return fencingToken;
   }
 
   /** With an operator's override, all five replicas in any state are sufficient. */

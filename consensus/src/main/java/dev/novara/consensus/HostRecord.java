@@ -14,7 +14,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <pre>
  *  0  i64  offset of the current slot, or 0
- *  8       two slots:
+ *  8  i64  highest fencing token
+ * 16  i64  highest fencing token while synced
+ * 24       two slots:
  *      0  i64  last flushed block index
  *      8  i32  that block's epoch, then the id of that epoch
  *     16  i32  stored promise
@@ -22,7 +24,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * </pre>
  */
 public final class HostRecord {
-  private static final int FIRST_SLOT = 8;
+  private static final int HIGHEST_TOKEN_OFFSET = 8;
+  private static final int SYNCED_TOKEN_OFFSET = 16;
+  private static final int FIRST_SLOT = 24;
   private static final int SLOT_BYTES = 24;
   private static final int SECOND_SLOT = FIRST_SLOT + SLOT_BYTES;
   private static final int EPOCH_OFFSET = 8;
@@ -79,6 +83,17 @@ public final class HostRecord {
     buffer.putInt(slot + TRUSTED_OFFSET, isTrusted ? 1 : 0);
     VarHandle.storeStoreFence();
     buffer.putLong(0, slot);
+    VarHandle.storeStoreFence();
+  }
+
+  FencingTokens getFencingTokens() {
+    return new FencingTokens(
+        buffer.getLong(HIGHEST_TOKEN_OFFSET), buffer.getLong(SYNCED_TOKEN_OFFSET));
+  }
+
+  void setFencingTokens(FencingTokens tokens) {
+    buffer.putLong(HIGHEST_TOKEN_OFFSET, tokens.highest());
+    buffer.putLong(SYNCED_TOKEN_OFFSET, tokens.synced());
     VarHandle.storeStoreFence();
   }
 

@@ -53,7 +53,8 @@ final class LogAdoption {
 
   /** Returns whether catching up with {@code adopted} takes longer than loading a snapshot. */
   boolean requiresRebuild(LogSummary adopted) {
-    return adopted.lastStep() - tail.getLastStep() > settings.getSnapshotCostSteps();
+    long bookStep = Math.min(tail.getLastStep(), pipeline.getAppliedStep());
+    return adopted.lastStep() - bookStep > settings.getSnapshotCostSteps();
   }
 
   /**

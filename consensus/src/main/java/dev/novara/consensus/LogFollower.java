@@ -95,6 +95,35 @@ final class LogFollower implements LogFetcher.Listener {
     }
   }
 
+  /**
+   * Returns whether a replica has more blocks of this log's last epoch than both this log and
+   * {@code granted}, and if so fetches ahead from it. It need not have granted, so the steps that a
+   * partitioned sequencer sent to a minority are adopted too.
+   */
+  boolean fetchLongerTail(LogSummary granted, long nowNanos) {
+    int lastEpoch = tail.getHistory().getLastEpoch();
+    if (!isFetchingAhead || granted.history().getLastEpoch() != lastEpoch) {
+      return false;
+    }
+    int bestIndex = -1;
+    long bestBlockIndex = Math.max(granted.lastBlockIndex(), tail.getLastBlockIndex());
+    for (ReplicaSession session : sessions) {
+      if (session.isPresent(nowNanos)
+          && canSupply(session)
+          && session.getHistory().getLastEpoch() == lastEpoch
+          && session.getLastBlockIndex() > bestBlockIndex) {
+        bestIndex = session.getReplicaIndex();
+        bestBlockIndex = session.getLastBlockIndex();
+      }
+    }
+    if (bestIndex >= 0 && bestIndex != sourceIndex) {
+      fetcher.cancel();
+      sourceIndex = bestIndex;
+      nextRequestNanos = nowNanos;
+    }
+    return bestIndex >= 0;
+  }
+
   ReplicaSession getSource() {
     return sessions[sourceIndex];
   }
@@ -138,7 +167,8 @@ final class LogFollower implements LogFetcher.Listener {
       fetcher.cancel();
       sourceIndex = (sourceIndex + 1) % sessions.length;
     }
-    if (log.getUnofferedBytes() >= settings.tailBytes() / 4) {
+    // A response can be a snapshot, and the heap has no space for two of the largest.
+    if (log.isLoadingSnapshot() || log.getUnofferedBytes() >= settings.tailBytes() / 4) {
       progressNanos = nowNanos;
     } else if (fetcher.getSource() == null && nowNanos - nextRequestNanos >= 0) {
       requestBlocks(nowNanos);

@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the blocks that the sequencer does not stream from one peer at a time, at the rate that
- * the sequencer allows. It moves to the next peer when one fails or has no usable block.
+ * the sequencer allows. It moves to the next peer when one fails, is slow or has no usable block.
  */
 final class PeerCatchUp implements LogFetcher.Listener {
+  /** A peer's rate is measured over this many progress timeouts. */
+  private static final int RATE_INTERVAL_TIMEOUTS = 10;
+
   private final ConsensusSettings settings;
   private final int replicaIndex;
   private final Network network;
@@ -32,6 +35,8 @@ final class PeerCatchUp implements LogFetcher.Listener {
   private long activityNanos;
   private long catchUpNanos;
   private long nextRequestNanos;
+  private long rateNanos;
+  private long rateByteCount;
   private boolean isStartLogged;
 
   PeerCatchUp(
@@ -103,6 +108,8 @@ final class PeerCatchUp implements LogFetcher.Listener {
     LogTail tail = storage.getTail();
     if (connection == null) {
       activityNanos = nowNanos;
+      rateNanos = nowNanos;
+      rateByteCount = 0;
       connection =
           network.connect(
               settings.replicaAddresses().get(peerIndex), Principal.ofReplica(peerIndex));
@@ -146,6 +153,9 @@ final class PeerCatchUp implements LogFetcher.Listener {
       selectNextPeer(nowNanos);
       return;
     }
+    if (isPeerSlow(byteCount, bytesPerSecond, nowNanos)) {
+      selectNextPeer(nowNanos);
+    }
     failedPeerCount = 0;
     if (bytesPerSecond > 0) {
       // Limited credit from earlier requests makes up for the granularity of the poll timeout.
@@ -154,6 +164,19 @@ final class PeerCatchUp implements LogFetcher.Listener {
           Math.max(nextRequestNanos, earliestNanos)
               + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
     }
+  }
+
+  /** The allowed rate is over twice the log's, so a peer with half of it is fast enough. */
+  private boolean isPeerSlow(int byteCount, int bytesPerSecond, long nowNanos) {
+    rateByteCount += byteCount;
+    long elapsedNanos = nowNanos - rateNanos;
+    if (elapsedNanos < RATE_INTERVAL_TIMEOUTS * settings.getProgressTimeoutNanos()) {
+      return false;
+    }
+    double rate = (double) rateByteCount * TimeUnit.SECONDS.toNanos(1) / elapsedNanos;
+    rateNanos = nowNanos;
+    rateByteCount = 0;
+    return rate < bytesPerSecond / 2.0;
   }
 
   private void selectNextPeer(long nowNanos) {

@@ -45,6 +45,7 @@ public final class Proposer {
   private final LeaderPlacement placement;
   private final LogAdoption adoption;
   private final RepairScheduler repairs;
+  private final TakeoverDelay takeoverDelay;
   private final Predicate<BlockHeader> sealedBlockConsumer = this::appendSealedBlock;
 
   private Role role = Role.STANDBY;
@@ -99,11 +100,12 @@ public final class Proposer {
     adoption = new LogAdoption(settings, log, pipeline);
     repairs = new RepairScheduler(settings, sessions, writer, eventLog, nowNanos);
     reports = new SequencerReports(settings);
-    ownReport = reports.getReport(sequencerIndex);
+    ownReport = reports.reserveOwnReport(sequencerIndex);
     reportPublisher = new ReportPublisher(settings, ownReport, sessions, writer);
     placement = new LeaderPlacement(settings, ownReport, reports, nowNanos);
     candidacy = new Candidacy(settings, sequencerIndex, sessions, reports, nowNanos);
     monitor = new QuorumMonitor(settings, sessions, eventLog);
+    takeoverDelay = new TakeoverDelay(settings, sequencerIndex, log, reports, monitor, nowNanos);
     reportUpdater = new OwnReportUpdater(settings, this, pipeline, eventLog);
   }
 
@@ -152,6 +154,11 @@ public final class Proposer {
     }
   }
 
+  /** Delays a takeover, because the active sequencer is stalled, but has not exited or paused. */
+  public void onSequencerStarved() {
+    takeoverDelay.recordStall();
+  }
+
   /** One replica's status can change the membership of each. */
   void onStatus() {
     incarnations.update(forcedSelector != null && replicator == null);
@@ -190,6 +197,7 @@ public final class Proposer {
   int doWork(long nowNanos) {
     cycleNanos = nowNanos;
     monitor.update(nowNanos, isEpochStartFinal() ? replicator : null);
+    takeoverDelay.update(nowNanos);
     reportUpdater.updateReport(
         isEpochStartFinal(),
         !isRetired && !candidacy.isPostponed(nowNanos) && monitor.hasElectionQuorum(),
@@ -247,6 +255,7 @@ public final class Proposer {
     }
     boolean isDue = candidacy.isElectionDue(cycleNanos, forcedSelector != null) && !isRetired;
     boolean isForced = isDue && candidacy.isForced();
+    isDue = isDue && (isForced || !takeoverDelay.pollDelay(candidacy.getReplaceableEpoch()));
     forcedLog = null;
     if (forcedSelector != null && isForced) {
       forcedLog = forcedSelector.pollLog(cycleNanos);
@@ -290,7 +299,14 @@ public final class Proposer {
         candidacy.onAttemptTimedOut();
         abandonEpoch("too few replicas stored the promise in time");
       }
-      case WON -> adoptLog(current);
+      case WON -> {
+        boolean isFetchingTail =
+            cycleNanos - roleNanos < settings.electionTimeoutNanos()
+                && follower.fetchLongerTail(current.findHighestLog(), cycleNanos);
+        if (!isFetchingTail) {
+          adoptLog(current);
+        }
+      }
     }
   }
 
@@ -351,7 +367,7 @@ public final class Proposer {
     if (current.isEpochStartFinal()) {
       candidacy.onEpochStartFinal();
       endOverride();
-      repairs.doWork(cycleNanos);
+      repairs.doWork(current, tail.getLastBlockIndex(), cycleNanos);
     }
     String reason = findReasonToStop(current);
     if (reason != null) {
@@ -483,7 +499,10 @@ public final class Proposer {
     heartbeatNanos = cycleNanos;
     if (pipeline.isAdvancing(cycleNanos)
         && (!isEpochStartFinal() || (hasSyncedQuorum() && !monitor.isStalled()))) {
-      writer.beginHeartbeat().epoch(epoch);
+      writer
+          .beginHeartbeat()
+          .epoch(epoch)
+          .fencingToken(replicator == null ? 0 : replicator.getFencingToken());
       ReplicaSession.sendToAll(sessions, writer);
     }
   }

@@ -54,7 +54,7 @@ final class QuorumMonitor {
         if (hasMember) {
           quorum.add(session);
         } else {
-          quorum.add(session.getState(), session.isVerified());
+          quorum.add(session.getState(), session.isVerified(), session.getFencingTokens());
         }
         if (replicator != null && !replicator.isVoteOverdue(session.getReplicaIndex(), nowNanos)) {
           voters.add(session);
@@ -108,6 +108,12 @@ final class QuorumMonitor {
             "replica"
                 + session.getReplicaIndex()
                 + ": it was formatted or restored, and missed the first election");
+      } else if (session.isVerified()
+          && session.getFencingTokens().isOutdated(quorum.getFencingToken())) {
+        causes.add(
+            "replica"
+                + session.getReplicaIndex()
+                + ": its host record may be stale, because a replica has since rejoined without one");
       }
     }
     return causes.toString();

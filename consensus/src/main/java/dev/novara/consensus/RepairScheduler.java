@@ -15,6 +15,9 @@ final class RepairScheduler {
   private final EventLog eventLog;
   private long nextRequestNanos;
 
+  /** The log's last block at the previous check. A replica without a vote for it lags. */
+  private long checkedBlockIndex = Long.MAX_VALUE;
+
   RepairScheduler(
       ConsensusSettings settings,
       ReplicaSession[] sessions,
@@ -28,14 +31,16 @@ final class RepairScheduler {
     nextRequestNanos = nowNanos;
   }
 
-  /** Starts one repair, if no replica is catching up and a quorum of others stays synced. */
-  void doWork(long nowNanos) {
+  /** Starts one repair, if no replica is catching up and a quorum of others keeps voting. */
+  void doWork(Replicator replicator, long lastBlockIndex, long nowNanos) {
     if (nowNanos - nextRequestNanos < 0) {
       return;
     }
     nextRequestNanos = nowNanos + settings.electionTimeoutNanos();
     ReplicaSession damaged = null;
-    int syncedCount = 0;
+    int voterCount = 0;
+    long expectedIndex = checkedBlockIndex;
+    checkedBlockIndex = lastBlockIndex;
     for (ReplicaSession session : sessions) {
       if (!session.isPresent(nowNanos)
           || !session.isMember()
@@ -46,10 +51,13 @@ final class RepairScheduler {
       if (session.getState() != ReplicaState.SYNCED) {
         return;
       }
-      syncedCount++;
-      damaged = damaged == null && session.getDamagedBlockIndex() > 0 ? session : damaged;
+      if (damaged == null && session.getDamagedBlockIndex() > 0) {
+        damaged = session;
+      } else if (replicator.hasVotedFor(session.getReplicaIndex(), expectedIndex)) {
+        voterCount++;
+      }
     }
-    if (damaged != null && syncedCount > Limits.QUORUM_SIZE) {
+    if (damaged != null && voterCount >= Limits.QUORUM_SIZE) {
       requestRepair(damaged, 0);
       // The replica closes its connections, and must be seen as empty before the next repair.
       nextRequestNanos = nowNanos + settings.getProgressTimeoutNanos();

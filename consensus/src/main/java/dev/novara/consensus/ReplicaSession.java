@@ -53,6 +53,7 @@ public final class ReplicaSession {
   private boolean isBound;
   private boolean isConflicting;
   private boolean isVerified;
+  private FencingTokens fencingTokens = FencingTokens.NONE;
   private Membership membership = Membership.UNKNOWN;
   private boolean isCountedAsEmpty;
   private long bootId;
@@ -169,6 +170,10 @@ public final class ReplicaSession {
     isBound = status.boundRaw() == Flag.TRUE.value();
     isConflicting = status.conflictingRaw() == Flag.TRUE.value();
     isVerified = status.verifiedRaw() == Flag.TRUE.value();
+    if (status.fencingToken() != fencingTokens.highest()
+        || status.syncedFencingToken() != fencingTokens.synced()) {
+      fencingTokens = new FencingTokens(status.fencingToken(), status.syncedFencingToken());
+    }
     bootId = status.bootId();
     damagedBlockIndex = status.damagedBlockIndex();
     timeoutFactor =
@@ -221,6 +226,10 @@ public final class ReplicaSession {
   /** Returns whether the restarted replica has found its disk to match its host's record. */
   boolean isVerified() {
     return isVerified;
+  }
+
+  FencingTokens getFencingTokens() {
+    return fencingTokens;
   }
 
   /** Returns the highest final block that the replica cannot read, or 0. */

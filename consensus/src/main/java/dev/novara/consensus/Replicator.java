@@ -24,8 +24,14 @@ final class Replicator {
     /** The block whose flush makes an unsynced replica synced. */
     final long syncBlockIndex;
 
-    /** Whether that block must first be final by the votes of other replicas. */
-    final boolean isRejoining;
+    /** Whether the replica rejoins without a current host record, and its token is not issued. */
+    boolean needsNewToken;
+
+    /** The token that it and three synced replicas must store before it becomes synced. */
+    long requiredToken;
+
+    /** Is {@link #syncBlockIndex} once the replica may become synced, and 0 before. */
+    long announcedSyncIndex;
 
     ReplicaState state = ReplicaState.NULL_VAL;
     long flushedBlockIndex;
@@ -39,6 +45,7 @@ final class Replicator {
 
     long sentNanos;
     long sentFinalBlockIndex;
+    long sentSyncIndex;
     int sentCatchUpRate;
     boolean isFirstAppendSent;
 
@@ -49,7 +56,7 @@ final class Replicator {
       this.session = session;
       this.connection = connection;
       this.syncBlockIndex = syncIndex;
-      this.isRejoining = isRejoining;
+      announcedSyncIndex = isRejoining ? 0 : syncIndex;
     }
 
     private boolean hasVoted() {
@@ -69,6 +76,7 @@ final class Replicator {
   private final @Nullable Stream[] streams = new Stream[Limits.REPLICA_COUNT];
   private final long[] countedVotes = new long[Limits.REPLICA_COUNT];
 
+  private long fencingToken;
   private long finalBlockIndex;
   private long finalStep;
   private long requiredBlockIndex;
@@ -102,6 +110,7 @@ final class Replicator {
             .withEntry(
                 new EpochHistory.Entry(
                     epoch, adopted.lastStep() + 1, epochStartIndex, election.computeEpochId()));
+    fencingToken = election.getFencingToken();
     finalBlockIndex = log.getFinalBlockIndex();
     finalStep = log.getFinalStep();
     progressNanos = nowNanos;
@@ -200,6 +209,7 @@ final class Replicator {
         if (stream.flushedBlockIndex == tail.getLastBlockIndex()) {
           stream.voteNanos = nowNanos;
         }
+        updateRejoin(stream);
         selectSource(stream);
         messageCount += sendAppend(stream, nowNanos);
       }
@@ -220,6 +230,10 @@ final class Replicator {
       requiredBlockIndex = syncBlockIndex;
     }
     var stream = new Stream(session, connection, syncBlockIndex, !isGranter);
+    stream.needsNewToken =
+        !isGranter
+            && session.getState() != ReplicaState.SYNCED
+            && session.getFencingTokens().needsNewToken(session.isVerified(), fencingToken);
     if (election.hasGranted(session)) {
       long lastIndex = session.getLastBlockIndex();
       stream.flushedBlockIndex = lastIndex;
@@ -244,10 +258,40 @@ final class Replicator {
     return hasSendableBlocks(stream) ? sendAppend(stream, nowNanos) : 0;
   }
 
-  private long getAnnouncedSyncIndex(Stream stream) {
-    return stream.isRejoining && finalBlockIndex < stream.syncBlockIndex
-        ? 0
-        : stream.syncBlockIndex;
+  /**
+   * A new token outdates the records of all replicas that are not synced, so it is issued only once
+   * the sync block is final, when there are at most two.
+   */
+  private void updateRejoin(Stream stream) {
+    fencingToken = Math.max(fencingToken, stream.session.getFencingTokens().highest());
+    if (stream.announcedSyncIndex > 0 || finalBlockIndex < stream.syncBlockIndex) {
+      return;
+    }
+    if (stream.needsNewToken) {
+      stream.needsNewToken = false;
+      fencingToken = FencingTokens.createNextToken(fencingToken, epoch);
+      stream.requiredToken = fencingToken;
+    }
+    int holderCount = 0;
+    for (int index = 0; index < streams.length; index++) {
+      Stream other = getCurrentStream(index);
+      holderCount +=
+          other != null && isCounted(other) && hasToken(other, stream.requiredToken) ? 1 : 0;
+    }
+    if (stream.requiredToken == 0
+        || (holderCount >= Limits.QUORUM_SIZE && hasToken(stream, stream.requiredToken))) {
+      stream.announcedSyncIndex = stream.syncBlockIndex;
+    }
+  }
+
+  /** A replica that has promised a later epoch may have granted it before it got the token. */
+  private boolean hasToken(Stream stream, long token) {
+    return stream.session.getPromisedEpoch() == epoch
+        && stream.session.getFencingTokens().highest() >= token;
+  }
+
+  long getFencingToken() {
+    return fencingToken;
   }
 
   /** Leaves a replica that is far behind the final position to its peers, with hysteresis. */
@@ -276,7 +320,7 @@ final class Replicator {
         .beginAppend()
         .finalBlockIndex(finalBlockIndex)
         .finalStep(finalStep)
-        .syncBlockIndex(getAnnouncedSyncIndex(stream))
+        .syncBlockIndex(stream.announcedSyncIndex)
         .epoch(epoch)
         .catchUpBytesPerSecond(catchUpRate);
     if (hasBlocks) {
@@ -290,6 +334,7 @@ final class Replicator {
     writer.sendTo(stream.connection);
     stream.sentNanos = nowNanos;
     stream.sentFinalBlockIndex = finalBlockIndex;
+    stream.sentSyncIndex = stream.announcedSyncIndex;
     stream.sentCatchUpRate = catchUpRate;
     stream.isFirstAppendSent = true;
     return 1;
@@ -309,7 +354,9 @@ final class Replicator {
     if (!stream.isFirstAppendSent) {
       return true;
     }
-    return (stream.sentFinalBlockIndex != finalBlockIndex || stream.sentCatchUpRate != catchUpRate)
+    return (stream.sentFinalBlockIndex != finalBlockIndex
+            || stream.sentSyncIndex != stream.announcedSyncIndex
+            || stream.sentCatchUpRate != catchUpRate)
         && nowNanos - stream.sentNanos >= NOTICE_DELAY_SEALS * settings.sealNanos()
         && stream.connection.getQueuedBytes() == 0;
   }
@@ -363,6 +410,12 @@ final class Replicator {
   boolean isVoteOverdue(int replicaIndex, long nowNanos) {
     Stream stream = getCurrentStream(replicaIndex);
     return stream != null && nowNanos - stream.voteNanos > settings.getProgressTimeoutNanos();
+  }
+
+  /** Returns whether the replica has a counted vote for {@code blockIndex} or a later block. */
+  boolean hasVotedFor(int replicaIndex, long blockIndex) {
+    Stream stream = getCurrentStream(replicaIndex);
+    return stream != null && isCounted(stream) && stream.flushedBlockIndex >= blockIndex;
   }
 
   /** Returns whether a quorum has answered the join. */

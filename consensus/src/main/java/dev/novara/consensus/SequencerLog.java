@@ -15,6 +15,7 @@ public final class SequencerLog {
   private final StepPipeline pipeline;
 
   private @Nullable BookSnapshot unofferedSnapshot;
+  private long snapshotStep;
   private long offeredBlockIndex;
   private EpochHistory finalHistory = EpochHistory.EMPTY;
   private long finalBlockIndex;
@@ -48,6 +49,16 @@ public final class SequencerLog {
     tail.restartAfter(snapshot.position(), snapshot.history());
     offeredBlockIndex = tail.getLastBlockIndex();
     unofferedSnapshot = snapshot;
+    snapshotStep = snapshot.position().lastStep();
+  }
+
+  boolean isLoadingSnapshot() {
+    if (unofferedSnapshot == null
+        && snapshotStep > 0
+        && pipeline.getAppliedStep() >= snapshotStep) {
+      snapshotStep = 0;
+    }
+    return snapshotStep > 0;
   }
 
   /** Offers the book what it lacks, and returns the count of blocks. */

@@ -134,6 +134,11 @@ public final class SequencerReport {
         : Boolean.compare(clientLaneMask != 0, other.clientLaneMask != 0);
   }
 
+  /** Returns whether the sequencer is a candidate for an epoch or has won it. */
+  boolean holdsEpoch() {
+    return state == SequencerState.ELECTING || state == SequencerState.ACTIVE;
+  }
+
   /** Returns whether this standby can serve at once, with compiled code or without. */
   boolean canTakeOver() {
     return state == SequencerState.READY || state == SequencerState.WARMING_UP;

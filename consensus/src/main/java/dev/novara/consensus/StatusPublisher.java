@@ -38,6 +38,7 @@ final class StatusPublisher {
 
   private EpochHistory sentHistory = EpochHistory.EMPTY;
   private ReplicaState sentState = ReplicaState.NULL_VAL;
+  private FencingTokens sentTokens = FencingTokens.NONE;
   private int sentPromisedEpoch;
   private int sentFinalEpoch;
   private boolean sentPreVote;
@@ -84,6 +85,7 @@ final class StatusPublisher {
     if (history != sentHistory
         || voter.getState() != sentState
         || voter.getPromisedEpoch() != sentPromisedEpoch
+        || voter.getFencingTokens() != sentTokens
         || voter.isPreVoteGiven() != sentPreVote
         || isBound != sentBound
         || finalEpoch != sentFinalEpoch
@@ -91,6 +93,7 @@ final class StatusPublisher {
       sentHistory = history;
       sentState = voter.getState();
       sentPromisedEpoch = voter.getPromisedEpoch();
+      sentTokens = voter.getFencingTokens();
       sentPreVote = voter.isPreVoteGiven();
       sentBound = isBound;
       sentFinalEpoch = finalEpoch;
@@ -131,6 +134,8 @@ final class StatusPublisher {
         .storedFinalBlockIndex(voter.getStoredFinalBlockIndex())
         .electionTimeoutNanos(settings.electionTimeoutNanos())
         .damagedBlockIndex(storage.getDamagedBlockIndex())
+        .fencingToken(sentTokens.highest())
+        .syncedFencingToken(sentTokens.synced())
         .verified(toFlag(voter.isVerified()));
   }
 }

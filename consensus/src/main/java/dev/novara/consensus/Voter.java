@@ -42,6 +42,7 @@ public final class Voter {
   private @Nullable Connection sequencer;
   private ReplicaState state;
   private int promisedEpoch;
+  private FencingTokens fencingTokens;
 
   /** Whether this replica is restarted, and the host record shows that its disk is current. */
   private boolean isVerified;
@@ -88,6 +89,7 @@ public final class Voter {
     tickNanos = nowNanos;
     silenceLimitNanos = settings.electionTimeoutNanos();
     state = getBootState();
+    fencingTokens = hostRecord.getFencingTokens();
     promisedEpoch = Math.max(storage.getStoredPromise(), tail.getHistory().getLastEpoch());
     // A format or a restore replaces the directory on purpose, and its first election counts all
     // five.
@@ -163,6 +165,10 @@ public final class Voter {
       if (Incarnations.isInitialPromise(promisedEpoch) || !isOfPromisedGeneration(epoch)) {
         becomeEmpty(epoch);
       }
+      if (sequencer != null && sequencer != connection && epoch == promisedEpoch) {
+        // The sequencer has abandoned one of the two. If it uses the other, it must join again.
+        sequencer.close();
+      }
       bind(connection, epoch, Phase.JOINING, nowNanos);
       sequencerHistory = history;
     }
@@ -216,7 +222,18 @@ public final class Voter {
   private void changeState(ReplicaState nextState) {
     state = nextState;
     isVerified = false;
+    onFencingToken(fencingTokens.highest());
     updateHostRecord();
+  }
+
+  /** Stores the token of any sequencer: a higher one only makes an election more cautious. */
+  void onFencingToken(long token) {
+    long highest = Math.max(token, fencingTokens.highest());
+    long synced = state == ReplicaState.SYNCED ? highest : fencingTokens.synced();
+    if (highest != fencingTokens.highest() || synced != fencingTokens.synced()) {
+      fencingTokens = new FencingTokens(highest, synced);
+      hostRecord.setFencingTokens(fencingTokens);
+    }
   }
 
   /** A directory that missed the start of an incarnation may have replaced one that voted in it. */
@@ -531,6 +548,10 @@ public final class Voter {
   /** Returns the last block that this or an earlier process of the replica knew to be final. */
   long getStoredFinalBlockIndex() {
     return Math.max(finalBlockIndex, storage.getFinalBlockIndex());
+  }
+
+  FencingTokens getFencingTokens() {
+    return fencingTokens;
   }
 
   long getBootId() {

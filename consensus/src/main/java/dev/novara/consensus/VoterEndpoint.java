@@ -165,19 +165,18 @@ public final class VoterEndpoint implements Network.Handler {
     }
   }
 
-  /** Reports name no process, so those of a second one would replace the active sequencer's. */
   private void onReport(Connection connection) {
     long nowNanos = clock.nanoTime();
     getLink(connection).reportNanos = nowNanos;
+    relayReport(reports.onReport(reader, nowNanos), nowNanos);
     Connection active = voter.getSequencerConnection();
-    if (active == null
-        || active == connection
-        || !voter.isFollowing(active)
-        || !active.getPeer().equals(connection.getPeer())) {
-      relayReport(reports.onReport(reader, nowNanos));
-    } else if (sharedKeyTimer.isDue(true, nowNanos)) {
+    if (active != null
+        && active != connection
+        && voter.isFollowing(active)
+        && active.getPeer().equals(connection.getPeer())
+        && sharedKeyTimer.isDue(true, nowNanos)) {
       eventLog.log(
-          "two processes use the key of sequencer%d: one leads epoch %d, and the other is fenced; stop that one",
+          "two processes use the key of sequencer%d: one leads epoch %d, and the other is fenced; stop the one on the replaced host",
           connection.getPeer().index(), voter.getPromisedEpoch());
     }
   }
@@ -226,8 +225,10 @@ public final class VoterEndpoint implements Network.Handler {
     switch (templateId) {
       case AppendDecoder.TEMPLATE_ID ->
           voter.onAppend(connection, reader.readFields(append), reader);
-      case HeartbeatDecoder.TEMPLATE_ID ->
-          voter.onHeartbeat(connection, reader.readFields(heartbeat).epoch(), clock.nanoTime());
+      case HeartbeatDecoder.TEMPLATE_ID -> {
+        voter.onFencingToken(reader.readFields(heartbeat).fencingToken());
+        voter.onHeartbeat(connection, heartbeat.epoch(), clock.nanoTime());
+      }
       case ElectionRequestDecoder.TEMPLATE_ID -> {
         reader.readFields(electionRequest);
         voter.onElectionRequest(
@@ -238,8 +239,10 @@ public final class VoterEndpoint implements Network.Handler {
             clock.nanoTime());
         voter.onSequencerTimeout(connection, electionRequest.electionTimeoutNanos());
       }
-      case ConfirmRequestDecoder.TEMPLATE_ID ->
-          voter.onConfirmRequest(connection, reader.readFields(confirmRequest).epoch());
+      case ConfirmRequestDecoder.TEMPLATE_ID -> {
+        voter.onFencingToken(reader.readFields(confirmRequest).fencingToken());
+        voter.onConfirmRequest(connection, confirmRequest.epoch());
+      }
       case HistoryUpdateDecoder.TEMPLATE_ID ->
           getHistoryReceiver(connection).onHistoryUpdate(reader);
       case JoinDecoder.TEMPLATE_ID -> {
@@ -267,10 +270,10 @@ public final class VoterEndpoint implements Network.Handler {
     }
   }
 
-  private void relayReport(@Nullable SequencerReport report) {
+  private void relayReport(@Nullable SequencerReport report, long nowNanos) {
     for (int index = 0; report != null && index < connections.size(); index++) {
       if (connections.get(index).getPeer().role() == Role.SEQUENCER) {
-        SequencerReports.send(report, connections.get(index), writer);
+        reports.send(report, connections.get(index), writer, nowNanos);
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.novara.sequencer;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.SequencerReport;
+import dev.novara.consensus.SequencerReports;
 import dev.novara.consensus.codec.SequencerState;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
@@ -28,6 +29,7 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
   private final ClusterConfig config;
   private final ConsensusSettings settings;
   private final SequencerReport ownReport;
+  private final SequencerReports reports;
   private final EventFiles eventFiles;
 
   private int watchedEpoch;
@@ -37,7 +39,9 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
       ClusterConfig config,
       ConsensusSettings settings,
       SequencerReport ownReport,
+      SequencerReports reports,
       EventFiles eventFiles) {
+    this.reports = reports;
     this.config = config;
     this.settings = settings;
     this.ownReport = ownReport;
@@ -51,8 +55,17 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
       close();
       localSequencer = findLocalSequencer(settings.getEpochOwner(epoch), nowNanos);
     }
+    if (localSequencer != null && reports.isEpochOfOtherLanes(epoch, nowNanos)) {
+      // The local process only shares its key with the leader, as on a host that was replaced.
+      close();
+    }
     return localSequencer != null
         && localSequencer.monitor.isDown(ownReport.getState() == SequencerState.READY, nowNanos);
+  }
+
+  @Override
+  public boolean isStarved() {
+    return localSequencer != null && localSequencer.monitor.isStarved();
   }
 
   @Override
@@ -102,6 +115,7 @@ final class LocalFailureDetector implements FailureDetector, AutoCloseable {
             record,
             replication::getState,
             round::getState,
+            () -> ProcessMonitor.hasRunnableThread(processId),
             settings.electionTimeoutNanos(),
             nowNanos));
   }

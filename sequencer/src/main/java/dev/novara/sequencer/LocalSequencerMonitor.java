@@ -3,12 +3,13 @@ package dev.novara.sequencer;
 import dev.novara.protocol.lane.FinalityRecord;
 import dev.novara.protocol.runtime.ProcessMonitor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
  * Decides whether a sequencer on the same lanes is down. Only time in which this process ran counts
- * against it, so a freeze of the whole host causes no election. Neither does time in which its
- * replication thread waits for a CPU, a disk or a lock. See journal/failover.md.
+ * against it, so a freeze of the whole host causes no election. Neither does time in which one of
+ * its threads waits for a CPU or a disk. See journal/failover.md.
  */
 final class LocalSequencerMonitor {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -22,10 +23,12 @@ final class LocalSequencerMonitor {
   private static final int MAX_COUNTED_GAP_UNITS = 2;
   private static final int STOPPED_UNITS = 10;
   private static final int FROZEN_UNITS = 20;
+  private static final int STARVED_UNITS = 25;
 
   private final FinalityRecord record;
   private final IntSupplier replicationState;
   private final IntSupplier roundState;
+  private final BooleanSupplier hasRunnableThread;
   private final long unitNanos;
   private long checkNanos;
   private long nextCheckNanos;
@@ -34,17 +37,20 @@ final class LocalSequencerMonitor {
   private long silentNanos;
   private boolean hasSeenExit;
   private boolean isPaused;
+  private boolean isStarved;
 
   /** The states are {@link ProcessMonitor#getState} of two of the sequencer's threads. */
   LocalSequencerMonitor(
       FinalityRecord record,
       IntSupplier replicationState,
       IntSupplier roundState,
+      BooleanSupplier hasRunnableThread,
       long electionTimeoutNanos,
       long nowNanos) {
     this.record = record;
     this.replicationState = replicationState;
     this.roundState = roundState;
+    this.hasRunnableThread = hasRunnableThread;
     unitNanos = electionTimeoutNanos / UNITS_PER_TIMEOUT;
     checkNanos = nowNanos;
     nextCheckNanos = nowNanos;
@@ -59,6 +65,11 @@ final class LocalSequencerMonitor {
       check(nowNanos);
     }
     return hasSeenExit || (isPaused && isReady);
+  }
+
+  /** Returns whether the last check found the sequencer silent, but neither exited nor paused. */
+  boolean isStarved() {
+    return isStarved;
   }
 
   private void check(long nowNanos) {
@@ -81,6 +92,14 @@ final class LocalSequencerMonitor {
         nowNanos
             + Math.max(CHECK_INTERVAL_NANOS, Math.min(overdueNanos / OVERDUE_DIVISOR, unitNanos));
     hasSeenExit = state == ProcessMonitor.DEAD_STATE;
+    // At a safepoint both threads sleep, until the collector or the last thread gets a CPU.
+    if (!isStopped
+        && !isPaused
+        && silentNanos >= FROZEN_UNITS * unitNanos
+        && hasRunnableThread.getAsBoolean()) {
+      silentNanos = 0;
+    }
     isPaused = silentNanos >= (isStopped ? STOPPED_UNITS : FROZEN_UNITS) * unitNanos;
+    isStarved = !hasSeenExit && !isPaused && overdueNanos >= STARVED_UNITS * unitNanos;
   }
 }

@@ -124,7 +124,11 @@ public final class SequencerProcess implements AutoCloseable {
         .setFailureDetector(
             resources.add(
                 new LocalFailureDetector(
-                    config, settings, node.getProposer().getOwnReport(), lanes.eventFiles())));
+                    config,
+                    settings,
+                    node.getProposer().getOwnReport(),
+                    node.getProposer().getReports(),
+                    lanes.eventFiles())));
     if (dataLossOverride != null) {
       node.getProposer().acceptDataLoss(dataLossOverride);
     }

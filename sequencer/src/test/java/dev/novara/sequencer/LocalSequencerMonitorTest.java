@@ -19,10 +19,17 @@ final class LocalSequencerMonitorTest {
       EventFiles.allocate(arena, new EventSettings(1, 1, 8, 8)).getFinalityRecord(0);
   private char state = 'R';
   private char roundState = 'S';
+  private boolean hasRunnableThread;
   private boolean isReady = true;
   private long nowNanos = 1L << 50;
   private final LocalSequencerMonitor monitor =
-      new LocalSequencerMonitor(record, () -> state, () -> roundState, 50 * MILLISECOND, nowNanos);
+      new LocalSequencerMonitor(
+          record,
+          () -> state,
+          () -> roundState,
+          () -> hasRunnableThread,
+          50 * MILLISECOND,
+          nowNanos);
 
   @Test
   void anExitIsSeenWithinAMillisecond() {
@@ -62,6 +69,27 @@ final class LocalSequencerMonitorTest {
     state = 'S';
     roundState = 'R';
     assertThat(runMillis(100, () -> {})).isFalse();
+  }
+
+  @Test
+  void aSafepointWhoseCollectorWaitsForACpuIsStarvation() {
+    runMillis(5, this::publishHeartbeat);
+    state = 'S';
+    hasRunnableThread = true;
+    assertThat(runMillis(100, () -> {})).isFalse();
+    assertThat(monitor.isStarved()).isTrue();
+
+    runMillis(2, this::publishHeartbeat);
+    assertThat(monitor.isStarved()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'T', 'S', 'X'})
+  void aPauseOrAnExitIsNoStarvation(char failedState) {
+    isReady = false;
+    runMillis(5, this::publishHeartbeat);
+    state = failedState;
+    runMillis(100, () -> assertThat(monitor.isStarved()).isFalse());
   }
 
   @Test

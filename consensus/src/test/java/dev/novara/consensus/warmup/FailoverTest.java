@@ -119,6 +119,26 @@ class FailoverTest {
     assertThat(cluster.getFinalStep(0)).isEqualTo(2005);
   }
 
+  @Test
+  void aWinnerWhoseBookIsStillLoadingLeavesTheLeadToASequencerThatHasOne() {
+    cluster.addSteps(0, 2000);
+    var loadingPipeline =
+        new MemoryPipeline() {
+          @Override
+          public long getAppliedStep() {
+            return 0;
+          }
+        };
+    Proposer restarted = cluster.startSequencer(1, loadingPipeline).getProposer();
+    cluster.runUntil(() -> restarted.getLog().getTail().getLastStep() == 2005);
+
+    restarted.onSequencerFailed(1);
+    cluster.runUntil(() -> restarted.getRole() == Role.CANDIDATE);
+    cluster.runUntil(() -> restarted.getRole() != Role.CANDIDATE);
+
+    assertThat(cluster.messages).anyMatch(message -> message.endsWith("this book is rebuilt"));
+  }
+
   private Proposer startStandby() {
     Proposer standby = cluster.startSequencer(1);
     cluster.runTimeouts(2);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores, forced elections and formatted replicas. The backup holds two steps. */
 class IncarnationTest {
@@ -83,6 +84,42 @@ class IncarnationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the disks equal those of a cluster that lost power and was never restored",
+      withExceptions = AssertionError.class)
+  void fiveOldDisksElectNobodyAfterAReboot() {
+    List<MemoryStorage> oldDisks = IntStream.range(0, 5).mapToObj(this::copyDisk).toList();
+    restoreBackup();
+    startServing();
+    addFinalSteps(1);
+    cluster.killSequencer(0);
+    cluster.hostRecords.clear();
+    IntStream.range(0, 5).forEach(index -> replaceDisk(index, oldDisks.get(index)));
+
+    Proposer proposer = cluster.startSequencer(0);
+    cluster.runTimeouts(50);
+
+    assertThat(proposer.getElectionCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the only disk with steps could be from an earlier restore",
+      withExceptions = AssertionError.class)
+  void theOnlyCopyOfTheFirstStepsAfterARestoreIsAdopted() {
+    finalizeFirstStepAfterARestoreOnThreeReplicas();
+    cluster.wipeReplica(1);
+    cluster.hostRecords.remove(2);
+    replaceDisk(2, createRestoredDisk());
+    cluster.healLinks();
+
+    Proposer proposer = cluster.startSequencer(0);
+    cluster.runTimeouts(50);
+
+    assertThat(proposer.isServing()).isTrue();
+  }
+
+  @Test
   void fourFormattedDirectoriesWaitForTheFifthReplica() {
     cluster.killSequencer(0);
     MemoryStorage survivor = cluster.cutPower(4);
@@ -128,15 +165,7 @@ class IncarnationTest {
 
   @Test
   void twoRollbacksToTheRestoredDiskDoNotDropTheLastCopy() {
-    restoreBackup();
-    cluster.hostRecords.clear();
-    Proposer first = cluster.startSequencer(0);
-    cluster.runUntil(() -> first.getRole().compareTo(Proposer.Role.CANDIDATE) > 0);
-    cluster.partition(0, 3, 4);
-    cluster.runUntil(first::isServing);
-    addFinalSteps(1);
-    cluster.killSequencer(0);
-    List.of(0, 3, 4).forEach(index -> cluster.startReplica(index, cluster.cutPower(index)));
+    finalizeFirstStepAfterARestoreOnThreeReplicas();
     List.of(1, 2).forEach(index -> replaceDisk(index, createRestoredDisk()));
     cluster.healLinks();
 
@@ -274,6 +303,18 @@ class IncarnationTest {
     }
     addFinalSteps(5);
     return copyDisk(0);
+  }
+
+  private void finalizeFirstStepAfterARestoreOnThreeReplicas() {
+    restoreBackup();
+    cluster.hostRecords.clear();
+    Proposer first = cluster.startSequencer(0);
+    cluster.runUntil(() -> first.getRole().compareTo(Proposer.Role.CANDIDATE) > 0);
+    cluster.partition(0, 3, 4);
+    cluster.runUntil(first::isServing);
+    addFinalSteps(1);
+    cluster.killSequencer(0);
+    List.of(0, 3, 4).forEach(index -> cluster.startReplica(index, cluster.cutPower(index)));
   }
 
   private void restoreBackup() {

@@ -2,11 +2,22 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.consensus.BookSnapshot;
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.LogTail;
+import dev.novara.consensus.MessageWriter;
 import dev.novara.consensus.Proposer;
+import dev.novara.consensus.SequencerReports;
+import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.net.Network.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that can safely serve does so by itself. */
 class ProgressTest {
@@ -100,6 +111,31 @@ class ProgressTest {
         .noneMatch(message -> message.contains("closed"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aReplacedHostThatLeadsHandsOverToTheHostWithClients(int sequencersPerHost) {
+    if (sequencersPerHost == 2) {
+      cluster.startSequencer(1);
+    }
+    List<MemoryCluster.Sequencer> oldHost = List.copyOf(cluster.sequencers.values());
+    var newHost = new ArrayList<Proposer>();
+    for (int index = 0; index < sequencersPerHost; index++) {
+      oldHost.get(index).getProposer().getOwnReport().setLanes(0, 0, Stall.NONE);
+      cluster.sequencers.put(2 + index, oldHost.get(index));
+      newHost.add(cluster.startSequencer(index));
+      newHost.getLast().getOwnReport().setLaneDirectoryId(7);
+    }
+
+    cluster.runTimeouts(15);
+    assertThat(newHost).anyMatch(Proposer::isServing);
+
+    Proposer leader = newHost.stream().filter(Proposer::isServing).findFirst().orElseThrow();
+    SequencerReports reports = oldHost.getFirst().getProposer().getReports();
+    assertThat(reports.isEpochOfOtherLanes(leader.getEpoch(), cluster.getNowNanos())).isTrue();
+    cluster.runTimeouts(100);
+    assertThat(leader.isServing()).isTrue();
+  }
+
   @Test
   void aStandbyLeavesASourceWhoseReadsBlock() {
     cluster.killReplica(3);
@@ -122,6 +158,130 @@ class ProgressTest {
     cluster.runTimeouts(60);
 
     assertThat(standby.getLog().getTail().getLastStep()).isEqualTo(5);
+  }
+
+  @Test
+  void aRepairWaitsUntilThreeOtherReplicasVote() {
+    var isDamaged = new AtomicBoolean();
+    var isRepairPermitted = new AtomicBoolean();
+    cluster.killReplica(0);
+    cluster.startReplica(
+        0,
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+          @Override
+          public long getDamagedBlockIndex() {
+            return isDamaged.get() ? 1 : 0;
+          }
+
+          @Override
+          public void permitRepair(long lostBlockIndex) {
+            isRepairPermitted.set(true);
+          }
+        });
+    cluster.runUntil(() -> cluster.isSynced(0));
+    cluster.killReplica(4);
+    cluster.stalledDisks.add(3);
+    cluster.addSteps(0, 5);
+    cluster.runTimeouts(2);
+
+    isDamaged.set(true);
+    cluster.runTimeouts(30);
+    assertThat(isRepairPermitted).isFalse();
+
+    cluster.stalledDisks.clear();
+    cluster.addSteps(0, 200);
+    assertThat(isRepairPermitted).isTrue();
+  }
+
+  @Test
+  void aReplicaLeavesAPeerThatIsSlowerThanTheLog() {
+    var slowResponses = new ArrayDeque<Runnable>();
+    cluster.killReplica(0);
+    cluster.startReplica(
+        0,
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+          @Override
+          public void onFetchRequest(
+              Connection connection,
+              long requestId,
+              long firstBlockIndex,
+              boolean isFinalOnly,
+              boolean isSnapshotPreferred) {
+            slowResponses.add(
+                () ->
+                    super.onFetchRequest(
+                        connection, requestId, firstBlockIndex, isFinalOnly, isSnapshotPreferred));
+          }
+        });
+    cluster.runUntil(() -> cluster.isSynced(0));
+    MemoryStorage disk = cluster.killReplica(4);
+    cluster.addSteps(0, 500);
+    cluster.startReplica(4, disk);
+
+    // A response has 8 blocks, and the log grows by 10 meanwhile.
+    for (int count = 0; count < 150; count++) {
+      cluster.addSteps(0, 10);
+      cluster.runTimeouts(2);
+      slowResponses.forEach(Runnable::run);
+      slowResponses.clear();
+    }
+
+    assertThat(cluster.isSynced(4)).isTrue();
+    assertThat(cluster.getFlushedPosition(4).lastStep()).isEqualTo(2000);
+  }
+
+  @Test
+  void aStandbyDownloadsNoSnapshotWhileItLoadsAnother() {
+    var delayedResponses = new ArrayDeque<Runnable>();
+    cluster.addSteps(0, 5);
+    cluster.killReplica(3);
+    cluster.startReplica(
+        3,
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+          @Override
+          public void onFetchRequest(
+              Connection connection,
+              long requestId,
+              long firstBlockIndex,
+              boolean isFinalOnly,
+              boolean isSnapshotPreferred) {
+            LogTail tail = getTail();
+            if (firstBlockIndex > tail.getLastBlockIndex()) {
+              delayedResponses.add(() -> onFetchRequest(connection, requestId, 1, true, true));
+              return;
+            }
+            byte[] prefix = BookSnapshot.encodePrefix(tail.getPosition(), tail.getHistory());
+            var writer = new MessageWriter();
+            writer.beginSnapshotChunk(requestId, true);
+            writer.addBytes(new UnsafeBuffer(prefix), 0, prefix.length);
+            writer.sendTo(connection);
+          }
+        });
+    cluster.runUntil(() -> cluster.isSynced(3));
+    cluster.runTimeouts(1);
+    var isLoading = new AtomicBoolean(true);
+    var pipeline =
+        new MemoryPipeline() {
+          @Override
+          public long getAppliedStep() {
+            return isLoading.get() ? 0 : super.getAppliedStep();
+          }
+        };
+    Proposer standby = cluster.startSequencer(1, pipeline).getProposer();
+    cluster.runTimeouts(1);
+    cluster.addSteps(0, 5);
+    cluster.runTimeouts(1);
+    delayedResponses.forEach(Runnable::run);
+    cluster.runTimeouts(1);
+    assertThat(cluster.messages)
+        .filteredOn(message -> message.startsWith("loading the snapshot"))
+        .hasSize(1);
+    assertThat(standby.getLog().getTail().getLastStep()).isEqualTo(5);
+
+    isLoading.set(false);
+    cluster.runTimeouts(1);
+
+    assertThat(standby.getLog().getTail().getLastStep()).isEqualTo(10);
   }
 
   @Test

@@ -83,9 +83,9 @@ class RollbackTest {
 
   @Test
   @ExpectedToFail(
-      value = "an election allows for one stale host record",
+      value = "disk and memory equal those of two replicas that were only stopped",
       withExceptions = AssertionError.class)
-  void twoStaleHostRecordsLoseNoStep() {
+  void twoHostsThatAreRolledBackWithTheirMemoryLoseNoStep() {
     cluster.killReplica(2);
     for (int index = 0; index < 2; index++) {
       cluster.cutPower(index);

@@ -144,6 +144,10 @@ final class ScriptedCluster extends MemoryCluster {
     }
   }
 
+  long getNowNanos() {
+    return cycleCount * CYCLE_NANOS;
+  }
+
   Proposer getProposer(int index) {
     return sequencers.get(index).getProposer();
   }

@@ -48,6 +48,23 @@ public final class ProcessMonitor implements AutoCloseable {
     }
   }
 
+  /** Returns whether a thread of the process runs, or waits for a CPU or a disk. It allocates. */
+  public static boolean hasRunnableThread(long processId) {
+    try (Stream<Path> tasks = Files.list(Path.of("/proc/" + processId + "/task"))) {
+      return tasks
+          .flatMap(task -> openDirectory(task).stream())
+          .anyMatch(
+              thread -> {
+                try (thread) {
+                  char state = thread.readState();
+                  return state == 'R' || state == 'D';
+                }
+              });
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
   private static Optional<ProcessMonitor> openDirectory(Path directory) {
     try {
       return Optional.of(new ProcessMonitor(FileChannel.open(directory.resolve("stat"))));

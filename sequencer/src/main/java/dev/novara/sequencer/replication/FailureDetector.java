@@ -10,4 +10,9 @@ public interface FailureDetector {
 
   /** Returns whether the sequencer of {@code epoch} is down now. A wrong true costs an election. */
   boolean hasFailed(int epoch, long nowNanos);
+
+  /** Returns whether the last {@link #hasFailed} found that sequencer silent, but runnable. */
+  default boolean isStarved() {
+    return false;
+  }
 }

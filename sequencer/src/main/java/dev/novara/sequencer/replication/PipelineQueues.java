@@ -70,6 +70,10 @@ public final class PipelineQueues implements StepPipeline {
   private final Queue<BookSnapshot> snapshots = new ConcurrentLinkedQueue<>();
   private final BookUpdateQueue bookUpdates;
   private final long stallNanos;
+
+  /** Is longer, because a takeover revokes the answered steps that wait for the encoder. */
+  private final long encoderStallNanos;
+
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[LogPosition.BYTES]);
   private final BlockHeader header = new BlockHeader();
   private final ControlledMessageHandler sealedHandler = this::onSealedMessage;
@@ -80,6 +84,7 @@ public final class PipelineQueues implements StepPipeline {
   private long roundCycleCount;
   private long encoderCycleCount;
   private long advanceNanos;
+  private long encoderAdvanceNanos;
 
   public PipelineQueues(ConsensusSettings settings, long nowNanos) {
     int maxMessageBytes =
@@ -91,7 +96,9 @@ public final class PipelineQueues implements StepPipeline {
     sealedRing = new OneToOneRingBuffer(new UnsafeBuffer(ByteBuffer.allocateDirect(ringBytes)));
     bookUpdates = new BookUpdateQueue(settings.maxBlockSteps());
     stallNanos = settings.electionTimeoutNanos() / 2;
+    encoderStallNanos = Math.max(stallNanos, settings.getSettleNanos());
     advanceNanos = nowNanos - stallNanos - 1;
+    encoderAdvanceNanos = nowNanos - encoderStallNanos - 1;
   }
 
   long getWord(Word word) {
@@ -192,16 +199,19 @@ public final class PipelineQueues implements StepPipeline {
   void sampleCycleCounts(long nowNanos) {
     long roundCount = getWord(Word.ROUND_CYCLE_COUNT);
     long encoderCount = getWord(Word.ENCODER_CYCLE_COUNT);
-    if (encoderCount != encoderCycleCount
-        && (roundCount != roundCycleCount || getWord(Word.LOADING_SNAPSHOT) != 0)) {
+    if (roundCount != roundCycleCount || getWord(Word.LOADING_SNAPSHOT) != 0) {
       roundCycleCount = roundCount;
-      encoderCycleCount = encoderCount;
       advanceNanos = nowNanos;
+    }
+    if (encoderCount != encoderCycleCount) {
+      encoderCycleCount = encoderCount;
+      encoderAdvanceNanos = nowNanos;
     }
   }
 
   @Override
   public boolean isAdvancing(long nowNanos) {
-    return nowNanos - advanceNanos <= stallNanos;
+    return nowNanos - advanceNanos <= stallNanos
+        && nowNanos - encoderAdvanceNanos <= (isRunning() ? encoderStallNanos : stallNanos);
   }
 }

@@ -95,7 +95,7 @@ public final class ReplicationAgent implements Agent {
     admission =
         new FinalityAdmission(
             settings.finalityBoundNanos(), settings.sealNanos(), settings.getMaxUnfinalizedSteps());
-    lagLimits = new StandbyLagLimit[settings.sequencerCount()];
+    lagLimits = new StandbyLagLimit[proposer.getReports().getCount()];
     Arrays.setAll(
         lagLimits,
         _ -> new StandbyLagLimit(settings.getMaxStandbyLagSteps(), settings.finalityBoundNanos()));
@@ -189,10 +189,11 @@ public final class ReplicationAgent implements Agent {
 
   private void detectFailure(long nowNanos) {
     int epoch = proposer.getHighestEpoch();
-    boolean hasFailed =
-        proposer.getRole() == Proposer.Role.STANDBY
-            && epoch > 0
-            && failureDetector.hasFailed(epoch, nowNanos);
+    boolean isWatching = proposer.getRole() == Proposer.Role.STANDBY && epoch > 0;
+    boolean hasFailed = isWatching && failureDetector.hasFailed(epoch, nowNanos);
+    if (isWatching && failureDetector.isStarved()) {
+      proposer.onSequencerStarved();
+    }
     if (hasFailed && failedEpoch != epoch) {
       proposer.onSequencerFailed(epoch);
     } else if (!hasFailed && failedEpoch == epoch) {
