@@ -141,11 +141,15 @@ final class DisconnectCheck {
 
   /** During faults, only the polls on a sequencer's own host are certain to reach it. */
   private void checkSilence(SequencerService sequencer, long cycleNanos) {
-    if (updateSilence(sequencer.getHost()).silenceEndNanos < cycleNanos - MAX_SCAN_AGE_NANOS) {
+    PollHistory polls = updateSilence(sequencer.getHost());
+    if (polls.silenceEndNanos < cycleNanos - MAX_SCAN_AGE_NANOS) {
       throw new Violation(
           Kind.DISCONNECT,
-          sequencer.getName()
-              + " cancels the orders of a firm that has polled on its host within the timeout");
+          "%s cancels the orders of a firm that polled on its host %d ns ago, within the timeout of %d ns"
+              .formatted(
+                  sequencer.getName(),
+                  sequencer.getHost().getElapsedNanos() - polls.pollNanos,
+                  timeoutNanos));
     }
   }
 

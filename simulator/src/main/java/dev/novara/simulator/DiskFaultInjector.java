@@ -64,7 +64,7 @@ final class DiskFaultInjector {
     // Two disks of an earlier restore of this backup look like the survivors of a rollback.
     boolean isOfSameBackup = disk.generation() >= backups.getRestoredGeneration();
     boolean isSecondOldDisk =
-        isOfSameBackup && replicas.stream().anyMatch(ReplicaService::hasDiskOfEarlierRestore);
+        isOfSameBackup && replicas.stream().anyMatch(ReplicaService::hasBlocksOfEarlierRestore);
     if (!isWithinModel(replica) || isSecondOldDisk) {
       return false;
     }

@@ -193,6 +193,11 @@ final class ReplicaService extends Service {
     return hasOldDisk && isOldDiskOfSameBackup;
   }
 
+  /** Returns whether such a disk came back, and the replica has not been synced or wiped since. */
+  boolean hasBlocksOfEarlierRestore() {
+    return isOldDiskOfSameBackup;
+  }
+
   int getPromisedEpoch() {
     return requireNonNull(instance).node.getVoterView().getPromisedEpoch();
   }
@@ -214,6 +219,7 @@ final class ReplicaService extends Service {
     }
     if (bootCount >= firstRepairingBoot && hasState(ReplicaState.SYNCED)) {
       firstRepairingBoot = 0;
+      isOldDiskOfSameBackup = false;
       mustBeVerified = !isSuspect();
     }
     long finalIndex = getLog().getFinalBlockIndex();
@@ -273,6 +279,7 @@ final class ReplicaService extends Service {
     kill();
     disk.wipe();
     hasOldDisk = false;
+    isOldDiskOfSameBackup = false;
     oldFinalBlockIndex = 0;
     recordDataLoss("is wiped");
   }

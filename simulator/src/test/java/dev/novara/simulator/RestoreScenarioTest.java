@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreScenarioTest {
   private final BackupStore backups = new BackupStore();
@@ -28,6 +29,49 @@ class RestoreScenarioTest {
     try (Scenario restored = Scenario.restoreBackup(2, backups)) {
       restored.checkPromises();
       assertThat(restored.cluster.finalLog.getInheritedStep()).isPositive();
+    }
+  }
+
+  /** The two look like the survivors of a cluster in which a third replica was rolled back. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void twoDisksOfAnEarlierRestoreAreRefusedAfterAnInterruptedFirstElection() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      backups.tryCreateBackup(scenario.getReplica(0));
+      scenario.checkPromises();
+      backups.retireCluster(scenario.cluster);
+    }
+    List<SimulatedDisk.Image> oldDisks;
+    Environment environment;
+    try (Scenario first = Scenario.restoreBackup(2, backups)) {
+      first.checkPromises();
+      oldDisks =
+          first.getReplicas(0, 1).stream().map(replica -> replica.getDisk().copyImage()).toList();
+      environment = first.cluster.environment;
+    }
+    try (var second =
+        new Cluster(
+            new Environment(
+                new Scheduler(),
+                environment.random(),
+                environment.profile(),
+                new Coverage(),
+                null))) {
+      backups.restoreCluster(second);
+      second.clients.forEach(client -> client.setOffering(false));
+      ReplicaService witness = second.replicas.getLast();
+      second
+          .environment
+          .scheduler()
+          .runUntil(() -> witness.isReady() && !witness.isUnused(), 100 * Profile.MILLISECOND);
+      second.sequencers.forEach(Service::kill);
+      for (int index = 0; index < oldDisks.size(); index++) {
+        second.replicas.get(index).returnOldDisk(oldDisks.get(index), true);
+        second.replicas.get(index).losePower();
+      }
+      second.runFor(100 * Profile.MILLISECOND);
+
+      assertThat(second.finalLog.getLastStep()).isEqualTo(second.finalLog.getInheritedStep());
     }
   }
 
