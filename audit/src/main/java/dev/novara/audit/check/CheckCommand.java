@@ -1,10 +1,12 @@
 package dev.novara.audit.check;
 
+import dev.novara.audit.fix.FixRecord;
 import dev.novara.audit.fix.FixRecordFile;
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,9 +47,10 @@ public final class CheckCommand implements Callable<Integer> {
     history.isPruned = isPruned;
     history.lastLegacyEpoch = lastLegacyEpoch;
     RecordRestoreCommand.readRestores(directory, history);
-    history.fixRecords.addAll(FixRecordFile.readRecords(directory));
-    if (!history.fixRecords.isEmpty()) {
-      history.uncheckedLane = history.fixRecords.getFirst().firm() % cluster.venue().laneCount();
+    List<FixRecord> fixRecords = FixRecordFile.readRecords(directory);
+    history.addFixRecords(fixRecords, 1);
+    if (!fixRecords.isEmpty()) {
+      history.uncheckedLane = fixRecords.getFirst().firm() % cluster.venue().laneCount();
     }
     new ClusterCheck(cluster, findings).check(directory, history);
     findings.print(System.out);

@@ -76,23 +76,31 @@ public final class ClusterCheck {
       var controlChecker =
           new ControlChecker(cluster.limits(), history.confirmedControls, findings);
       var logChecker =
-          new LogChecker(venue, lanes, controlChecker, history.lastLegacyEpoch, findings);
+          new LogChecker(venue, lanes, controlChecker, this::getHostIndex, history, findings);
+      var damagedLaneChecker =
+          new DamagedLaneChecker(
+              history.uncheckedLane == NO_LANE
+                  ? List.of()
+                  : lanes.get(history.uncheckedLane).getEntries(),
+              history,
+              findings);
       var reference = new LogDigest("the log", findings);
       List<LogDigest> digests =
           IntStream.range(0, REPLICA_COUNT)
               .parallel()
               .mapToObj(index -> readReplicaLog(index, finalStep, history.isPruned))
               .toList();
-      List<FixChecker> fixCheckers =
-          history.fixRecords.stream().map(record -> new FixChecker(record, findings)).toList();
+      List<FixChecker> fixCheckers = createFixCheckers(history);
       Consumer<LogStep> checkers =
           reference
               .andThen(logChecker)
+              .andThen(damagedLaneChecker)
               .andThen(step -> fixCheckers.forEach(checker -> checker.accept(step)));
       if (!readLog(credentials, finalStep, checkers)) {
         return;
       }
       logChecker.finish();
+      damagedLaneChecker.finish();
       fixCheckers.forEach(
           checker -> checker.finish(logChecker.getBook().getOpenOrders(checker.getFirm())));
       digests.forEach(digest -> digest.checkIsPrefixOf(reference, Promise.P5));
@@ -117,6 +125,43 @@ public final class ClusterCheck {
     } catch (FeedException exception) {
       findings.addViolation(Promise.RECOVERY, "a query failed: " + exception.getMessage());
     }
+  }
+
+  /** Returns the index of the lane directory whose sequencer owns {@code epoch}. */
+  public int getHostIndex(int epoch) {
+    List<ClusterConfig.Sequencer> sequencers = cluster.sequencers();
+    return cluster
+        .getLaneDirectories()
+        .indexOf(sequencers.get(Math.floorMod(epoch - 1, sequencers.size())).laneDirectory());
+  }
+
+  /** Returns the highest epoch that a replica which answers has promised, or 1. */
+  public int findPromisedEpoch() {
+    return getStatuses().values().stream().mapToInt(ReplicaStatus::promisedEpoch).max().orElse(1);
+  }
+
+  public long getFinalStep() {
+    try (var queries =
+        FeedQueries.create(credentials, cluster.getFeedAddresses(), PROGRESS_TIMEOUT)) {
+      return queries.getFinalStep();
+    }
+  }
+
+  private List<FixChecker> createFixCheckers(RunHistory history) {
+    List<Outage> stalls = history.clientOutages.getOrDefault(history.uncheckedLane, List.of());
+    return history.fixPeriods.stream()
+        .flatMap(
+            period ->
+                period.records().stream()
+                    .map(
+                        record ->
+                            new FixChecker(
+                                record,
+                                period.firstStep(),
+                                history.getLastKeptStep(period),
+                                stalls,
+                                findings)))
+        .toList();
   }
 
   private List<LaneChecker> checkLanes(Path recordDirectory, RunHistory history)

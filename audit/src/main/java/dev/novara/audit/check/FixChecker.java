@@ -37,6 +37,9 @@ final class FixChecker implements Consumer<LogStep> {
   }
 
   private final FixRecord record;
+  private final long firstStep;
+  private final long lastStep;
+  private final List<Outage> gatewayOutages;
   private final Findings findings;
   private final Map<String, FixMessage> requestsById = new HashMap<>();
   private final Map<String, Order> ordersByOrderId = new HashMap<>();
@@ -46,7 +49,19 @@ final class FixChecker implements Consumer<LogStep> {
   /** The count in the log, less the count in the reports. */
   private final Map<Execution, Integer> executionBalances = new HashMap<>();
 
-  FixChecker(FixRecord record, Findings findings) {
+  /**
+   * The log must have the executions from {@code firstStep} to {@code lastStep}, which is the
+   * greatest long unless a restore ended the record.
+   */
+  FixChecker(
+      FixRecord record,
+      long firstStep,
+      long lastStep,
+      List<Outage> gatewayOutages,
+      Findings findings) {
+    this.firstStep = firstStep;
+    this.lastStep = lastStep;
+    this.gatewayOutages = gatewayOutages;
     this.record = record;
     this.findings = findings;
   }
@@ -57,6 +72,9 @@ final class FixChecker implements Consumer<LogStep> {
 
   @Override
   public void accept(LogStep step) {
+    if (step.step() < firstStep || step.step() > lastStep) {
+      return;
+    }
     for (Event event : step.outcome().events()) {
       if (event.kind() == Event.TRADE && event.makerFirm() == record.firm()) {
         addExecution(
@@ -80,8 +98,9 @@ final class FixChecker implements Consumer<LogStep> {
   /** Call it after the last step, with the firm's resting orders by ascending id. */
   void finish(List<OpenOrders.Order> restingOrders) {
     record.sessionViolations().forEach(this::report);
-    record
-        .requests()
+    var sessionChecker = new FixDisconnectChecker(record, gatewayOutages, findings);
+    record.requests().stream()
+        .filter(request -> !FixRecord.isLogon(request))
         .forEach(request -> requestsById.putIfAbsent(request.get(Tag.CL_ORD_ID), request));
     Set<String> unansweredIds = new HashSet<>(requestsById.keySet());
     Set<Map<Integer, String>> bodies = new HashSet<>();
@@ -94,6 +113,8 @@ final class FixChecker implements Consumer<LogStep> {
       if (message.getType().equals("8") || message.getType().equals("9")) {
         checkReport(message);
       }
+      Order order = ordersByOrderId.get(message.get(Tag.ORDER_ID));
+      sessionChecker.checkReport(message, order != null && order.getLeavesQuantity() > 0);
     }
     unansweredIds.forEach(id -> report("no answer to " + requestsById.get(id)));
     executionBalances.forEach(
@@ -108,7 +129,7 @@ final class FixChecker implements Consumer<LogStep> {
                     new OpenOrders.Order(
                         order.bookOrderId, order.side, order.price, order.getLeavesQuantity()))
             .toList();
-    if (!liveOrders.equals(restingOrders)) {
+    if (lastStep == Long.MAX_VALUE && !liveOrders.equals(restingOrders)) {
       report(
           "only the reports have %.500s, and only the book has %.500s"
               .formatted(subtract(liveOrders, restingOrders), subtract(restingOrders, liveOrders)));
@@ -192,6 +213,9 @@ final class FixChecker implements Consumer<LogStep> {
       report(message + " fills more than the " + order.getLeavesQuantity() + " left");
     }
     order.filledQuantity += quantity;
+    if (getStep(message) > lastStep) {
+      return;
+    }
     addExecution(
         new Execution(
             order.bookOrderId,
@@ -200,6 +224,11 @@ final class FixChecker implements Consumer<LogStep> {
             quantity,
             message.getInt(Tag.LAST_LIQUIDITY_IND) == 1),
         -1);
+  }
+
+  /** An ExecID starts with its step. */
+  private static long getStep(FixMessage fill) {
+    return Long.parseLong(fill.get(Tag.EXEC_ID).split("-", 2)[0]);
   }
 
   private void addExecution(Execution execution, int count) {

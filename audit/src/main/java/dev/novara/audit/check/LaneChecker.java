@@ -39,7 +39,11 @@ final class LaneChecker {
   private final int lane;
   private final List<Entry> entries;
   private final Venue venue;
+  private final List<Outage> outages;
+
+  /** Has only the restores, at this lane's times. */
   private final RunHistory history;
+
   private final Findings findings;
   private final Timings timings;
 
@@ -65,6 +69,7 @@ final class LaneChecker {
   private long busyCount;
   private long refusalCount;
   private long repeatCount;
+  private long forgedCount = -1;
   private int index;
   private int resumeIndex = -1;
 
@@ -81,7 +86,8 @@ final class LaneChecker {
     this.lane = lane;
     this.entries = entries;
     this.venue = venue;
-    this.history = history;
+    outages = history.outages;
+    this.history = history.delayRestores(entries);
     this.findings = findings;
     this.timings = timings;
   }
@@ -91,9 +97,16 @@ final class LaneChecker {
     return drainedStep;
   }
 
-  /** Returns false if the lane's files were truncated, so that its record proves nothing. */
+  /**
+   * Returns false if a gateway owns the lane or its files were damaged, so its record is
+   * incomplete.
+   */
   boolean isChecked() {
     return isChecked;
+  }
+
+  List<Entry> getEntries() {
+    return entries;
   }
 
   boolean hasMoved() {
@@ -164,6 +177,10 @@ final class LaneChecker {
         .forEach(result -> report(Promise.P6, "no outcome for " + result.response()));
     openEvents.values().forEach(event -> report(Promise.P6, "no outcome for " + event));
     replay.finish();
+    if (forgedCount == 0) {
+      report(Promise.MATCHING, "every request with a forged handle was BUSY");
+    }
+    findings.addCount("applied requests with a forged handle", Math.max(0, forgedCount));
     views.add(FirmViews.fromCallbacks(finalResults, finalEvents));
     if (!trackerEntries.isEmpty()) {
       // A firm's provisional position precedes its final one, and the last one counts.
@@ -179,7 +196,7 @@ final class LaneChecker {
   }
 
   /** Returns one entry for each response, because a repeat may group BUSY responses differently. */
-  private static List<Entry> splitRange(Entry entry) {
+  static List<Entry> splitRange(Entry entry) {
     if (entry.kind() != Kind.BUSY_RANGE) {
       return List.of(entry);
     }
@@ -231,7 +248,11 @@ final class LaneChecker {
       }
       case REPLAYED -> checkReplayedStep(entry);
       case TRACKED_POSITION, TRACKED_ORDER -> trackerEntries.add(entry);
-      case HANDLES -> findings.addCount("handles for forging", entry.detail());
+      case HANDLES -> {
+        findings.addCount("handles for forging", entry.detail());
+        forgedCount = Math.max(0, forgedCount) + entry.step();
+      }
+      case POLL -> {}
     }
   }
 
@@ -329,6 +350,7 @@ final class LaneChecker {
         case OPEN,
             OFFER,
             IDLE_POLL,
+            POLL,
             REFUSALS,
             DRAINED,
             HANDLES,
@@ -433,7 +455,7 @@ final class LaneChecker {
     checkIsNotLost(outcome, result.response());
     long enqueueNanos = result.offer().timeNanos();
     timings.finality.add(outcome.timeNanos() - enqueueNanos);
-    for (Outage outage : history.outages) {
+    for (Outage outage : outages) {
       if (enqueueNanos >= outage.startNanos() && outcome.timeNanos() <= outage.endNanos()) {
         report(Promise.P3, outcome + " was sent and became final during " + outage);
       }

@@ -24,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Checks the final steps, in order from step 1, against the reference book and the lanes' outcomes.
@@ -49,6 +50,8 @@ final class LogChecker implements Consumer<LogStep> {
   private final List<LaneChecker> lanes;
   private final Findings findings;
   private final int lastLegacyEpoch;
+  private final RunHistory history;
+  private final DisconnectTimeChecker disconnectTimeChecker;
   private final ReferenceBook book;
   private final PriorityQueue<LaneChecker> lanesByNextFinalStep =
       new PriorityQueue<>(Comparator.comparingLong(LogChecker::getNextFinalStep));
@@ -76,9 +79,18 @@ final class LogChecker implements Consumer<LogStep> {
       Venue venue,
       List<LaneChecker> lanes,
       ControlChecker controlChecker,
-      int lastLegacyEpoch,
+      IntUnaryOperator hostByEpoch,
+      RunHistory history,
       Findings findings) {
-    this.lastLegacyEpoch = lastLegacyEpoch;
+    this.history = history;
+    lastLegacyEpoch = history.lastLegacyEpoch;
+    disconnectTimeChecker =
+        new DisconnectTimeChecker(
+            venue.laneCount(),
+            lane -> lanes.get(lane).getEntries(),
+            hostByEpoch,
+            history,
+            findings);
     this.venue = venue;
     this.lanes = lanes;
     this.findings = findings;
@@ -217,9 +229,11 @@ final class LogChecker implements Consumer<LogStep> {
   /** Requires exactly one client to have been told that this step is its final result. */
   private void checkClaims(LogStep step) {
     int claimCount = 0;
+    Result result = null;
     while (getNextFinalStep(lanesByNextFinalStep.element()) <= step.step()) {
       LaneChecker lane = lanesByNextFinalStep.remove();
-      checkClaim(step, lane.finalResults.removeFirst(), lanes.indexOf(lane));
+      result = lane.finalResults.removeFirst();
+      checkClaim(step, result, lanes.indexOf(lane));
       lanesByNextFinalStep.add(lane);
       claimCount++;
     }
@@ -227,7 +241,9 @@ final class LogChecker implements Consumer<LogStep> {
     if (request.type() != OrderType.CONTROL && step.epoch() > lastLegacyEpoch) {
       controlChecker.checkRequest(step.step());
     }
-    registrationChecker.checkStep(step, claimCount > 0, step.epoch() <= lastLegacyEpoch);
+    registrationChecker.checkStep(
+        step, claimCount > 0 || isOfGateway(step), step.epoch() <= lastLegacyEpoch);
+    disconnectTimeChecker.checkStep(step, result);
     if (claimCount > 1) {
       findings.addViolation(Promise.P5, claimCount + " final results name " + step);
     } else if (request.type() == OrderType.DISCONNECT_CANCEL) {
@@ -255,9 +271,15 @@ final class LogChecker implements Consumer<LogStep> {
   /** Garbage in a lane's session record may register any firm of that lane. */
   private void checkIsRegistered(LogStep step) {
     int firm = step.request().firm();
-    if (!Venue.hasCancelOnDisconnect(firm) && getLane(firm).isChecked()) {
+    if (!Venue.hasCancelOnDisconnect(firm) && (getLane(firm).isChecked() || isOfGateway(step))) {
       findings.addViolation(Promise.DISCONNECT, "the firm did not ask for " + step);
     }
+  }
+
+  private boolean isOfGateway(LogStep step) {
+    return !history.fixPeriods.isEmpty()
+        && step.request().firm() % venue.laneCount() == history.uncheckedLane
+        && step.epoch() > history.lastOldReleaseEpoch;
   }
 
   private boolean requiresClaim(Request request) {

@@ -19,7 +19,7 @@ final class RegistrationChecker {
   /**
    * Takes each step of the log.
    *
-   * @param isRecorded whether a lane recorder, which always registers its firms, sent the step
+   * @param isRecorded whether a lane recorder or a FIX firm, which always register, sent the step
    * @param isLegacy whether its release may not have logged registrations
    */
   void checkStep(LogStep step, boolean isRecorded, boolean isLegacy) {

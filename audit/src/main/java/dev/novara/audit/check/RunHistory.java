@@ -1,9 +1,12 @@
 package dev.novara.audit.check;
 
 import dev.novara.audit.fix.FixRecord;
+import dev.novara.audit.record.Entry;
 import dev.novara.protocol.ControlStep;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** What happened to a cluster besides the requests of its recorders. */
@@ -11,13 +14,24 @@ public final class RunHistory {
   /** A restore that ended at {@code timeNanos}, and kept the steps up to {@code lastStep}. */
   record Restore(long timeNanos, long lastStep) {}
 
+  /**
+   * The sessions on one store of the gateway. Their firms had no order before {@code firstStep},
+   * and the first {@code restoreCount} restores precede them.
+   */
+  record FixPeriod(List<FixRecord> records, long firstStep, int restoreCount) {}
+
+  /** The times in which three or more replicas could not flush. */
   public final List<Outage> outages = new ArrayList<>();
+
+  /** By lane, the times in which its recorder or gateway was stopped or paused. */
+  public final Map<Integer, List<Outage>> clientOutages = new HashMap<>();
+
   public final List<ControlStep> confirmedControls = new CopyOnWriteArrayList<>();
 
   /** Closed before the check. */
   public final List<FeedObserver> observers = new ArrayList<>();
 
-  public final List<FixRecord> fixRecords = new ArrayList<>();
+  final List<FixPeriod> fixPeriods = new ArrayList<>();
 
   final List<Restore> restores = new ArrayList<>();
 
@@ -27,7 +41,51 @@ public final class RunHistory {
   /** The last epoch of a release before 0.3.0, or 0. */
   public int lastLegacyEpoch;
 
+  /** The last epoch of any earlier release, or 0. */
+  public int lastOldReleaseEpoch;
+
   public boolean isPruned;
+
+  /** Call it before the restore that ends the sessions is added. */
+  public void addFixRecords(List<FixRecord> records, long firstStep) {
+    if (!records.isEmpty()) {
+      fixPeriods.add(new FixPeriod(records, firstStep, restores.size()));
+    }
+  }
+
+  /** Returns the last step of {@code period} that every later restore kept. */
+  long getLastKeptStep(FixPeriod period) {
+    return restores.stream()
+        .skip(period.restoreCount())
+        .mapToLong(Restore::lastStep)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns a history with only the restores, each at the time at which it reached the lane of
+   * {@code entries}. A client that was stalled still delivers what its old lane directory holds, so
+   * that is when it next has nothing to deliver, is opened, or discards steps.
+   */
+  RunHistory delayRestores(List<Entry> entries) {
+    var delayed = new RunHistory();
+    for (Restore restore : restores) {
+      long timeNanos =
+          entries.stream()
+              .filter(entry -> entry.timeNanos() >= restore.timeNanos())
+              .filter(
+                  entry ->
+                      switch (entry.kind()) {
+                        case IDLE_POLL, OPEN, RESUMED, DIVERGED -> true;
+                        default -> false;
+                      })
+              .mapToLong(entry -> entry.timeNanos() - 1)
+              .findFirst()
+              .orElse(restore.timeNanos());
+      delayed.addRestore(timeNanos, restore.lastStep());
+    }
+    return delayed;
+  }
 
   /** Call it while the observers are closed, and before any process of the new cluster starts. */
   public void addRestore(long timeNanos, long lastStep) {

@@ -71,6 +71,7 @@ final class AuditCluster implements AutoCloseable {
   private final ObjectNode root;
   private final ClusterConfig config;
   private final ProcessSupervisor supervisor;
+  private int gatewayHostIndex;
 
   /** The output has both standard streams. */
   record CommandResult(int exitCode, String output) {}
@@ -157,6 +158,32 @@ final class AuditCluster implements AutoCloseable {
 
   Path getReplicaDirectory(ManagedProcess replica) {
     return config.replicas().get(replicas.indexOf(replica)).directory();
+  }
+
+  /** Returns the index of the lane directory that the gateway uses. */
+  int getGatewayHostIndex() {
+    return gatewayHostIndex;
+  }
+
+  /** Changes the table of the stopped gateway. Both hosts see its directory. */
+  void moveGateway(int hostIndex) throws IOException {
+    if (hostIndex != gatewayHostIndex) {
+      gatewayHostIndex = hostIndex;
+      findings.addCount("gateway moves", 1);
+      Path file = directory.resolve(gateways.getFirst().getName() + ".toml");
+      ObjectNode tree = EditableToml.readTree(file);
+      ((ObjectNode) tree.required("gateway").required(0))
+          .put("lane_directory", config.getLaneDirectories().get(hostIndex).toString());
+      EditableToml.writeTree(file, tree);
+    }
+  }
+
+  /** Returns the recorder or the gateway of {@code lane}. */
+  ManagedProcess getClient(int lane) {
+    if (lane == getUncheckedLane()) {
+      return settings.hasGateway() ? gateways.getFirst() : recorders.getLast();
+    }
+    return recorders.get(lane % settings.recorderCount());
   }
 
   void startServers() throws IOException {

@@ -47,6 +47,11 @@ final class DiskDamage {
     replicasWithInitialCopy.addAll(cluster.replicas);
   }
 
+  /** Returns the replicas whose files are never damaged. */
+  List<ManagedProcess> getSparedReplicas() {
+    return cluster.replicas.subList(0, firstDamagedIndex);
+  }
+
   boolean isPermitted(FaultKind requestedKind, ManagedProcess replica) {
     FaultKind kind = getEffect(requestedKind, replica);
     check

@@ -6,16 +6,23 @@ import dev.novara.audit.fix.FixFirm;
 import dev.novara.audit.fix.FixRecord;
 import dev.novara.audit.record.Venue;
 import dev.novara.protocol.ClusterConfig;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /** The firms of the first lane of a cluster's first gateway, if it has one. */
 final class FixFirms {
-  private static final int REPORTS_BETWEEN_WAVES = 300;
+  private static final int ORDERS_BETWEEN_WAVES = 60;
 
   private final List<FixFirm> firms = new ArrayList<>();
   private final Findings findings;
+
+  /** Runs repeatedly while the firms wait for the gateway. */
+  interface WaitAction {
+    void run() throws IOException, InterruptedException;
+  }
 
   /** Each logon calls {@code configSupplier}, so the firms follow a gateway that has moved. */
   FixFirms(Supplier<ClusterConfig> configSupplier, long seed, Findings findings) {
@@ -38,26 +45,36 @@ final class FixFirms {
   }
 
   /** A gateway starts more slowly than a wave lasts, so the next one waits for some trading. */
-  void waitForTraffic() throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + RunCommand.RECOVERY_TIMEOUT.toNanos();
-    int[] startCounts = firms.stream().mapToInt(FixFirm::getReportCount).toArray();
-    for (int index = 0; index < startCounts.length; index++) {
-      while (firms.get(index).getReportCount() < startCounts[index] + REPORTS_BETWEEN_WAVES) {
-        if (System.nanoTime() > deadlineNanos) {
-          findings.addViolation(Promise.RECOVERY, "a FIX firm got too few reports without faults");
-          return;
-        }
-        Thread.sleep(100);
-      }
-    }
+  void waitForTraffic(WaitAction action) throws IOException, InterruptedException {
+    waitForCounts(
+        FixFirm::getAcceptedCount,
+        ORDERS_BETWEEN_WAVES,
+        action,
+        "too few orders accepted without faults");
   }
 
   /** Enters {@code stage}, and waits until each firm has the reports of all earlier steps. */
-  void waitForReports(FixFirm.Stage stage) {
+  void waitForReports(FixFirm.Stage stage, WaitAction action)
+      throws IOException, InterruptedException {
     setStage(stage);
-    if (!firms.stream().allMatch(firm -> firm.waitForProbe(RunCommand.RECOVERY_TIMEOUT))) {
-      findings.addViolation(
-          Promise.RECOVERY, "a FIX firm got no order accepted in the stage " + stage);
+    // The first probe may be of the previous stage.
+    waitForCounts(FixFirm::getProbeCount, 2, action, "no order accepted in the stage " + stage);
+  }
+
+  private void waitForCounts(
+      ToIntFunction<FixFirm> counter, int increase, WaitAction action, String failure)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + RunCommand.RECOVERY_TIMEOUT.toNanos();
+    int[] startCounts = firms.stream().mapToInt(counter).toArray();
+    for (int index = 0; index < startCounts.length; index++) {
+      while (counter.applyAsInt(firms.get(index)) < startCounts[index] + increase) {
+        if (System.nanoTime() > deadlineNanos) {
+          findings.addViolation(Promise.RECOVERY, "a FIX firm got " + failure);
+          return;
+        }
+        action.run();
+        Thread.sleep(100);
+      }
     }
   }
 
@@ -66,6 +83,7 @@ final class FixFirms {
     for (FixFirm firm : firms) {
       records.add(firm.stop());
     }
+    firms.clear();
     return records;
   }
 }

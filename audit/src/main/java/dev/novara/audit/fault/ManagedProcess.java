@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.audit.check.Findings;
+import dev.novara.audit.check.Outage;
 import dev.novara.audit.check.Promise;
 import dev.novara.audit.record.RecordCommand;
 import dev.novara.cluster.launch.ChildProcess;
@@ -38,6 +39,8 @@ final class ManagedProcess {
   private final LongBuffer controls;
   private final Findings findings;
   private volatile @Nullable ChildProcess process;
+  private final List<Outage> outages = new ArrayList<>();
+  private long outageStartNanos = Long.MAX_VALUE;
   private int stopCount;
   private boolean isPaused;
   private boolean hasDamagedLane;
@@ -99,7 +102,24 @@ final class ManagedProcess {
         && getControl(Control.DISK_FULL) == 0;
   }
 
+  /** Returns the times in which it was stopped or paused. The list grows with later ones. */
+  List<Outage> getOutages() {
+    return outages;
+  }
+
+  private void startOutage() {
+    outageStartNanos = Math.min(outageStartNanos, System.nanoTime());
+  }
+
+  private void endOutage() {
+    if (outageStartNanos != Long.MAX_VALUE) {
+      outages.add(new Outage(outageStartNanos, System.nanoTime()));
+      outageStartNanos = Long.MAX_VALUE;
+    }
+  }
+
   void start() {
+    endOutage();
     isPaused = false;
     wasStartedOnFullDisk = getControl(Control.DISK_FULL) != 0;
     startNanos = System.nanoTime();
@@ -135,6 +155,7 @@ final class ManagedProcess {
     }
     current.kill();
     process = null;
+    startOutage();
   }
 
   void restart() {
@@ -148,7 +169,9 @@ final class ManagedProcess {
     if (current != null && current.isAlive() && shouldPause != isPaused) {
       if (shouldPause) {
         current.pause();
+        startOutage();
       } else {
+        endOutage();
         current.resume();
       }
       isPaused = shouldPause;
@@ -197,11 +220,25 @@ final class ManagedProcess {
   }
 
   private boolean hasRefusedTruncatedFile() throws IOException {
-    String log = Files.readString(logFile, StandardCharsets.ISO_8859_1).strip();
     return hasDamagedLane
-        && log.substring(log.lastIndexOf('\n') + 1)
+        && readLastLogLine()
             .matches(
                 ".*(/lane-\\d+\\.\\w+ has \\d+ bytes, but must have|lane \\d+ is detached) .*");
+  }
+
+  private String readLastLogLine() throws IOException {
+    String log = Files.readString(logFile, StandardCharsets.ISO_8859_1).strip();
+    return log.substring(log.lastIndexOf('\n') + 1);
+  }
+
+  /** Returns whether the process exited within the timeout, and its log ends in {@code pattern}. */
+  boolean waitForFailure(Duration timeout, String pattern)
+      throws IOException, InterruptedException {
+    ChildProcess current = process;
+    return current != null
+        && current.getProcess().waitFor(timeout)
+        && current.getProcess().exitValue() != 0
+        && readLastLogLine().matches(pattern);
   }
 
   /** Returns whether the process exited with code 0 within the timeout. */

@@ -199,12 +199,8 @@ final class RandomFaultInjector {
     if (random.nextInt(4) == 0) {
       return any;
     }
-    int epoch =
-        check.getStatuses().values().stream()
-            .mapToInt(ReplicaStatus::promisedEpoch)
-            .max()
-            .orElse(1);
-    return cluster.sequencers.get(Math.floorMod(epoch - 1, cluster.sequencers.size()));
+    return cluster.sequencers.get(
+        Math.floorMod(check.findPromisedEpoch() - 1, cluster.sequencers.size()));
   }
 
   /** Makes a recorder halt inside a callback, which a kill at a random time seldom achieves. */
@@ -271,7 +267,11 @@ final class RandomFaultInjector {
     return switch (kind) {
       case KILL_SEQUENCER -> stop(sequencer, false);
       case KILL_GUARD -> stop(choose(cluster.guards, random), false);
-      case KILL_GATEWAY -> stop(cluster.gateways.getFirst(), random.nextInt(4) == 0);
+      case KILL_GATEWAY -> {
+        Fault fault = stop(cluster.gateways.getFirst(), random.nextInt(4) == 0);
+        cluster.moveGateway(random.nextInt(cluster.getConfig().getLaneDirectories().size()));
+        yield fault;
+      }
       case KILL_CLIENT -> stop(choose(cluster.recorders, random), false);
       case CRASH_IN_CALLBACK -> crashInCallback(random);
       case KILL_REPLICA -> {

@@ -54,6 +54,13 @@ final class RandomOperator {
     }
   }
 
+  /** Call it only while the operator is stopped. */
+  void sendControl(ControlStep control) {
+    try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
+      sendControl(sender, control);
+    }
+  }
+
   private void sendControls() {
     try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
       while (!isStopping) {

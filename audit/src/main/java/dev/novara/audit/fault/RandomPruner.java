@@ -5,6 +5,7 @@ import dev.novara.audit.check.Promise;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@code snapshot} and {@code prune} at random times on its own thread. Faults may fail both.
@@ -15,7 +16,7 @@ final class RandomPruner {
   private final AuditCluster cluster;
   private final Findings findings;
   private final SplittableRandom random;
-  private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::runPrunes);
+  private @Nullable Thread thread;
   private volatile boolean isStopping;
 
   RandomPruner(AuditCluster cluster, long seed, Findings findings) {
@@ -25,12 +26,15 @@ final class RandomPruner {
   }
 
   void start() {
-    thread.start();
+    isStopping = false;
+    thread = Thread.ofPlatform().daemon().start(this::runPrunes);
   }
 
   void stop() throws InterruptedException {
     isStopping = true;
-    thread.join();
+    if (thread != null) {
+      thread.join();
+    }
   }
 
   private void runPrunes() {

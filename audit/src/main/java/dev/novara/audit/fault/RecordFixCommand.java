@@ -49,8 +49,8 @@ final class RecordFixCommand implements Callable<Integer> {
     while (!Files.exists(directory.resolve(RecordCommand.STOP_FILE_NAME))) {
       Thread.sleep(100);
     }
-    firms.waitForReports(FixFirm.Stage.IDLE);
-    firms.waitForReports(FixFirm.Stage.DRAINING);
+    firms.waitForReports(FixFirm.Stage.IDLE, () -> {});
+    firms.waitForReports(FixFirm.Stage.DRAINING, () -> {});
     FixRecordFile.writeRecords(directory, firms.stop());
     if (!findings.getBrokenPromises().isEmpty()) {
       findings.print(System.out);

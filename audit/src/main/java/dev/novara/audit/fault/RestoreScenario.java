@@ -9,14 +9,18 @@ import dev.novara.audit.check.FeedObserver;
 import dev.novara.audit.check.Findings;
 import dev.novara.audit.check.Promise;
 import dev.novara.audit.check.RunHistory;
+import dev.novara.audit.fix.FixFirm;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaStatus;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +41,8 @@ final class RestoreScenario {
   private final RandomFaultInjector injector;
   private final DiskDamage diskDamage;
   private final RandomOperator operator;
+  private final RandomPruner pruner;
+  private final GatewayScenario gateway;
   private final RunHistory history;
   private final Findings findings;
   private final SplittableRandom random;
@@ -49,6 +55,8 @@ final class RestoreScenario {
       RandomFaultInjector injector,
       DiskDamage diskDamage,
       RandomOperator operator,
+      RandomPruner pruner,
+      GatewayScenario gateway,
       RunHistory history,
       long seed,
       Findings findings) {
@@ -57,6 +65,8 @@ final class RestoreScenario {
     this.injector = injector;
     this.diskDamage = diskDamage;
     this.operator = operator;
+    this.pruner = pruner;
+    this.gateway = gateway;
     this.history = history;
     this.findings = findings;
     random = new SplittableRandom(seed).split();
@@ -65,6 +75,7 @@ final class RestoreScenario {
 
   /** The operator runs before and after the call. */
   void run(List<FaultKind> kinds) throws IOException, InterruptedException {
+    gateway.waitForTraffic();
     injector.runWave(kinds);
     Backup backup = createBackup(isFirstTailRevoked);
     while (true) {
@@ -163,11 +174,27 @@ final class RestoreScenario {
   private void restoreBackup(Backup backup, ManagedProcess lateRecorder)
       throws IOException, InterruptedException {
     operator.stop();
+    gateway.waitForTraffic();
+    gateway.waitForReports(FixFirm.Stage.IDLE);
+    gateway.stopFirms();
+    if (history.isPruned) {
+      archiveSteps();
+    }
     injector.waitForProgress();
     List<ManagedProcess> processes =
         concatenate(
             cluster.getServers(),
             cluster.recorders.stream().filter(_ -> random.nextInt(3) != 0).toList());
+    // If it is not killed, it delivers steps of the old lane directory after the restore.
+    ManagedProcess stalledRecorder =
+        cluster.recorders.get(
+            (cluster.recorders.indexOf(lateRecorder) + 1) % cluster.recorders.size());
+    if (random.nextBoolean()) {
+      processes = processes.stream().filter(process -> !process.equals(stalledRecorder)).toList();
+      log(stalledRecorder.getName() + " is paused until after the restore");
+      stalledRecorder.setPaused(true);
+      Thread.sleep(1_000);
+    }
     ManagedProcess.killAll(concatenate(processes, List.of(lateRecorder)));
     history.observers.forEach(FeedObserver::close);
     cluster.emptyLaneDirectories();
@@ -181,6 +208,7 @@ final class RestoreScenario {
     if (lastStep < backup.minStep()) {
       findings.addViolation(Promise.RESTORE, backup + " was restored only up to step " + lastStep);
     }
+    copyArchives();
     restoreCount++;
     findings.addCount("restores", 1);
     history.addRestore(System.nanoTime(), lastStep);
@@ -192,9 +220,37 @@ final class RestoreScenario {
     if (!history.observers.isEmpty()) {
       history.observers.add(check.startObserver());
     }
+    stalledRecorder.setPaused(false);
     processes.forEach(ManagedProcess::restart);
     cluster.runRequiredCommand("key", "confirm");
+    gateway.startAfreshAfterRestore(operator);
     operator.start();
+    if (history.isPruned) {
+      pruner.start();
+    }
+  }
+
+  /** Each step that a backup lacks is then in the archive of a replica without disk faults. */
+  private void archiveSteps() throws IOException, InterruptedException {
+    pruner.stop();
+    injector.waitUntilReplicasAreSynced();
+    cluster.runCommand("snapshot");
+    cluster.runCommand("prune");
+  }
+
+  /** Merges those archives into each restored directory. They also hold steps that are now lost. */
+  private void copyArchives() throws IOException {
+    for (ManagedProcess source : diskDamage.getSparedReplicas()) {
+      File[] files = getOldDisk(source, restoreCount).resolve("archive").toFile().listFiles();
+      for (File file : Objects.requireNonNullElse(files, new File[0])) {
+        for (ManagedProcess replica : cluster.replicas) {
+          Path archive =
+              Files.createDirectories(cluster.getReplicaDirectory(replica).resolve("archive"));
+          Files.copy(
+              file.toPath(), archive.resolve(file.getName()), StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
+    }
   }
 
   /**
@@ -203,7 +259,11 @@ final class RestoreScenario {
   private void returnOldDisk(List<FaultKind> kinds) throws IOException, InterruptedException {
     injector.waitUntilReplicasAreSynced();
     injector.waitForProgress();
-    ManagedProcess replica = choose(cluster.replicas, random);
+    ManagedProcess replica =
+        choose(
+            cluster.replicas.subList(
+                diskDamage.getSparedReplicas().size(), ClusterCheck.REPLICA_COUNT),
+            random);
     Path oldDisk = getOldDisk(replica, random.nextInt(restoreCount));
     List<ManagedProcess> processes =
         random.nextInt(4) == 0 ? List.of(replica) : cluster.getServers();

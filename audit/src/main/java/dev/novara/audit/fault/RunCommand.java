@@ -118,9 +118,6 @@ public final class RunCommand implements Callable<Integer> {
               + Runtime.getRuntime().availableProcessors()
               + " are allowed");
     }
-    if (isRestoring && (isPruning || hasGateway)) {
-      throw new NovaraException("--restore excludes --prune and --fix");
-    }
     if (isShort && hasGateway) {
       throw new NovaraException("--short excludes --fix");
     }
@@ -180,8 +177,7 @@ public final class RunCommand implements Callable<Integer> {
         seed % 2 == 0 ? 150 : 500,
         50_000,
         3,
-        // An operator would have to move the gateway after the clients.
-        seed % 3 == 0 && !hasGateway,
+        seed % 3 == 0,
         false,
         hasTruncatedLane,
         hasGateway);
@@ -249,15 +245,15 @@ public final class RunCommand implements Callable<Integer> {
       var history = new RunHistory();
       history.uncheckedLane = cluster.getUncheckedLane();
       history.isPruned = isPruning;
-      var fixFirms = new FixFirms(cluster::getConfig, seed, findings);
+      var gateway = new GatewayScenario(cluster, check, history, seed, findings);
       try {
-        injectFaults(seed, cluster, check, fixFirms, history, findings);
-        fixFirms.waitForReports(FixFirm.Stage.IDLE);
+        injectFaults(seed, cluster, check, gateway, history, findings);
+        gateway.waitForReports(FixFirm.Stage.IDLE);
         drainClients(cluster, findings);
-        fixFirms.waitForReports(FixFirm.Stage.DRAINING);
+        gateway.waitForReports(FixFirm.Stage.DRAINING);
       } finally {
         history.observers.forEach(FeedObserver::close);
-        history.fixRecords.addAll(fixFirms.stop());
+        gateway.stopFirms();
       }
       RandomFaultInjector.log("checking");
       check.check(recordDirectory, history);
@@ -268,7 +264,7 @@ public final class RunCommand implements Callable<Integer> {
       long seed,
       AuditCluster cluster,
       ClusterCheck check,
-      FixFirms fixFirms,
+      GatewayScenario gateway,
       RunHistory history,
       Findings findings)
       throws IOException, InterruptedException {
@@ -285,12 +281,15 @@ public final class RunCommand implements Callable<Integer> {
       throw new NovaraException("the new cluster did not become healthy; see " + cluster.directory);
     }
     cluster.startRecorders(seed, chooseLoad());
-    fixFirms.start();
+    for (int lane = 0; lane < cluster.getConfig().venue().laneCount(); lane++) {
+      history.clientOutages.put(lane, cluster.getClient(lane).getOutages());
+    }
+    gateway.getFirms().start();
     if (oldInstallation != null) {
       new UpgradeScenario(cluster, check, injector, history).run(seed % 2 == 0);
     }
     injector.waitUntilFirstLaneIsConnected();
-    fixFirms.setStage(FixFirm.Stage.RANDOM);
+    gateway.getFirms().setStage(FixFirm.Stage.RANDOM);
     var operator =
         new RandomOperator(cluster.getConfig(), seed, history.confirmedControls, findings);
     operator.start();
@@ -304,13 +303,23 @@ public final class RunCommand implements Callable<Integer> {
     }
     List<FaultKind> kinds = chooseFaultKinds(seed);
     if (isRestoring) {
-      new RestoreScenario(cluster, check, injector, diskDamage, operator, history, seed, findings)
+      new RestoreScenario(
+              cluster,
+              check,
+              injector,
+              diskDamage,
+              operator,
+              pruner,
+              gateway,
+              history,
+              seed,
+              findings)
           .run(kinds);
     }
     long durationMillis =
         1_000L * (durationSeconds != null ? durationSeconds : isShort ? 8 : isSpinning ? 12 : 40);
     for (long millis = 0; millis < durationMillis; millis += RandomFaultInjector.WAVE_MILLIS) {
-      fixFirms.waitForTraffic();
+      gateway.waitForTraffic();
       if (!injector.runWave(kinds)) {
         break;
       }

@@ -75,9 +75,8 @@ final class UpgradeScenario {
     }
     cluster.setInstallation(AuditCluster.INSTALLATION_DIRECTORY);
     cluster.replicas.forEach(ManagedProcess::restart);
-    if (isLegacyRelease) {
-      history.lastLegacyEpoch = waitForPromisedEpoch();
-    }
+    history.lastOldReleaseEpoch = waitForPromisedEpoch();
+    history.lastLegacyEpoch = isLegacyRelease ? history.lastOldReleaseEpoch : 0;
     cluster.processes.stream()
         .filter(process -> !cluster.replicas.contains(process))
         .forEach(ManagedProcess::restart);

@@ -2,7 +2,6 @@ package dev.novara.audit.fix;
 
 import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -33,8 +32,8 @@ public final class FixFirm {
   private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::runSession);
   private volatile Stage stage = Stage.PLAIN;
   private volatile boolean isStopping;
-  private volatile long probeCount;
-  private volatile int reportCount;
+  private volatile int probeCount;
+  private volatile int acceptedCount;
   private boolean hasLoggedOut;
   private String probeId = "";
   private long requestNanos;
@@ -42,7 +41,12 @@ public final class FixFirm {
   public FixFirm(int firm, Supplier<ClusterConfig.Gateway> gatewaySupplier, long seed) {
     record = new FixRecord(firm, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     session =
-        new FixSession(firm, gatewaySupplier, this::addReport, record.sessionViolations()::add);
+        new FixSession(
+            firm,
+            gatewaySupplier,
+            this::addReport,
+            record.sessionViolations()::add,
+            record::addLogon);
     random = new SplittableRandom(seed << 12 ^ firm);
     generator = new FixRequestGenerator(random);
   }
@@ -55,19 +59,14 @@ public final class FixFirm {
     stage = newStage;
   }
 
-  public int getReportCount() {
-    return reportCount;
+  /** Returns the count of orders that were accepted. */
+  public int getAcceptedCount() {
+    return acceptedCount;
   }
 
-  /** Returns whether a probe of the stage {@code IDLE} or {@code DRAINING} was final in time. */
-  public boolean waitForProbe(Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    // The first may be of the previous stage.
-    long expectedCount = probeCount + 2;
-    while (probeCount < expectedCount && System.nanoTime() < deadlineNanos) {
-      LockSupport.parkNanos(REQUEST_PERIOD_NANOS);
-    }
-    return probeCount >= expectedCount;
+  /** Returns the count of accepted probes of the stages {@code IDLE} and {@code DRAINING}. */
+  public int getProbeCount() {
+    return probeCount;
   }
 
   public FixRecord stop() throws InterruptedException {
@@ -137,10 +136,10 @@ public final class FixFirm {
     session.sendRequest(request, isWithheld);
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes probeCount.
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes the counts.
   private void addReport(FixMessage report) {
     record.reports().add(report);
-    reportCount = record.reports().size();
+    acceptedCount += report.get(Tag.EXEC_TYPE).equals("0") ? 1 : 0;
     if (!probeId.isEmpty() && report.get(Tag.CL_ORD_ID).equals(probeId)) {
       probeId = "";
       if (report.get(Tag.EXEC_TYPE).equals("0")) {

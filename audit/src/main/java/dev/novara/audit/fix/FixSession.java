@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class FixSession {
   private final Supplier<ClusterConfig.Gateway> gatewaySupplier;
   private final Consumer<FixMessage> reportConsumer;
   private final Consumer<String> violationConsumer;
+  private final LongConsumer logonConsumer;
   private final NavigableMap<Long, FixMessage> sentRequests = new TreeMap<>();
   private final Map<Long, FixMessage> receivedReports = new HashMap<>();
   private @Nullable FixConnection connection;
@@ -54,7 +56,9 @@ final class FixSession {
       int firm,
       Supplier<ClusterConfig.Gateway> gatewaySupplier,
       Consumer<FixMessage> reportConsumer,
-      Consumer<String> violationConsumer) {
+      Consumer<String> violationConsumer,
+      LongConsumer logonConsumer) {
+    this.logonConsumer = logonConsumer;
     this.firm = firm;
     this.gatewaySupplier = gatewaySupplier;
     this.reportConsumer = reportConsumer;
@@ -174,6 +178,7 @@ final class FixSession {
     switch (type) {
       case "A" -> {
         state = State.LOGGED_ON;
+        logonConsumer.accept(receiveNanos);
         reset = Reset.NONE;
         gapEndNumber = Math.min(gapEndNumber, number);
       }

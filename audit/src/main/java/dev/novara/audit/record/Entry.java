@@ -27,8 +27,9 @@ public record Entry(
   /** The stored code of a kind is its position in this list. */
   public enum Kind {
     /**
-     * The client was opened. It has the next request sequence, the generation of the lane directory
-     * as its step, and as its detail the count of entries at the end of the last complete poll.
+     * The client was opened, from this time on. It has the next request sequence, the generation of
+     * the lane directory as its step, and as its detail the count of entries at the end of the last
+     * complete poll.
      */
     OPEN,
     /** Written before the request is staged, and removed if it is refused. */
@@ -60,10 +61,18 @@ public record Entry(
     TRACKED_POSITION,
     /** A tracker's resting order after the drain. The flags are its side. */
     TRACKED_ORDER,
-    /** The detail is the count of handles that the forger read since the previous such entry. */
+    /**
+     * Since the previous such entry, the detail is the count of handles that the forger read, and
+     * the step the count of applied requests with a target whose handle it had changed.
+     */
     HANDLES,
     /** The client threw HistoryDivergedException. The step is the last common one. */
-    DIVERGED
+    DIVERGED,
+    /**
+     * A poll began at this time, and has returned. The step is the index of its lane directory in
+     * the cluster file. Only lanes with cancel on disconnect record polls, at most every 10 ms.
+     */
+    POLL
   }
 
   /** Creates an entry that describes no request or event. */

@@ -22,9 +22,11 @@ final class HandleForger {
   private final LaneMapping mapping;
   private final SplittableRandom random;
   private final int[] handlesByOrderId = new int[HANDLE_COUNT];
+  private final boolean[] isChangedBySequence = new boolean[HANDLE_COUNT];
   private int collectedTag;
   private int lastHandle;
   private long collectedCount;
+  private long appliedCount;
 
   HandleForger(LaneMapping mapping, long seed) {
     this.mapping = mapping;
@@ -32,11 +34,17 @@ final class HandleForger {
     collectedTag = mapping.getNextTag();
   }
 
-  /** Returns the count of handles that responses had since the last call. */
-  long takeCollectedCount() {
-    long count = collectedCount;
+  /** Returns the HANDLES entry for the time since the last call. */
+  Entry takeCounts(long nowNanos) {
+    Entry entry = Entry.createMarker(Entry.Kind.HANDLES, nowNanos, collectedCount, appliedCount);
     collectedCount = 0;
-    return count;
+    appliedCount = 0;
+    return entry;
+  }
+
+  /** {@code sequence} is that of a request with a response other than BUSY. */
+  void countAppliedRequest(long sequence) {
+    appliedCount += isChangedBySequence[getIndex(sequence)] ? 1 : 0;
   }
 
   /** Reads the handles of the new responses. The newest {@code unansweredCount} have none yet. */
@@ -57,16 +65,21 @@ final class HandleForger {
   }
 
   /** Changes the {@code stagedCount} unpublished requests, which have {@code timestampNanos}. */
-  void forgeHandles(int stagedCount, long timestampNanos) {
+  void forgeHandles(long firstSequence, int stagedCount, long timestampNanos) {
     int firstTag = mapping.getNextTag();
     for (int tag = firstTag; tag < firstTag + stagedCount; tag++) {
+      int index = getIndex(firstSequence + tag - firstTag);
+      isChangedBySequence[index] = false;
       for (int seat = 0; seat < mapping.getSeatCount(); seat++) {
         if (mapping.getWord(seat, tag, TIMESTAMP_WORD) == timestampNanos) {
           int handle = handlesByOrderId[getIndex(mapping.getWord(seat, tag, TARGET_WORD))];
           // The high half holds the checksum, without which the request would get BUSY.
-          long highHalf = mapping.getWord(seat, tag, HANDLE_WORD) & -1L << Integer.SIZE;
-          mapping.setWord(
-              seat, tag, HANDLE_WORD, highHalf | Integer.toUnsignedLong((int) drawHandle(handle)));
+          long word = mapping.getWord(seat, tag, HANDLE_WORD);
+          long forgedWord =
+              (word & -1L << Integer.SIZE) | Integer.toUnsignedLong((int) drawHandle(handle));
+          mapping.setWord(seat, tag, HANDLE_WORD, forgedWord);
+          isChangedBySequence[index] =
+              forgedWord != word && mapping.getWord(seat, tag, TARGET_WORD) != 0;
         }
       }
     }
@@ -85,7 +98,7 @@ final class HandleForger {
     };
   }
 
-  private static int getIndex(long orderId) {
-    return (int) orderId & (HANDLE_COUNT - 1);
+  private static int getIndex(long number) {
+    return (int) number & (HANDLE_COUNT - 1);
   }
 }

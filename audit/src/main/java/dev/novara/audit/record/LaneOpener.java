@@ -17,7 +17,8 @@ final class LaneOpener {
   private static final int GENERATION_OFFSET = 8;
   private static final long POLL_PERIOD_NANOS = 10_000_000;
 
-  record Opened<T>(T client, long generation) {}
+  /** {@code startNanos} precedes the successful attempt. */
+  record Opened<T>(T client, long generation, long startNanos) {}
 
   private LaneOpener() {}
 
@@ -27,13 +28,14 @@ final class LaneOpener {
    */
   static <T> Opened<T> openLane(Path laneDirectory, Duration deletionTimeout, Supplier<T> opener) {
     while (true) {
+      long startNanos = System.nanoTime();
       OptionalLong generation = readGeneration(laneDirectory);
       if (generation.isEmpty()) {
         LockSupport.parkNanos(POLL_PERIOD_NANOS);
         continue;
       }
       try {
-        return new Opened<>(opener.get(), generation.getAsLong());
+        return new Opened<>(opener.get(), generation.getAsLong(), startNanos);
       } catch (NovaraException exception) {
         long deadlineNanos = System.nanoTime() + deletionTimeout.toNanos();
         while (readGeneration(laneDirectory).equals(generation)) {
@@ -46,7 +48,7 @@ final class LaneOpener {
     }
   }
 
-  private static OptionalLong readGeneration(Path laneDirectory) {
+  static OptionalLong readGeneration(Path laneDirectory) {
     try {
       byte[] control = Files.readAllBytes(laneDirectory.resolve("control"));
       return OptionalLong.of(ByteBuffer.wrap(control).getLong(GENERATION_OFFSET));

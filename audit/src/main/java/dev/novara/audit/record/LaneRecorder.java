@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class LaneRecorder {
   private final ClusterConfig cluster;
   private final List<Path> laneDirectories;
   private final int lane;
+  private final int[] disconnectFirms;
   private final Path stateFile;
   private final Path checkpointFile;
   private final RecordFile record;
@@ -61,6 +63,7 @@ final class LaneRecorder {
   private @Nullable RecordedSession session;
   private @Nullable HandleForger forger;
   private int hostIndex;
+  private long generation;
   private long openNanos;
   private long scheduleNanos;
   private long markerNanos;
@@ -80,6 +83,10 @@ final class LaneRecorder {
     this.cluster = cluster;
     this.lane = lane;
     this.load = load;
+    disconnectFirms =
+        Arrays.stream(Venue.fromConfig(cluster).getFirms(lane))
+            .filter(Venue::hasCancelOnDisconnect)
+            .toArray();
     laneDirectories = cluster.getLaneDirectories().stream().filter(Files::isDirectory).toList();
     if (laneDirectories.isEmpty()) {
       throw new NovaraException("none of " + cluster.getLaneDirectories() + " exists on this host");
@@ -183,6 +190,17 @@ final class LaneRecorder {
       return callbackCount;
     }
     markerNanos = nowNanos;
+    // A client notices only after seconds that its lane directory was deleted.
+    if (disconnectFirms.length > 0
+        && LaneOpener.readGeneration(laneDirectories.get(hostIndex))
+            .equals(OptionalLong.of(generation))) {
+      record.add(
+          Entry.createMarker(
+              Kind.POLL,
+              nowNanos,
+              0,
+              cluster.getLaneDirectories().indexOf(laneDirectories.get(hostIndex))));
+    }
     if (callbackCount == 0) {
       record.add(Entry.createMarker(Kind.IDLE_POLL, nowNanos, 0, 0));
     }
@@ -191,7 +209,7 @@ final class LaneRecorder {
       refusalCount = 0;
     }
     if (forger != null) {
-      record.add(Entry.createMarker(Kind.HANDLES, nowNanos, forger.takeCollectedCount(), 0));
+      record.add(forger.takeCounts(nowNanos));
     }
     if (session == null
         && Venue.hasResumePoint(lane)
@@ -231,16 +249,28 @@ final class LaneRecorder {
     int stagedCount =
         (lane & 1) != 0 ? client.stageBatch(batch, nowNanos) : stageEachRequest(nowNanos);
     if (forger != null) {
-      forger.forgeHandles(stagedCount, nowNanos);
+      forger.forgeHandles(firstSequence, stagedCount, nowNanos);
     }
     if (lane % 3 == 0) {
-      // The bounds run from this later time.
-      record.setTimes(firstIndex, client.publishNow());
+      publishNow(firstIndex, nowNanos);
     } else {
       client.publish();
     }
     record.setSize(firstIndex + stagedCount);
     refusalCount += count - stagedCount;
+  }
+
+  /** The bounds run from the time that the client returns, so it must be a time of this call. */
+  private void publishNow(int firstIndex, long stageNanos) {
+    long publishNanos = client.publishNow();
+    if (publishNanos < stageNanos || publishNanos > System.nanoTime()) {
+      throw new IllegalStateException(
+          "publishNow returned "
+              + publishNanos
+              + " for requests that were staged at "
+              + stageNanos);
+    }
+    record.setTimes(firstIndex, publishNanos);
   }
 
   /** Returns the count of requests before the first refusal. */
@@ -263,11 +293,9 @@ final class LaneRecorder {
   private LaneClientOptions createOptions() {
     Venue venue = Venue.fromConfig(cluster);
     var options = new LaneClientOptions();
-    int[] firms =
-        Arrays.stream(venue.getFirms(lane)).filter(Venue::hasCancelOnDisconnect).toArray();
-    if (firms.length > 0) {
+    if (disconnectFirms.length > 0) {
       options.setCancelOnDisconnect(
-          Duration.ofNanos(venue.finalityBoundNanos()).plusMillis(200), firms);
+          Duration.ofNanos(venue.finalityBoundNanos()).plusMillis(200), disconnectFirms);
     }
     return options;
   }
@@ -284,6 +312,7 @@ final class LaneRecorder {
     }
     if (lane == FORGING_LANE) {
       forger = new HandleForger(new LaneMapping(laneDirectory, lane), record.size());
+      listener.setAppliedListener(forger::countAppliedRequest);
     }
     LaneClientOptions options =
         createOptions()
@@ -338,11 +367,12 @@ final class LaneRecorder {
     }
     openNanos = System.nanoTime();
     scheduleNanos = openNanos;
+    generation = opened.generation();
     record.add(
         Entry.createOpen(
-            openNanos,
+            opened.startNanos(),
             opened.client().getNextSequence(),
-            opened.generation(),
+            generation,
             record.getPolledCount(),
             record.isBetweenPolls()));
     return opened.client();

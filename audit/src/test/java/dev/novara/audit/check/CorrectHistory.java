@@ -85,8 +85,7 @@ abstract class CorrectHistory {
     lane.check();
     timings.report(findings);
     var logChecker =
-        new LogChecker(
-            VENUE, List.of(lane), createControlChecker(), history.lastLegacyEpoch, findings);
+        new LogChecker(VENUE, List.of(lane), createControlChecker(), _ -> 0, history, findings);
     log.forEach(logChecker);
     logChecker.finish();
     return findings.getBrokenPromises();

@@ -28,11 +28,13 @@ class DoctoredFixRecordTest {
       new ArrayList<>(
           List.of(
               "35=8|11=A|37=1|198=1|17=a|150=0|39=0|14=0|151=10",
-              "35=8|11=A|37=1|198=1|17=b|150=F|39=1|14=3|151=7|31=100|32=3|851=1",
+              "35=8|11=A|37=1|198=1|17=2-b|150=F|39=1|14=3|151=7|31=100|32=3|851=1",
               "35=8|11=B|37=1|198=2|17=c|150=5|39=1|14=3|151=9",
               "35=9|11=C|41=B|37=1|39=1"));
   private List<OpenOrders.Order> restingOrders =
       List.of(new OpenOrders.Order(2, OrderFlags.BUY, 101, 9));
+
+  private long lastKeptStep = Long.MAX_VALUE;
 
   @Test
   void acceptsTheCorrectReports() {
@@ -57,7 +59,7 @@ class DoctoredFixRecordTest {
         // An ExecID is repeated.
         "35=8|11=X|37=NONE|17=a|150=8|39=8|14=0|151=0",
         // A fill, and a cancel, that the log lacks.
-        "35=8|11=B|37=1|198=2|17=d|150=F|39=1|14=4|151=8|31=101|32=1|851=1",
+        "35=8|11=B|37=1|198=2|17=3-d|150=F|39=1|14=4|151=8|31=101|32=1|851=1",
         "35=8|11=B|37=1|198=2|17=d|150=4|39=4|14=3|151=0"
       })
   void rejectsAFalseReport(String report) {
@@ -79,11 +81,24 @@ class DoctoredFixRecordTest {
     assertThat(checkReports()).containsExactly(Promise.FIX);
   }
 
+  @Test
+  void acceptsAFillThatTheLogLacksOnlyIfARestoreRemovedItsStep() {
+    reports.add("35=8|11=B|37=1|198=2|17=3-d|150=F|39=1|14=4|151=8|31=101|32=1|851=1");
+    lastKeptStep = 2;
+    assertThat(checkReports()).isEmpty();
+    lastKeptStep = 3;
+    assertThat(checkReports()).containsExactly(Promise.FIX);
+  }
+
   private Set<Promise> checkReports() {
     var findings = new Findings();
     var checker =
         new FixChecker(
-            new FixRecord(5, parseMessages(REQUESTS), parseMessages(reports), List.of()), findings);
+            new FixRecord(5, parseMessages(REQUESTS), parseMessages(reports), List.of()),
+            1,
+            lastKeptStep,
+            List.of(),
+            findings);
     var trade = new Event(Event.TRADE, 0, 1, 5, 1, OrderFlags.BUY, 100, 3);
     checker.accept(
         new LogStep(

@@ -20,6 +20,7 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,12 +132,55 @@ class DoctoredRecordTest extends CorrectHistory {
     intactLane.check();
     var logChecker =
         new LogChecker(
-            venue, List.of(intactLane, truncatedLane), createControlChecker(), 0, findings);
+            venue,
+            List.of(intactLane, truncatedLane),
+            createControlChecker(),
+            _ -> 0,
+            history,
+            findings);
     logChecker.accept(new LogStep(1, 1, BUSY_BUY, RESTS));
     assertThat(findings.getBrokenPromises()).isEmpty();
     logChecker.accept(new LogStep(2, 1, SELL, RESTS));
     assertThat(findings.getBrokenPromises())
         .containsExactlyInAnyOrder(Promise.P5, Promise.POSITIONS);
+  }
+
+  @Test
+  void acceptsOmissionsInTheRecordOfADamagedLane() {
+    entries.removeAll(List.of(SELL_RESPONSE, SELL_FINAL, REVOCATION, MAKER_FILL));
+    assertThat(checkDamagedLane()).isEmpty();
+  }
+
+  @Test
+  void rejectsAnAppliedBusyRequestOfADamagedLane() {
+    log.add(new LogStep(3, 2, BUSY_BUY, RESTS));
+    assertThat(checkDamagedLane()).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void rejectsAFalseFinalResultOfADamagedLane() {
+    replaceEntry(REVOCATION, REVOKED_RESPONSE.copyAs(Kind.FINAL, 0));
+    assertThat(checkDamagedLane()).containsExactly(Promise.P4);
+  }
+
+  @Test
+  void rejectsALostFinalResultOfADamagedLane() {
+    log.removeLast();
+    assertThat(checkDamagedLane()).containsExactly(Promise.P4);
+  }
+
+  private Set<Promise> checkDamagedLane() {
+    var checker = new DamagedLaneChecker(entries, history, findings);
+    log.forEach(checker);
+    checker.finish();
+    return findings.getBrokenPromises();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rejectsAForgingLaneWhoseForgedRequestsAreAllBusy(int appliedCount) {
+    insertAfter(BUY_FINAL, Entry.createMarker(Kind.HANDLES, 0, 5, appliedCount));
+    assertThat(checkHistory()).isEqualTo(appliedCount == 0 ? Set.of(Promise.MATCHING) : Set.of());
   }
 
   @Test

@@ -49,6 +49,27 @@ class DoctoredRestoreTest extends CorrectHistory {
   }
 
   @Test
+  void acceptsLostStepsThatAStalledClientDeliversAfterTheRestore() {
+    deliverStepTwoAfterTheRestore();
+    assertThat(checkHistory()).isEmpty();
+  }
+
+  @Test
+  void rejectsLostStepsAfterAnIdlePollThatFollowsTheRestore() {
+    deliverStepTwoAfterTheRestore();
+    insertAfter(SELL_FINAL, Entry.createMarker(Kind.IDLE_POLL, RESTORE_NANOS - 900, 0, 0));
+    assertThat(checkHistory()).contains(Promise.P4);
+  }
+
+  private void deliverStepTwoAfterTheRestore() {
+    history.restores.clear();
+    history.addRestore(RESTORE_NANOS - 1_000, 1);
+    for (int index = entries.indexOf(BUY_RESPONSE); index < entries.indexOf(DIVERGED); index++) {
+      entries.set(index, entries.get(index).copyAs(entries.get(index).kind(), RESTORE_NANOS - 1));
+    }
+  }
+
+  @Test
   void rejectsTheLossOfAStepThatBecameFinalAfterTheRestore() {
     history.restores.clear();
     history.addRestore(0, 1);

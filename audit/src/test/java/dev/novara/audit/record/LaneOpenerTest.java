@@ -21,7 +21,8 @@ class LaneOpenerTest {
   void retriesIfTheDirectoryWasReplacedDuringTheOpen() {
     writeGeneration(1);
     assertThat(LaneOpener.openLane(directory, Duration.ZERO, () -> failFirstAttempt(2)))
-        .isEqualTo(new LaneOpener.Opened<>("client", 2));
+        .extracting(LaneOpener.Opened::client, LaneOpener.Opened::generation)
+        .containsExactly("client", 2L);
   }
 
   @Test

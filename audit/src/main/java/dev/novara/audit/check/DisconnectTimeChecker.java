@@ -1,0 +1,144 @@
+package dev.novara.audit.check;
+
+import dev.novara.audit.check.LaneChecker.Result;
+import dev.novara.audit.record.Entry;
+import dev.novara.audit.record.Entry.Kind;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.OrderType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a cancel on disconnect is neither early nor late. The steps' own times follow the
+ * faults of the wall clock, so the recorded results before and after a step give its time.
+ */
+final class DisconnectTimeChecker {
+  /** How long a sequencer may take to act on a silence, on a loaded host. */
+  private static final long MARGIN_NANOS = 1_000_000_000;
+
+  /** A longer time without a step may be a pause of the sequencer, which it does not count. */
+  private static final long MAX_STEP_GAP_NANOS = 50_000_000;
+
+  private static final class Registration {
+    final long timeoutNanos;
+
+    /** For how long this epoch has applied requests while the firm's client could not run. */
+    long silentNanos;
+
+    Registration(long timeoutNanos) {
+      this.timeoutNanos = timeoutNanos;
+    }
+  }
+
+  /** A cancel that was applied after {@code minNanos}. */
+  private record Cancel(LogStep step, long timeoutNanos, long minNanos) {}
+
+  private final int laneCount;
+  private final IntFunction<List<Entry>> entriesByLane;
+  private final IntUnaryOperator hostByEpoch;
+  private final RunHistory history;
+  private final Findings findings;
+  private final Map<Integer, Registration> registrationsByFirm = new HashMap<>();
+  private final List<Cancel> untimedCancels = new ArrayList<>();
+  private final Map<List<Integer>, long[]> pollTimes = new HashMap<>();
+  private long offerNanos;
+  private int epoch;
+
+  /** {@code hostByEpoch} gives the index of the lane directory of an epoch's sequencer. */
+  DisconnectTimeChecker(
+      int laneCount,
+      IntFunction<List<Entry>> entriesByLane,
+      IntUnaryOperator hostByEpoch,
+      RunHistory history,
+      Findings findings) {
+    this.laneCount = laneCount;
+    this.entriesByLane = entriesByLane;
+    this.hostByEpoch = hostByEpoch;
+    this.history = history;
+    this.findings = findings;
+  }
+
+  /** Takes each step of the log, with the recorded result that it has, if any. */
+  void checkStep(LogStep step, @Nullable Result result) {
+    if (step.epoch() != epoch) {
+      epoch = step.epoch();
+      registrationsByFirm.values().forEach(registration -> registration.silentNanos = 0);
+    }
+    int firm = step.request().firm();
+    if (step.request().type() == OrderType.CONTROL) {
+      ControlStep control = ReferenceControls.decodeControl(step.request());
+      if (control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
+        registrationsByFirm.compute(
+            firm, (_, _) -> control.value() > 0 ? new Registration(control.value()) : null);
+      }
+    } else if (epoch <= history.lastOldReleaseEpoch) {
+      return;
+    } else if (step.request().type() == OrderType.DISCONNECT_CANCEL) {
+      Registration registration = registrationsByFirm.get(firm);
+      if (registration != null && firm % laneCount != history.uncheckedLane) {
+        untimedCancels.add(new Cancel(step, registration.timeoutNanos, offerNanos));
+      }
+    } else if (result != null && !result.isReplayed()) {
+      untimedCancels.forEach(cancel -> checkIsNotEarly(cancel, result.response().timeNanos()));
+      untimedCancels.clear();
+      advanceTime(step, result.offer().timeNanos());
+    }
+  }
+
+  /** Only the polls on the sequencer's own host are certain to have reached it. */
+  private void checkIsNotEarly(Cancel cancel, long maxNanos) {
+    int lane = cancel.step.request().firm() % laneCount;
+    long[] times =
+        pollTimes.computeIfAbsent(
+            List.of(lane, hostByEpoch.applyAsInt(cancel.step.epoch())), this::listPollTimes);
+    findings.addCount("timed disconnect cancels", 1);
+    // A poll's heartbeat precedes the next poll, so two recorded intervals enclose any silence.
+    for (int index = 0; index < times.length + 2; index++) {
+      long startNanos = index < 2 ? Long.MIN_VALUE / 2 : times[index - 2];
+      long endNanos = index < times.length ? Math.min(times[index], maxNanos) : maxNanos;
+      if (endNanos - startNanos >= cancel.timeoutNanos
+          && endNanos >= cancel.minNanos - MARGIN_NANOS) {
+        return;
+      }
+    }
+    findings.addViolation(
+        Promise.DISCONNECT,
+        "the firm polled on the sequencer's host within each timeout before " + cancel.step);
+  }
+
+  private long[] listPollTimes(List<Integer> laneAndHost) {
+    return entriesByLane.apply(laneAndHost.getFirst()).stream()
+        .filter(entry -> entry.kind() == Kind.POLL && entry.step() == laneAndHost.getLast())
+        .mapToLong(Entry::timeNanos)
+        .toArray();
+  }
+
+  private void advanceTime(LogStep step, long nowNanos) {
+    long elapsedNanos = nowNanos - offerNanos;
+    if (elapsedNanos < MAX_STEP_GAP_NANOS / 10) {
+      return;
+    }
+    long previousNanos = offerNanos;
+    offerNanos = nowNanos;
+    registrationsByFirm.forEach(
+        (firm, registration) -> {
+          boolean isSilent =
+              history.clientOutages.getOrDefault(firm % laneCount, List.of()).stream()
+                  .anyMatch(outage -> outage.contains(previousNanos) && outage.contains(nowNanos));
+          registration.silentNanos =
+              isSilent ? registration.silentNanos + Math.min(elapsedNanos, MAX_STEP_GAP_NANOS) : 0;
+          if (registration.silentNanos - MARGIN_NANOS > registration.timeoutNanos) {
+            registration.silentNanos = 0;
+            findings.addViolation(
+                Promise.DISCONNECT,
+                "firm " + firm + " is still registered, long after its client stopped, at " + step);
+          }
+        });
+  }
+}

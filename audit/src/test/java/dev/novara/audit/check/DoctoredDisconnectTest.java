@@ -1,0 +1,142 @@
+package dev.novara.audit.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.audit.check.LaneChecker.Result;
+import dev.novara.audit.fix.FixMessage;
+import dev.novara.audit.fix.FixRecord;
+import dev.novara.audit.record.Entry;
+import dev.novara.audit.record.Entry.Kind;
+import dev.novara.audit.record.Request;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.OrderType;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Firm 3 has cancel on disconnect, with a timeout of 500 ms. */
+class DoctoredDisconnectTest extends CorrectHistory {
+  private static final int FIRM = 3;
+  private static final long MILLISECOND = 1_000_000;
+  private static final Request CANCEL =
+      new Request(FIRM, OrderType.DISCONNECT_CANCEL, 0, 0, 0, 0, 0);
+
+  private final List<Entry> polls = new ArrayList<>();
+  private final DisconnectTimeChecker timeChecker =
+      new DisconnectTimeChecker(1, _ -> polls, _ -> 0, history, findings);
+  private final FixRecord session =
+      new FixRecord(FIRM, new ArrayList<>(), new ArrayList<>(), List.of());
+
+  /** The cancel is at 5,000 ms. During the gap the firm polls on the other host. */
+  @ParameterizedTest
+  @CsvSource({"4500, 6000, false", "4600, 6000, true", "4000, 4500, false", "1000, 2000, true"})
+  void rejectsACancelWithoutARecentSilence(int gapStartMillis, int gapEndMillis, boolean isEarly) {
+    for (int millis = 0; millis < 7_000; millis += 10) {
+      int hostIndex = millis > gapStartMillis && millis < gapEndMillis ? 1 : 0;
+      polls.add(Entry.createMarker(Kind.POLL, millis * MILLISECOND, 0, hostIndex));
+    }
+    timeChecker.checkStep(createRegistration(FIRM), null);
+    applyRequests(0, 5_000);
+    timeChecker.checkStep(new LogStep(1, 1, CANCEL, RESTS), null);
+    applyRequests(5_000, 5_100);
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1400, false", "1600, true"})
+  void rejectsARegistrationLongAfterItsClientStopped(int stopMillis, boolean isLate) {
+    history.clientOutages.put(
+        0, List.of(new Outage(1_000 * MILLISECOND, (1_000 + stopMillis) * MILLISECOND)));
+    timeChecker.checkStep(createRegistration(FIRM), null);
+    applyRequests(0, 5_000);
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isLate);
+  }
+
+  @Test
+  void rejectsAFixOrderWithoutARegistration() {
+    var order = new Request(FIRM, OrderType.LIMIT, OrderFlags.BUY, 1, 0, 90, 1);
+    checkGatewayStep(new LogStep(1, 1, order, RESTS));
+    assertThat(findings.getBrokenPromises()).containsExactly(Promise.DISCONNECT);
+  }
+
+  @Test
+  void rejectsTheRegistrationOfAFixFirmThatDidNotAsk() {
+    checkGatewayStep(createRegistration(2));
+    assertThat(findings.getBrokenPromises()).contains(Promise.DISCONNECT);
+  }
+
+  @Test
+  void acceptsACancelAfterTheEndOfAFixSession() {
+    logOnAndEnterOrder("A", 0);
+    session.addLogon(10);
+    addCancelReport("A");
+    logOnAndEnterOrder("B", 20);
+    assertThat(hasSessionViolation()).isFalse();
+  }
+
+  @Test
+  void rejectsAnOrderThatOutlivesItsFixSession() {
+    logOnAndEnterOrder("A", 0);
+    logOnAndEnterOrder("B", 20);
+    assertThat(hasSessionViolation()).isTrue();
+  }
+
+  @Test
+  void rejectsACancelWithinAFixSessionUnlessTheGatewayWasPaused() {
+    logOnAndEnterOrder("A", 10);
+    addCancelReport("A");
+    outages.add(new Outage(11, 12));
+    assertThat(hasSessionViolation()).isFalse();
+    outages.set(0, new Outage(1, 2));
+    assertThat(hasSessionViolation()).isTrue();
+  }
+
+  private void checkGatewayStep(LogStep step) {
+    history.uncheckedLane = 0;
+    history.addFixRecords(List.of(session), 1);
+    var lane = new LaneChecker(0, List.of(), VENUE, history, findings, new Timings(VENUE));
+    new LogChecker(VENUE, List.of(lane), createControlChecker(), _ -> 0, history, findings)
+        .accept(step);
+  }
+
+  private void logOnAndEnterOrder(String id, long nowNanos) {
+    session.addLogon(nowNanos);
+    session.requests().add(FixMessage.parse("35=D|54=1|44=100|38=1|11=" + id));
+    session
+        .reports()
+        .add(FixMessage.parse("35=8|150=0|39=0|151=1|11=%s|37=%<s|17=%<s".formatted(id)));
+  }
+
+  private void addCancelReport(String id) {
+    session
+        .reports()
+        .add(
+            FixMessage.parse(
+                "35=8|150=4|39=4|58=cancel_on_disconnect|11=%s|37=%<s|17=%<s4".formatted(id)));
+  }
+
+  private boolean hasSessionViolation() {
+    new FixChecker(session, 1, 0, outages, findings).finish(List.of());
+    assertThat(findings.getBrokenPromises()).doesNotContain(Promise.FIX);
+    return findings.getBrokenPromises().contains(Promise.DISCONNECT);
+  }
+
+  /** Another firm has a result every 10 ms. */
+  private void applyRequests(int startMillis, int endMillis) {
+    for (int millis = startMillis; millis < endMillis; millis += 10) {
+      Entry offer = Entry.createOffer(millis * MILLISECOND, 0, SELL);
+      timeChecker.checkStep(new LogStep(1, 1, SELL, RESTS), new Result(offer, offer, false));
+    }
+  }
+
+  private static LogStep createRegistration(int firm) {
+    int code = ControlKind.SET_CANCEL_ON_DISCONNECT.getCode();
+    return new LogStep(
+        1, 1, new Request(firm, OrderType.CONTROL, 0, 0, 500 * MILLISECOND, code, 0), RESTS);
+  }
+}
