@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One stray store into a slot never gives a wrong response, and never changes what is applied. */
 class ChangedSlotTest {
@@ -129,6 +130,19 @@ class ChangedSlotTest {
       venue.lanes.expireBound();
       assertThat(venue.lanes.new Client(0, 1).poll().getLast())
           .isEqualTo(isRoundWon ? FILL : new Answer(2, OrderType.LIMIT, 0, 0, 0, 0));
+    }
+  }
+
+  /** That library takes the low byte of a response for its result code. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void libraryOfRelease4CanReadAResponseThatThisOneLeftInTheLane() {
+    try (var venue = new Venue()) {
+      long slot = venue.sendBuyOrder();
+      venue.runRound();
+
+      assertThat(MEMORY.getLong(slot + LaneLayout.RESPONSE_OFFSET) & 0xFF)
+          .isEqualTo(ResultCode.FILLED);
     }
   }
 

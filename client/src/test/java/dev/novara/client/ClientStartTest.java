@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a client starts after a lost state file, a named step or a restore. It is firm 0's. */
 final class ClientStartTest implements LaneListener {
@@ -258,6 +259,16 @@ final class ClientStartTest implements LaneListener {
       assertThat(lines.subList(0, 2)).allMatch(line -> line.startsWith("REVOKED"));
       assertThat(client.hasOpenResults()).isFalse();
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resumeReportsTheRevocationOfAResultWhoseStateFileIsLost() {
+    ResumePoint point = leaveStepsOpen();
+    venue.reboot(3);
+    loseState();
+    resumeClient(point);
+    assertThat(lines).contains("REVOKED 4");
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The callbacks of a running client. */
 final class LaneClientTest extends MakerTakerFixture {
@@ -475,6 +476,38 @@ final class LaneClientTest extends MakerTakerFixture {
     runTicks(BOUND_TICKS);
 
     assertThat(venue.log.getRestingOrderCount()).isOne();
+  }
+
+  /** The library of release 0.4.0 writes nothing to the record when it offers after a stall. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void orderOfAStalledClientThatIgnoresItsTimeoutIsCanceled() {
+    SessionRecord record = venue.getEventFiles().getSessionRecord(0);
+    record.publishDisconnectTimeout(FINALITY_BOUND_NANOS);
+    record.setCancelOnDisconnect(0, true);
+    record.publishHeartbeat(1);
+    runTicks(5 * BOUND_TICKS);
+
+    maker.getClient().offer(createOrder(1, SELL));
+    runTicks(5 * BOUND_TICKS);
+
+    assertThat(venue.log.getRestingOrderCount()).isZero();
+  }
+
+  @Test
+  void preemptedScanCountsNoTimeInWhichTheClientPolled() {
+    maker.getClient().setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    long scanNanos = venue.clock.nanoTime() + FINALITY_BOUND_NANOS / 10;
+    venue.setSequencerStopped(true);
+    runTicks(BOUND_TICKS / 2, maker);
+    venue.pollController(scanNanos);
+    venue.setSequencerStopped(false);
+
+    runTicks(BOUND_TICKS - 1);
+    assertThat(venue.log.getLastStep()).as("the registration").isOne();
+    runTicks(BOUND_TICKS * 4 / 10);
+    assertThat(venue.log.getLastStep()).as("its cancel and its end").isEqualTo(3);
   }
 
   private void confirmRegistration() {

@@ -242,6 +242,11 @@ final class ScriptedVenue implements AutoCloseable {
     }
   }
 
+  /** Runs the replication thread's controller with a clock reading from before a preemption. */
+  void pollController(long nowNanos) {
+    controller.poll(nowNanos, history.getLastEpoch(), finalStep);
+  }
+
   /** Makes {@code step} final on the replicas, without telling any seat. */
   void finalizeStep(long step) {
     finalStep = Math.max(finalStep, step);

@@ -45,6 +45,9 @@ final class DisconnectMonitor {
    */
   private final long[] silentNanos = new long[Limits.MAX_FIRMS];
 
+  /** By firm: whether it was found connected after the last scan had read the clock. */
+  private final boolean[] wasJustConnected = new boolean[Limits.MAX_FIRMS];
+
   private boolean isIsolated;
   private long lastScanNanos;
 
@@ -143,6 +146,7 @@ final class DisconnectMonitor {
     BitSet firms = report.getFirms();
     for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
       silentNanos[firm] = -marginNanos;
+      wasJustConnected[firm] = true;
     }
   }
 
@@ -173,15 +177,22 @@ final class DisconnectMonitor {
     boolean hasClient = heartbeat != watch.heartbeat;
     watch.heartbeat = heartbeat;
     long requestId = watch.record.getRegistrationRequestId();
-    watch.heartbeatAgeNanos = hasClient ? 0 : watch.heartbeatAgeNanos + elapsedNanos;
+    // A sign of life can be from the very end of its interval, and the margin covers one scan.
+    long firstSilentNanos = Math.min(elapsedNanos, scanIntervalNanos);
+    watch.heartbeatAgeNanos += watch.heartbeatAgeNanos == 0 ? firstSilentNanos : elapsedNanos;
+    watch.heartbeatAgeNanos = hasClient ? 0 : watch.heartbeatAgeNanos;
     // The gate must know a request for a firm before the operator adds that firm.
     int endFirm = requestId == watch.scannedRequestId ? getEndFirm() : Limits.MAX_FIRMS;
     watch.scannedRequestId = requestId;
     boolean needsPass = watch.record.isRequestPending() && watch.confirmationStep < 0;
     for (int firm = lane; firm < endFirm; firm += lanes.length) {
       long requestedNanos = readRequestedNanos(watch, firm);
-      silentNanos[firm] += isIsolated ? 0 : elapsedNanos;
-      if (controls.getDisconnectTimeoutNanos(firm) == 0 || (hasClient && requestedNanos != 0)) {
+      if (!isIsolated) {
+        silentNanos[firm] += wasJustConnected[firm] ? firstSilentNanos : elapsedNanos;
+      }
+      wasJustConnected[firm] =
+          controls.getDisconnectTimeoutNanos(firm) == 0 || (hasClient && requestedNanos != 0);
+      if (wasJustConnected[firm]) {
         silentNanos[firm] = Math.min(silentNanos[firm], 0);
       }
       needsPass |= isDisconnected(firm) || (hasClient && differsFromLog(firm, requestedNanos));
@@ -265,6 +276,7 @@ final class DisconnectMonitor {
     }
     // The record may have changed since the scan, whose silence was of the previous timeout.
     silentNanos[firm] = Math.min(silentNanos[firm], 0);
+    wasJustConnected[firm] = true;
     watch.nextFirm += lanes.length;
     return true;
   }
