@@ -25,9 +25,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -167,6 +169,31 @@ class ControlCommandsTest {
       heartbeat = record.getHeartbeat();
       session.openDepthBook().close();
       assertThat(record.getHeartbeat()).isNotEqualTo(heartbeat);
+    }
+  }
+
+  /** A write to a named pipe blocks until it has a reader, as one to a slow disk does. */
+  @Test
+  void sessionPublishesHeartbeatsWhileItsFirstCheckpointWaitsForTheDisk() throws Exception {
+    ClusterConfig config = cluster.getConfig();
+    Path laneDirectory = config.sequencers().getFirst().laneDirectory();
+    Path checkpoint = directory.resolve("slow-checkpoint");
+    Path pipe = Path.of(checkpoint + ".tmp");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var tradingConfig =
+        new TradingConfig(
+            laneDirectory, config.keyDirectory(), config.getFeedAddresses(), checkpoint);
+    var options = new LaneClientOptions().setStateFile(directory.resolve("slow-state"));
+    CompletableFuture<TradingSession> session =
+        CompletableFuture.supplyAsync(
+            () -> TradingSession.open(tradingConfig, new TradingListener() {}, options, 7));
+    try (EventFiles files = EventFiles.openLane(laneDirectory, 1)) {
+      SessionRecord record = files.getSessionRecord(1);
+      var heartbeats = new HashSet<Long>();
+      waitUntil(() -> heartbeats.add(record.getHeartbeat()) && heartbeats.size() > 50);
+    } finally {
+      Files.readAllBytes(pipe);
+      session.join().close();
     }
   }
 

@@ -13,7 +13,6 @@ import dev.novara.protocol.net.TcpSettings;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -70,7 +69,9 @@ public final class TradingSession implements AutoCloseable {
             options);
     try {
       // An unusable path is reported before the first order.
-      checkpoint.write(config.checkpointFile());
+      waitWithHeartbeats(
+          CompletableFuture.runAsync(
+              () -> checkpoint.write(config.checkpointFile()), QUERY_EXECUTOR));
       var network =
           new HeartbeatNetwork(
               new TcpNetwork(credentials, TcpSettings.FEED_CLIENT), this::publishHeartbeat);
@@ -174,19 +175,10 @@ public final class TradingSession implements AutoCloseable {
 
   /** Loads a depth book with the lane's key. The caller polls and closes it. */
   public DepthBook openDepthBook() {
-    CompletableFuture<DepthBook> book =
+    return waitWithHeartbeats(
         CompletableFuture.supplyAsync(
             () -> DepthBook.open(credentials, config.feedAddresses(), QUERY_TIMEOUT),
-            QUERY_EXECUTOR);
-    do {
-      publishHeartbeat();
-      LockSupport.parkNanos(HeartbeatNetwork.INTERVAL_NANOS);
-    } while (!book.isDone());
-    try {
-      return book.join();
-    } catch (CompletionException exception) {
-      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-    }
+            QUERY_EXECUTOR));
   }
 
   /** Writes the checkpoint, and releases the lane. */
@@ -198,6 +190,14 @@ public final class TradingSession implements AutoCloseable {
           () -> tracker.createCheckpoint(client).write(config.checkpointFile());
       CloseHelper.closeAll(checkpointWriter::finishWrite, lastCheckpoint, queries, client);
     }
+  }
+
+  private <T> T waitWithHeartbeats(CompletableFuture<T> task) {
+    do {
+      publishHeartbeat();
+      LockSupport.parkNanos(HeartbeatNetwork.INTERVAL_NANOS);
+    } while (!task.isDone());
+    return Futures.joinUnwrapped(task);
   }
 
   /** Another thread's query must not hide that the polling thread has stalled. */
