@@ -1,8 +1,10 @@
-# Open: a `FeedClient` that subscribes at a stored step misses an earlier restore
+# A `FeedClient` that subscribed at a stored step missed an earlier restore
 
 - **Found by:** a model developer, by reading.
-- **Symptom:** It continues in the new history, without an exception.
-- **Cause:** `subscribe` takes a bare number, and cannot tell a stored position from a reader that starts at the present.
-- **Fix:** Not attempted: it needs a position with an incarnation in the API. A program can compare the incarnation in `onFinality`.
-- **Test:** `FeedDivergenceTest.noticesARestoreBeforeAStoredPosition`, expected to fail.
-- **Reproduction:** There is no script.
+- **Symptom:** It continued in the new history, without an exception.
+- **Cause:** `subscribe` took a bare number, which does not say in which incarnation the program saw the earlier steps.
+- **Fix:** As for a lane client's resume step, `StartCheck` refuses an incarnation that begins below a bare step, unless the client has already received it.
+  `subscribe` also takes the incarnation, which `getIncarnation` gives, or `ANY_INCARNATION`. The commands, the depth book, the gateway and the lane client pass the latter: they start at the present, or check the history themselves.
+- **Cost:** On a venue that had a restore, a program that subscribes at a later bare step must add the argument.
+- **Test:** `FeedDivergenceTest.noticesARestoreBeforeAStoredPosition`, which was expected to fail before, and three more cases.
+- **Reproduction:** There was no script.

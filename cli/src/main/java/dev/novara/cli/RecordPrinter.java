@@ -41,7 +41,7 @@ abstract class RecordPrinter implements FeedListener {
   final void printSubscription(FeedAccess access, FeedFilter filter, boolean isRetrying) {
     int maxFailureCount = 2 * access.config().replicas().size();
     try (FeedClient client = access.openClient(this)) {
-      client.subscribe(firstStep, filter);
+      client.subscribe(firstStep, filter, FeedClient.ANY_INCARNATION);
       boolean hasWarned = false;
       while (flushRows() && client.getCompleteStep() < lastStep) {
         client.poll(WAIT_NANOS);

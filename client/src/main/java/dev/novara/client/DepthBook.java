@@ -116,7 +116,7 @@ public final class DepthBook implements AutoCloseable {
       snapshotStep = page.step();
     } while (!bids.isLoaded() || !asks.isLoaded());
     client = clientFactory.apply(new Updater());
-    client.subscribe(step + 1, FeedFilter.ALL);
+    client.subscribe(step + 1, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
   }
 
   /**

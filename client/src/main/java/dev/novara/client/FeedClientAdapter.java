@@ -81,7 +81,8 @@ final class FeedClientAdapter implements ReplicaFeed, FeedListener {
       client = clientFactory.apply(this);
     }
     handler = newHandler;
-    client.subscribe(firstStep, filter);
+    // The lane client checks the history against its state.
+    client.subscribe(firstStep, filter, FeedClient.ANY_INCARNATION);
   }
 
   private void forwardOwnEvent(long header, long step, long orderId, long priceQuantity) {

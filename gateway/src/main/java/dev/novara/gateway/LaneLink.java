@@ -479,13 +479,13 @@ final class LaneLink implements LaneListener, AutoCloseable {
     long nowNanos = System.nanoTime();
     if (feed == null) {
       feed = FeedClient.create(key, feedAddresses, finalSteps);
-      feed.subscribe(Math.max(1, nextStep), nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter);
+      feed.subscribe(Math.max(1, nextStep), nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter, FeedClient.ANY_INCARNATION);
       feedOpenNanos = nowNanos;
     }
     findEndSteps(nowNanos);
     if (nextStep == 0 && catchUpStep >= 0) {
       nextStep = catchUpStep + 1;
-      feed.subscribe(nextStep, feedFilter);
+      feed.subscribe(nextStep, feedFilter, FeedClient.ANY_INCARNATION);
     }
     int workCount = 0;
     boolean isAwaited =

@@ -51,7 +51,7 @@ final class FeedObserver extends Service implements FeedListener {
             firstReplicaIndex,
             Profile.FEED_TIMEOUT_NANOS,
             this);
-    client.subscribe(getLastStep() + 1, FeedFilter.ALL);
+    client.subscribe(getLastStep() + 1, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
     process.startDutyCycle(() -> client.poll(0), SimulatedProcess.SLEEPING_NANOS);
   }
 

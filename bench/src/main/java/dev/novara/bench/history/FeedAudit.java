@@ -53,7 +53,7 @@ public final class FeedAudit implements LogAudit, FeedListener {
   public void finishAudit(long[] finalSteps, Violations violations) {
     endStep = Arrays.stream(finalSteps).max().orElseThrow();
     try (FeedClient client = clientFactory.apply(this)) {
-      client.subscribe(lastStep + 1, FeedFilter.ALL);
+      client.subscribe(lastStep + 1, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
       long progressNanos = System.nanoTime();
       while (client.getCompleteStep() < endStep) {
         long previousStep = client.getCompleteStep();

@@ -15,6 +15,7 @@ import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedClient implements AutoCloseable {
   public static final long DEFAULT_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** For a program that has no earlier steps, or that checks the history itself. */
+  public static final long ANY_INCARNATION = -1;
 
   /** Of the time between two polls, a connection attempt counts at most this part of a timeout. */
   private static final int MIN_POLLS_PER_HANDSHAKE = 4;
@@ -129,14 +133,46 @@ public final class FeedClient implements AutoCloseable {
         task -> Thread.ofPlatform().name("novara-feed-connect").daemon().start(task));
   }
 
-  /** Replaces the subscription. {@code fromStep} is 1 or more, and need not be final yet. */
+  /**
+   * Replaces the subscription. {@code fromStep} is 1 or more, and need not be final yet.
+   *
+   * <p>A number cannot show whether a restore came before or after it. So {@link #poll} throws
+   * {@link HistoryDivergedException} if one replaced earlier steps, unless this client has already
+   * received that restore's history.
+   */
   public void subscribe(long fromStep, FeedFilter filter) {
+    startSubscription(fromStep, filter, OptionalLong.empty());
+  }
+
+  /**
+   * Like {@link #subscribe(long, FeedFilter)}, for a program that has the steps before {@code
+   * fromStep} from an earlier client.
+   *
+   * @param incarnation that client's {@link #getIncarnation} of the step before {@code fromStep},
+   *     or {@link #ANY_INCARNATION}
+   */
+  public void subscribe(long fromStep, FeedFilter filter, long incarnation) {
+    if (incarnation < ANY_INCARNATION) {
+      throw new IllegalArgumentException("incarnation must be -1 or more, but is " + incarnation);
+    }
+    startSubscription(fromStep, filter, OptionalLong.of(incarnation));
+  }
+
+  /**
+   * Returns the id of the incarnation of a delivered or complete {@code step}, to store with it. It
+   * is 0 until the venue's first restore or forced election.
+   */
+  public long getIncarnation(long step) {
+    return decoder.getIncarnation(step);
+  }
+
+  private void startSubscription(long fromStep, FeedFilter filter, OptionalLong incarnation) {
     checkOpen();
     if (fromStep < 1) {
       throw new IllegalArgumentException("fromStep must be 1 or more, but is " + fromStep);
     }
     endConnectTask();
-    decoder.setPosition(fromStep, filter);
+    decoder.setPosition(fromStep, filter, incarnation);
     if (!isSubscribed) {
       lastPollNanos = clock.nanoTime();
     }

@@ -15,6 +15,7 @@ import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.FeedStep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 
 /**
@@ -40,6 +41,7 @@ final class SubscriptionDecoder {
   private EpochHistory commonHistory = EpochHistory.EMPTY;
 
   private FeedFilter filter = FeedFilter.FINALITY_ONLY;
+  private StartCheck startCheck = StartCheck.NONE;
   private int requestId;
   private long nextStep = 1;
   private long nextRecordIndex;
@@ -49,7 +51,8 @@ final class SubscriptionDecoder {
     this.listener = listener;
   }
 
-  void setPosition(long fromStep, FeedFilter filter) {
+  /** Without an {@code incarnation}, the earlier steps are of the known history. */
+  void setPosition(long fromStep, FeedFilter filter, OptionalLong incarnation) {
     if (fromStep - 1 <= lastCommonStep) {
       // The caller has discarded the steps of the lost history.
       history = commonHistory;
@@ -57,6 +60,13 @@ final class SubscriptionDecoder {
       highestDeliveredStep = lastCommonStep;
       lastCommonStep = -1;
     }
+    long expected = incarnation.orElseGet(() -> findIncarnation(Long.MAX_VALUE));
+    startCheck =
+        fromStep == 1
+                || filter == FeedFilter.FINALITY_ONLY
+                || expected == FeedClient.ANY_INCARNATION
+            ? StartCheck.NONE
+            : new StartCheck(fromStep, expected);
     this.filter = filter;
     nextStep = fromStep;
     nextRecordIndex = 0;
@@ -90,6 +100,21 @@ final class SubscriptionDecoder {
     return completeStep;
   }
 
+  long getIncarnation(long knownStep) {
+    return startCheck.hasReached(history.getLastEpoch())
+        ? findIncarnation(knownStep)
+        : startCheck.incarnation();
+  }
+
+  private long findIncarnation(long knownStep) {
+    for (EpochHistory.Entry entry : history.entries().reversed()) {
+      if (entry.firstStep() <= knownStep) {
+        return history.getIncarnation(entry.epoch());
+      }
+    }
+    return 0;
+  }
+
   /** Returns whether the subscription expects no record up to {@code lastStep}. */
   boolean isCompleteThrough(long lastStep) {
     return filter == FeedFilter.FINALITY_ONLY || completeStep >= lastStep;
@@ -105,6 +130,7 @@ final class SubscriptionDecoder {
           history = new EpochHistory(receivedEpochs);
           finalStep = -1;
         }
+        startCheck.verifyHistory(history, buffer.getLong(offset + STEP_OFFSET, LITTLE_ENDIAN));
       }
       case FeedMessages.RECORDS -> validateRecords(buffer, offset, length);
       default -> throw new MalformedDataException("feed message has the invalid type " + type);
@@ -194,6 +220,9 @@ final class SubscriptionDecoder {
     if (index >= history.entries().size() && entry.firstStep() <= knownStep) {
       throw createDivergence(entry.firstStep() - 1);
     }
+    if (isNewIncarnation) {
+      startCheck.verifyIncarnation(previousEpoch, entry);
+    }
     receivedEpochs.add(entry);
   }
 
@@ -236,6 +265,7 @@ final class SubscriptionDecoder {
     }
     long progressStep = buffer.getLong(offset + STEP_OFFSET, LITTLE_ENDIAN);
     long lastStartedStep = expectedIndex > 0 ? expectedStep : expectedStep - 1;
+    startCheck.verifyHistory(history, Math.max(progressStep, lastStartedStep));
     if (progressStep == Long.MAX_VALUE
         || (filter == FeedFilter.ALL && progressStep > lastStartedStep)) {
       throw new MalformedDataException(

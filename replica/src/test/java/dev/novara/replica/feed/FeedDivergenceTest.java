@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.EpochHistory.Entry;
@@ -17,12 +18,14 @@ import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber that knows step 90 of two epochs subscribes again, and gets another history. */
 final class FeedDivergenceTest {
   private static final Entry FIRST_EPOCH = new Entry(1, 1, 1, 11);
   private static final Entry SECOND_EPOCH = new Entry(2, 51, 9, 22);
+  private static final long RESTORED_INCARNATION = 1L << Integer.SIZE | 33;
 
   private final ScriptedNetwork network = new ScriptedNetwork(Principal.ofReplica(0));
   private final FeedClient client =
@@ -83,11 +86,46 @@ final class FeedDivergenceTest {
 
   /** The program has the steps up to 99 from an earlier client, before the restore. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void noticesARestoreBeforeAStoredPosition() {
     client.subscribe(100, FeedFilter.OWN_LANE);
     assertThatThrownBy(() -> sendHistory(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96)))
-        .isInstanceOf(HistoryDivergedException.class);
+        .isInstanceOf(HistoryDivergedException.class)
+        .hasMessageContaining("resume from step 96");
+    client.subscribe(96, FeedFilter.OWN_LANE);
+    client.poll(0);
+    sendHistory(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96));
+    serveAfterProgress(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96));
+    client.subscribe(150, FeedFilter.OWN_LANE);
+    sendHistory(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96));
+    assertThat(client.isSubscribed()).isTrue();
+    assertThat(client.getIncarnation(95)).isZero();
+    assertThat(client.getIncarnation(96)).isEqualTo(RESTORED_INCARNATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {RESTORED_INCARNATION, FeedClient.ANY_INCARNATION})
+  void acceptsAStoredPositionWithItsIncarnation(long incarnation) {
+    client.subscribe(100, FeedFilter.OWN_LANE, incarnation);
+    sendHistory(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96));
+    assertThat(client.isSubscribed()).isTrue();
+    assertThat(client.getIncarnation(99)).isEqualTo(RESTORED_INCARNATION);
+  }
+
+  @Test
+  void refusesAStoredPositionOfAnotherRestoreOfTheSameBackup() {
+    client.subscribe(100, FeedFilter.OWN_LANE, RESTORED_INCARNATION + 1);
+    assertThat(client.getIncarnation(99)).isEqualTo(RESTORED_INCARNATION + 1);
+    assertThatThrownBy(() -> sendHistory(200, FIRST_EPOCH, SECOND_EPOCH, createRestore(96)))
+        .isInstanceOf(HistoryDivergedException.class)
+        .hasMessageContaining("resume from step 1");
+  }
+
+  @Test
+  void refusesAReplicaThatHasPassedAStoredPositionWithoutItsIncarnation() {
+    client.subscribe(100, FeedFilter.OWN_LANE, RESTORED_INCARNATION);
+    assertThatThrownBy(() -> sendHistory(200, FIRST_EPOCH, SECOND_EPOCH))
+        .isInstanceOf(FeedException.class)
+        .hasMessageContaining("lacks incarnation " + RESTORED_INCARNATION);
   }
 
   private static Entry createRestore(long firstStep) {
