@@ -479,7 +479,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     long nowNanos = System.nanoTime();
     if (feed == null) {
       feed = FeedClient.create(key, feedAddresses, finalSteps);
-      feed.subscribe(Math.max(1, nextStep), nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter, FeedClient.ANY_INCARNATION);
+      feed.subscribe(
+          Math.max(1, nextStep),
+          nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter,
+          FeedClient.ANY_INCARNATION);
       feedOpenNanos = nowNanos;
     }
     findEndSteps(nowNanos);
