@@ -31,7 +31,7 @@ final class FeedReader implements FeedListener {
       long firstStep,
       Consumer<LogStep> consumer) {
     FeedClient client = FeedClient.create(credentials, addresses, new FeedReader(consumer));
-    client.subscribe(firstStep, FeedFilter.ALL);
+    client.subscribe(firstStep, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
     return client;
   }
 
