@@ -100,6 +100,7 @@ public final class ProposerEndpoint implements Network.Handler {
 
   /** Acts on the received messages and on the time. Call it after each poll of the network. */
   public int doWork(long nowNanos) {
+    quorumClock.recordPoll(nowNanos);
     for (ReplicaSession session : sessions) {
       session.doWork(nowNanos);
     }

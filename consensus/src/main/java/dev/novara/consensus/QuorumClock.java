@@ -14,6 +14,7 @@ public final class QuorumClock {
   /** A delayed message shows an old time, so the highest offset of two such windows is kept too. */
   private static final long WINDOW_NANOS = 5_000_000_000L;
 
+  private static final long MAX_WAIT_NANOS = 500_000_000;
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
   private final EventLog eventLog;
@@ -25,6 +26,8 @@ public final class QuorumClock {
   private volatile long lastMedianMicros = NO_OFFSET;
   private volatile long highestMedianMicros = NO_OFFSET;
   private boolean wasConfirmed = true;
+  private long lastPollNanos;
+  private long previousPollNanos;
 
   public QuorumClock(EventLog eventLog) {
     this.eventLog = eventLog;
@@ -32,8 +35,21 @@ public final class QuorumClock {
     Arrays.fill(highestOffsets, NO_OFFSET);
   }
 
-  /** Records that a message with the replica's time {@code utcMicros} has arrived. */
+  /** Records that a poll of the network has ended. */
+  public void recordPoll(long nowNanos) {
+    previousPollNanos = lastPollNanos;
+    lastPollNanos = nowNanos;
+  }
+
+  /**
+   * Records that a message with the replica's time {@code utcMicros} has arrived. It is ignored if
+   * it may have waited in its socket, since the replica's clock would then seem to be behind.
+   */
   public void recordTime(int replicaIndex, long utcMicros, long nowNanos) {
+    // A stall can also lie between the last poll's reads and its end.
+    if (nowNanos - previousPollNanos > MAX_WAIT_NANOS) {
+      return;
+    }
     long offsetMicros = utcMicros - Math.floorDiv(nowNanos, 1000);
     if (windowOffsets[replicaIndex] == NO_OFFSET
         || nowNanos - windowStartNanos[replicaIndex] >= WINDOW_NANOS) {
@@ -51,7 +67,7 @@ public final class QuorumClock {
     }
   }
 
-  /** Returns true once a quorum has sent its times, which precedes any election. */
+  /** Returns true once a quorum has sent its times. Without a stall, that precedes any election. */
   public boolean hasTime() {
     return highestMedianMicros != NO_OFFSET;
   }

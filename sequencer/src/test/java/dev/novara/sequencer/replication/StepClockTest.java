@@ -139,6 +139,8 @@ class StepClockTest {
 
   /** Records a time from each of the first replicas, relative to this host's clock. */
   private void recordReplicaErrors(long... errorsMicros) {
+    quorumClock.recordPoll(nowNanos);
+    quorumClock.recordPoll(nowNanos);
     for (int index = 0; index < errorsMicros.length; index++) {
       quorumClock.recordTime(index, utcMicros + errorsMicros[index], nowNanos);
     }
