@@ -2,7 +2,6 @@ package dev.novara.sequencer.lanefile;
 
 import dev.novara.protocol.runtime.BusErrors;
 import dev.novara.protocol.runtime.ModificationWatcher;
-import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2IntHashMap;
@@ -19,10 +18,6 @@ import org.agrona.concurrent.Agent;
 final class LaneFileMonitor implements Agent {
   private static final int TICK_MILLIS = 10;
   private static final long TICK_NANOS = TICK_MILLIS * 1_000_000L;
-  private static final int WINDOW_TICKS = 1_000;
-
-  /** A truncation and its repair by each sequencer are separate modifications. */
-  private static final int MAX_MODIFICATIONS_PER_WINDOW = 16;
 
   /** Damage explains the signals within this many ticks before or after it. */
   private static final int GRACE_TICKS = 100;
@@ -37,7 +32,6 @@ final class LaneFileMonitor implements Agent {
   private final Int2IntHashMap lanesByWatchId;
   private final Runnable restorerSignal;
   private final IntConsumer eventListener = this::onModification;
-  private final int[] modificationCounts;
   private long tickNanos = System.nanoTime();
   private long tick;
   private long lastDamageTick = -GRACE_TICKS;
@@ -53,7 +47,6 @@ final class LaneFileMonitor implements Agent {
     this.watcher = watcher;
     this.lanesByWatchId = lanesByWatchId;
     this.restorerSignal = restorerSignal;
-    modificationCounts = new int[lanes.length];
   }
 
   /** Blocks for up to one tick. */
@@ -97,15 +90,13 @@ final class LaneFileMonitor implements Agent {
     hasNewDamage = true;
     lastDamageTick = tick;
     unexplainedSignalTick = NO_TICK;
-    if (++modificationCounts[laneIndex] > MAX_MODIFICATIONS_PER_WINDOW) {
+    if (!lane.isDetached() && lane.getDamageLimit().recordModification(tickNanos)) {
       lane.detachFiles();
     }
   }
 
   private void advanceTick() {
-    if (++tick % WINDOW_TICKS == 0) {
-      Arrays.fill(modificationCounts, 0);
-    }
+    tick++;
     if (BusErrors.consumeSignal()) {
       if (tick - lastDamageTick > GRACE_TICKS && unexplainedSignalTick == NO_TICK) {
         unexplainedSignalTick = tick;

@@ -13,12 +13,10 @@ import org.agrona.concurrent.status.AtomicCounter;
 
 /**
  * Repairs one lane's files after a modification, and detaches the lane if it cannot. It attaches a
- * detached lane once its files have been unmodified for {@link #QUIET_NANOS} and can be repaired.
- * It also switches to the new files of a lane whose grant has ended.
+ * detached lane once its files have been unmodified for its {@link DamageLimit}'s quiet time and
+ * can be repaired. It also switches to the new files of a lane whose grant has ended.
  */
 final class LaneFileRestorer implements Agent {
-  static final long QUIET_NANOS = 5_000_000_000L;
-
   /** A repair also fails if it overlaps the next truncation. */
   private static final int REPAIR_ATTEMPT_COUNT = 3;
 
@@ -72,7 +70,7 @@ final class LaneFileRestorer implements Agent {
       reportDetachment();
     } else if (isModified) {
       quietStartNanos = System.nanoTime();
-    } else if (System.nanoTime() - quietStartNanos >= QUIET_NANOS) {
+    } else if (System.nanoTime() - quietStartNanos >= lane.getDamageLimit().getQuietNanos()) {
       quietStartNanos = System.nanoTime();
       if (lane.repairFiles()) {
         attachLane();
@@ -112,6 +110,7 @@ final class LaneFileRestorer implements Agent {
       return;
     }
     isReplacing = false;
+    lane.getDamageLimit().clearCounts();
     attachIfRepairable();
     LOGGER.log(Level.INFO, "lane " + laneIndex + " has new files");
   }

@@ -20,6 +20,7 @@ final class MappedLane {
   private final DetachableMapping requests;
   private final DetachableMapping events;
   private final AtomicBoolean isModified = new AtomicBoolean();
+  private final DamageLimit damageLimit = new DamageLimit();
   private volatile boolean isDetached = true;
 
   /** True while the tail word is detached and the slots are not. */
@@ -41,6 +42,10 @@ final class MappedLane {
     this.ringDamage = ringDamage;
     this.requests = requests;
     this.events = events;
+  }
+
+  DamageLimit getDamageLimit() {
+    return damageLimit;
   }
 
   boolean isDetached() {
