@@ -116,8 +116,7 @@ compared by reasoning.
 
 ## What remains
 
-- Each repair stalls the round thread until it is done. A client that stays under the limit of 16 modifications in 10 s
-  can keep causing such stalls, and late responses with them. Spinning mode was not measured.
+- Each repair stalls the round thread until it is done. [Their number is limited](bugs/slow-damage-stalls-rounds.md). Spinning mode was not measured.
 - A write that changes only some bytes inside one slot can still falsify that response; see [above](#writes-inside-a-slot).
   For events, see [client-start-and-tracking.md](client-start-and-tracking.md#events-lost-with-a-lane-file).
 - A lane's user can still fill the tmpfs. Running lanes do not notice, but a new state file there cannot be created.

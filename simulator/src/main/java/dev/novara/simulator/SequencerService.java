@@ -30,6 +30,8 @@ final class SequencerService extends Service {
   private @Nullable Instance instance;
   private boolean acceptsDataLoss;
   private int suspectedEpoch;
+  private boolean isEncoderStalled;
+  private boolean isReplicationStalled;
   private long stepNanos;
   private LongConsumer disconnectListener = _ -> {};
 
@@ -112,10 +114,15 @@ final class SequencerService extends Service {
     process.startAgent(
         node.getRoundAgent(),
         () -> holdsEpoch() ? SimulatedProcess.SPINNING_NANOS : SimulatedProcess.POLLING_NANOS);
-    process.startAgent(node.getEncoderAgent(), SimulatedProcess.POLLING_NANOS);
+    process.startDutyCycle(
+        () -> isEncoderStalled ? 0 : SimulatedProcess.runAgent(node.getEncoderAgent()),
+        SimulatedProcess.POLLING_NANOS);
     AtomicCounter cancelCounter = counters.getCounter("disconnect_cancels_total");
     process.startDutyCycle(
         () -> {
+          if (isReplicationStalled) {
+            return 0;
+          }
           long startNanos = environment.scheduler().getNowNanos();
           long cancelCount = cancelCounter.get();
           int workCount = node.getReplicationAgent().doWork();
@@ -161,6 +168,16 @@ final class SequencerService extends Service {
 
   int getEpoch() {
     return getProposer().getEpoch();
+  }
+
+  /** Stops or resumes single threads, while the round thread runs. */
+  void setThreadsStalled(boolean shouldStallEncoder, boolean shouldStallReplication) {
+    isEncoderStalled = shouldStallEncoder;
+    isReplicationStalled = shouldStallReplication;
+  }
+
+  long getAppliedStep() {
+    return requireNonNull(instance).book.getLastStep();
   }
 
   long getLastStep() {

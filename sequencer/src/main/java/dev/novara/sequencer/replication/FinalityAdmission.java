@@ -20,7 +20,11 @@ import java.util.Arrays;
  */
 final class FinalityAdmission {
   private static final int MIN_WINDOW_STEPS = 16;
-  private static final int INITIAL_WINDOW_DIVISOR = 12;
+
+  /** An epoch's first window is about 2,000 steps, or 7 kB. Only samples widen it. */
+  private static final int INITIAL_WINDOW_DIVISOR = 200;
+
+  private static final int MAX_UNUSED_WINDOW_DIVISOR = 12;
 
   /** The target latency as a share of the bound, unless the base latency requires more. */
   private static final double MIN_TARGET_SHARE = 0.4;
@@ -57,7 +61,7 @@ final class FinalityAdmission {
   private static final double PACING_GAIN = 1.25;
   private static final double LATENCY_SMOOTHING = 0.125;
 
-  /** An unused window returns to its initial size over this many bounds. */
+  /** An unused window returns between its initial and its greatest unused size in this time. */
   private static final int DECAY_BOUNDS = 100;
 
   /** Blocks that are sealed while this many samples are open are not sampled. */
@@ -83,6 +87,7 @@ final class FinalityAdmission {
   private final long sealIntervalNanos;
   private final double maxWindowSteps;
   private final double initialWindowSteps;
+  private final double maxUnusedWindowSteps;
   private final Sample[] samples = new Sample[MAX_SAMPLES];
 
   private int firstSampleIndex;
@@ -93,6 +98,9 @@ final class FinalityAdmission {
   private double lastProbeLatencyNanos;
   private double meanLatencyNanos;
   private double leastLatencyNanos;
+
+  /** Whether a small window grows as if capacity were spare, because no decrease has helped yet. */
+  private boolean isStarting;
 
   /** Whether the window is halved until the next block has been sealed within it. */
   private boolean isDraining;
@@ -137,6 +145,8 @@ final class FinalityAdmission {
     initialWindowSteps =
         Math.min(
             maxWindowSteps, Math.max(MIN_WINDOW_STEPS, maxWindowSteps / INITIAL_WINDOW_DIVISOR));
+    maxUnusedWindowSteps =
+        Math.max(initialWindowSteps, this.maxWindowSteps / MAX_UNUSED_WINDOW_DIVISOR);
     Arrays.setAll(samples, _ -> new Sample());
   }
 
@@ -145,10 +155,8 @@ final class FinalityAdmission {
     windowSteps = initialWindowSteps;
     baseLatencyNanos = 0;
     lastProbeLatencyNanos = 0;
-    meanLatencyNanos = boundNanos / 4;
     leastLatencyNanos = (MAX_TAIL_AGE_SHARE - MIN_STALL_SHARE) * boundNanos;
-    isDraining = false;
-    undoWindowSteps = 0;
+    startGrowth();
     isSaturated = false;
     backOffPeriods = 0;
     nextDecreasePeriod = periodCount;
@@ -220,6 +228,11 @@ final class FinalityAdmission {
     return (long) pacedStep;
   }
 
+  /** Returns the greatest tail age, for a step's age that includes the wait for its seal. */
+  long getMaxStepAgeNanos() {
+    return (long) getMaxTailAgeNanos() + sealIntervalNanos;
+  }
+
   long getWindowSteps() {
     return (long) windowSteps;
   }
@@ -253,6 +266,7 @@ final class FinalityAdmission {
     }
     if (latencyNanos < undoLatencyNanos) {
       backOffPeriods = 0;
+      isStarting = false;
     } else {
       setWindow(Math.max(windowSteps, undoWindowSteps));
       backOffPeriods = Math.clamp(2L * backOffPeriods, 1, MAX_BACK_OFF_PERIODS);
@@ -296,7 +310,11 @@ final class FinalityAdmission {
     periodPeakStepsPerNano = Math.max(periodPeakStepsPerNano, stepsPerNano);
     boolean hasSpareCapacity =
         !sample.isLimited && !isSaturated && undoWindowSteps == 0 && latencyNanos <= targetNanos;
-    double spanNanos = hasSpareCapacity ? getMaxTailAgeNanos() : targetNanos;
+    isStarting &= windowSteps < maxUnusedWindowSteps;
+    double spanNanos =
+        hasSpareCapacity || (isStarting && undoWindowSteps == 0)
+            ? getMaxTailAgeNanos()
+            : targetNanos;
     setWindow(Math.max(windowSteps, stepsPerNano * spanNanos));
   }
 
@@ -316,6 +334,13 @@ final class FinalityAdmission {
     windowSteps = Math.min(Math.max(steps, MIN_WINDOW_STEPS), maxWindowSteps);
   }
 
+  private void startGrowth() {
+    isStarting = true;
+    isDraining = false;
+    undoWindowSteps = 0;
+    meanLatencyNanos = boundNanos / 4;
+  }
+
   private void startPeriod() {
     periodNanos = 0;
     periodPeakStepsPerNano = 0;
@@ -329,7 +354,11 @@ final class FinalityAdmission {
   private void decayWindow(double elapsedNanos, long nowNanos) {
     double weight = Math.min(1, elapsedNanos / (DECAY_BOUNDS * boundNanos));
     if (nowNanos - windowUseNanos > PERIOD_BOUNDS * boundNanos && !hasStalled(nowNanos)) {
-      windowSteps += (initialWindowSteps - windowSteps) * weight;
+      double restSteps = Math.clamp(windowSteps, initialWindowSteps, maxUnusedWindowSteps);
+      if (windowSteps < initialWindowSteps) {
+        startGrowth();
+      }
+      windowSteps += (restSteps - windowSteps) * weight;
     }
   }
 

@@ -226,6 +226,7 @@ public final class ReplicationAgent implements Agent {
           blocks.contains(finalBlockIndex + 1)
               ? nowNanos - blocks.getAppendNanos(finalBlockIndex + 1)
               : 0;
+      gate.setAgeLimit(log.getFinalStep(), admission.getMaxStepAgeNanos());
       gate.setStepLimit(
           Math.min(
               admission.computeStepLimit(nowNanos, tailAgeNanos),

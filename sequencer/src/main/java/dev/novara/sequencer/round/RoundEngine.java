@@ -39,6 +39,7 @@ public final class RoundEngine implements Agent {
   private final OrderBook book;
   private final StepQueue queue;
   private final AdmissionGate gate;
+  private final TailAgeLimit ageLimit;
   private final NanoClock clock;
   private final DecisionWriter decision;
   private final SeatWriter seatWriter;
@@ -84,6 +85,7 @@ public final class RoundEngine implements Agent {
     this.book = book;
     this.queue = queue;
     this.gate = gate;
+    ageLimit = new TailAgeLimit(gate);
     this.clock = clock;
     this.counters = new RoundCounters(counters, laneAddresses.length);
     boundNanos = control.getSettings().boundNanos();
@@ -112,6 +114,7 @@ public final class RoundEngine implements Agent {
     book.getEvents().setCount(0);
     venueWordIndex = 0;
     venueStep.set(null);
+    ageLimit.clearIntervals();
     firmGate.revokePermits();
     sweeper.skipToTails();
     state = seatWriter.tryTakeLanes() ? State.SERVING : State.INACTIVE;
@@ -172,7 +175,7 @@ public final class RoundEngine implements Agent {
       startNanos = clock.nanoTime();
     }
     long[] stepWords = venueStep.get();
-    if (stepWords != null && getStepAllowance() > 0) {
+    if (stepWords != null && getStepAllowance(startNanos) > 0) {
       runVenueRound(stepWords, startNanos);
       return 1;
     }
@@ -181,7 +184,7 @@ public final class RoundEngine implements Agent {
     boolean isRefreshDue = startNanos - decision.getCutoffNanos() > timing.refreshAgeNanos();
     // A dry run shares this call, so that it warms the same compiled code.
     if (hasRequests || (isRefreshDue && warmer.isDue(startNanos))) {
-      runRound(startNanos, stepWords == null ? getStepAllowance() : 0, !hasRequests);
+      runRound(startNanos, stepWords == null ? getStepAllowance(startNanos) : 0, !hasRequests);
       warmer.recordUse(startNanos);
     } else if (isRefreshDue) {
       commit(startNanos - timing.idleAgeNanos(), startNanos, 0);
@@ -269,7 +272,10 @@ public final class RoundEngine implements Agent {
   }
 
   /** Returns how many steps both replication and the queue can take now. */
-  private int getStepAllowance() {
+  private int getStepAllowance(long nowNanos) {
+    if (ageLimit.isExceeded(nowNanos)) {
+      return 0;
+    }
     if (queueFreeCount < maxRoundSteps) {
       queueFreeCount = queue.getFreeStepCount(2 * maxRoundSteps);
     }
@@ -299,6 +305,7 @@ public final class RoundEngine implements Agent {
   private void finishRound(int stepCount) {
     queue.writeEvents(book.getEvents());
     queueFreeCount -= stepCount;
+    ageLimit.recordCommit(book.getLastStep(), decision.getCommitNanos());
     if (book.isPending()) {
       unqueuedStepCount = stepCount;
       longOrderStartUnits = book.getWorkUnits() - OrderBook.MAX_EVENTS_PER_CALL;

@@ -22,6 +22,7 @@ public final class RoundWarmUp {
   /** Wide enough that interpreted code completes its rounds. */
   private static final int BOUND_NANOS = 20_000_000;
 
+  private static final long MAX_AGE_NANOS = 10_000_000;
   private static final int ROUNDS_PER_PASS = 4000;
   private static final int MIN_PASS_COUNT = 6;
   private static final int MAX_PASS_COUNT = 40;
@@ -105,6 +106,8 @@ public final class RoundWarmUp {
           () -> {
             for (int round = 0; round < ROUNDS_PER_PASS; round++) {
               gate.setStepLimit(book.getLastStep() + (round % 2 == 0 ? 36 : 64));
+              gate.setAgeLimit(
+                  book.getLastStep() - round % 3, round % 100 == 0 ? 0 : MAX_AGE_NANOS);
               flow.enqueueRound(lanes, round, clock.nanoTime());
               if (round % 10 == 5) {
                 flow.requestVenueStep(engine);

@@ -27,6 +27,17 @@ class FinalityAdmissionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(doubles = {300e3, 1e6, 5e6})
+  void theFirstBurstOfAnEpochDoesNotOverrunASlowQuorum(double capacityPerSecond) {
+    model.capacityPerSecond = capacityPerSecond;
+
+    Outcome outcome = model.run(100 * MILLISECOND);
+
+    assertThat(outcome.lateShare()).isZero();
+    assertThat(outcome.onTimePerSecond()).isGreaterThan(0.8 * capacityPerSecond);
+  }
+
+  @ParameterizedTest
   @ValueSource(doubles = {50e3, 1e6, 15e6})
   void findsAnUnknownCapacityAndSpreadsItsCredit(double capacityPerSecond) {
     model.capacityPerSecond = capacityPerSecond;
