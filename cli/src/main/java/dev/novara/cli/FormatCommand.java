@@ -67,7 +67,7 @@ final class FormatCommand implements Callable<Integer> {
       System.out.println("Created the keys in " + config.keyDirectory() + ".");
     }
     for (int index : replicaIndexes) {
-      ClusterFormatter.checkIsEmpty(config.replicas().get(index).directory());
+      ClusterFormatter.checkIsUnused(config, index);
       checkNoPeerHasHistory(config, index);
       ClusterFormatter.formatReplica(config, index);
       System.out.println("Created " + config.replicas().get(index).directory() + ".");

@@ -77,7 +77,7 @@ public final class KeyDirectory {
       for (Principal principal : listPrincipals(sequencerCount, laneCount)) {
         createKeys(directory, principal, publicFile, random);
       }
-      publicFile.write(PUBLIC_PERMISSIONS);
+      publicFile.replaceDurably(PUBLIC_PERMISSIONS);
       for (Path path : List.of(directory, parent)) {
         try (FileChannel channel = FileChannel.open(path)) {
           channel.force(true);

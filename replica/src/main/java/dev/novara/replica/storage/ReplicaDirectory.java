@@ -59,6 +59,14 @@ public final class ReplicaDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@link #format} wrote the directory, and no replica has started on it. */
+  public static boolean isNewlyFormatted(Disk disk, ReplicaIdentity identity) {
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    return stored != null
+        && stored.newest().equals(new MetadataRecord(1, identity, 0, 0, false, false))
+        && FileNames.listStateFiles(disk).size() == 1;
+  }
+
   /**
    * Locks and recovers the directory. An absent, wiped or damaged one opens with the durable empty
    * flag set, and its log is the intact prefix. Another identity or an unknown format version is
