@@ -2,6 +2,7 @@ package dev.novara.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.ClusterFileWriter;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.InterruptCpus;
@@ -10,7 +11,6 @@ import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
-import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
 import java.nio.file.Path;
@@ -26,15 +26,6 @@ final class StarterCluster {
 
   /** The examples of the documentation use the first lanes, so a gateway leaves them free. */
   private static final int EXAMPLE_LANE_COUNT = 4;
-
-  private static final Map<VenueLimit, Long> PROTECTIVE_LIMITS =
-      Map.of(
-          VenueLimit.MAX_QUANTITY, 1_000_000L,
-          VenueLimit.MAX_NOTIONAL, 10_000_000_000L,
-          VenueLimit.MAX_RESTING_ORDERS, 250_000L,
-          VenueLimit.MAX_REQUEST_RATE, 1_000_000L,
-          VenueLimit.PRICE_BAND_BPS, 1_000L,
-          VenueLimit.BOOK_RESERVE_PERCENT, VenueLimit.DEFAULT_BOOK_RESERVE_PERCENT);
 
   @Option(
       names = "--lanes",
@@ -111,7 +102,7 @@ final class StarterCluster {
     Ranges.checkRange("--gateway-lanes", fixLaneCount, 0, laneCount);
     return new LocalClusterOptions(venue, isSleeping ? CpuLayout.createSleeping() : layout)
         .setGatewayLanes(IntStream.range(laneCount - fixLaneCount, laneCount).boxed().toList())
-        .setLimits(hasNoLimits ? Map.of() : PROTECTIVE_LIMITS);
+        .setLimits(hasNoLimits ? Map.of() : ClusterFile.getDefaultLimits());
   }
 
   private static Path getDataDirectory(Path file) {

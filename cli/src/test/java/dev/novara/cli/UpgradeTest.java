@@ -64,6 +64,21 @@ class UpgradeTest {
       assertThat(Instant.parse(cells.get(1))).isBetween(start, Instant.now());
       assertThat(cells.subList(2, 9))
           .containsExactly("110", "4", "buy", "3", "7", "0", "9007199254740993");
+      assertThat(
+              runNovara(
+                      "order",
+                      "-c",
+                      config,
+                      "--firm",
+                      3,
+                      "--side",
+                      "buy",
+                      "--price",
+                      1,
+                      "--quantity",
+                      1_000_001)
+                  .output())
+          .contains("quantity_limit");
       runNovara("snapshot", "-c", config).assertSuccess();
       runNovara("prune", "-c", config).assertSuccess();
       assertThat(

@@ -6,6 +6,7 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
+import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.CpuAffinity;
@@ -37,6 +38,11 @@ public final class ClusterFile {
   private static final int MAX_SEQUENCER_THREADS = 3;
 
   private ClusterFile() {}
+
+  /** Returns the limits of a file without a {@code [limits]} table. */
+  public static Map<VenueLimit, Long> getDefaultLimits() {
+    return LimitsTable.DEFAULT.createLimits();
+  }
 
   public static ClusterConfig read(Path file) {
     return TomlFile.read(file, Root.class).createConfig();
@@ -73,7 +79,7 @@ public final class ClusterFile {
                 + replica.size());
       }
       checkRange("the count of [[sequencer]] tables", sequencer.size(), 1, MAX_SEQUENCERS);
-      var unused = requireNonNullElse(limits, LimitsTable.ABSENT).createLimits();
+      var unused = requireNonNullElse(limits, LimitsTable.DEFAULT).createLimits();
       checkReplicasAreDistinct(replica);
       checkLaneDirectories(sequencer, guard);
       checkResponderCpusAreDistinct(sequencer, guard);
@@ -83,7 +89,7 @@ public final class ClusterFile {
     ClusterConfig createConfig() {
       return new ClusterConfig(
           venue.createSettings(),
-          requireNonNullElse(limits, LimitsTable.ABSENT).createLimits(),
+          requireNonNullElse(limits, LimitsTable.DEFAULT).createLimits(),
           boundUs == null ? ClusterConfig.DEFAULT_BOUND_NANOS : boundUs * NANOS_PER_MICRO,
           finalityBoundMs == null
               ? ClusterConfig.DEFAULT_FINALITY_BOUND_NANOS

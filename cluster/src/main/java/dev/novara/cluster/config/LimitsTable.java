@@ -16,7 +16,9 @@ record LimitsTable(
     @Nullable Long maxPrice,
     @Nullable Long priceBandBps,
     @Nullable Long bookReservePercent) {
-  static final LimitsTable ABSENT = new LimitsTable(null, null, null, null, null, null, null, null);
+  /** The limits of a new cluster, and of a file without the table, as release 0.1.0 wrote it. */
+  static final LimitsTable DEFAULT =
+      new LimitsTable(1_000_000L, 10_000_000_000L, 250_000L, 1_000_000L, null, null, 1_000L, null);
 
   /** Returns the limits that are on. Only the book reserve is on without its key. */
   Map<VenueLimit, Long> createLimits() {

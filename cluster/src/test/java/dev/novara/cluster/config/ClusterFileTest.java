@@ -52,8 +52,12 @@ class ClusterFileTest {
   }
 
   @Test
-  void fileWithoutLimitsGetsOnlyTheBookReserve() throws IOException {
+  void fileWithoutLimitsGetsThoseOfANewClusterAndAnEmptyTableOnlyTheBookReserve()
+      throws IOException {
     assertThat(readVariant(text -> text.replaceAll("(?s)\\[limits].*?\n\n", "")).limits())
+        .isEqualTo(readVariant(text -> text).limits())
+        .containsKeys(VenueLimit.MAX_QUANTITY, VenueLimit.PRICE_BAND_BPS);
+    assertThat(readVariant(text -> text.replaceAll("(?s)\\[limits].*?\n\n", "[limits]\n")).limits())
         .isEqualTo(Map.of(VenueLimit.BOOK_RESERVE_PERCENT, 20L));
     assertThatThrownBy(() -> readVariant(text -> text.replace("bps = 1_000", "bps = 10_001")))
         .hasMessageContainingAll(".toml", "limits.price_band_bps must be from 1 to 10000");
