@@ -108,7 +108,7 @@ public final class SequencerNode {
             gate,
             new FinalityPublisher(lanes.eventFiles(), lanes.seat()),
             controller,
-            LaneMonitor.create(lanes.control(), counters),
+            LaneMonitor.create(lanes.control(), lanes.laneAddresses(), counters),
             ClientMonitor.create(settings, lanes, clock.nanoTime()),
             new PollExchange(endpoint, controller, lanes, clock.nanoTime())::poll,
             counters);

@@ -13,6 +13,7 @@ import dev.novara.protocol.runtime.Counters;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /** Adds what the replicas know of a process to what this host can see. */
@@ -39,6 +40,35 @@ final class RelayedObservations {
                     : process)
         .map(process -> complete(process, view))
         .toList();
+  }
+
+  /**
+   * A gateway is the client of its lanes, so one of another host runs only if a sequencer sees it.
+   *
+   * @param gatewayLanes returns the lanes for a gateway's index
+   */
+  static List<ProcessObservation> markAbsentGateways(
+      List<ProcessObservation> processes, IntFunction<List<Integer>> gatewayLanes) {
+    List<ProcessObservation> sequencers =
+        processes.stream().filter(process -> process.member().role() == Role.SEQUENCER).toList();
+    if (sequencers.stream().anyMatch(process -> process.state() != ProcessState.RUNNING)) {
+      return processes;
+    }
+    return processes.stream()
+        .map(
+            process ->
+                process.member().role() == Role.GATEWAY
+                        && process.state() == ProcessState.REMOTE
+                        && gatewayLanes.apply(process.member().index()).stream()
+                            .noneMatch(lane -> hasClient(sequencers, lane))
+                    ? process.withState(ProcessState.UNREACHABLE)
+                    : process)
+        .toList();
+  }
+
+  private static boolean hasClient(List<ProcessObservation> sequencers, int lane) {
+    String name = Counters.formatName(CounterNames.LANE_CLIENT_STATE, "lane", lane);
+    return sequencers.stream().anyMatch(sequencer -> sequencer.getCounter(name) != 0);
   }
 
   private static boolean isReporting(ProcessObservation process, View view) {

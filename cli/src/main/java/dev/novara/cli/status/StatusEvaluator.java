@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a cluster's status from the local processes and the replicas' answers. */
 final class StatusEvaluator {
+  private static final String LANES_WITHOUT_FEED = "fix_lanes_without_feed";
+
   private final List<ProcessObservation> processes;
   private final List<StatusResult> results;
   private final List<ReplicaStatus> statuses;
@@ -296,6 +298,11 @@ final class StatusEvaluator {
       problems.add(
           name
               + " runs, but its files in shared memory were deleted, so no new client can reach it: stop all processes of its host, and start them again");
+    }
+    if (process.getCounter(LANES_WITHOUT_FEED) != 0) {
+      problems.add(
+          "%s has no feed for %d of its lanes, and sends no reports for them: check their keys, and its routes to the replicas' feed ports"
+              .formatted(name, process.getCounter(LANES_WITHOUT_FEED)));
     }
     if (process.state() == ProcessState.UNKNOWN) {
       problems.add(name + " has no counters file, and may be running or stopped");

@@ -86,9 +86,12 @@ public final class StatusReader implements AutoCloseable {
                         ? process.withState(ProcessState.LAGGING)
                         : process)
             .toList();
-    return StatusEvaluator.evaluate(
+    List<ProcessObservation> completed =
         RelayedObservations.completeAll(
-            processes, view, member -> Files.exists(config.getCountersPath(member.getName()))),
+            processes, view, member -> Files.exists(config.getCountersPath(member.getName())));
+    return StatusEvaluator.evaluate(
+        RelayedObservations.markAbsentGateways(
+            completed, index -> config.gateways().get(index).lanes()),
         results);
   }
 

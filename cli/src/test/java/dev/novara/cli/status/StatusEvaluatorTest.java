@@ -274,6 +274,33 @@ class StatusEvaluatorTest {
         .isEqualTo(hasCountersFile ? "stopped" : "unknown");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, unreachable, DEGRADED", "1, unreachable, DEGRADED", "4, remote, HEALTHY"})
+  void gatewayOfAnotherHostMustBeAClientOfItsLanes(
+      long clientLaneMask, String expectedState, Health expectedHealth) {
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+    putProcess(Role.GATEWAY, 0, ProcessState.REMOTE, Map.of());
+    Report report = createReport(SequencerState.ACTIVE, Stall.NONE, clientLaneMask, 5);
+    List<ProcessObservation> completed =
+        RelayedObservations.completeAll(
+            List.copyOf(processes.values()), new View(5, Map.of(), Map.of(0, report)), _ -> false);
+
+    ClusterStatus status =
+        StatusEvaluator.evaluate(
+            RelayedObservations.markAbsentGateways(completed, _ -> List.of(2, 3)), results);
+
+    assertThat(status.gateways().getFirst().state()).isEqualTo(expectedState);
+    assertThat(status.health()).isEqualTo(expectedHealth);
+  }
+
+  @Test
+  void gatewayWithoutAFeedIsNamed() {
+    putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
+    putProcess(Role.GATEWAY, 0, ProcessState.RUNNING, Map.of("fix_lanes_without_feed", 2L));
+
+    assertThat(evaluateStatus().problems()).singleElement().asString().contains("has no feed");
+  }
+
   private ClusterStatus evaluateStatus() {
     return StatusEvaluator.evaluate(List.copyOf(processes.values()), results);
   }

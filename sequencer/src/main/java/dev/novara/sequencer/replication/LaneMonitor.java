@@ -8,7 +8,7 @@ import dev.novara.sequencer.round.RoundCounters;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.status.AtomicCounter;
 
 /** Observes the lanes of the active sequencer, to tell why the venue applies nothing. */
@@ -22,7 +22,7 @@ public final class LaneMonitor {
   /** A few requests in a row can be BUSY by chance. */
   static final int MIN_REFUSED_COUNT = 10;
 
-  private final LongSupplier requestCount;
+  private final LongUnaryOperator requestCount;
   private final LongPredicate isCutoffCurrent;
   private long finalStep;
   private long finalNanos;
@@ -38,10 +38,11 @@ public final class LaneMonitor {
   /**
    * Reads the lanes through the given functions.
    *
-   * @param requestCount the count of requests that this sequencer has swept
+   * @param requestCount the count of timely requests that this sequencer has swept by the given
+   *     time
    * @param isCutoffCurrent whether the decision word's cutoff is near the given time
    */
-  public LaneMonitor(LongSupplier requestCount, LongPredicate isCutoffCurrent) {
+  public LaneMonitor(LongUnaryOperator requestCount, LongPredicate isCutoffCurrent) {
     this.requestCount = requestCount;
     this.isCutoffCurrent = isCutoffCurrent;
   }
@@ -49,14 +50,20 @@ public final class LaneMonitor {
   /**
    * Returns a monitor of a lane directory, and of the round thread that writes {@code counters}.
    */
-  public static LaneMonitor create(ControlBlock control, Counters counters) {
+  public static LaneMonitor create(ControlBlock control, long[] laneAddresses, Counters counters) {
     int laneCount = control.getSettings().venue().laneCount();
     var requestCounters = new AtomicCounter[laneCount];
     Arrays.setAll(
         requestCounters, lane -> counters.getCounter(RoundCounters.REQUESTS, "lane", lane));
     long maxAgeNanos = STALL_NANOS + control.getSettings().boundNanos();
+    var requests =
+        new TimelyRequestCounter(
+            control.getSettings(),
+            control.getMemory(),
+            laneAddresses,
+            lane -> requestCounters[lane].get());
     return new LaneMonitor(
-        () -> sumCounters(requestCounters),
+        requests::readCount,
         nanos ->
             Math.abs(nanos - DecisionWord.getLatestCutoffNanos(control.readNotification(), nanos))
                 <= maxAgeNanos);
@@ -85,7 +92,7 @@ public final class LaneMonitor {
   }
 
   private boolean areRequestsRefused(long nowNanos) {
-    long count = requestCount.getAsLong();
+    long count = requestCount.applyAsLong(nowNanos);
     if (baseRequestCount < 0 || nowNanos - lastRequestNanos > REQUEST_MEMORY_NANOS) {
       baseRequestCount = count;
       lastRequestCount = count;
@@ -99,13 +106,5 @@ public final class LaneMonitor {
     }
     return count - baseRequestCount >= MIN_REFUSED_COUNT
         && lastRequestNanos - firstRequestNanos >= STALL_NANOS;
-  }
-
-  private static long sumCounters(AtomicCounter[] counters) {
-    long sum = 0;
-    for (AtomicCounter counter : counters) {
-      sum += counter.get();
-    }
-    return sum;
   }
 }

@@ -3,7 +3,14 @@ package dev.novara.sequencer.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.codec.Stall;
+import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.LaneLayout;
+import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SharedMemory;
+import java.lang.foreign.Arena;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class LaneMonitorTest {
   private static final long SAMPLE_NANOS = 100_000_000;
@@ -13,7 +20,7 @@ final class LaneMonitorTest {
   private long nowNanos = 1L << 50;
   private long lastStep = 7;
   private long finalStep = 7;
-  private final LaneMonitor monitor = new LaneMonitor(() -> requestCount, _ -> isCutoffCurrent);
+  private final LaneMonitor monitor = new LaneMonitor(_ -> requestCount, _ -> isCutoffCurrent);
 
   @Test
   void anIdleVenueAndAShortBurstOfBusyAreNoStall() {
@@ -49,6 +56,30 @@ final class LaneMonitorTest {
     lastStep++;
     assertThat(runSamples(5, 0)).isEqualTo(Stall.NONE);
     assertThat(runSamples(10, 0)).isEqualTo(Stall.FINALITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, REQUESTS", "-500, REQUESTS", "-5000, NONE", "5000, NONE"})
+  void refusedRequestsWithFalseTimestampsAreNoStall(long errorMillis, Stall expectedStall) {
+    var settings = new LaneSettings(new VenueSettings(2, 2, 10), 2, 5_000, 10_000_000, 4);
+    try (Arena arena = Arena.ofConfined()) {
+      SharedMemory memory = SharedMemory.DIRECT;
+      long[] addresses = LaneLayout.allocateLanes(arena, settings);
+      var requests =
+          new TimelyRequestCounter(
+              settings, memory, addresses, lane -> lane == 1 ? requestCount : 0);
+      var laneMonitor = new LaneMonitor(requests::readCount, _ -> true);
+      Stall stall = Stall.NULL_VAL;
+      for (int count = 0; count < 30; count++) {
+        nowNanos += SAMPLE_NANOS;
+        long slotOffset = requestCount++ % settings.ringCapacity() * LaneLayout.SLOT_BYTES;
+        long slot = addresses[1] + LaneLayout.getRingOffset(settings, 1) + slotOffset;
+        memory.putLong(slot + LaneLayout.TIMESTAMP_OFFSET, nowNanos + errorMillis * 1_000_000);
+        memory.putLong(addresses[1] + LaneLayout.getTailOffset(1), requestCount);
+        stall = laneMonitor.findStall(true, lastStep, finalStep, nowNanos);
+      }
+      assertThat(stall).isEqualTo(expectedStall);
+    }
   }
 
   private Stall runSamples(int sampleCount, int requestsPerSample) {

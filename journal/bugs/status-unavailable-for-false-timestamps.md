@@ -1,0 +1,9 @@
+# One lane's false timestamps made `status` exit with 3
+
+- **Found by:** the model that wrote the sequencer's stall monitor, by reading.
+- **Symptom:** If the only sender's timestamps were false, a healthy venue was `UNAVAILABLE`.
+- **Cause:** The monitor took any ten requests without a step for a fault of the venue.
+- **Fix:** It ignores a lane whose newest timestamp is more than a second from the sequencer's clock. Those requests still count as BUSY for their lane.
+- **Cost:** While no step becomes final, the replication thread reads one slot in each ring of a sending lane at each heartbeat.
+- **Limit:** A timestamp that is less than a second old cannot be told from a request that the venue answered late, and still counts.
+- **Test:** `LaneMonitorTest.refusedRequestsWithFalseTimestampsAreNoStall`, written with the fix.
