@@ -165,8 +165,10 @@ public final class FileSystemDisk implements Disk {
   @Override
   public void addToArchive(String name, String archivedName) {
     Path archive = directory.resolve(ARCHIVE_NAME);
-    Path temporary = archive.resolve(name + FileNames.TEMPORARY_SUFFIX);
     try {
+      // Several replicas can share the archive, and have equal names and even equal files.
+      Object inode = Files.getAttribute(directory.resolve(name), "unix:ino");
+      Path temporary = archive.resolve(archivedName + "." + inode + FileNames.TEMPORARY_SUFFIX);
       createDirectoryDurably(archive);
       Files.deleteIfExists(temporary);
       try {

@@ -119,7 +119,14 @@ final class SegmentMaintenance implements Agent {
   }
 
   void scheduleArchival(long sequence) {
-    scheduleFileTask(sequence, archivedSequences.remove(sequence) ? disk::delete : disk::archive);
+    scheduleFileTask(
+        sequence, archivedSequences.remove(sequence) ? disk::delete : this::archiveIfPresent);
+  }
+
+  private void archiveIfPresent(String name) {
+    if (disk.listFiles().contains(name)) {
+      disk.archive(name);
+    }
   }
 
   /**
@@ -185,9 +192,7 @@ final class SegmentMaintenance implements Agent {
     String name = FileNames.formatSegmentName(sequence);
     cleanupTasks.add(
         () -> {
-          if (disk.listFiles().contains(name)) {
-            task.accept(name);
-          }
+          task.accept(name);
           disk.syncDirectory();
         });
   }

@@ -119,6 +119,17 @@ class FileSystemDiskTest {
   }
 
   @Test
+  void archivalLeavesAnotherReplicasTemporaryFileInASharedArchive() throws IOException {
+    Path otherFile = Files.createDirectory(path.resolve("archive")).resolve("file.partial");
+    Files.writeString(otherFile, "other");
+    Files.writeString(path.resolve("file"), "first");
+
+    new FileSystemDisk(path).archive("file");
+
+    assertThat(otherFile).hasContent("other");
+  }
+
+  @Test
   void failedArchivalKeepsTheFile() throws IOException {
     Files.createSymbolicLink(path.resolve("archive"), path.resolve("unmounted/archive"));
     Files.writeString(path.resolve("file"), "first");
