@@ -22,10 +22,11 @@ import org.agrona.concurrent.NanoClock;
 public final class ClusterObserver implements Network.Handler {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** Why a replica that runs does not vote. */
+  /** Why a replica that runs does not vote, or is no whole copy. */
   public enum ReplicaFault {
     DISK_FULL,
-    CONFLICTING_LOG
+    CONFLICTING_LOG,
+    DAMAGED_LOG
   }
 
   /**
@@ -141,6 +142,8 @@ public final class ClusterObserver implements Network.Handler {
           faults.put(
               session.getReplicaIndex(),
               session.isDiskFull() ? ReplicaFault.DISK_FULL : ReplicaFault.CONFLICTING_LOG);
+        } else if (session.getDamagedBlockIndex() > 0) {
+          faults.put(session.getReplicaIndex(), ReplicaFault.DAMAGED_LOG);
         }
         answerCount++;
         onClosed(connection, false);

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /**
  * The state and counters of one process at one moment.
@@ -64,6 +65,24 @@ public record ProcessObservation(
     } catch (UnknownHostException _) {
       return false;
     }
+  }
+
+  /**
+   * A gateway on the wildcard address that never started has files on no host. It is stopped if all
+   * other sequencer hosts refuse a connection to its port.
+   */
+  ProcessObservation checkWildcardGateway(
+      ClusterConfig config, BiPredicate<String, Integer> isRefused) {
+    if (member.role() != Role.GATEWAY || state != ProcessState.REMOTE || !isWildcard(host)) {
+      return this;
+    }
+    int port = config.gateways().get(member.index()).port();
+    return config.sequencers().stream()
+            .map(ClusterConfig.Sequencer::host)
+            .distinct()
+            .allMatch(other -> Members.isLocalHost(other) || isRefused.test(other, port))
+        ? withState(ProcessState.STOPPED)
+        : this;
   }
 
   /** Marks a running local sequencer whose lane directory was deleted, or deleted and recreated. */

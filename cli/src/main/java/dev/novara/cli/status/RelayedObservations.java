@@ -3,7 +3,6 @@ package dev.novara.cli.status;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CounterNames;
-import dev.novara.consensus.ClusterObserver.ReplicaFault;
 import dev.novara.consensus.ClusterObserver.Report;
 import dev.novara.consensus.ClusterObserver.View;
 import dev.novara.consensus.SequencerReport;
@@ -13,13 +12,16 @@ import dev.novara.protocol.runtime.Counters;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Adds what the replicas know of a process to what this host can see. */
 final class RelayedObservations {
   /** Is 1 for a running local sequencer whose counters file or lane directory was deleted. */
   static final String FILES_DELETED = "files_deleted";
+
+  /** Is 1 for a replica that votes while the repair of its final blocks is deferred. */
+  static final String DAMAGED_LOG = "damaged_log";
 
   private RelayedObservations() {}
 
@@ -42,35 +44,6 @@ final class RelayedObservations {
         .toList();
   }
 
-  /**
-   * A gateway is the client of its lanes, so one of another host runs only if a sequencer sees it.
-   *
-   * @param gatewayLanes returns the lanes for a gateway's index
-   */
-  static List<ProcessObservation> markAbsentGateways(
-      List<ProcessObservation> processes, IntFunction<List<Integer>> gatewayLanes) {
-    List<ProcessObservation> sequencers =
-        processes.stream().filter(process -> process.member().role() == Role.SEQUENCER).toList();
-    if (sequencers.stream().anyMatch(process -> process.state() != ProcessState.RUNNING)) {
-      return processes;
-    }
-    return processes.stream()
-        .map(
-            process ->
-                process.member().role() == Role.GATEWAY
-                        && process.state() == ProcessState.REMOTE
-                        && gatewayLanes.apply(process.member().index()).stream()
-                            .noneMatch(lane -> hasClient(sequencers, lane))
-                    ? process.withState(ProcessState.UNREACHABLE)
-                    : process)
-        .toList();
-  }
-
-  private static boolean hasClient(List<ProcessObservation> sequencers, int lane) {
-    String name = Counters.formatName(CounterNames.LANE_CLIENT_STATE, "lane", lane);
-    return sequencers.stream().anyMatch(sequencer -> sequencer.getCounter(name) != 0);
-  }
-
   private static boolean isReporting(ProcessObservation process, View view) {
     return process.member().role() == Role.SEQUENCER
         && view.reports().containsKey(process.member().index());
@@ -89,9 +62,11 @@ final class RelayedObservations {
     int index = process.member().index();
     if (process.member().role() == Role.REPLICA && view.faults().containsKey(index)) {
       counters.put(
-          view.faults().get(index) == ReplicaFault.DISK_FULL
-              ? CounterNames.DISK_FULL
-              : CounterNames.CONFLICTING_LOG,
+          switch (Objects.requireNonNull(view.faults().get(index))) {
+            case DISK_FULL -> CounterNames.DISK_FULL;
+            case CONFLICTING_LOG -> CounterNames.CONFLICTING_LOG;
+            case DAMAGED_LOG -> DAMAGED_LOG;
+          },
           1L);
     } else if (process.member().role() == Role.SEQUENCER
         && state == ProcessState.REMOTE

@@ -260,6 +260,11 @@ final class StatusEvaluator {
     } else if (status.state() != ReplicaState.SYNCED) {
       problems.add(
           name + " is " + EnumNames.toLowerCase(status.state()) + " and has not caught up");
+    } else if (process.getCounter(RelayedObservations.DAMAGED_LOG) != 0) {
+      state = "damaged";
+      problems.add(
+          name
+              + " has damaged final blocks, which it repairs once four replicas are synced and none is catching up");
     } else if (isAvailable && !status.hasSequencer()) {
       problems.add(name + " receives no heartbeat from the active sequencer");
     } else if (process.state() == ProcessState.LAGGING) {

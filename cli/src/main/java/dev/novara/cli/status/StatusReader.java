@@ -16,6 +16,10 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.sequencer.replication.ReplicationAgent;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashSet;
@@ -79,6 +83,7 @@ public final class StatusReader implements AutoCloseable {
     List<ProcessObservation> processes =
         Members.listAll(config).stream()
             .map(member -> observeProcess(member, finalStep).checkLaneDirectory(config))
+            .map(process -> process.checkWildcardGateway(config, this::isRefused))
             .map(
                 process ->
                     process.member().role() == Role.REPLICA
@@ -86,12 +91,9 @@ public final class StatusReader implements AutoCloseable {
                         ? process.withState(ProcessState.LAGGING)
                         : process)
             .toList();
-    List<ProcessObservation> completed =
-        RelayedObservations.completeAll(
-            processes, view, member -> Files.exists(config.getCountersPath(member.getName())));
     return StatusEvaluator.evaluate(
-        RelayedObservations.markAbsentGateways(
-            completed, index -> config.gateways().get(index).lanes()),
+        RelayedObservations.completeAll(
+            processes, view, member -> Files.exists(config.getCountersPath(member.getName()))),
         results);
   }
 
@@ -119,6 +121,16 @@ public final class StatusReader implements AutoCloseable {
       results = indexes.isEmpty() ? null : nextResults.get();
     }
     return indexes;
+  }
+
+  /** Any other failure, as through a firewall that drops packets, shows nothing. */
+  private boolean isRefused(String host, int port) {
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(host, port), Math.toIntExact(timeout.toMillis()));
+      return false;
+    } catch (IOException exception) {
+      return exception instanceof ConnectException;
+    }
   }
 
   @Override

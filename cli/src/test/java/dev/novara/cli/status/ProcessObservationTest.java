@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class ProcessObservationTest {
   @Test
-  void gatewayOnTheWildcardAddressIsLocalToItsSequencer(@TempDir Path directory)
+  void gatewayOnTheWildcardAddressIsStoppedUnlessASequencerHostMayRunIt(@TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("cluster.toml");
     ClusterFileWriter.write(
@@ -44,6 +44,18 @@ final class ProcessObservationTest {
 
     assertThat(gateway.host()).isEqualTo("0.0.0.0");
     assertThat(gateway.state()).isEqualTo(ProcessState.STOPPED);
+
+    // The documentation address is only compared with this host's, and is not contacted.
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceAll("(\\[\\[(sequencer|guard)]]\\s+host = )\\S+", "$1\"192.0.2.1\""));
+    ClusterConfig config = ClusterFile.read(file);
+    ProcessObservation remote = ProcessObservation.read(config, gateway.member());
+    assertThat(remote.checkWildcardGateway(config, (_, _) -> false).state())
+        .isEqualTo(ProcessState.REMOTE);
+    assertThat(remote.checkWildcardGateway(config, (host, _) -> host.equals("192.0.2.1")).state())
+        .isEqualTo(ProcessState.STOPPED);
   }
 
   @Test

@@ -274,23 +274,17 @@ class StatusEvaluatorTest {
         .isEqualTo(hasCountersFile ? "stopped" : "unknown");
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, unreachable, DEGRADED", "1, unreachable, DEGRADED", "4, remote, HEALTHY"})
-  void gatewayOfAnotherHostMustBeAClientOfItsLanes(
-      long clientLaneMask, String expectedState, Health expectedHealth) {
+  @Test
+  void replicaWithDeferredDamageIsNamed() {
     putProcess(Role.SEQUENCER, 0, ProcessState.REMOTE, Map.of());
-    putProcess(Role.GATEWAY, 0, ProcessState.REMOTE, Map.of());
-    Report report = createReport(SequencerState.ACTIVE, Stall.NONE, clientLaneMask, 5);
-    List<ProcessObservation> completed =
-        RelayedObservations.completeAll(
-            List.copyOf(processes.values()), new View(5, Map.of(), Map.of(0, report)), _ -> false);
+    Report report = createReport(SequencerState.ACTIVE, Stall.NONE, 1, 5);
 
     ClusterStatus status =
-        StatusEvaluator.evaluate(
-            RelayedObservations.markAbsentGateways(completed, _ -> List.of(2, 3)), results);
+        evaluateStatus(new View(5, Map.of(3, ReplicaFault.DAMAGED_LOG), Map.of(0, report)));
 
-    assertThat(status.gateways().getFirst().state()).isEqualTo(expectedState);
-    assertThat(status.health()).isEqualTo(expectedHealth);
+    assertThat(status.health()).isEqualTo(Health.DEGRADED);
+    assertThat(status.replicas().get(3).state()).isEqualTo("damaged");
+    assertThat(status.problems()).singleElement().asString().startsWith("replica3 has damaged");
   }
 
   @Test
