@@ -401,6 +401,9 @@ public final class Proposer {
       return "a sequencer of a higher epoch took over the lanes";
     } else if (current.isEpochStartFinal()) {
       return monitor.isElectionRequired() ? "fewer than 3 replicas are synced and vote" : null;
+    } else if (forcedLog != null && !current.hasNewConnection()) {
+      // All five have granted, so another attempt could not speed up the empty replicas' catch-up.
+      return null;
     }
     long progressNanos = Math.max(roleNanos, current.getProgressNanos());
     // A replica that has connected since the election may need another one to become synced.

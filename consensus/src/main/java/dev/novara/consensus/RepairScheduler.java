@@ -51,13 +51,13 @@ final class RepairScheduler {
       if (session.getState() != ReplicaState.SYNCED) {
         return;
       }
-      if (damaged == null && session.getDamagedBlockIndex() > 0) {
-        damaged = session;
-      } else if (replicator.hasVotedFor(session.getReplicaIndex(), expectedIndex)) {
+      // A damaged replica that lags would act on the request at an unknown later time.
+      if (replicator.hasVotedFor(session.getReplicaIndex(), expectedIndex)) {
         voterCount++;
+        damaged = damaged == null && session.getDamagedBlockIndex() > 0 ? session : damaged;
       }
     }
-    if (damaged != null && voterCount >= Limits.QUORUM_SIZE) {
+    if (damaged != null && voterCount > Limits.QUORUM_SIZE) {
       requestRepair(damaged, 0);
       // The replica closes its connections, and must be seen as empty before the next repair.
       nextRequestNanos = nowNanos + settings.getProgressTimeoutNanos();

@@ -41,6 +41,22 @@ class ForcedElectionTest {
     assertThat(cluster.getFinalStep(0)).isEqualTo(5);
   }
 
+  @Test
+  void waitsForEmptyReplicasThatCatchUpSlowly() {
+    cluster.killSequencer(0);
+    List.of(0, 1, 2).forEach(cluster::wipeReplica);
+    Proposer forced = cluster.startForcedSequencer(0, OptionalLong.empty());
+    cluster.runUntil(() -> forced.getRole() == Proposer.Role.ACTIVE);
+
+    cluster.stalledDisks.addAll(List.of(0, 1, 2));
+    cluster.runTimeouts(100);
+    cluster.stalledDisks.clear();
+    cluster.runUntil(forced::isServing);
+
+    assertThat(forced.getElectionCount()).isOne();
+    assertThat(cluster.getFinalStep(0)).isEqualTo(5);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void givesUpNoFinalBlockOnItsOwn(boolean isResponding) {

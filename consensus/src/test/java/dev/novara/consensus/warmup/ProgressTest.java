@@ -160,8 +160,9 @@ class ProgressTest {
     assertThat(standby.getLog().getTail().getLastStep()).isEqualTo(5);
   }
 
-  @Test
-  void aRepairWaitsUntilThreeOtherReplicasVote() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 0})
+  void aRepairWaitsUntilItsReplicaAndThreeOthersVote(int blockedIndex) {
     var isDamaged = new AtomicBoolean();
     var isRepairPermitted = new AtomicBoolean();
     cluster.killReplica(0);
@@ -180,7 +181,7 @@ class ProgressTest {
         });
     cluster.runUntil(() -> cluster.isSynced(0));
     cluster.killReplica(4);
-    cluster.stalledDisks.add(3);
+    cluster.stalledDisks.add(blockedIndex);
     cluster.addSteps(0, 5);
     cluster.runTimeouts(2);
 

@@ -104,6 +104,23 @@ class GroupDamageTest {
     assertThat(BlockChain.openDirectory(damaged).getMetadata().isEmpty()).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a pruned log without a snapshot is discarded at once",
+      withExceptions = AssertionError.class)
+  void damageToTheOnlySnapshotOfAPrunedLogKeepsTheVote() throws Exception {
+    SimulatedDisk pruned = BlockChain.createFormattedDisk(8);
+    ReplicaDirectory directory = BlockChain.openDirectory(pruned);
+    chain.appendGroups(directory, 20);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    directory.archiveSegments(Long.MAX_VALUE);
+    pruned.crashProcess();
+
+    pruned.flipBit("%019d.snapshot".formatted(chain.getBlockCount()), 300);
+
+    assertThat(BlockChain.openDirectory(pruned).getMetadata().isEmpty()).isFalse();
+  }
+
   private List<Long> readSkippingDamage(Disk damaged) {
     var indexes = new ArrayList<Long>();
     try (LogReader reader = ReplicaDirectory.readLog(damaged)) {
