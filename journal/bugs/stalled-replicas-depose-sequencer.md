@@ -10,3 +10,4 @@
   **Cost:** a real failure within the settle time after such a stall is noticed up to that much later, unless the standby sees it in `/proc`. A winner with a shorter log than some replica's needs one more round trip.
   **Not fixed:** see [the remaining stalls](missed-bounds-and-stalls.md).
 - **Test:** `StallTest` and `PipelineQueuesTest`, seen to fail before the fix; `LocalSequencerMonitorTest.aSafepointWhoseCollectorWaitsForACpuIsStarvation`.
+- **Reproduction:** One run of each case revoked nothing. The first had no election, and the second one. No spinning cluster was tried.

@@ -8,3 +8,4 @@
   **Cost:** a rejoin after a reboot or a wipe takes one more heartbeat and round trip. Two replicas that were both unsynced at such a rejoin need all five for an election. Replication messages are version 6.
   **No fix** if two hosts are rolled back together with their memory: they equal two replicas that were only stopped.
 - **Test:** `HostMoveTest`, seen to fail before the fix. The Spin option `HOST_MOVES` and its planted variants. The earlier expected failure forged its records, so it is now `RollbackTest.twoHostsThatAreRolledBackWithTheirMemoryLoseNoStep`.
+- **Reproduction:** On real processes, with a moved record file for each host, `85dd046` lost five final orders. The fixed build waits for replica 2.
