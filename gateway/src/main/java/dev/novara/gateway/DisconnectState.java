@@ -1,6 +1,7 @@
 package dev.novara.gateway;
 
 import dev.novara.gateway.Store.Counter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One firm's cancel on disconnect, as the session thread sees it. See docs/cancel-on-disconnect.md.
@@ -22,7 +23,9 @@ final class DisconnectState {
   /** Whether the log may hold a registration. */
   private final Counter registrationFlag;
 
-  private boolean isRequested;
+  /** Whether the Logon that waits asks for it, or null if none waits. */
+  private @Nullable Boolean isRequested;
+
   private Change change = new Change(Mode.RELEASED, 0);
   private boolean isConfirmed;
 
@@ -35,14 +38,13 @@ final class DisconnectState {
     registrationFlag = store.loadCounter(firm, "may_be_registered", sessionFlag.getValue());
   }
 
-  /** Records whether a Logon that waits asks for it. */
-  void setRequested(boolean isRequested) {
+  void setRequested(@Nullable Boolean isRequested) {
     this.isRequested = isRequested;
   }
 
   void startSession(boolean cancelsOnDisconnect) {
     sessionFlag.setValue(cancelsOnDisconnect ? 1 : 0);
-    isRequested = false;
+    isRequested = null;
   }
 
   /** Returns true if the caller must submit the session's mass cancel. */
@@ -75,8 +77,14 @@ final class DisconnectState {
     }
   }
 
-  boolean isRegistered() {
-    return updateMode().mode == Mode.REGISTERED && isConfirmed;
+  /** Returns whether the waiting Logon starts or ends a registration, and that is not final. */
+  boolean isLogonUnconfirmed() {
+    if (isRequested == null) {
+      return false;
+    }
+    return isRequested
+        ? updateMode().mode != Mode.REGISTERED || !isConfirmed
+        : sessionFlag.getValue() != 0 && registrationFlag.getValue() != 0;
   }
 
   private Mode selectMode() {
@@ -84,7 +92,7 @@ final class DisconnectState {
       // The venue cancels by itself if the gateway cannot.
       return Mode.RELEASED;
     }
-    if (isRequested || sessionFlag.getValue() != 0) {
+    if (isRequested == null ? sessionFlag.getValue() != 0 : isRequested) {
       return Mode.REGISTERED;
     }
     return registrationFlag.getValue() == 0 ? Mode.RELEASED : Mode.DISABLED;

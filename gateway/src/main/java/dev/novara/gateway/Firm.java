@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import dev.novara.gateway.FinalStep.Event;
 import dev.novara.gateway.ProvisionalNotices.ResultName;
 import dev.novara.gateway.Store.Counter;
+import java.time.Duration;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
@@ -26,6 +27,9 @@ final class Firm implements FixSession.Listener {
   private boolean areEarlierResultsReported;
   private boolean hasProvisionalResults;
 
+  /** The age of the command that is being executed. */
+  private long commandAgeNanos;
+
   /** Whether the steps that are being read are from a time in which the gateway lacked the lane. */
   private final Counter returnFlag;
 
@@ -38,7 +42,8 @@ final class Firm implements FixSession.Listener {
 
   /** The firm's lane. It gets requests and options after the next commit. */
   interface Lane {
-    void submitRequest(LaneRequest request);
+    /** {@code ageNanos} is the time since the firm first sent it. */
+    void submitRequest(LaneRequest request, long ageNanos);
 
     void setOptions(Options options);
 
@@ -53,7 +58,9 @@ final class Firm implements FixSession.Listener {
     sessionStore = new SessionStore(store, firm);
     session = new FixSession(sessionStore, firm, instrument, clock, this);
     orders = new OrderTable(store, firm);
-    pendingRequests = new PendingRequests(store, firm, orders, lane::submitRequest);
+    pendingRequests =
+        new PendingRequests(
+            store, firm, orders, request -> lane.submitRequest(request, commandAgeNanos));
     var tickSizes =
         new TickSizes(
             store,
@@ -165,13 +172,13 @@ final class Firm implements FixSession.Listener {
 
   @Override
   public boolean isLogonReady() {
-    return areEarlierResultsReported && !lacksRegistration();
+    return areEarlierResultsReported && !disconnectState.isLogonUnconfirmed();
   }
 
   @Override
   public @Nullable String findLogonRefusal() {
-    return areEarlierResultsReported && lacksRegistration()
-        ? "cancel on disconnect (7001=Y) cannot be registered: no sequencer serves the gateway's host"
+    return areEarlierResultsReported && disconnectState.isLogonUnconfirmed()
+        ? "cancel on disconnect (7001) cannot be changed: no sequencer serves the gateway's host"
         : null;
   }
 
@@ -183,7 +190,7 @@ final class Firm implements FixSession.Listener {
   @Override
   public void onLogonDropped() {
     waitingLogon = null;
-    disconnectState.setRequested(false);
+    disconnectState.setRequested(null);
   }
 
   @Override
@@ -199,7 +206,8 @@ final class Firm implements FixSession.Listener {
   }
 
   @Override
-  public void onCommand(Command command) {
+  public void onCommand(Command command, Duration age) {
+    commandAgeNanos = age.toNanos();
     // The lane must know of a change before it gets the request.
     publishOptions();
     commands.executeCommand(command);
@@ -222,11 +230,5 @@ final class Firm implements FixSession.Listener {
     if (returnFlag.getValue() == 0 || report.isSetField(ClOrdID.FIELD)) {
       session.sendReport(report);
     }
-  }
-
-  private boolean lacksRegistration() {
-    return waitingLogon != null
-        && waitingLogon.cancelsOnDisconnect()
-        && !disconnectState.isRegistered();
   }
 }

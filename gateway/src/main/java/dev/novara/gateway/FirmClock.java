@@ -1,7 +1,9 @@
 package dev.novara.gateway;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.time.Duration;
 import java.time.ZoneOffset;
 import org.agrona.concurrent.NanoClock;
 import quickfix.FieldNotFound;
@@ -102,16 +104,21 @@ final class FirmClock {
         isSteppedBack(message)
             ? !isTrueTime(getTimeMillis(message, SendingTime.FIELD))
             : hasUnmeasuredStep && !isDuplicate(message);
-    return followsStep && isStale(message);
+    return followsStep && isStale(getAge(message));
   }
 
   void recordReset(Message logon) throws FieldNotFound {
     resetTimeMillis = getTimeMillis(logon, SendingTime.FIELD);
   }
 
-  /** Returns whether {@code message} was first sent more than {@link Command#MAX_AGE} ago. */
-  boolean isStale(Message message) throws FieldNotFound {
-    return getNowMillis() - offsetMillis - getFirstTimeMillis(message) > Command.MAX_AGE.toMillis();
+  /** Returns how long ago {@code message} was first sent, but at most a day. */
+  Duration getAge(Message message) throws FieldNotFound {
+    long ageMillis = getNowMillis() - offsetMillis - getFirstTimeMillis(message);
+    return Duration.ofMillis(Math.clamp(ageMillis, 0, DAYS.toMillis(1)));
+  }
+
+  static boolean isStale(Duration age) {
+    return age.compareTo(Command.MAX_AGE) > 0;
   }
 
   /** Returns whether {@code message} has PossResend, or is resent from before a sequence reset. */

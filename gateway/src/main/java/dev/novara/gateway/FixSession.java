@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import dev.novara.gateway.TestRequests.TestRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -86,7 +87,8 @@ final class FixSession {
 
     void onSequenceReset();
 
-    void onCommand(Command command);
+    /** {@code age} is the time since the firm first sent it. */
+    void onCommand(Command command, Duration age);
 
     /** A request with {@code clOrdId} got a session-level Reject. */
     void onInvalidRequest(String clOrdId);
@@ -669,11 +671,12 @@ final class FixSession {
             "the firm rejected a message of type " + message.getString(RefMsgType.FIELD));
         return;
       }
+      Duration age = firmClock.getAge(message);
       Command command =
           CommandParser.parse(
-              message, instrument, firmClock.isPossibleResend(message), firmClock.isStale(message));
+              message, instrument, firmClock.isPossibleResend(message), FirmClock.isStale(age));
       unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
-      callbacks.add(() -> listener.onCommand(command));
+      callbacks.add(() -> listener.onCommand(command, age));
     }
 
     @Override

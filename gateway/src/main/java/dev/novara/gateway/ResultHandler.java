@@ -185,8 +185,12 @@ final class ResultHandler {
       upgradedOrders.handleDayFlagResult(request, rejection);
     } else if (order == null) {
       Order target = commands.findTarget(command);
-      boolean isUnknown = target == null && rejection.equals(Rejection.TOO_LATE);
-      commands.sendReject(command, target, isUnknown ? Rejection.UNKNOWN_ORDER : rejection, stamp);
+      Rejection reason = rejection;
+      if (rejection.equals(Rejection.TOO_LATE) && (target == null || !target.isDone())) {
+        // Its order got busy. The firm may have sent that again, under the same ClOrdID.
+        reason = target == null ? Rejection.UNKNOWN_ORDER : Rejection.BUSY;
+      }
+      commands.sendReject(command, target, reason, stamp);
     } else if (command.kind() == Kind.NEW) {
       order.isRejected = true;
       if (isBusy) {

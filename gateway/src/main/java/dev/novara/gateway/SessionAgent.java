@@ -114,8 +114,8 @@ final class SessionAgent implements Agent {
     }
 
     @Override
-    public void submitRequest(LaneRequest request) {
-      long creationNanos = System.nanoTime();
+    public void submitRequest(LaneRequest request, long ageNanos) {
+      long creationNanos = System.nanoTime() - ageNanos;
       postAfterCommit(firm, link -> link.submitRequest(request, creationNanos));
       getLaneState(getLane(firm)).hasUnmarkedEvents = true;
     }

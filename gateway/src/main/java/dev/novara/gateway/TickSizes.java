@@ -35,7 +35,7 @@ final class TickSizes {
     if (new BigDecimal(stored.currentSize).compareTo(instrument.tickSize()) != 0) {
       if (hasOpenOrders) {
         throw new NovaraException(
-            "tick_size is %s, but open orders were entered with %s: cancel them before the change"
+            "tick_size is %s, but open orders were entered with %s: run the gateway with that size until they are reported as canceled or expired"
                 .formatted(newSize, stored.currentSize));
       }
       earlierSizes.put(nextOrderId, stored.currentSize);

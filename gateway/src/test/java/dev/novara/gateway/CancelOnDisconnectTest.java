@@ -49,8 +49,9 @@ final class CancelOnDisconnectTest {
     subject.logOn("34=1", "35=A");
     subject.receive("35=A 98=0 108=30 34=1 141=Y 7001=Y");
     confirmMode("35=A");
-    subject.receive("35=A 98=0 108=30 34=1 141=Y", "35=A");
+    subject.receive("35=A 98=0 108=30 34=1 141=Y");
     expectMode(Mode.DISABLED);
+    confirmMode("35=A");
     subject.receive("35=A 98=0 108=30 34=1 141=Y 7001=Y");
     confirmMode("35=A");
     subject.disconnect();
@@ -77,6 +78,18 @@ final class CancelOnDisconnectTest {
     subject.receive(ORDER + "34=5 11=a");
     expectMode(Mode.DISABLED);
     assertThat(subject.requests).extracting(LaneRequest::type).containsExactly(RequestType.LIMIT);
+  }
+
+  @Test
+  void aLogonThatCannotEndTheRegistrationEndsTheSession() throws Exception {
+    subject.logOn("34=1 7001=Y");
+    confirmMode("35=A");
+    subject.receive("35=A 98=0 108=30 34=1 141=Y");
+    subject.advanceClock(5000, "35=5");
+    expectMode(Mode.RELEASED);
+    assertThat(subject.requests)
+        .extracting(LaneRequest::type)
+        .containsExactly(RequestType.MASS_CANCEL);
   }
 
   private void expectMode(Mode mode) {

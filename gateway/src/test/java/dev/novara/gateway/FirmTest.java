@@ -11,6 +11,7 @@ import dev.novara.client.Side;
 import dev.novara.gateway.FinalStep.Event;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -189,7 +190,7 @@ final class FirmTest {
           new Event(EventKind.CANCEL, index, subject.requests.getFirst().id(), Side.BUY, 1800, 1));
       subject.completeRequest(RESTING, "150=0");
     }
-    subject.firm.onCommand(Command.DISCONNECT_CANCEL);
+    subject.firm.onCommand(Command.DISCONNECT_CANCEL, Duration.ZERO);
     FinalStep step = subject.createStep(subject.requests.getFirst(), ACCEPTED, 0);
     step.events.addAll(events);
     subject.firm.continueStep(step);

@@ -25,6 +25,7 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -200,13 +201,16 @@ final class GatewayRestartTest {
     try (var venue = new GatewayCluster();
         var client = venue.createClient().logOn("")) {
       Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      long orderMillis = System.currentTimeMillis();
       client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      waitForMarker(venue, orderMillis);
       venue.cluster.pause(GATEWAY);
       copyDirectory(gatewayDirectory, directory.resolve("copy"));
       venue.cluster.resume(GATEWAY);
+      long copyMillis = System.currentTimeMillis();
       venue.runCommand("order", "--side=buy", "--price=100", "--quantity=1");
-      long fillStep = Long.parseLong(getValue(client.expect("150=F"), 17).split("-", -1)[0]);
-      waitUntil(() -> venue.runCommand("tail", "--from", fillStep).contains(",cancel,"));
+      client.expect("150=F");
+      waitForMarker(venue, copyMillis);
       venue.cluster.kill(GATEWAY);
 
       IoUtil.delete(gatewayDirectory.toFile(), false);
@@ -224,9 +228,9 @@ final class GatewayRestartTest {
     try (var venue = new GatewayCluster();
         var client = venue.createClient().logOn("")) {
       client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
-      client.send("35=D 11=b 54=2 44=100 38=5");
-      String step = getValue(client.expect("150=0"), 17).split("-", -1)[0];
-      waitUntil(() -> venue.runCommand("tail", "--from", step).contains(",cancel,"));
+      long orderMillis = System.currentTimeMillis();
+      client.exchange("35=D 11=b 54=2 44=100 38=5", "150=0");
+      waitForMarker(venue, orderMillis);
     }
   }
 
@@ -354,6 +358,40 @@ final class GatewayRestartTest {
       client.logOn("").expect("150=4 58=cancel_on_disconnect");
       waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
     }
+  }
+
+  /** A lane whose tail word moves counts as a sender, and can take the lead from a real one. */
+  @Test
+  void aRestartAwayFromTheLeaderSendsNothingUntilAFirmDoes() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient(1).logOn("")) {
+      venue.cluster.kill(GATEWAY);
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      venue.runCommand("resume");
+      Path laneFile = venue.config.gateways().getFirst().laneDirectory().resolve("lane-1.requests");
+      long tailWord = readTailWord(laneFile);
+
+      venue.restartGateway();
+      client.logOn("").exchange("35=H 11=a 54=1", "150=I");
+      assertThat(readTailWord(laneFile)).isEqualTo(tailWord);
+
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=8 58=busy");
+      waitUntil(() -> readTailWord(laneFile) != tailWord);
+    }
+  }
+
+  private static long readTailWord(Path fileOfLane1) throws IOException {
+    return ByteBuffer.wrap(Files.readAllBytes(fileOfLane1)).getLong(64);
+  }
+
+  /** Waits until the log has a marker whose target holds a time of {@code minMillis} or later. */
+  private static void waitForMarker(GatewayCluster venue, long minMillis) {
+    waitUntil(
+        () ->
+            venue.runCommand("tail", "--from", 1).lines()
+                .map(line -> line.split(",", -1))
+                .filter(cells -> cells[2].equals("cancel") && cells[4].equals("1"))
+                .anyMatch(cells -> (Long.parseLong(cells[8]) & ((1L << 48) - 1)) >= minMillis));
   }
 
   private void storePendingOrder(ClusterConfig config, int firm) throws Exception {

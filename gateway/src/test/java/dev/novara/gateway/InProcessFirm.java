@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import quickfix.Message;
@@ -36,6 +37,7 @@ final class InProcessFirm implements Firm.Lane, AutoCloseable {
   List<Runnable> waitingActions;
 
   long nowNanos = 1_000_000_000;
+  long lastAgeNanos;
   private long lastStep;
 
   /** Opens {@code directory}/store, with the commit markers beside it. */
@@ -62,7 +64,7 @@ final class InProcessFirm implements Firm.Lane, AutoCloseable {
 
   /** Executes a command, and expects exactly {@code expectedReports} at once. */
   void exchange(String fields, String... expectedReports) throws Exception {
-    firm.onCommand(parseCommand(fields));
+    firm.onCommand(parseCommand(fields), Duration.ZERO);
     expectReports(expectedReports);
   }
 
@@ -162,7 +164,8 @@ final class InProcessFirm implements Firm.Lane, AutoCloseable {
   }
 
   @Override
-  public void submitRequest(LaneRequest request) {
+  public void submitRequest(LaneRequest request, long ageNanos) {
+    lastAgeNanos = ageNanos;
     requests.add(request);
   }
 

@@ -9,6 +9,7 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
@@ -150,6 +151,15 @@ final class OrderIdentityTest {
   }
 
   @Test
+  void aCancelOfABusyOrderIsNotTooLateForItsRepetition() throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=10");
+    subject.exchange("35=F 11=b 41=a 54=1");
+    subject.firm.results.failRequest(subject.requests.removeFirst());
+    subject.exchange("35=D 11=a 54=1 44=90 38=10", "150=8 58=busy");
+    subject.completeRequest(UNKNOWN_ORDER, "35=9 11=b 39=A 58=busy");
+  }
+
+  @Test
   void aCompletedOrderKeepsItsTickSize() throws Exception {
     subject.fillOrder(enterOrder("a"), Side.BUY, 10, "44=90 6=90");
     reopen("0.01");
@@ -181,7 +191,7 @@ final class OrderIdentityTest {
 
   private void resendOrder(String clOrdId, String... expectedReports) throws Exception {
     Message message = FixMessages.createMessage("35=D 54=1 44=90 38=10 11=" + clOrdId);
-    subject.firm.onCommand(CommandParser.parse(message, INSTRUMENT, true, false));
+    subject.firm.onCommand(CommandParser.parse(message, INSTRUMENT, true, false), Duration.ZERO);
     subject.expectReports(expectedReports);
   }
 

@@ -100,6 +100,15 @@ final class SessionTimingTest {
   }
 
   @Test
+  void theLaneGetsTheAgeThatAnOrderHasAtItsReceipt() throws Exception {
+    String time = formatTime(-60);
+    subject.logOn("34=1 52=" + time, "35=A");
+    subject.advanceClock(4500);
+    subject.receive(ORDER + "34=2 11=a 52=" + time);
+    assertThat(subject.lastAgeNanos).isEqualTo(4_500_000_000L);
+  }
+
+  @Test
   void aDelayedAnswerMakesNoDelayedOrderFresh() throws Exception {
     subject.logOn("34=1 52=" + formatTime(-60), "35=A");
     subject.advanceClock(10_000);
