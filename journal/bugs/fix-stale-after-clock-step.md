@@ -9,6 +9,7 @@
 - **Test:** Three cases of `SessionTimingTest`. The two with a step fail with the fix taken out.
 - **Reproduction:** It passes.
 - **Second fix:** No delay makes a SendingTime go back. After such a step, an order that seems stale waits up to 1 s for the answer to a TestRequest, which
-  is read ahead of it. `SessionTimingTest.ordersAfterAStepBackWaitForItsMeasurement` failed before. Cost: a firm that ignores the TestRequest gets `stale` 1 s later.
+  is read ahead of it. `SessionTimingTest.ordersAfterAStepBackWaitForItsMeasurement` failed before. Another tester found that a step to the true time after 5 s of
+  silence needs that measurement too (`aCorrectionAfterALongSilenceIsMeasuredToo`). Cost: a firm that ignores the TestRequest gets `stale` 1 s later.
 - **Still open:** A step that is shorter than the firm's silence gives the same messages as a machine that is paused between stamping an order and sending
   it, so no fix is possible. `SessionTimingTest.anOrderAfterAStepThatIsShorterThanTheSilenceIsNotStale` is expected to fail.

@@ -4,6 +4,8 @@
 - **Symptom:** The venue canceled after 3 s, while another host led or the gateway was down. When the gateway could send again, its own mass cancel removed an order that was entered since.
 - **Cause:** Nothing ended the waiting mass cancel.
 - **Fix:** The lane drops it if its feed shows the venue's cancel of that firm, and no order of the gateway follows that step or is still open. If the lane
-  can send before its feed has that step, both cancels remain.
-- **Test:** `GatewayRestartTest.anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder`, which failed before the fix.
+  can send before its feed has that step, both cancels remain. The first attempt ignored a cancel of the venue during the session, and another tester
+  found that case: it counts too, unless this host leads and so renews the registration. So does a request of the firm on another host, whose program either takes the
+  registration over or lets it time out. If the lead returns and the firm logs on within that timeout, the new session inherits the registration.
+- **Test:** `GatewayRestartTest.anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder` and `aSessionThatEndsAfterTheVenuesCancelHasNoSecondOne`. Each fails without its fix.
 - **Reproduction:** It passes.

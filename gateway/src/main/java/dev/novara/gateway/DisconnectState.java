@@ -77,6 +77,10 @@ final class DisconnectState {
     }
   }
 
+  boolean mayBeRegistered() {
+    return registrationFlag.getValue() != 0;
+  }
+
   /** Returns whether the waiting Logon starts or ends a registration, and that is not final. */
   boolean isLogonUnconfirmed() {
     if (isRequested == null) {

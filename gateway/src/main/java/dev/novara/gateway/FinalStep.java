@@ -25,6 +25,9 @@ final class FinalStep {
   /** Whether the step's own order rests at its end. */
   boolean isOrderResting;
 
+  /** The timeout of cancel on disconnect that the step sets, 0 if it ends one, or else -1. */
+  long disconnectTimeoutNanos = -1;
+
   /** The firm's request, if the step was one. */
   @Nullable Result result;
 

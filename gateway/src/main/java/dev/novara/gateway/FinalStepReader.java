@@ -93,6 +93,9 @@ final class FinalStepReader implements FeedListener {
     if (RequestType.fromCode(feedStep.getType()) != RequestType.INVALID) {
       step.result = Result.copyOf(feedStep);
     }
+    if (kind == ControlKind.SET_CANCEL_ON_DISCONNECT) {
+      step.disconnectTimeoutNanos = feedStep.getTargetOrderId();
+    }
     step.isOrderResting = feedStep.getResultCode() == ResultCode.RESTING;
     step.cancelCause =
         switch (feedStep.getType()) {

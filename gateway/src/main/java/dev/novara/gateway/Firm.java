@@ -95,6 +95,10 @@ final class Firm implements FixSession.Listener {
     }
   }
 
+  boolean mayBeRegistered() {
+    return disconnectState.mayBeRegistered();
+  }
+
   void confirmRegistration(DisconnectState.Change change) {
     disconnectState.confirmChange(change);
   }

@@ -35,9 +35,7 @@ final class FirmClock {
   private boolean isDeviating;
   private long measurementDueMillis;
 
-  /**
-   * Whether the SendingTime has gone back, and not to the true time, since the last measurement.
-   */
+  /** Whether the SendingTime has gone back since the last measurement. */
   private boolean hasUnmeasuredStep;
 
   FirmClock(NanoClock clock) {
@@ -69,14 +67,8 @@ final class FirmClock {
     long nowMillis = getNowMillis();
     long utcMillis = System.currentTimeMillis();
     long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
-    if (isSteppedBack(message)) {
-      if (isTrueTime(sendingMillis)) {
-        // The clock was corrected, and this message is no older than the previous one.
-        offsetMillis += lastSendingMillis - sendingMillis;
-      } else {
-        hasUnmeasuredStep = true;
-      }
-    }
+    offsetMillis += getCorrectionMillis(message);
+    hasUnmeasuredStep |= isSteppedBack(message);
     if (!isDuplicate(message)) {
       lastSendingMillis = sendingMillis;
     }
@@ -100,11 +92,8 @@ final class FirmClock {
    * was stepped back. No delay makes a SendingTime precede that of an earlier message.
    */
   boolean needsMeasurement(Message message) throws FieldNotFound {
-    boolean followsStep =
-        isSteppedBack(message)
-            ? !isTrueTime(getTimeMillis(message, SendingTime.FIELD))
-            : hasUnmeasuredStep && !isDuplicate(message);
-    return followsStep && isStale(getAge(message));
+    return (isSteppedBack(message) || (hasUnmeasuredStep && !isDuplicate(message)))
+        && isStale(getAge(message).minusMillis(getCorrectionMillis(message)));
   }
 
   void recordReset(Message logon) throws FieldNotFound {
@@ -138,8 +127,12 @@ final class FirmClock {
     return message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y");
   }
 
-  private static boolean isTrueTime(long timeMillis) {
-    return Math.abs(System.currentTimeMillis() - timeMillis) <= MAX_DEVIATION_MILLIS;
+  /** After a step back to the true time, {@code message} is no older than the previous one. */
+  private long getCorrectionMillis(Message message) throws FieldNotFound {
+    long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
+    boolean isTrueTime =
+        Math.abs(System.currentTimeMillis() - sendingMillis) <= MAX_DEVIATION_MILLIS;
+    return isTrueTime && isSteppedBack(message) ? lastSendingMillis - sendingMillis : 0;
   }
 
   private long getNowMillis() {

@@ -37,14 +37,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
@@ -91,12 +89,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
 
-  /** The firms whose last session's orders the venue has canceled on disconnect by itself. */
-  private final Set<Integer> firmsCanceledByVenue = new HashSet<>();
-
-  /** Up to this step, {@link #openRequests} lacks the orders that an earlier process reported. */
-  private final long reportedStep;
-
+  private final RegistrationTracker registrations;
   private final UnappliedIds unappliedIds = new UnappliedIds();
 
   /** Final rejections that await the feed's earlier steps. */
@@ -133,8 +126,19 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private @Nullable CompletableFuture<Optional<RemotePosition>> remotePositionQuery;
   private long nextQueryNanos = System.nanoTime() + LOCAL_SEQUENCER_TIMEOUT_NANOS;
   private boolean mayHaveOpenNotices;
+
+  /** A firm of the lane that exists in the venue, or -1 until one has had a result. */
+  private int markerFirm;
+
   private boolean isClaimed;
+  private boolean lacksFeed;
   private boolean isCaughtUp;
+
+  /**
+   * Whether the client is polled. Its recovery probes until this host leads, so the idle lanes of a
+   * restarted gateway would count as senders, and take the lead from a host that trades.
+   */
+  private boolean needsSequencer;
 
   /** Unlike {@link #isCaughtUp}, it needs an active sequencer on this host. */
   private boolean isRecovered;
@@ -156,12 +160,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
     this.config = config;
     this.gateway = gateway;
     this.lane = lane;
-    this.reportedStep = reportedStep;
+    markerFirm = lane < config.venue().firmCount() ? lane : -1;
     feedAddresses = config.getFeedAddresses();
 
     this.sessions = sessions;
     isClaimed = resumePoint != null;
     leaders = new LeaderLocation(config, gateway);
+    registrations = new RegistrationTracker(leaders::isLocalEpoch, reportedStep);
+    needsSequencer = leaders.areAllSequencersLocal();
     marker = new LogMarker(gateway.directory().resolve("store"), markerMillis);
     nextStep = resumePoint == null ? 0 : resumePoint.getStep();
     history =
@@ -181,9 +187,12 @@ final class LaneLink implements LaneListener, AutoCloseable {
     isClaimed = true;
   }
 
-  /** Makes the link report each close. Call it before the first poll. */
+  /**
+   * Makes the link report each close, and recover for the day flags. Call it before the first poll.
+   */
   void watchCloses() {
     feedFilter = FeedFilter.OWN_LANE_AND_VENUE;
+    needsSequencer = true;
   }
 
   /** Adds a request that this or an earlier process may have offered. */
@@ -192,6 +201,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   void submitRequest(LaneRequest request, long creationNanos) {
+    needsSequencer = true;
     scheduler.addRequest(request, creationNanos, System.nanoTime());
   }
 
@@ -200,15 +210,18 @@ final class LaneLink implements LaneListener, AutoCloseable {
     mayHaveOpenNotices = true;
   }
 
+  /** Records that an earlier process may have left {@code firm} registered. */
+  void markRegistration(int firm) {
+    registrations.addRegistration(firm);
+  }
+
   void scheduleMarker(long timeMillis) {
     marker.scheduleMarker(timeMillis);
   }
 
   void setOptions(int firm, Firm.Options options) {
     Firm.Options oldOptions = optionsByFirm.put(firm, options);
-    if (isRegistered(firm)) {
-      firmsCanceledByVenue.remove(firm);
-    }
+    needsSequencer |= options.registration().mode() != Mode.RELEASED;
     if (client != null
         && (oldOptions == null || !oldOptions.registration().equals(options.registration()))) {
       applyRegistration(client, firm, options.registration());
@@ -237,7 +250,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
               .formatted(exception.getLastCommonStep(), gateway.directory().resolve("store")),
           exception);
     }
-    firmsCanceledByVenue.removeIf(this::tryDropDisconnectCancel);
+    updateFeedState();
+    registrations.dropCancels(this::isRegisteredAgain, this::tryDropDisconnectCancel);
     return workCount + scheduler.offerRequests(System.nanoTime());
   }
 
@@ -340,9 +354,23 @@ final class LaneLink implements LaneListener, AutoCloseable {
       } catch (NovaraException exception) {
         logFailure(String.valueOf(exception.getMessage()));
       }
-      sessions.postKeyState(lane, credentials != null);
     }
     return credentials;
+  }
+
+  private void updateFeedState() {
+    String failure =
+        feed != null && feed.getFailureCount() >= feedAddresses.size()
+            ? feed.getLastFailure()
+            : null;
+    boolean isFailing = failure != null || (isClaimed && credentials == null);
+    if (isFailing != lacksFeed) {
+      lacksFeed = isFailing;
+      sessions.postFeedChange(isFailing);
+      if (failure != null) {
+        LOGGER.log(Level.WARNING, "no replica serves the feed of lane " + lane + ": " + failure);
+      }
+    }
   }
 
   /** The lane starts again from {@link #nextStep} once it has another key. */
@@ -367,15 +395,20 @@ final class LaneLink implements LaneListener, AutoCloseable {
       closeClient();
       return 0;
     }
+    int epoch = finalSteps.getLastEpoch();
+    needsSequencer |= epoch != 0 && leaders.isLocalEpoch(epoch);
+    if (!needsSequencer) {
+      client.publishHeartbeat();
+      return 0;
+    }
     int workCount = client.poll();
     confirmRegistrations(client);
     // While another host leads, a marker would only count towards a move of the lead.
     if (isRecovered
         && marker.isDue(System.nanoTime())
-        && lane < config.venue().firmCount()
-        && leaders.isLocalEpoch(finalSteps.getLastEpoch())) {
-      // The lane's first firm has its number.
-      marker.offerMarker(client::offer, lane, System.nanoTime());
+        && markerFirm >= 0
+        && leaders.isLocalEpoch(epoch)) {
+      marker.offerMarker(client::offer, markerFirm, System.nanoTime());
     }
     return workCount;
   }
@@ -387,6 +420,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
     recoveryEndStep = -1;
     remotePositionQuery = null;
     scheduler.dropOfferedRequests();
+  }
+
+  /** The client renews the registration of a running session, but only while this host leads. */
+  private boolean isRegisteredAgain(int firm) {
+    return isRegistered(firm) && leaders.isLocalEpoch(finalSteps.getLastEpoch());
   }
 
   /** A second cancel of the session could only remove orders that other programs entered since. */
@@ -519,7 +557,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   /** Sets {@link #catchUpStep} and {@link #recoveryEndStep} once they are known. */
   private void findEndSteps(long nowNanos) {
-    if (client != null) {
+    if (client != null && needsSequencer) {
       ConnectionState state = client.getConnectionState();
       boolean isConnected = state == ConnectionState.CONNECTED;
       if (catchUpStep < 0 && (isConnected || state == ConnectionState.RECOVERING)) {
@@ -595,7 +633,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     if (postsEmptyList || !steps.isEmpty()) {
       for (FinalStep step : steps) {
         attachRequest(step);
-        trackVenueCancel(step);
+        registrations.trackStep(step);
+        if (markerFirm < 0 && step.request != null) {
+          markerFirm = step.firm;
+        }
       }
       sessions.postFinalSteps(lane, steps, history.getResumePoint(endStep));
       postedEndStep = endStep;
@@ -613,16 +654,6 @@ final class LaneLink implements LaneListener, AutoCloseable {
           unappliedIds.addRequest(request);
         }
       }
-    }
-  }
-
-  private void trackVenueCancel(FinalStep step) {
-    if (step.request != null && !step.request.isCancel()) {
-      firmsCanceledByVenue.remove(step.firm);
-    } else if (step.cancelCause == CancelCause.CANCEL_ON_DISCONNECT
-        && step.step > reportedStep
-        && !isRegistered(step.firm)) {
-      firmsCanceledByVenue.add(step.firm);
     }
   }
 
@@ -673,11 +704,30 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private void confirmRegistrations(LaneClient client) {
     for (var entries = unconfirmedChangesByFirm.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
-      if (!client.isCancelOnDisconnectPending(entry.getKey())) {
+      boolean isNeedless =
+          entry.getValue().mode() == Mode.DISABLED && hasNoOwnRegistration(entry.getKey());
+      if (isNeedless) {
+        // It would keep another program's registration alive, and end it when the lead returns.
+        client.releaseCancelOnDisconnect(entry.getKey());
+      }
+      if (isNeedless || !client.isCancelOnDisconnectPending(entry.getKey())) {
+        if (entry.getValue().mode() == Mode.REGISTERED) {
+          // Taking over an equal registration logs no step.
+          registrations.addRegistration(entry.getKey());
+        }
         sessions.postRegistration(entry.getKey(), entry.getValue());
         entries.remove();
       }
     }
+  }
+
+  /** It is known once the feed has passed the last epoch that this host led. */
+  private boolean hasNoOwnRegistration(int firm) {
+    int epoch = finalSteps.getLastEpoch();
+    return epoch != 0
+        && !leaders.isLocalEpoch(epoch)
+        && isPassedOn(finalSteps.getLastEpochFirstStep() - 1)
+        && !registrations.mayBeRegistered(firm);
   }
 
   private int[] listRegisteredFirms() {

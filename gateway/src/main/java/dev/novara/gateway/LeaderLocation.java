@@ -52,6 +52,10 @@ final class LeaderLocation {
             .toList();
   }
 
+  boolean areAllSequencersLocal() {
+    return !localFlagsBySequencer.contains(false);
+  }
+
   boolean isLocalEpoch(int epoch) {
     return localFlagsBySequencer.get(Math.floorMod(epoch - 1, localFlagsBySequencer.size()));
   }

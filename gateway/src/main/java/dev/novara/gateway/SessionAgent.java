@@ -64,7 +64,7 @@ final class SessionAgent implements Agent {
   private final AtomicCounter connectionCount;
   private final AtomicCounter messageCount;
   private final AtomicCounter failureCount;
-  private final AtomicCounter keylessLaneCount;
+  private final AtomicCounter absentFeedCount;
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final List<Runnable> cycleTasks = new ArrayList<>();
   private final List<Runnable> committedActions = new ArrayList<>();
@@ -89,7 +89,6 @@ final class SessionAgent implements Agent {
 
     boolean hasAdvanced;
     boolean isRecovered;
-    boolean lacksKey;
 
     /** Whether the gateway has run without the lane, and has not caught up with it since. */
     boolean isReturning;
@@ -156,7 +155,7 @@ final class SessionAgent implements Agent {
     connectionCount = counters.getCounter("fix_sessions");
     messageCount = counters.getCounter("fix_received_messages_total");
     failureCount = counters.getCounter("fix_busy_requests_total");
-    keylessLaneCount = counters.getCounter("fix_lanes_without_key");
+    absentFeedCount = counters.getCounter("fix_lanes_without_feed");
     for (int lane = 0; lane < config.venue().laneCount(); lane++) {
       if (!gateway.lanes().contains(lane) && findResumePoint(lane) != null) {
         store.putValue(Table.RELEASED_LANE, lane, 0L, true);
@@ -192,6 +191,9 @@ final class SessionAgent implements Agent {
           link.markOpenNotices();
         }
 
+        if (firm.mayBeRegistered()) {
+          link.markRegistration(number);
+        }
         firm.onLogout();
         if (firm.orders.hasUpgradedOrders()) {
           link.watchCloses();
@@ -329,13 +331,9 @@ final class SessionAgent implements Agent {
         });
   }
 
-  void postKeyState(int lane, boolean hasKey) {
-    tasks.add(
-        () -> {
-          getLaneState(lane).lacksKey = !hasKey;
-          keylessLaneCount.setRelease(
-              laneStates.values().stream().filter(state -> state.lacksKey).count());
-        });
+  /** Reports that a lane has lost its feed or its key, or has them again. */
+  void postFeedChange(boolean lacksFeed) {
+    tasks.add(() -> absentFeedCount.getAndAddRelease(lacksFeed ? 1 : -1));
   }
 
   /** Reports that {@code lane} can send requests. */

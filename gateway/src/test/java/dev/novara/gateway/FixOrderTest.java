@@ -185,9 +185,11 @@ final class FixOrderTest {
   void everyReportOfAStepHasItsTime() throws Exception {
     maker.exchange("35=D 11=a 54=2 44=100 38=1", "150=0");
     taker.send("35=D 11=x 54=1 44=100 38=1");
-    String acceptanceId = getValue(taker.expect("150=0"), 17);
-    String tradeId = getValue(taker.expect("150=F"), 527);
-    assertThat(acceptanceId).isEqualTo(tradeId.replaceFirst("-1-", "-0-") + "-A");
+    Message acceptance = taker.expect("150=0");
+    Message fill = taker.expect("150=F");
+    assertThat(getValue(acceptance, 17))
+        .isEqualTo(getValue(fill, 527).replaceFirst("-1-", "-0-") + "-A");
+    assertThat(getValue(acceptance, 60)).isEqualTo(getValue(fill, 60));
   }
 
   @Test

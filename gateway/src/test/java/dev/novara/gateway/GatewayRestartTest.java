@@ -6,6 +6,7 @@ import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.LaneClient;
+import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
 import dev.novara.client.OrderRequest;
 import dev.novara.client.RequestType;
@@ -24,10 +25,12 @@ import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Executors;
@@ -41,6 +44,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that starts with an upgraded store, with an old one, or away from the leader. */
 final class GatewayRestartTest {
+  private static final LaneListener IDLE_LISTENER =
+      new LaneListener() {
+        @Override
+        public void onResponse(Response response) {}
+
+        @Override
+        public void onEventGap(long firstStep, long lastStep) {}
+      };
+
   @TempDir private Path directory;
 
   @Test
@@ -225,8 +237,14 @@ final class GatewayRestartTest {
   /** The marker of the first order is too recent for the second to have one at once. */
   @Test
   void aMarkerFollowsTheLastOrder() throws Exception {
-    try (var venue = new GatewayCluster();
-        var client = venue.createClient().logOn("")) {
+    var options =
+        new LocalClusterOptions(new VenueSettings(2, 1, 1000), CpuLayout.createSleeping())
+            .setGatewayLanes(List.of(1));
+    try (var venue = new GatewayCluster(LocalCluster.start(options));
+        var client = venue.createClient(1)) {
+      venue.runCommand("firm", "add", "--firm", client.firm);
+      Files.writeString(client.getPasswordFile(), "secret");
+      client.logOn("");
       client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
       long orderMillis = System.currentTimeMillis();
       client.exchange("35=D 11=b 54=2 44=100 38=5", "150=0");
@@ -269,11 +287,28 @@ final class GatewayRestartTest {
       }
       venue.cluster.kill(GATEWAY);
       venue.cluster.kill(new Member(Role.SEQUENCER, 0));
-      waitUntil(() -> venue.cluster.findActiveSequencer().equals(OptionalInt.of(1)));
+      venue.runCommand("resume");
 
-      venue.restartGateway();
-      try (var client = venue.createClient(laneCount - 1).logOn(" 141=Y")) {
-        client.exchange("35=H 11=a 54=1", "150=I 58=unknown_order");
+      // With a standby on the gateway's host, its lanes are connected but confirm no registration.
+      var isSending = new AtomicBoolean(true);
+      try (var executor = Executors.newSingleThreadExecutor();
+          var client = venue.createClient(laneCount - 1)) {
+        try {
+          var unused = executor.submit(() -> buyUntilStopped(venue.config, isSending));
+          var standby = new Member(Role.SEQUENCER, 0);
+          venue.cluster.restart(standby);
+          waitUntil(
+              () ->
+                  venue
+                      .cluster
+                      .readCounters(standby)
+                      .map(counters -> counters.getValue(Counters.READY) == 1)
+                      .orElse(false));
+          venue.restartGateway();
+          client.logOn(" 141=Y").exchange("35=H 11=a 54=1", "150=I 58=unknown_order");
+        } finally {
+          isSending.set(false);
+        }
       }
     }
   }
@@ -360,6 +395,40 @@ final class GatewayRestartTest {
     }
   }
 
+  @Test
+  void aSessionThatEndsAfterTheVenuesCancelHasNoSecondOne() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient().logOn(" 7001=Y")) {
+      sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+      List<Member> members = List.of(new Member(Role.SEQUENCER, 0), new Member(Role.GUARD, 0));
+      members.forEach(venue.cluster::kill);
+      client.expect("150=4 11=a 58=cancel_on_disconnect");
+      client.logOut();
+      client.connect().exchangeRaw(client.getLogonFields() + " 34=1 141=Y 7001=Y", "35=5");
+
+      // Neither the ended session nor the refused Logon keeps another program's registration alive.
+      var options =
+          new LaneClientOptions().setCancelOnDisconnect(Duration.ofSeconds(3), client.firm);
+      Path otherLanes = venue.config.sequencers().getLast().laneDirectory();
+      try (var laneClient = LaneClient.open(otherLanes, client.firm, IDLE_LISTENER, options)) {
+        waitUntil(
+            () -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending(client.firm));
+      }
+      waitUntil(
+          () ->
+              venue
+                      .runCommand("tail", "--from", 1)
+                      .lines()
+                      .filter(line -> line.contains(",disconnect_cancel,"))
+                      .count()
+                  == 2);
+
+      members.forEach(venue.cluster::restart);
+      sendUntilAccepted(client.logOn(" 141=Y"), "35=D 11=b 54=2 44=100 38=5");
+      assertThat(venue.runCommand("tail", "--from", 1)).doesNotContain(",mass_cancel,");
+    }
+  }
+
   /** A lane whose tail word moves counts as a sender, and can take the lead from a real one. */
   @Test
   void aRestartAwayFromTheLeaderSendsNothingUntilAFirmDoes() throws Exception {
@@ -388,7 +457,9 @@ final class GatewayRestartTest {
   private static void waitForMarker(GatewayCluster venue, long minMillis) {
     waitUntil(
         () ->
-            venue.runCommand("tail", "--from", 1).lines()
+            venue
+                .runCommand("tail", "--from", 1)
+                .lines()
                 .map(line -> line.split(",", -1))
                 .filter(cells -> cells[2].equals("cancel") && cells[4].equals("1"))
                 .anyMatch(cells -> (Long.parseLong(cells[8]) & ((1L << 48) - 1)) >= minMillis));
@@ -435,15 +506,7 @@ final class GatewayRestartTest {
   private static Void buyUntilStopped(ClusterConfig config, AtomicBoolean isSending)
       throws InterruptedException {
     Path laneDirectory = config.sequencers().getLast().laneDirectory();
-    LaneListener listener =
-        new LaneListener() {
-          @Override
-          public void onResponse(Response response) {}
-
-          @Override
-          public void onEventGap(long firstStep, long lastStep) {}
-        };
-    try (var laneClient = LaneClient.open(laneDirectory, 0, listener)) {
+    try (var laneClient = LaneClient.open(laneDirectory, 0, IDLE_LISTENER)) {
       for (long id = 1; isSending.get(); id++) {
         var unused =
             laneClient.offer(new OrderRequest().setOrder(0, id, RequestType.IOC, Side.BUY, 100, 5));

@@ -3,10 +3,10 @@ package dev.novara.gateway;
 import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.GatewayCluster.GATEWAY;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,11 +27,11 @@ final class LaneAvailabilityTest {
       venue.runCommand("key", "revoke", "--lane=2");
       client.expect("35=5");
       bystander.exchange("35=D 11=a 54=1 44=100 38=1", "150=0", "150=F");
-      assertThat(venue.readGatewayCounter("fix_lanes_without_key")).isEqualTo(1);
+      waitUntil(() -> venue.readGatewayCounter("fix_lanes_without_feed") == 1);
       venue.runCommand("key", "replace", "--lane=2");
       client.logOn("").expect("150=F 11=a 14=1");
       client.exchange(ORDER + "11=b", "150=0");
-      assertThat(venue.readGatewayCounter("fix_lanes_without_key")).isZero();
+      waitUntil(() -> venue.readGatewayCounter("fix_lanes_without_feed") == 0);
 
       venue.cluster.kill(GATEWAY);
       Path keyFile = venue.config.keyDirectory().resolve("lane2.key");
@@ -40,6 +40,9 @@ final class LaneAvailabilityTest {
       bystander.logOn("").exchange("35=D 11=b 54=1 44=100 38=1", "150=0", "150=F");
       Files.move(movedFile, keyFile);
       client.logOn("").expect("150=F 11=a 14=2");
+
+      Members.listByRole(venue.config, Role.REPLICA).forEach(venue.cluster::kill);
+      waitUntil(() -> venue.readGatewayCounter("fix_lanes_without_feed") == 2);
     }
   }
 

@@ -78,6 +78,20 @@ final class SessionTimingTest {
         .containsExactly("a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCorrectionAfterALongSilenceIsMeasuredToo(boolean followsHeartbeat) throws Exception {
+    subject.logOn("34=1 52=" + formatTime(30), "35=A");
+    subject.advanceClock(7000);
+    int number = 2;
+    if (followsHeartbeat) {
+      subject.receive("35=0 34=" + number++);
+    }
+    String id = getValue(subject.receive(ORDER + "11=a 34=" + number++, "35=1").getFirst(), 112);
+    subject.receive("35=0 34=" + number + " 112=" + id);
+    assertThat(subject.requests).hasSize(1);
+  }
+
   @Test
   void anOldOrderStaysStaleAfterTheMeasurement() throws Exception {
     subject.logOn("34=1", "35=A");
