@@ -1,42 +1,76 @@
 package dev.novara.replica.storage;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The steps that one prune added to an archive, as an empty file {@code FIRST-LAST-DIGEST.range}.
- * Each segment names its predecessor, but only this file shows that a copy lacks the last ones. Its
- * name sorts before theirs, so it is copied and deleted first.
- *
- * @param lastSegmentDigest tells the files of a history that a restore replaced from missing ones
+ * The file {@code FIRST-LAST-DIGEST.range}, which lists the files that one prune added to an
+ * archive: a name on each line, and then zeros. Only it shows that a copy lacks one of them. Its
+ * name has their first and last step, and sorts before theirs, so it is copied and deleted first.
  */
-record ArchivedRange(long firstStep, long lastStep, String lastSegmentDigest) {
+record ArchivedRange(Disk archive, String name, long lastStep, String digest) {
   private static final Pattern NAME =
-      Pattern.compile("0([0-9]{18})-0([0-9]{18})-([0-9a-f]{16})\\.range");
+      Pattern.compile("[0-9]{19}-0([0-9]{18})-([0-9a-f]{16})\\.range");
+
+  /** A prune adds about 128 segments at a time, so a longer file is damaged. */
+  private static final int MAX_BYTES = 1 << 20;
 
   static List<ArchivedRange> listRanges(Disk archive) {
     return archive.listFiles().stream()
         .map(NAME::matcher)
         .filter(Matcher::matches)
         .map(
-            name ->
+            match ->
                 new ArchivedRange(
-                    Long.parseLong(name.group(1)), Long.parseLong(name.group(2)), name.group(3)))
+                    archive, match.group(), Long.parseLong(match.group(1)), match.group(2)))
         .toList();
   }
 
-  String getFileName() {
-    return String.format(
-        Locale.ROOT, "%019d-%019d-%s.range", firstStep, lastStep, lastSegmentDigest);
+  /** Atomic, and durable on return. {@code names} is not empty. */
+  static void createFile(Disk archive, long firstStep, long lastStep, List<String> names) {
+    byte[] content = (String.join("\n", names) + "\n").getBytes(US_ASCII);
+    String temporaryName = names.getFirst() + ".range" + FileNames.TEMPORARY_SUFFIX;
+    try {
+      archive.delete(temporaryName);
+      try (Disk.File file = archive.open(temporaryName, Disk.Mode.CREATE);
+          var buffer = new PageBuffer(archive, PageBuffer.alignToPage(content.length))) {
+        buffer.getBytes().putBytes(0, content);
+        buffer.write(file, 0, content.length);
+        file.flush();
+      }
+      String digest = StoredFile.computeDigest(archive, temporaryName);
+      archive.rename(
+          temporaryName,
+          String.format(Locale.ROOT, "%019d-%019d-%s.range", firstStep, lastStep, digest));
+      archive.syncDirectory();
+    } catch (DiskFullException _) {
+      // A prune is how an operator frees space, so it proceeds without the list.
+      archive.delete(temporaryName);
+    }
   }
 
-  /** Durable on return. A repeated prune finds the file. */
-  void createFile(Disk archive) {
-    if (!archive.listFiles().contains(getFileName())) {
-      archive.open(getFileName(), Disk.Mode.CREATE).close();
+  /** Describes damage to the list, or a file of it that is not in {@code presentNames}. */
+  @Nullable String findDefect(Set<String> presentNames) {
+    if (!digest.equals(StoredFile.computeDigest(archive, name))) {
+      return name + " has changed since it was archived";
     }
-    archive.syncDirectory();
+    try (Disk.File file = archive.open(name, Disk.Mode.READ);
+        var buffer = new PageBuffer(archive, Disk.PAGE_BYTES)) {
+      int length = PageBuffer.alignToPage((int) Math.min(file.getSize(), MAX_BYTES));
+      int byteCount = buffer.read(file, 0, length);
+      String content = buffer.getBytes().getStringWithoutLengthAscii(0, byteCount);
+      List<String> missingNames =
+          content.replace("\0", "").lines().filter(line -> !presentNames.contains(line)).toList();
+      return missingNames.isEmpty()
+          ? null
+          : "the copy lacks %d of the files that %s lists, first %s; if they were removed on purpose, remove that list too"
+              .formatted(missingNames.size(), name, missingNames.getFirst());
+    }
   }
 }

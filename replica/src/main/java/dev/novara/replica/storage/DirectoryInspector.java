@@ -107,6 +107,7 @@ final class DirectoryInspector implements StoredLog.Visitor {
     StoredLog storedLog = StoredLog.openWithArchive(disk);
     List<DirectoryInspection.Snapshot> snapshots = inspectArchive(storedLog);
     storedLog.visitBlocks(0, this);
+    defects.addAll(storedLog.listRangeDefects(0));
     String lossDefect = storedLog.findLossDefect();
     if (lossDefect != null && !defects.contains(lossDefect)) {
       defects.add(lossDefect);
@@ -121,13 +122,10 @@ final class DirectoryInspector implements StoredLog.Visitor {
     storedLog.visitArchivedBlocks(
         0,
         this,
-        lastStep -> {
-          long firstStep = cursor.getLastStep() + 1;
-          // The operator may delete the oldest files.
-          boolean isLost = blockCount > 0 && storedLog.hasArchivedRange(firstStep, lastStep);
-          (isLost ? defects : notes)
-              .add("steps %d to %d are not in the archive".formatted(firstStep, lastStep));
-        });
+        lastStep ->
+            notes.add(
+                "steps %d to %d are not in the archive"
+                    .formatted(cursor.getLastStep() + 1, lastStep)));
     List<StoredFile> files = storedLog.listArchivedFiles();
     for (StoredFile file : files) {
       if (file.isSegment() && file.hasWrongDigest()) {

@@ -69,14 +69,25 @@ public final class LogArchive {
    */
   int moveFiles(long blockIndex, LongConsumer startRecorder) {
     log.getMaintenance().completeCleanup();
-    var newDefects = new ArrayList<String>();
-    long boundary = addSegments(blockIndex, newDefects);
+    var intactNames = new ArrayList<String>();
+    var damagedNames = new ArrayList<String>();
+    List<Segment> segments = log.getSegments();
+    long boundary = addSegments(segments, blockIndex, intactNames, damagedNames);
     List<StoredFile> oldSnapshots =
         snapshots.listCandidates().files().stream()
             .filter(file -> file.number() < boundary)
             .toList();
-    oldSnapshots.forEach(file -> addSnapshot(file, newDefects));
-    defects.addAll(newDefects);
+    oldSnapshots.forEach(file -> addSnapshot(file, intactNames, damagedNames));
+    long lastStep =
+        segments.stream()
+            .map(Segment::base)
+            .filter(base -> base.blockIndex() <= boundary)
+            .mapToLong(LogPosition::lastStep)
+            .max()
+            .orElse(0);
+    // The operator replaces a damaged file by those of another replica.
+    addRange(segments.getFirst().base().lastStep() + 1, lastStep, intactNames);
+    damagedNames.forEach(name -> defects.add(describeDefect(name)));
     if (boundary >= log.getFirstBlockIndex()) {
       startRecorder.accept(boundary + 1);
     }
@@ -86,11 +97,13 @@ public final class LogArchive {
   }
 
   /** Returns the last block of the segments that were added. */
-  private long addSegments(long blockIndex, List<String> newDefects) {
-    List<Segment> segments = log.getSegments();
+  private long addSegments(
+      List<Segment> segments,
+      long blockIndex,
+      List<String> intactNames,
+      List<String> damagedNames) {
     long boundary = Math.min(blockIndex, segments.getFirst().base().blockIndex());
     long addedBytes = 0;
-    ArchivedRange range = null;
     for (int index = 0; index < segments.size() - 1; index++) {
       LogPosition end = segments.get(index + 1).base();
       if (end.blockIndex() > blockIndex
@@ -102,31 +115,21 @@ public final class LogArchive {
         addedBytes += Math.max(MIN_FILE_COST_BYTES, file.getSize());
         boolean isIntact = isSegmentIntact(segment, end);
         String name = log.getMaintenance().addToArchive(segment.sequence());
-        if (!isIntact) {
-          newDefects.add(describeDefect(name));
-        }
-        range =
-            new ArchivedRange(
-                segments.getFirst().base().lastStep() + 1,
-                end.lastStep(),
-                StoredFile.parseDigest(name));
+        (isIntact ? intactNames : damagedNames).add(name);
       } catch (DiskFailureException exception) {
         throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
       }
       boundary = end.blockIndex();
     }
-    if (range != null && range.firstStep() <= range.lastStep()) {
-      addRange(range);
-    }
     return boundary;
   }
 
-  private void addRange(ArchivedRange range) {
+  private void addRange(long firstStep, long lastStep, List<String> names) {
     try {
       Disk archive = disk.openArchive();
       // The operator may have moved the whole archive meanwhile.
-      if (archive != null) {
-        range.createFile(archive);
+      if (archive != null && !names.isEmpty() && firstStep <= lastStep) {
+        ArchivedRange.createFile(archive, firstStep, lastStep, names);
       }
     } catch (DiskFailureException exception) {
       throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
@@ -141,14 +144,15 @@ public final class LogArchive {
     }
   }
 
-  private void addSnapshot(StoredFile file, List<String> newDefects) {
+  private void addSnapshot(StoredFile file, List<String> intactNames, List<String> damagedNames) {
     try {
       String name = StoredFile.computeArchivedName(disk, file.name());
       disk.addToArchive(file.name(), name);
       try (SnapshotFile snapshot = file.openSnapshot(snapshots.getClusterId())) {
         snapshot.verifyChecksum();
+        intactNames.add(name);
       } catch (MalformedDataException _) {
-        newDefects.add(describeDefect(name));
+        damagedNames.add(name);
       }
     } catch (DiskFailureException | ArchiveFailureException exception) {
       // The applier deletes a snapshot that a newer one has made redundant.

@@ -77,20 +77,18 @@ public final class ReplicaBackup {
           // It is read after the log, so that the promise covers the log's epochs.
           MetadataRecord stored = readMetadata(replica);
           createMetadata(backup, identity, stored.promisedEpoch(), stored.hasLog());
-          long lastBlockIndex =
-              BackupVerifier.verifyFiles(backup, "the copy of " + replica.getLocation())
-                  .log()
-                  .lastBlockIndex();
+          DirectoryInspection.Log verified =
+              BackupVerifier.verifyFiles(backup, "the copy of " + replica.getLocation()).log();
           SegmentChain.read(backup)
               .unusedSequences()
               .forEach(sequence -> backup.delete(FileNames.formatSegmentName(sequence)));
-          Contents contents = readContents(backup, finality.finalBlockIndex);
+          Contents contents = readContents(backup, verified, finality.finalBlockIndex);
           checkFinality(contents, finality, replica.getLocation());
           long lastSequence = LogBounds.measure(backup).lastSequence();
           new BackupManifest(
                   lastSequence,
                   lastSequence == 0 ? 0 : BackupVerifier.getSize(backup, lastSequence),
-                  lastBlockIndex,
+                  verified.lastBlockIndex(),
                   OptionalLong.of(contents.finalBlockIndex))
               .write(backup);
           return contents;
@@ -121,8 +119,9 @@ public final class ReplicaBackup {
     }
     int promise =
         Incarnations.getInitialPromise(Incarnations.getGeneration(stored.promisedEpoch()) + 1);
-    BackupVerifier.verifyFiles(backup, backup.getLocation());
-    Contents contents = chooseContents(backup, keptStep);
+    DirectoryInspection.Log verified =
+        BackupVerifier.verifyFiles(backup, backup.getLocation()).log();
+    Contents contents = chooseContents(backup, verified, keptStep);
     LogPosition end = new StoredLog(backup).findPosition(contents.finalBlockIndex);
     List<Target> remaining =
         targets.stream().filter(target -> !isRestored(target, promise, end)).toList();
@@ -134,12 +133,17 @@ public final class ReplicaBackup {
             truncateLog(target.disk, contents.finalBlockIndex, settings, clock);
             createMetadata(target.disk, target.identity, promise, true);
             String location = "the copy of " + backup.getLocation();
-            long lastBlockIndex =
-                BackupVerifier.verifyFiles(target.disk, location).log().lastBlockIndex();
-            if (lastBlockIndex != contents.finalBlockIndex) {
+            DirectoryInspection.Log log = BackupVerifier.verifyFiles(target.disk, location).log();
+            if (log.lastBlockIndex() != contents.finalBlockIndex
+                || log.lastStep() != contents.finalStep) {
               throw new NovaraException(
-                  "%s ends at block %d, expected %d"
-                      .formatted(location, lastBlockIndex, contents.finalBlockIndex));
+                  "%s ends at block %d and step %d, expected block %d and step %d"
+                      .formatted(
+                          location,
+                          log.lastBlockIndex(),
+                          log.lastStep(),
+                          contents.finalBlockIndex,
+                          contents.finalStep));
             }
           }
           return contents;
@@ -198,11 +202,13 @@ public final class ReplicaBackup {
   }
 
   /** One disk cannot show whether its last blocks reached a quorum, or were revoked. */
-  private static Contents chooseContents(Disk backup, OptionalLong keptStep) {
+  private static Contents chooseContents(
+      Disk backup, DirectoryInspection.Log verified, OptionalLong keptStep) {
     BackupManifest manifest = BackupManifest.read(backup);
-    boolean isDecided = manifest != null && manifest.finalBlockIndex().isPresent();
-    Contents contents = readContents(backup, 0);
-    if (keptStep.isEmpty() && !isDecided && contents.lastStep > contents.finalStep) {
+    OptionalLong decidedIndex =
+        manifest == null ? OptionalLong.empty() : manifest.finalBlockIndex();
+    Contents contents = readContents(backup, verified, decidedIndex.orElse(0));
+    if (keptStep.isEmpty() && decidedIndex.isEmpty() && contents.lastStep > contents.finalStep) {
       throw new NovaraException(
           "%s; 'novara export %s --from %d' prints them; choose with --keep-through-step, from %d to %d"
               .formatted(
@@ -301,9 +307,15 @@ public final class ReplicaBackup {
   }
 
   /** {@code confirmedIndex} is a block that is known to be final from another source. */
-  private static Contents readContents(Disk disk, long confirmedIndex) {
+  private static Contents readContents(
+      Disk disk, DirectoryInspection.Log verified, long confirmedIndex) {
     var log = new StoredLog(disk);
     LogPosition end = findIntactLog(disk).end().position();
+    if (end.blockIndex() != verified.lastBlockIndex()) {
+      throw new NovaraException(
+          "two reads of %s differ: its log ended at block %d, and then at block %d; check its disk"
+              .formatted(disk.getLocation(), verified.lastBlockIndex(), end.blockIndex()));
+    }
     long finalBlockIndex =
         Math.clamp(
             Math.max(log.findKnownFinalBlockIndex(), confirmedIndex),

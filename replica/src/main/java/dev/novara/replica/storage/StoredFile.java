@@ -54,11 +54,6 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
             Locale.ROOT, "%019d-%d-%s%s", file.readFirstStep(), file.number, digest, file.suffix);
   }
 
-  /** Returns the digest in a result of {@link #computeArchivedName} for a segment. */
-  static String parseDigest(String archivedName) {
-    return archivedName.substring(archivedName.lastIndexOf('-') + 1, archivedName.indexOf('.'));
-  }
-
   boolean isSegment() {
     return suffix.equals(FileNames.SEGMENT_SUFFIX);
   }
@@ -141,7 +136,7 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
     }
   }
 
-  private static String computeDigest(Disk disk, String name) {
+  static String computeDigest(Disk disk, String name) {
     ByteBuffer buffer = disk.allocateBuffer(MAX_CHUNK_BYTES);
     try (Disk.File file = disk.open(name, Disk.Mode.READ)) {
       MessageDigest sha256 = MessageDigest.getInstance("SHA-256");

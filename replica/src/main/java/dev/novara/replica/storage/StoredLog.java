@@ -10,9 +10,12 @@ import dev.novara.replica.storage.RecoveryReport.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only view of a directory's log that tolerates damage. It takes no lock. */
@@ -143,21 +146,23 @@ public final class StoredLog {
       }
     }
     LogPosition end = findEnd();
-    for (ArchivedRange range : ranges) {
-      if (range.lastStep() > end.lastStep()
-          && archivedFiles.get().stream()
-              .noneMatch(file -> range.lastSegmentDigest().equals(file.digest()))) {
-        return "the copy ends at step %d, and lacks the files through step %d that %s names"
-            .formatted(end.lastStep(), range.lastStep(), range.getFileName());
-      }
-    }
-    return BackupVerifier.findDefect(disk, chain.segments(), end.blockIndex());
+    List<String> rangeDefects = listRangeDefects(end.lastStep() + 1);
+    return rangeDefects.isEmpty()
+        ? BackupVerifier.findDefect(disk, chain.segments(), end.blockIndex())
+        : rangeDefects.getFirst();
   }
 
-  /** Returns whether this is a copy of an archive to which a prune added one of these steps. */
-  boolean hasArchivedRange(long firstStep, long lastStep) {
+  /** Describes what a copy of an archive lacks of the prunes that reached {@code minStep}. */
+  List<String> listRangeDefects(long minStep) {
+    Set<String> names =
+        ranges.isEmpty()
+            ? Set.of()
+            : archivedFiles.get().stream().map(StoredFile::name).collect(Collectors.toSet());
     return ranges.stream()
-        .anyMatch(range -> range.firstStep() <= lastStep && range.lastStep() >= firstStep);
+        .filter(range -> range.lastStep() >= minStep)
+        .map(range -> range.findDefect(names))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns the last step that the log, a snapshot or a backup's manifest shows as final. */

@@ -279,26 +279,42 @@ final class LogArchiveTest {
   }
 
   @Test
-  void copyOfAnArchiveMayLackItsFirstSegmentsButNoneBetweenOthers() {
-    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
-    List<String> names = listSegments(files);
-    files.remove(names.getFirst());
-    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isEmpty();
-
-    files.remove(names.get(2));
-    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects())
-        .singleElement()
-        .asString()
-        .contains("are not in the archive");
+  void inspectionOfACopyNamesAnyMissingFile() {
+    for (StoredFile file : StoredFile.listArchivedFiles(disk)) {
+      SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+      files.remove(file.name());
+      assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects())
+          .anyMatch(text -> text.contains(file.name()));
+    }
   }
 
   @Test
-  void rangeOfAReplacedHistoryNeedsOnlyItsOwnSegment() {
+  void copyOfAnArchiveMayLackItsFirstNames() {
     SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
-    String digest = StoredFile.parseDigest(listSegments(files).getFirst());
-    files.put(new ArchivedRange(1, Integer.MAX_VALUE, digest).getFileName(), new byte[0]);
+    while (listSegments(files).size() > 1) {
+      files.pollFirstEntry();
+      assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isEmpty();
+    }
+  }
 
+  @Test
+  void filesOfALongerHistoryNeitherHideNorCauseALoss() {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
+    SortedMap<String, byte[]> otherFiles = StoredBytes.readFiles(createPrunedDisk(2).openArchive());
+    files.putAll(otherFiles);
     assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isEmpty();
+
+    files.keySet().removeAll(listSegments(otherFiles));
+    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isNotEmpty();
+  }
+
+  @Test
+  void pruneNeedsNoSpaceInTheArchive() throws Exception {
+    appendFinalDay(directory, chain);
+    disk.openArchive().setFull(true);
+
+    assertThat(directory.archiveSegments(Long.MAX_VALUE)).isPositive();
+    assertThat(DirectoryInspection.inspect(disk.openArchive()).defects()).isEmpty();
   }
 
   @Test

@@ -2,13 +2,20 @@ package dev.novara.replica.storage;
 
 import java.nio.ByteBuffer;
 
-/** Flips one bit in the result of one read of a snapshot. The stored bytes stay intact. */
+/** Flips one bit in the result of one read of a file. The stored bytes stay intact. */
 public final class MisreadingDisk extends ForwardingDisk {
+  private final String suffix;
   private int remainingReadCount = -1;
   private int byteOffset;
 
+  /** Misreads only snapshots. */
   public MisreadingDisk(Disk delegate) {
+    this(delegate, ".snapshot");
+  }
+
+  MisreadingDisk(Disk delegate, String suffix) {
     super(delegate);
+    this.suffix = suffix;
   }
 
   public void misreadAfter(int readCount, int byteOffset) {
@@ -23,7 +30,7 @@ public final class MisreadingDisk extends ForwardingDisk {
   @Override
   public File open(String name, Mode mode) {
     File file = super.open(name, mode);
-    if (!name.endsWith(".snapshot")) {
+    if (!name.endsWith(suffix)) {
       return file;
     }
     return new File() {

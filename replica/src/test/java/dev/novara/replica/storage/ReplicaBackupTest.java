@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -242,6 +243,45 @@ class ReplicaBackupTest {
   @Test
   void restoreThatFailedAtAnyOperationIsWholeOrCanBeRepeated() {
     checkEachFailure(disks -> restoreBackup(backup, disks, OptionalLong.empty()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, GroupHeader.BYTES + 20})
+  void oneWrongReadNeverShortensABackupOrARestore(int byteOffset) throws Exception {
+    long lastIndex = chain.getBlockCount();
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      for (int count = 0; count < 2; count++) {
+        BlockChain.appendBlock(directory.getLog(), chain.addBlock());
+        directory.getLog().flush();
+        directory.getLog().advanceFinalBlockIndex(++lastIndex);
+      }
+      directory.getLog().sealTail();
+      directory.recordLogEnd();
+    }
+    long step = chain.getBlock(lastIndex).getLastStep();
+    var expected = new ReplicaBackup.Contents(lastIndex, step, step);
+    var finality = new ReplicaBackup.Finality(0, step, OptionalLong.of(step));
+    var copy = new SimulatedDisk(4);
+    ReplicaBackup.createBackup(source, copy, finality);
+    List<BiFunction<Disk, Disk, ReplicaBackup.Contents>> commands =
+        List.of(
+            (from, to) -> restoreBackup(from, List.of(to), OptionalLong.empty()),
+            (from, to) -> ReplicaBackup.createBackup(from, to, finality));
+    for (var command : commands) {
+      for (Disk origin : List.of(copy, source)) {
+        var misreading = new MisreadingDisk(origin, FileNames.SEGMENT_SUFFIX);
+        for (int readCount = 0; misreading.hasMisread(); readCount++) {
+          misreading.misreadAfter(readCount, byteOffset);
+          var output = new SimulatedDisk(5);
+          try {
+            assertThat(command.apply(misreading, output)).isEqualTo(expected);
+            assertThat(new StoredLog(output).findFinalStep()).isEqualTo(step);
+          } catch (NovaraException _) {
+            assertThat(misreading.hasMisread()).isTrue();
+          }
+        }
+      }
+    }
   }
 
   @Test
