@@ -299,10 +299,11 @@ final class ClientState {
     if (!areEventsIntact()) {
       events.dropEntriesBelow(receivedEventEnd);
     }
-    // The program has passed those steps with another state file, and can have used their ids
-    // again.
-    results.dropEntriesThrough(history.getFinalStep());
-    events.dropEntriesThrough(history.getFinalStep());
+    // The program has passed those steps with another state file, and can have reused their ids.
+    // A point with an empty history has passed none: it starts at a firm's first final order.
+    long passedStep = point.history.length == 0 ? point.getStep() - 1 : history.getFinalStep();
+    results.dropEntriesThrough(passedStep);
+    events.dropEntriesThrough(passedStep);
     answeredEnd = publishedEnd;
     answeredEpoch = 0;
     answeredStep = 0;

@@ -285,7 +285,7 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
-  void resumeAtABareStepReportsTheRevocationsOfEarlierSteps() {
+  void resumeAtABareStepReportsNoRevocationBeforeIt() {
     leaveStepsOpen();
     venue.failOver(0, 1, 1);
     for (int count = 0; count < 3; count++) {
@@ -294,6 +294,18 @@ final class ClientStartTest implements LaneListener {
     client = openClient(createOptions().setFeed(createFeed()).setResumeStep(5));
     assertThat(client.getResumePoint().getStep()).isEqualTo(5);
     settle();
+    assertThat(lines).containsExactly("REVOKED FILL at 5");
+  }
+
+  @Test
+  void resumeAtTheFirstOrderOfAnEmptyCheckpointReportsEarlierRevocations() {
+    leaveStepsOpen();
+    venue.failOver(0, 1, 1);
+    for (int count = 0; count < 4; count++) {
+      fillOrder();
+    }
+    var checkpoint = new Checkpoint(0, ResumePoint.ofStep(1), Map.of());
+    resumeClient(checkpoint.includeFirms(new int[] {0}, _ -> 6).point());
     assertThat(lines)
         .containsExactly("REVOKED FILL at 3", "REVOKED FILL at 5", "REVOKED 2", "REVOKED 4");
   }
