@@ -32,6 +32,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedQueries implements AutoCloseable {
   private static final long RETRY_NANOS = 5_000_000;
+  private static final long MIN_STATUS_INTERVAL_NANOS = 1_000_000;
 
   /** A replica that has not answered within this part of the timeout gets a competitor. */
   private static final int HEDGES_PER_TIMEOUT = 50;
@@ -342,44 +344,53 @@ public final class FeedQueries implements AutoCloseable {
   }
 
   /**
-   * Returns the statuses of the synced replicas, once one has {@code sufficientStep} or a quorum
-   * confirms their highest final step. A paused replica thus costs no timeout.
+   * Returns the statuses of the synced replicas, once one has {@code sufficientStep} or each step
+   * that can have been final at the call. A paused replica thus costs no timeout.
    */
   private Map<QueryChannel, ReplicaStatus> querySyncedReplicas(long sufficientStep) {
-    BooleanSupplier isSufficient = () -> isFinalStepKnown(getSyncedStatuses(), sufficientStep);
-    BooleanSupplier isDecided =
-        () ->
-            isSufficient.getAsBoolean()
-                || (channels.stream().noneMatch(QueryChannel::isPending)
-                    && getSyncedStatuses().isEmpty());
-    long deadlineNanos = clock.nanoTime() + timeoutNanos;
+    Map<QueryChannel, ReplicaStatus> statuses =
+        new TreeMap<>(Comparator.comparingInt(QueryChannel::getReplicaIndex));
+    long requiredStep = sufficientStep;
+    long queryNanos = clock.nanoTime();
+    long deadlineNanos = queryNanos + timeoutNanos;
+    long intervalNanos = MIN_STATUS_INTERVAL_NANOS;
     startStatusQueries();
-    pollUntil(isDecided, timeoutNanos / 10);
-    while (!isDecided.getAsBoolean() && clock.nanoTime() - deadlineNanos < 0) {
-      // An election or a restart may be about to end. Slow replicas keep their first request.
-      if (deadlineNanos - clock.nanoTime() > timeoutNanos / 2) {
+    while (clock.nanoTime() - deadlineNanos < 0) {
+      boolean hasQuorum = statuses.size() >= Limits.QUORUM_SIZE;
+      // Flushed steps are about to be final, or an election or a restart may be about to end.
+      if (clock.nanoTime() - queryNanos >= (hasQuorum ? intervalNanos : timeoutNanos / 10)
+          && deadlineNanos - clock.nanoTime() > timeoutNanos / 2) {
+        queryNanos = clock.nanoTime();
+        intervalNanos = Math.min(2 * intervalNanos, timeoutNanos / 10);
+        // Slow replicas keep their first request.
         channels.stream()
             .filter(channel -> !channel.isPending())
             .forEach(channel -> channel.startQuery(STATUS_REQUEST));
       }
-      pollUntil(isDecided, timeoutNanos / 10);
+      network.poll(handler, Math.min(intervalNanos, RETRY_NANOS));
+      updateSyncedStatuses(statuses);
+      requiredStep = Math.min(requiredStep, findLastPossiblyFinalStep(statuses));
+      if (statuses.isEmpty()
+          ? channels.stream().noneMatch(QueryChannel::isPending)
+          : findMaxFinalStep(statuses) >= requiredStep) {
+        break;
+      }
     }
     abortQueries();
-    Map<QueryChannel, ReplicaStatus> statuses = getSyncedStatuses();
-    if (isSufficient.getAsBoolean()) {
+    long finalStep = findMaxFinalStep(statuses);
+    if (!statuses.isEmpty() && finalStep >= requiredStep) {
       return statuses;
     }
-    long finalStep = findMaxFinalStep(statuses);
     List<QueryChannel> failed = new ArrayList<>();
     for (QueryChannel channel : channels) {
       ReplicaStatus status = statuses.get(channel);
-      if (status == null || !confirmsFinalStep(status, finalStep)) {
+      if (status == null || status.flushedStep() > finalStep) {
         failed.add(channel);
         if (channel.hasResult()) {
           channel.rejectResult(
               status == null
                   ? FeedError.NOT_SYNCED.getDescription()
-                  : "the replica has no sequencer, and holds later steps that may be final");
+                  : "the replica holds later steps that may be final");
         }
       }
     }
@@ -390,28 +401,26 @@ public final class FeedQueries implements AutoCloseable {
         failed);
   }
 
-  private static boolean isFinalStepKnown(
-      Map<QueryChannel, ReplicaStatus> statuses, long sufficientStep) {
-    long finalStep = findMaxFinalStep(statuses);
-    return (!statuses.isEmpty() && finalStep >= sufficientStep)
-        || statuses.values().stream().filter(status -> confirmsFinalStep(status, finalStep)).count()
-            >= Limits.QUORUM_SIZE;
-  }
-
   /** Every final step was flushed by a quorum, so one replica of any quorum holds it. */
-  private static boolean confirmsFinalStep(ReplicaStatus status, long finalStep) {
-    return status.hasSequencer() || status.flushedStep() <= finalStep;
+  private static long findLastPossiblyFinalStep(Map<QueryChannel, ReplicaStatus> statuses) {
+    return statuses.values().stream()
+        .mapToLong(ReplicaStatus::flushedStep)
+        .sorted()
+        .skip(Limits.QUORUM_SIZE - 1)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
-  private Map<QueryChannel, ReplicaStatus> getSyncedStatuses() {
-    Map<QueryChannel, ReplicaStatus> statuses = new LinkedHashMap<>();
+  /** A replica whose query is pending keeps its earlier status. */
+  private void updateSyncedStatuses(Map<QueryChannel, ReplicaStatus> statuses) {
     for (QueryChannel channel : channels) {
       ReplicaStatus status = channel.hasResult() ? ReplicaStatus.decode(channel.getResult()) : null;
       if (status != null && status.state() == ReplicaState.SYNCED) {
         statuses.put(channel, status);
+      } else if (!channel.isPending()) {
+        statuses.remove(channel);
       }
     }
-    return statuses;
   }
 
   private static long findMaxFinalStep(Map<QueryChannel, ReplicaStatus> statuses) {

@@ -92,6 +92,29 @@ class FeedQueriesTest extends FeedFixture {
   }
 
   @Test
+  void waitsForTheOutcomeOfStepsThatAQuorumHasFlushedAlthoughItHasASequencer() {
+    log.addRandomBlocks(1);
+    replicas.forEach(replica -> replica.flushBlocks(log));
+    assertThatThrownBy(openQueries(OPERATOR)::getFinalStep)
+        .hasMessageContaining("steps that may be final");
+
+    // On a busy venue, the replicas always hold later steps.
+    long flushedStep = log.getLastStep();
+    long startNanos = clock.nanoTime();
+    Runnable waitAction =
+        () -> {
+          runCycles(1);
+          if (clock.nanoTime() - startNanos > 3_000_000 && log.getLastStep() == flushedStep) {
+            finalizeLog();
+            log.addRandomBlocks(1);
+            replicas.forEach(replica -> replica.flushBlocks(log));
+          }
+        };
+    assertThat(openQueries(OPERATOR, waitAction).getFinalStep()).isEqualTo(flushedStep);
+    assertThat(clock.nanoTime() - startNanos).isLessThan(9_000_000);
+  }
+
+  @Test
   void neitherWaitsForAStalledApplierNorAcceptsAStaleReplicaInstead() {
     applyLog();
     replicas.stream().skip(3).forEach(ScriptedReplica::stop);
