@@ -6,9 +6,12 @@
 
 **Cause.** Heartbeats that had waited in the socket counted as fresh.
 
-**Fix.** After a pause of over a timeout, heartbeats confirm nothing until a poll has found the socket empty. Such a program must poll for up to 100 ms more to see `isCurrent()`.
+**Fix.** A heartbeat is dated by the last read before it that emptied the socket. After a pause, a program must poll for up to 100 ms more to see `isCurrent()`.
+
+**Failed attempt.** A flag that a pause between polls set, and an empty poll cleared. Another independent model tester showed on 138fdb5 that it missed time in callbacks, and stayed set for a reader
+that waits on a busy venue. `FeedReaderTest.heartbeatsThatWaitedForACallbackConfirmNothing` and `isCurrentAgainAfterAPauseAlthoughNoPollIsEmpty` failed with it.
 
 **Test.** `FeedReaderTest.heartbeatsThatWaitedForAPollConfirmNothing`, which failed before the fix. `connectsAndLeavesSilentAndPartitionedReplicasAtAnyPollInterval` had
 asserted the wrong answer for its longest interval, and now expects false there.
 
-The reproduction passed on fdee6f3.
+The three reproductions pass.

@@ -42,6 +42,9 @@ public final class FeedClient implements AutoCloseable {
   /** Bounds the wait for a connection also where the clock does not advance inside a poll. */
   private static final int MAX_CONNECT_POLLS = 30;
 
+  /** A read that fills the receive buffer delivers more, whatever the sizes of its messages. */
+  private static final int MAX_DRAINING_READ_BYTES = FeedMessages.MAX_MESSAGE_BYTES / 4;
+
   private final Network network;
   private final NanoClock clock;
   private final Executor connectExecutor;
@@ -65,8 +68,16 @@ public final class FeedClient implements AutoCloseable {
   /** Whether a FINALITY has arrived since the deadline was last extended. */
   private boolean hasHeartbeat;
 
-  /** Whether messages can have waited in the socket for over a timeout. */
-  private boolean hasOldMessages;
+  /** No unread message of this request arrived before this time. */
+  private long drainedNanos;
+
+  private long lastDrainingReadNanos;
+
+  /** The size of the messages of the current read. */
+  private int readBytes;
+
+  /** The {@link #drainedNanos} of the last FINALITY. */
+  private long confirmedNanos;
 
   private int replicaIndex;
   private @Nullable String fatalFailure;
@@ -76,10 +87,7 @@ public final class FeedClient implements AutoCloseable {
   private long lastPollNanos;
   private long lastFinalityNanos;
 
-  /**
-   * The final step of this request's last FINALITY, or -1 if that is old or came without a
-   * sequencer.
-   */
+  /** The final step of this request's last FINALITY, or -1 if that came without a sequencer. */
   private long liveFinalStep = -1;
 
   /**
@@ -210,13 +218,13 @@ public final class FeedClient implements AutoCloseable {
 
   /**
    * Returns true if the replica follows a sequencer, has answered within the timeout, and has no
-   * undelivered step that it has reported as final. After a pause of over a timeout between polls,
-   * it is false until the replica's next heartbeat.
+   * undelivered step that it has reported as final. After a pause of over a timeout, between polls
+   * or in a callback, it is false until the replica's next heartbeat.
    */
   public boolean isCurrent() {
     return liveFinalStep >= 0
         && decoder.isCompleteThrough(liveFinalStep)
-        && clock.nanoTime() - deadlineNanos < 0;
+        && clock.nanoTime() - confirmedNanos < timeoutNanos;
   }
 
   /** Returns the count of connections that failed since a replica last served this client. */
@@ -256,12 +264,7 @@ public final class FeedClient implements AutoCloseable {
         }
         deadlineNanos += Math.max(0, pauseNanos - timeoutNanos / MIN_POLLS_PER_HANDSHAKE);
       }
-      if (pauseNanos > timeoutNanos) {
-        hasOldMessages = true;
-        liveFinalStep = -1;
-      }
       int workCount = pollNetwork(waitNanos);
-      hasOldMessages &= workCount > 0;
       if (isSubscribed && fatalFailure != null) {
         unsubscribe();
         throw new FeedException(
@@ -325,7 +328,15 @@ public final class FeedClient implements AutoCloseable {
           network.connect(feedAddresses.get(replicaIndex), Principal.ofReplica(replicaIndex));
       extendDeadline();
     }
+    readBytes = 0;
     int workCount = network.poll(handler, Math.min(waitNanos, timeoutNanos / 10));
+    if (readBytes <= MAX_DRAINING_READ_BYTES) {
+      // After a backlog, the first such read only makes space for what the sender has kept back.
+      if (startNanos - lastDrainingReadNanos < timeoutNanos && startNanos - drainedNanos > 0) {
+        drainedNanos = startNanos;
+      }
+      lastDrainingReadNanos = startNanos;
+    }
     // The time from before the callbacks, because their duration is not the replica's silence.
     if (connection != null && startNanos - deadlineNanos >= 0) {
       switchReplica(
@@ -337,9 +348,9 @@ public final class FeedClient implements AutoCloseable {
   private void sendRequest() {
     decoder.startRequest().encode(requestBuffer);
     monitor.startRequest();
-    hasOldMessages = false;
     liveFinalStep = -1;
     lastFinalityNanos = clock.nanoTime();
+    drainedNanos = lastFinalityNanos;
     extendDeadline();
     if (connection != null && !connection.send(requestBuffer, 0, FeedRequest.BYTES)) {
       switchReplica("the request queue is full", false);
@@ -453,7 +464,8 @@ public final class FeedClient implements AutoCloseable {
     if (hasSequencer && isComplete) {
       failures.recordSuccess();
     }
-    liveFinalStep = hasSequencer && !hasOldMessages ? finalStep : -1;
+    liveFinalStep = hasSequencer ? finalStep : -1;
+    confirmedNanos = drainedNanos;
     decoder.deliverFinality(finalStep);
   }
 
@@ -469,6 +481,7 @@ public final class FeedClient implements AutoCloseable {
     @Override
     public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
       if (source.equals(connection)) {
+        readBytes += length;
         receiveMessage(buffer, offset, length);
       }
     }

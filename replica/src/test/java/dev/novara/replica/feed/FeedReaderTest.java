@@ -124,6 +124,45 @@ final class FeedReaderTest extends FeedFixture {
   }
 
   @Test
+  void heartbeatsThatWaitedForACallbackConfirmNothing() {
+    log.addRandomBlocks(1);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntil(subscriber.client::isCurrent);
+    subscriber.isPaused = true;
+    log.addRandomBlocks(1);
+    applyLog();
+    subscriber.onRow =
+        () -> {
+          subscriber.onRow = () -> {};
+          runCycles(TIMEOUT_CYCLES / 2);
+          replicas.getFirst().isPaused = true;
+          runCycles(2 * TIMEOUT_CYCLES);
+        };
+
+    while (subscriber.client.poll(0) > 0) {}
+
+    assertThat(subscriber.progressStep).isEqualTo(log.getLastStep());
+    assertThat(subscriber.client.isCurrent()).isFalse();
+  }
+
+  @Test
+  void isCurrentAgainAfterAPauseAlthoughNoPollIsEmpty() {
+    log.addRandomBlocks(1);
+    applyLog();
+    FeedClient client = openWaitingClient(OPERATOR, new RecordingSubscriber());
+    client.subscribe(1, ALL);
+    pollUntilComplete(client, 1);
+    runCycles(2 * TIMEOUT_CYCLES);
+
+    for (int count = 0; count < 5; count++) {
+      assertThat(client.poll(Long.MAX_VALUE)).isPositive();
+    }
+
+    assertThat(client.isCurrent()).isTrue();
+  }
+
+  @Test
   void countsFailuresWhileOnlyAPartitionedReplicaIsReachable() {
     log.addRandomBlocks(1);
     applyLog();
