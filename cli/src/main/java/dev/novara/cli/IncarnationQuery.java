@@ -56,7 +56,7 @@ final class IncarnationQuery implements FeedListener {
   static OptionalLong findTimeMicros(FeedAccess access, long step, Duration timeout) {
     var query = new IncarnationQuery(timeout);
     try (FeedClient client = access.openClient(query)) {
-      client.subscribe(step, FeedFilter.ALL);
+      client.subscribe(step, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
       while (query.firstTimeMicros.isEmpty() && System.nanoTime() - query.deadlineNanos < 0) {
         client.poll(POLL_NANOS);
       }

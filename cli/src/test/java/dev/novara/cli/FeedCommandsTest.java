@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedCommandsTest {
   private Path configFile;
@@ -100,6 +101,22 @@ class FeedCommandsTest {
         runNovara("verify", Files.write(certificate, altered), "--keys", directory);
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("does not match");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the replicas sign a request, and not its result",
+      withExceptions = AssertionError.class)
+  void certificateShowsThatItsOrderWasRejected(@TempDir Path directory) {
+    var options = new LocalClusterOptions(new VenueSettings(1, 1, 100), CpuLayout.createSleeping());
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      configFile = cluster.getConfigFile();
+      runCommand("halt").assertSuccess();
+      runCommand("order", "--side=buy", "--price=1", "--quantity=1");
+
+      assertThat(runCommand("certificate", "--step=2", "-o", directory.resolve("cert")).output())
+          .contains("type=limit", "halted");
+    }
   }
 
   @Test

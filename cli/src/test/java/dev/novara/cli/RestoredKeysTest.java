@@ -97,6 +97,17 @@ class RestoredKeysTest {
   void laneRevokeOnTwoHostsAtOnceWritesOneKey() throws IOException {
     configFile = StoredCluster.VERSION_2.unpackFiles(directory);
     restoreBackup();
+    // The history then has an earlier restore too.
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("halt").assertSuccess();
+      cluster.stopInOrder();
+    }
+    IoUtil.delete(directory.resolve("backup").toFile(), false);
+    runCommand(
+            "backup %s -o %s"
+                .formatted(directory.resolve("data/replica0"), directory.resolve("backup")))
+        .assertSuccess();
+    restoreBackup();
     try (var _ = LocalCluster.start(configFile, directory)) {
       assertHostsChooseOneKeyStep();
     }
