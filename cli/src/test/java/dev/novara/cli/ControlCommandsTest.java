@@ -2,11 +2,13 @@ package dev.novara.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
+import dev.novara.client.OrderRequest;
 import dev.novara.client.Response;
 import dev.novara.client.TradingConfig;
 import dev.novara.client.TradingListener;
@@ -170,6 +172,36 @@ class ControlCommandsTest {
       session.openDepthBook().close();
       assertThat(record.getHeartbeat()).isNotEqualTo(heartbeat);
     }
+  }
+
+  @Test
+  void sessionReleasesItsLaneAfterARefusedCloseInACallback() {
+    ClusterConfig config = cluster.getConfig();
+    var tradingConfig =
+        new TradingConfig(
+            config.sequencers().getFirst().laneDirectory(),
+            config.keyDirectory(),
+            config.getFeedAddresses(),
+            directory.resolve("closing-checkpoint"));
+    var options = new LaneClientOptions().setStateFile(directory.resolve("closing-state"));
+    List<TradingSession> sessions = new ArrayList<>();
+    var listener =
+        new TradingListener() {
+          @Override
+          public void onResponse(Response response) {
+            sessions.getFirst().close();
+          }
+        };
+    try (TradingSession session = TradingSession.open(tradingConfig, listener, options, 7)) {
+      sessions.add(session);
+      waitUntil(() -> session.poll() >= 0 && session.isReady());
+      // Id 0 is malformed, so the request changes nothing.
+      session.submit(new OrderRequest().setCancel(7, 0, 0), Duration.ofMinutes(1));
+      assertThatThrownBy(() -> waitUntil(() -> session.poll() < 0))
+          .hasMessage("a callback must not call close");
+    }
+
+    TradingSession.open(tradingConfig, new TradingListener() {}, options, 7).close();
   }
 
   /** A write to a named pipe blocks until it has a reader, as one to a slow disk does. */

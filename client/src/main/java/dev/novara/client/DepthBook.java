@@ -159,7 +159,12 @@ public final class DepthBook implements AutoCloseable {
     if (failure != null) {
       throw failure;
     }
-    reportChanges();
+    if (reportIndex >= 0) {
+      reportChanges();
+      if (client.isClosed()) {
+        return 0;
+      }
+    }
     try {
       int totalCount = 0;
       int workCount = client.poll(waitNanos);
@@ -260,7 +265,7 @@ public final class DepthBook implements AutoCloseable {
     if (reportIndex < 0) {
       return;
     }
-    for (; reportIndex < pendingChanges.size(); reportIndex += CHANGE_WORDS) {
+    for (; reportIndex < pendingChanges.size() && !client.isClosed(); reportIndex += CHANGE_WORDS) {
       Side side = getSide(pendingChanges, reportIndex);
       int price = pendingChanges.getInt(reportIndex + 1);
       listener.onLevel(

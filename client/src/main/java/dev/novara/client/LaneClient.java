@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the requests of one lane, and reports what becomes of them to a {@link LaneListener}. One
- * thread uses it. While connected, it allocates nothing and makes no system call.
+ * thread uses it. While connected, it allocates nothing and makes no system call, except to flush a
+ * named state file in each new epoch.
  *
  * <pre>{@code
  * try (LaneClient client = LaneClient.open(laneDirectory, lane, listener)) {
@@ -402,15 +403,19 @@ public final class LaneClient implements AutoCloseable {
   /** Stores the state, and releases the lane. Open results are reported to the next client. */
   @Override
   public void close() {
-    if (isPolling) {
-      throw new IllegalStateException("a callback must not call close");
-    }
+    checkClosable();
     if (!isClosed) {
       isClosed = true;
       commitState();
       session.publishExit(getUnansweredCount() != 0);
       dispatcher.detachArguments();
       CloseHelper.closeAll(flusher, feed, files);
+    }
+  }
+
+  void checkClosable() {
+    if (isPolling) {
+      throw new IllegalStateException("a callback must not call close");
     }
   }
 

@@ -184,6 +184,7 @@ public final class TradingSession implements AutoCloseable {
   /** Writes the checkpoint, and releases the lane. */
   @Override
   public void close() {
+    client.checkClosable();
     if (!isClosed) {
       isClosed = true;
       AutoCloseable lastCheckpoint =

@@ -157,6 +157,32 @@ final class DepthBookTest extends FeedFixture {
     assertThat(callCount).hasValue(1);
   }
 
+  @Test
+  void listenerThatClosesTheBookInARepeatGetsNoFurtherLevel() {
+    log.addStep(2, OrderType.LIMIT, OrderFlags.SELL, 1, 101, 1, 0);
+    log.addStep(2, OrderType.LIMIT, OrderFlags.SELL, 2, 102, 1, 0);
+    log.sealBlock();
+    applyLog();
+    DepthBook book = openBook();
+    followLog(book);
+    var callCount = new AtomicInteger();
+    book.setListener(
+        (_, _, _, _) -> {
+          if (callCount.incrementAndGet() == 1) {
+            throw new IllegalStateException("the first call fails");
+          }
+          book.close();
+        });
+    log.addStep(2, OrderType.MASS_CANCEL, 0, 3, 0, 0, 0);
+    log.sealBlock();
+    applyLog();
+    assertThatThrownBy(() -> runUntil(() -> book.poll(0) < 0)).hasMessage("the first call fails");
+
+    book.poll(0);
+
+    assertThat(callCount).hasValue(2);
+  }
+
   private DepthBook openBook() {
     return new DepthBook(
         openQueries(READER), Depth.MAX_LEVEL_COUNT, listener -> openClient(READER, listener));
