@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.client.FinalityView.Outcome;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.lane.ControlBlock;
 import java.lang.foreign.Arena;
@@ -164,6 +165,13 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
         results, isProbeFinal, limit, entry -> listener.onRevoked(response.wrap(entry)));
   }
 
+  /** Two restores of one backup use the same epochs and steps. */
+  private boolean isOfReplacedIncarnation(int epoch) {
+    long incarnation = state.getInheritedIncarnation();
+    return Incarnations.getGeneration(epoch) == incarnation >>> Integer.SIZE
+        && finality.getIncarnation(epoch) != incarnation;
+  }
+
   private void endInheritedEntries(
       OpenQueue queue, boolean isProbeFinal, int limit, LongConsumer revocationHandler) {
     long limitCount = callbackCount + limit;
@@ -172,7 +180,7 @@ final class CallbackDispatcher implements RequestChannel.ResponseHandler {
       if (outcome == Outcome.OPEN && !isProbeFinal) {
         return;
       }
-      if (outcome != Outcome.FINAL) {
+      if (outcome != Outcome.FINAL || isOfReplacedIncarnation(queue.getEpoch(queue.head))) {
         revocationHandler.accept(queue.getEntryAddress(queue.head));
         callbackCount++;
       }

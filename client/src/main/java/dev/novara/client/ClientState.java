@@ -17,6 +17,7 @@ import org.agrona.UnsafeApi;
  * <pre>
  * offset 0    magic, format version, lane, requestCapacity, openCapacity, cluster id
  * offset 48   the commit count plus 1 at the last close, stored after the file was flushed
+ * offset 56   the last incarnation that the history had before a resume, or 0
  * offset 64   commit count; end of the published requests; end of the received responses;
  *             ends of the reported outcomes of results and of events; end of the stored results;
  *             for each block of cursors, the sequence number of its oldest open result plus 1
@@ -41,6 +42,7 @@ final class ClientState {
   private static final int OPEN_CAPACITY_OFFSET = 32;
   private static final int CLUSTER_ID_OFFSET = 40;
   private static final int CLOSED_COUNT_OFFSET = 48;
+  private static final int INHERITED_INCARNATION_OFFSET = 56;
   private static final int COMMIT_COUNT_OFFSET = 64;
   private static final int PUBLISHED_END_OFFSET = 72;
   private static final int RECEIVED_END_OFFSET = 80;
@@ -288,6 +290,11 @@ final class ClientState {
     }
     bindCluster(point.clusterId);
     raiseDeferredFloor();
+    if (!hasInheritedEntries()) {
+      UnsafeApi.putLong(
+          address + INHERITED_INCARNATION_OFFSET,
+          history.findIncarnation(history.findGeneration(Long.MAX_VALUE)));
+    }
     resumeCheck.resumeAt(point, eventStep);
     if (areResultsIntact()) {
       results.deliveredEnd = getStoredResultEnd();
@@ -326,6 +333,11 @@ final class ClientState {
     return eventEpoch == 0
         && replayStep != 0
         && (results.head != results.deliveredEnd || events.head != receivedEventEnd);
+  }
+
+  /** Returns the incarnation of the newest inherited entries, or 0. */
+  long getInheritedIncarnation() {
+    return getWord(INHERITED_INCARNATION_OFFSET);
   }
 
   /** Keeps the times of another boot's clock from delaying the notices of open entries. */

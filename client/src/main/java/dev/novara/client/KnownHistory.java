@@ -115,6 +115,25 @@ final class KnownHistory {
     return 0;
   }
 
+  /** Returns the id of the incarnation of {@code generation}, or 0 if the ring lacks its start. */
+  long findIncarnation(int generation) {
+    var incarnations = new Long2LongHashMap(-1);
+    copyIncarnations(incarnations);
+    return Math.max(0, incarnations.get(generation));
+  }
+
+  /** Returns the first step after the first restore, or 1 if the ring lacks that. */
+  long findFirstRestoredStep() {
+    long step = 1;
+    for (long index = getEpochCount() - 1; index >= getOldestIndex(); index--) {
+      if (Incarnations.getGeneration(getEpoch(index)) == 0) {
+        return step;
+      }
+      step = getFirstStep(index);
+    }
+    return 1;
+  }
+
   /** Adds the id of each incarnation whose first epoch is in the ring, by generation. */
   void copyIncarnations(Long2LongHashMap incarnations) {
     for (long index = getOldestIndex() + 1; index < getEpochCount(); index++) {

@@ -49,8 +49,12 @@ final class ResumeCheck {
           eventStep != 0 && step >= UnsafeApi.getLong(address) && step - 1 <= eventStep;
       if (isBare && (generation == 0 || isDelivered)) {
         storeExpectation(step, (long) generation << Integer.SIZE);
+      } else if (isBare) {
+        // A mistaken step must not cost the state the restores that it has followed.
+        throw createEarlierRestore(
+            step, history.findFirstRestoredStep(), history.findIncarnation(generation));
       } else {
-        storeExpectation(step, isBare ? 0 : point.incarnation);
+        storeExpectation(step, point.incarnation);
         history.truncate(0);
       }
     }
@@ -73,13 +77,7 @@ final class ResumeCheck {
     long expected = getIncarnation();
     if (getGeneration(previousIncarnation) >= getGeneration(expected)) {
       if (firstStep < getStep() && firstStep > history.getFinalStep()) {
-        throw new HistoryDivergedException(
-            ("the venue was restored or lost data after step %d, so the steps before the resume step"
-                    + " %d may have been replaced. Discard every result after step %1$d, and resume"
-                    + " from step %d; or, if they are of incarnation %d, pass that to setResumeStep")
-                .formatted(firstStep - 1, getStep(), firstStep, incarnation),
-            firstStep - 1,
-            getStep() - 1);
+        throw createEarlierRestore(getStep(), firstStep, incarnation);
       }
     } else if (getGeneration(incarnation) >= getGeneration(expected)
         && (int) expected != 0
@@ -93,6 +91,17 @@ final class ResumeCheck {
     if (getGeneration(incarnation) < getGeneration(getIncarnation())) {
       throw createUnknownIncarnation();
     }
+  }
+
+  private static HistoryDivergedException createEarlierRestore(
+      long resumeStep, long firstStep, long incarnation) {
+    return new HistoryDivergedException(
+        ("the venue was restored or lost data after step %d, so the steps before the resume step"
+                + " %d may have been replaced. Discard every result after step %1$d, and resume"
+                + " from step %d; or, if they are of incarnation %d, pass that to setResumeStep")
+            .formatted(firstStep - 1, resumeStep, firstStep, incarnation),
+        firstStep - 1,
+        resumeStep - 1);
   }
 
   private HistoryDivergedException createUnknownIncarnation() {

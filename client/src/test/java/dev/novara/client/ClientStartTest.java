@@ -343,6 +343,36 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
+  void resumeRevokesAResultWhoseEpochAndStepASecondRestoreHasUsedAgain() {
+    restOrder();
+    EpochHistory backup = venue.getHistory();
+    venue.restoreBackup(backup, 1);
+    client = openClient(createOptions().setFeed(createFeed()));
+    settle();
+    client.offer(createOrder());
+    pollClient();
+    venue.restoreBackup(backup, 1);
+    fillOrder();
+    lines.clear();
+    // The first client ends before its first poll.
+    openClient(createOptions().setFeed(createFeed()).setResumeStep(2));
+    resumeClient(ResumePoint.ofStep(2));
+    assertThat(lines).containsExactly("REVOKED 2", "FILL at 2");
+  }
+
+  @Test
+  void refusedBareStepLeavesTheStateAsItWas() {
+    restOrder();
+    venue.restoreBackup(venue.getHistory(), 1);
+    client = openClient(createOptions());
+    restOrder();
+    restOrder();
+    assertRefusal(ResumePoint.ofStep(1004), 1);
+    resumeClient(ResumePoint.ofStep(4));
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+  }
+
+  @Test
   void resumeRevokesAResultOfAnEpochAboveThoseOfTheRestoredVenue() {
     restOrder();
     EpochHistory backup = venue.getHistory();
