@@ -5,5 +5,5 @@
 - **Cause:** `unistd.h` was not included, which GCC 12 only warns about.
 - **Fix:** The include.
 - **Test:** `ClientProgramsTest` compiles with `-Werror=implicit-function-declaration`.
-  Not run without the fix.
+  Seen to fail without the fix.
 - **Reproduction:** The script passes with the fix.

@@ -4,5 +4,5 @@
 - **Symptom:** Not seen on processes. An order that the venue rejected as `book_full` would rest.
 - **Cause:** A missing column read as empty, and only that column shows the rejections that depend on the size of the venue.
 - **Fix:** Such a file is refused. Two tests whose exports lacked the column now have it.
-- **Test:** `OrderFileTest.anExportWithoutItsResultsIsRefused`. Not run without the fix.
+- **Test:** `OrderFileTest.anExportWithoutItsResultsIsRefused`. Seen to fail without the fix.
 - **Reproduction:** There is no script.

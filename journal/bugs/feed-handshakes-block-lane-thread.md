@@ -4,6 +4,5 @@
 - **Symptom:** With two replicas paused, a stop of 1.2 s stalled 49 lanes for 10 s, and cancel on disconnect removed a live order.
 - **Cause:** The first fix for rare polls made `poll` wait up to 1 s for a connection. Feeds that share a thread waited in turn.
 - **Fix:** A client from `FeedClient.create` runs that wait on a thread of its own, and `poll` returns at once.
-- **Test:** `FeedClientTest.pollAfterAPauseLeavesTheWaitForASilentReplicaToAnotherThread`. It needs the new constructor, so it was not run
-  without the fix.
+- **Test:** `FeedClientTest.pollAfterAPauseLeavesTheWaitForASilentReplicaToAnotherThread`. It fails if the wait runs inside `poll`.
 - **Reproduction:** The script passes with the fix.

@@ -8,5 +8,5 @@
   such rejection, and such a recovery needs replicas of 0.5.0.
 - **Test:** `ClientRestartTest.resolvesARejectionThatTheLogHoldsWithoutItsFirmAfterAMove`,
   `FeedReaderTest.showsTheTagOfARejectionOnlyToItsLaneAndOnRequest`.
-  The first was seen to fail without the fix.
+  Both were seen to fail without the fix.
 - **Reproduction:** The script passes with the fix.

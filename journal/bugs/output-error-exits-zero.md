@@ -5,5 +5,5 @@
 - **Cause:** A `PrintStream` only sets a flag, which few commands read.
 - **Fix:** `Main` checks the flag after every command, and exits with 2. It prints nothing for a pipe that its reader has closed.
 - **Test:** `FeedCommandsTest.commandsShowTheFinalStateOfARealCluster`.
-  Not run without the fix.
+  Seen to fail without the fix.
 - **Reproduction:** The script passes with the fix.

@@ -4,5 +4,5 @@
 - **Symptom:** Not seen on processes.
 - **Cause:** The first client created the lock file, readable by its owner alone.
 - **Fix:** The lane directory is created with its lock files. One of an earlier release gets them after the next boot.
-- **Test:** `LaneFilesTest.lockFileExistsBeforeTheFirstClient`, which does not change users. Not run without the fix.
+- **Test:** `LaneFilesTest.lockFileExistsBeforeTheFirstClient`, which does not change users. Seen to fail without the fix.
 - **Reproduction:** There is no script.

@@ -11,4 +11,4 @@ outcomes behind them, which get their delay notices. A first fix published heart
 
 **Cost.** One thread for each epoch, and one comparison in a `poll` that has input.
 
-**Test.** `StateFlushTest`. The reproduction passes.
+**Test.** `StateFlushTest`, which fails if the events do not wait, or `open` publishes no heartbeat. The reproduction passes.
