@@ -177,12 +177,15 @@ class ReplicaScenarioTest {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST, 50)) {
       Cluster cluster = scenario.cluster;
       ReplicaService replica = scenario.getReplica(2);
-      scenario.runMillis(80);
-      for (ReplicaService peer : scenario.getReplicas(0, 1, 3, 4)) {
-        cluster.waitUntil(
-            "the log is pruned", () -> peer.tryPruneLog(cluster.finalLog.getLastBlockIndex() / 2));
-      }
       for (int trial = 0; trial < 12; trial++) {
+        // A replacement copies all blocks since the last prune, and the log grows meanwhile.
+        long startIndex = cluster.finalLog.getLastBlockIndex();
+        scenario.runMillis(80);
+        for (ReplicaService peer : scenario.getReplicas(0, 1, 3, 4)) {
+          cluster.waitUntil(
+              "the log is pruned",
+              () -> peer.tryPruneLog((startIndex + cluster.finalLog.getLastBlockIndex()) / 2));
+        }
         long installCount = scenario.getCount(Coverage.Event.SNAPSHOT_INSTALLS);
         replica.wipeDisk();
         assertThat(
