@@ -84,6 +84,11 @@ class LoadApplication : public FIX::NullApplication {
 
   void fromApp(const FIX::Message& message, const FIX::SessionID& id) throw() override {
     auto get_value = [&](int tag) { return message.isSetField(tag) ? message.getField(tag) : ""; };
+    // The reset at the first Logon repeats the reports that an earlier run has not confirmed.
+    if (message.getHeader().isSetField(FIX::FIELD::PossResend) &&
+        get_value(FIX::FIELD::ClOrdID).rfind(std::to_string(getpid()) + "-", 0) != 0) {
+      return;
+    }
     Firm& firm = firms[get_firm_number(id)];
     std::lock_guard<std::mutex> lock(firm.mutex);
     string exec_type = get_value(FIX::FIELD::ExecType);

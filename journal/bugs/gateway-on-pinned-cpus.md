@@ -4,5 +4,5 @@
 - **Symptom:** Its affinity included the round thread's CPU.
 - **Cause:** `Members.getBackgroundCpus` compared the texts of the hosts.
 - **Fix:** Hosts that are both addresses of this machine count as one, for every role.
-- **Test:** `ClusterFileTest.recognizesAnotherAddressOfTheSameMachine`. It was not run on the old code.
+- **Test:** `ClusterFileTest.recognizesAnotherAddressOfTheSameMachine`. It fails with the fix taken out.
 - **Reproduction:** It passes.

@@ -4,5 +4,5 @@
 - **Symptom:** A firm that ignored a gap, logged out and then reset never got its fill.
 - **Cause:** The close proves only that this connection's bytes were read. The fix for [resets](sequence-reset-loses-fill.md) had this gap.
 - **Fix:** It counts only if no report was unconfirmed at the Logon, or a reset or a resend has covered them.
-- **Test:** `ReportDeliveryTest.aCloseAfterALogoutConfirmsOnlyTheReportsOfItsConnection`. It was not run on the old code.
+- **Test:** `ReportDeliveryTest.aCloseAfterALogoutConfirmsOnlyTheReportsOfItsConnection`. It fails with the fix taken out.
 - **Reproduction:** It passes.

@@ -4,5 +4,5 @@
 - **Symptom:** After a restore that lacked the step of a Canceled report, the gateway served, and the order traded.
 - **Cause:** The history was checked only below the stored resume step, and results were reported ahead of that.
 - **Fix:** The gateway checks its own feed with `HistoryVerifier`, up to the last step of which any firm had a report, before it passes on any step.
-- **Test:** `HistoryVerifierTest.detectsTheLossOfAUsedStepAboveTheResumeStep`. It covers the new class, and was not run on the old code.
+- **Test:** `HistoryVerifierTest.detectsTheLossOfAUsedStepAboveTheResumeStep`. It covers the new class. `GatewayRestartTest.exitsIfTheVenueHasLostAReportedStepAboveTheResumePoint` fails if the gateway verifies only up to its resume step.
 - **Reproduction:** It passes.

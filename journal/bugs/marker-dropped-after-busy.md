@@ -5,5 +5,5 @@
 - **Cause:** A marker had 100 attempts, 1 ms apart.
 - **Fix:** It is repeated until it is applied, at intervals that double up to 100 ms. The limit kept markers from moving the lead, but they are no
   longer offered while another host leads.
-- **Test:** `LogMarkerTest`. It was not run on the old code.
+- **Test:** `LogMarkerTest`. It fails with the fix taken out.
 - **Reproduction:** It passes.

@@ -6,5 +6,5 @@
   address is on no local interface for remote.
 - **Fix:** If no sequencer is recognized as local, all with the gateway's lane directory count as local. With equal paths on two such hosts, a request
   from before a restart is then answered only when the lead returns.
-- **Test:** `LeaderLocationTest`. It was not run on the old code.
+- **Test:** `LeaderLocationTest`. It fails with the fix taken out.
 - **Reproduction:** It passes.

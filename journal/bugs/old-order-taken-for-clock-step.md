@@ -6,7 +6,7 @@
 
 **Cause.** It followed the newer gap fill, so its SendingTime went back to about the true time, which `FirmClock` takes for a correction.
 
-**Fix.** Messages with PossDupFlag take no part in that rule. It costs nothing.
+**Fix.** Messages with PossDupFlag take no part in that rule, nor, since another tester found that variant, does a SequenceReset without it. It costs nothing.
 
 **Test.** `SessionTimingTest.anOrderBehindAGapFillIsNoClockCorrection`, which failed before the fix.
 

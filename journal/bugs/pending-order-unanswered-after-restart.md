@@ -5,5 +5,5 @@
 - **Cause:** Only the lane client's probe, which needs a local leader, proved that the order was not applied.
 - **Fix:** `LeaderLocation` asks the replicas. If the highest promise of a synced majority belongs to another host, every request of this host is
   decided once the feed has that epoch and their flushed steps. Open provisional notices end then too.
-- **Test:** `GatewayRestartTest.answersAndReportsWithoutASequencerOnItsHost`. It was not run on the old code.
+- **Test:** `GatewayRestartTest.answersAndReportsWithoutASequencerOnItsHost`. It fails with the fix taken out.
 - **Reproduction:** It passes.

@@ -6,7 +6,7 @@
 - **Fix:** Reported fills and removals also log one, at once and then at most each second. Cost: up to one rejected step a second for each lane. A
   window remains: the last second before the crash, and the time in which another host leads, where markers would only move the lead. Closing it needs
   a final marker before each report, which stops all reports while another host leads. Such a repeat has PossResend and its ExecID.
-- **Test:** `GatewayRestartTest.theLogExposesACopyThatLacksOnlyAFill`. It was not run on the old code.
+- **Test:** `GatewayRestartTest.theLogExposesACopyThatLacksOnlyAFill`. It fails with the fix taken out.
 - **Reproduction:** It passes. Its control, without the copy, now fails: that firm never confirms the fill and then resets, so it gets the
   [flagged repeat](sequence-reset-loses-fill.md).
 - **Still open:** `GatewayRestartTest.anOldCopyRepeatsNoFillThatWasReportedWithoutASequencer` is expected to fail. After the restore, the host

@@ -8,7 +8,7 @@
   order, and a new entry its priority. Cost: one step for each order, once, and one comparison in the book's general path. A close and a `resume`
   before the new gateway's first start remain uncovered.
 - **Test:** `GatewayRestartTest.upgradedOrdersExpireAtACloseWithoutTheGateway`, `StoreTest.theDayFlagOfAnOrderOfVersion1FollowsItsTimeInForce`, and
-  `VenueControlsTest` for the step and its rollback. They were not run on the old code.
+  `VenueControlsTest` for the step and its rollback. They fail with the fix taken out.
 - **Reproduction:** It passes.
 - **Still open:** `GatewayRestartTest.anUpgradedOrderDoesNotOutliveACloseAndAResumeBeforeTheFirstStart` is expected to fail, and so is
   `anUpgradedGoodTillCancelOrderOutlivesAClose`. Release 0.2.0 read TimeInForce only to choose the order type, and put it neither into its store, its reports nor the log. Day

@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 import org.agrona.concurrent.NanoClock;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.field.MsgType;
 import quickfix.field.OrigSendingTime;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
@@ -69,7 +70,7 @@ final class FirmClock {
     long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
     offsetMillis += getCorrectionMillis(message);
     hasUnmeasuredStep |= isSteppedBack(message);
-    if (!isDuplicate(message)) {
+    if (!isOutOfOrder(message)) {
       lastSendingMillis = sendingMillis;
     }
     // The Logon can have been delayed. One time in the future must not make all others stale.
@@ -92,7 +93,7 @@ final class FirmClock {
    * was stepped back. No delay makes a SendingTime precede that of an earlier message.
    */
   boolean needsMeasurement(Message message) throws FieldNotFound {
-    return (isSteppedBack(message) || (hasUnmeasuredStep && !isDuplicate(message)))
+    return (isSteppedBack(message) || (hasUnmeasuredStep && !isOutOfOrder(message)))
         && isStale(getAge(message).minusMillis(getCorrectionMillis(message)));
   }
 
@@ -118,13 +119,18 @@ final class FirmClock {
   }
 
   private boolean isSteppedBack(Message message) throws FieldNotFound {
-    return !isDuplicate(message)
+    return !isOutOfOrder(message)
         && lastSendingMillis - getTimeMillis(message, SendingTime.FIELD) > MAX_DEVIATION_MILLIS;
   }
 
-  /** A resend or a gap fill is newer than the messages that waited behind the gap. */
-  private static boolean isDuplicate(Message message) {
-    return message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y");
+  /** A resend or a SequenceReset is newer than the messages that waited behind the gap. */
+  private static boolean isOutOfOrder(Message message) {
+    return message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y")
+        || message
+            .getHeader()
+            .getOptionalString(MsgType.FIELD)
+            .orElse("")
+            .equals(MsgType.SEQUENCE_RESET);
   }
 
   /** After a step back to the true time, {@code message} is no older than the previous one. */

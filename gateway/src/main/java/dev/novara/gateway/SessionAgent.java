@@ -166,6 +166,10 @@ final class SessionAgent implements Agent {
       var state = new LaneState();
       state.endPoint = point;
       state.isHistoryKnown = point != null;
+      if (store.mayBeOldCopy()) {
+        // The markers since the release can be those of a later state of this store.
+        store.deleteValue(Table.RELEASED_LANE, lane, 0L);
+      }
       state.isReturning = store.findValue(Table.RELEASED_LANE, lane, 0L, Boolean.class) != null;
       state.mayRepeatReports = point != null && (store.mayBeOldCopy() || state.isReturning);
       // The markers of a lost store, or of a gateway that had the lane, are earlier than a new one.

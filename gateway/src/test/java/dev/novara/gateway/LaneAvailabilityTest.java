@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.GatewayCluster.GATEWAY;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
@@ -68,6 +69,18 @@ final class LaneAvailabilityTest {
         String step = getValue(fill, 17).split("-", -1)[0];
         waitUntil(() -> venue.runCommand("tail", "--from", step).contains(",cancel,"));
 
+        // After a reboot, the store could be a copy from before an earlier return of the lane.
+        venue.cluster.kill(GATEWAY);
+        Files.writeString(venue.cluster.getConfigFile(), text);
+        Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+        for (int attempt = 0; attempt < 2; attempt++) {
+          venue.cluster.restart(GATEWAY);
+          waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+          assertThat(venue.cluster.getProcess(GATEWAY).describeExit()).contains("is an old copy");
+        }
+
+        restartGateway(venue, text.replace("lanes = [1, 2]", "lanes = [1]"));
+        bystander.logOn("").logOut();
         restartGateway(venue, text);
         client.logOn(" 141=Y").expect("150=F 11=a 39=2 97=Y 17=" + getValue(fill, 17));
       }

@@ -41,14 +41,16 @@ final class SessionTimingTest {
     subject.advanceClock(1000, "150=8 58=stale");
   }
 
-  @Test
-  void anOrderBehindAGapFillIsNoClockCorrection() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderBehindAGapFillIsNoClockCorrection(boolean isGapFill) throws Exception {
     subject.logOn("34=1 52=" + formatTime(0), "35=A");
     subject.receive(ORDER + "34=3 11=a 52=" + formatTime(0), "35=2 7=2 16=0");
     subject.advanceClock(100);
     subject.advanceClock(10_000, "35=2 7=2 16=0");
     String time = formatTime(10);
-    subject.receive("35=4 34=2 43=Y 123=Y 36=3 52=" + time + " 122=" + time, "150=8 58=stale");
+    String gapFillFields = isGapFill ? " 43=Y 123=Y 122=" + time : "";
+    subject.receive("35=4 34=2 36=3 52=" + time + gapFillFields, "150=8 58=stale");
     assertThat(subject.requests).isEmpty();
   }
 
