@@ -110,11 +110,13 @@ final class FinalCheck {
         .filter(
             replica -> replica.hasOldDisk() || (hasOverridden && replica.hasStepOutsideFinalLog()))
         .forEach(ReplicaService::wipeDisk);
-    // Only the operator knows whether a disk with other steps is from an earlier restore.
+    // Only the operator knows whether a disk with other steps is from an earlier restore, and acts
+    // only if a sequencer names it.
     leaderlessCount = cluster.findActiveSequencer().isEmpty() ? leaderlessCount + 1 : 0;
     if (leaderlessCount == OLD_DISK_DELAY_CHECKS) {
       cluster.replicas.stream()
           .filter(ReplicaService::hasDiskOfEarlierRestore)
+          .filter(replica -> cluster.sequencers.stream().anyMatch(sequencer -> sequencer.isWaitingBecauseOf(replica)))
           .forEach(ReplicaService::wipeDisk);
     }
     boolean isWaiting =

@@ -33,6 +33,7 @@ abstract class Service {
   private @Nullable SimulatedProcess process;
   private int disableCount;
   private boolean isReady;
+  private String waitMessage = "";
 
   Service(Environment environment, SimulatedNetwork network, String name) {
     this.environment = environment;
@@ -135,13 +136,22 @@ abstract class Service {
     return (format, arguments) -> {
       EVENTS_BY_MESSAGE_PREFIX.forEach(
           (prefix, event) -> environment.coverage().add(event, format.startsWith(prefix) ? 1 : 0));
+      if (format.startsWith("waiting because")) {
+        waitMessage = format.formatted(arguments);
+      }
       if (environment.traceSink() != null) {
         environment.trace(name + ": " + format.formatted(arguments));
       }
     };
   }
 
+  /** Returns whether the process's last explanation of an outage names {@code cause}. */
+  final boolean isWaitingBecauseOf(Service cause) {
+    return waitMessage.contains(cause.name + ": ");
+  }
+
   private void onExit() {
+    waitMessage = "";
     environment.trace(name + " exits");
     process = null;
     isReady = false;
