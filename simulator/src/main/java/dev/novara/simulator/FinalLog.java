@@ -3,6 +3,7 @@ package dev.novara.simulator;
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepListener;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
@@ -145,7 +146,7 @@ final class FinalLog implements AutoCloseable {
   /** Also compares each firm's first order step, which the state hash does not cover. */
   boolean hasSameState(OrderBook other) {
     return other.computeStateHash() == book.computeStateHash()
-        && IntStream.range(0, venue.firmCount())
+        && IntStream.range(0, Limits.MAX_FIRMS).filter(book.getControls()::hasFirm)
             .allMatch(firm -> findFirstOrderStep(other, firm) == findFirstOrderStep(book, firm));
   }
 
