@@ -116,7 +116,10 @@ final class FinalCheck {
     if (leaderlessCount == OLD_DISK_DELAY_CHECKS) {
       cluster.replicas.stream()
           .filter(ReplicaService::hasDiskOfEarlierRestore)
-          .filter(replica -> cluster.sequencers.stream().anyMatch(sequencer -> sequencer.isWaitingBecauseOf(replica)))
+          .filter(
+              replica ->
+                  cluster.sequencers.stream()
+                      .anyMatch(sequencer -> sequencer.isWaitingBecauseOf(replica)))
           .forEach(ReplicaService::wipeDisk);
     }
     boolean isWaiting =

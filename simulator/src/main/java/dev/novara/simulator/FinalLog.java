@@ -146,7 +146,8 @@ final class FinalLog implements AutoCloseable {
   /** Also compares each firm's first order step, which the state hash does not cover. */
   boolean hasSameState(OrderBook other) {
     return other.computeStateHash() == book.computeStateHash()
-        && IntStream.range(0, Limits.MAX_FIRMS).filter(book.getControls()::hasFirm)
+        && IntStream.range(0, Limits.MAX_FIRMS)
+            .filter(book.getControls()::hasFirm)
             .allMatch(firm -> findFirstOrderStep(other, firm) == findFirstOrderStep(book, firm));
   }
 

@@ -65,10 +65,6 @@ final class ReplicaService extends Service {
 
   private boolean hasOldDisk;
   private boolean isOldDiskOfSameBackup;
-
-  /** The final block that an old disk had when it joined, or 0. It was final in another run. */
-  private long oldFinalBlockIndex;
-
   private boolean isRefused;
   private boolean isFlushFailurePending;
   private int hangCount;
@@ -233,11 +229,6 @@ final class ReplicaService extends Service {
       for (BlockHeader block = reader.readFinalBlock();
           block != null;
           block = reader.readFinalBlock()) {
-        if (finalIndex == oldFinalBlockIndex
-            && block.getStepCount() == 0
-            && block.getBlockIndex() > finalLog.getLastBlockIndex()) {
-          return;
-        }
         finalLog.recordBlock(block, getName());
         recordedBlockIndex = block.getBlockIndex();
       }
@@ -280,7 +271,6 @@ final class ReplicaService extends Service {
     disk.wipe();
     hasOldDisk = false;
     isOldDiskOfSameBackup = false;
-    oldFinalBlockIndex = 0;
     recordDataLoss("is wiped");
   }
 
@@ -346,7 +336,6 @@ final class ReplicaService extends Service {
       isRefused = true;
     } else if (format.startsWith("joined")) {
       isRefused = false;
-      oldFinalBlockIndex = hasOldDisk ? getLog().getFinalBlockIndex() : oldFinalBlockIndex;
       hasOldDisk = false;
     }
   }
