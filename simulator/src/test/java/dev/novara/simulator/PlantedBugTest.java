@@ -33,7 +33,8 @@ class PlantedBugTest {
   public static final class PatternSearch implements BiPredicate<String, Integer> {
     @Override
     public boolean test(String pattern, Integer minBoundNanos) {
-      return LongStream.rangeClosed(1, 1000).parallel()
+      return LongStream.rangeClosed(1, 1000)
+          .parallel()
           .filter(seed -> Profile.draw(new SplittableRandom(seed)).boundNanos() >= minBoundNanos)
           .anyMatch(
               seed ->
