@@ -33,6 +33,15 @@ public record BookSnapshot(LogPosition position, EpochHistory history, List<byte
     return buffer.byteArray();
   }
 
+  /** Returns the last block of the snapshot whose transfer begins with {@code firstChunk}. */
+  static long decodeBlockIndex(byte[] firstChunk) {
+    if (firstChunk.length < HISTORY_OFFSET) {
+      throw new MalformedDataException(
+          "snapshot chunk of " + firstChunk.length + " bytes has no complete position");
+    }
+    return LogPosition.decode(new UnsafeBuffer(firstChunk), Integer.BYTES).blockIndex();
+  }
+
   /** Decodes the chunks of a transfer. No chunk holds bytes of both the prefix and the content. */
   static BookSnapshot decode(List<byte[]> chunks) {
     var prefix = new ExpandableArrayBuffer();

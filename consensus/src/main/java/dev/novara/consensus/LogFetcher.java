@@ -18,8 +18,8 @@ final class LogFetcher {
     /** Returns false if the block is unusable, which discards the rest of the response. */
     boolean onFetchedBlock(BlockHeader block, long nowNanos);
 
-    /** Returns whether to download a snapshot that is offered in place of blocks. */
-    boolean acceptsSnapshot();
+    /** Returns whether to download a snapshot through {@code blockIndex} in place of blocks. */
+    boolean onSnapshotOffered(long blockIndex);
 
     /** Returns false if the snapshot is unusable. */
     boolean onFetchedSnapshot(BookSnapshot snapshot);
@@ -123,14 +123,15 @@ final class LogFetcher {
     if (!isOpenRequest(connection, reader.readFields(snapshotChunk).requestId())) {
       return;
     }
-    if (!isReceivingSnapshot() && !listener.acceptsSnapshot()) {
+    reader.beginData();
+    byte[] chunk = reader.readBytes();
+    if (!isReceivingSnapshot()
+        && !listener.onSnapshotOffered(BookSnapshot.decodeBlockIndex(chunk))) {
       cancel();
       listener.onFetchEnded(0, nowNanos);
       return;
     }
-
-    reader.beginData();
-    snapshotChunks.add(reader.readBytes());
+    snapshotChunks.add(chunk);
     if (snapshotChunk.lastRaw() == Flag.FALSE.value()) {
       requestNanos = nowNanos;
       writer.beginSnapshotRequest().requestId(requestId);

@@ -284,7 +284,7 @@ final class LogFollower implements LogFetcher.Listener {
   }
 
   @Override
-  public boolean acceptsSnapshot() {
+  public boolean onSnapshotOffered(long blockIndex) {
     return true;
   }
 

@@ -6,6 +6,7 @@ import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class PeerCatchUp implements LogFetcher.Listener {
   private final VoterStorage storage;
   private final EventLog eventLog;
   private final LogFetcher fetcher;
+
+  /** By peer, the last block of the snapshot that it offered on its last connection, or 0. */
+  private final long[] declinedOffers = new long[Limits.REPLICA_COUNT];
 
   private int peerIndex;
 
@@ -110,6 +114,7 @@ final class PeerCatchUp implements LogFetcher.Listener {
       activityNanos = nowNanos;
       rateNanos = nowNanos;
       rateByteCount = 0;
+      declinedOffers[peerIndex] = 0;
       connection =
           network.connect(
               settings.replicaAddresses().get(peerIndex), Principal.ofReplica(peerIndex));
@@ -135,10 +140,17 @@ final class PeerCatchUp implements LogFetcher.Listener {
     return voter.appendBlock(block);
   }
 
-  /** A snapshot replaces this replica's whole log, so every peer is asked for the blocks first. */
+  /**
+   * A snapshot replaces this replica's whole log, so every peer is asked for the blocks first, and
+   * the oldest offer is taken. A peer whose transfer fails has none until it is asked again.
+   */
   @Override
-  public boolean acceptsSnapshot() {
-    return failedPeerCount >= Limits.REPLICA_COUNT - 1;
+  public boolean onSnapshotOffered(long blockIndex) {
+    boolean isAccepted =
+        failedPeerCount >= Limits.REPLICA_COUNT - 1
+            && Arrays.stream(declinedOffers).noneMatch(other -> other > 0 && other < blockIndex);
+    declinedOffers[peerIndex] = isAccepted ? 0 : blockIndex;
+    return isAccepted;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.consensus.BlockBuffer;
 import dev.novara.consensus.BookSnapshot;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.LogTail;
@@ -9,6 +10,8 @@ import dev.novara.consensus.MessageWriter;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.SequencerReports;
 import dev.novara.consensus.codec.Stall;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -231,6 +234,52 @@ class ProgressTest {
     assertThat(cluster.getFlushedPosition(4).lastStep()).isEqualTo(2000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aReplacementInstallsTheOldestSnapshotOfAnyPeer(int oldestIndex) {
+    cluster.addSteps(0, 500);
+    BlockBuffer blocks = cluster.getProposer(0).getLog().getTail().getBlocks();
+    var isPruned = new AtomicBoolean();
+    for (int index : List.of(0, 1, 2, 3)) {
+      LogPosition position =
+          blocks.getBlock(index == oldestIndex ? 490 : 495 + index).getPosition();
+      cluster.killReplica(index);
+      cluster.startReplica(
+          index,
+          new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+            @Override
+            public void onFetchRequest(
+                Connection connection,
+                long requestId,
+                long firstBlockIndex,
+                boolean isFinalOnly,
+                boolean isSnapshotPreferred) {
+              if (isPruned.get()) {
+                sendSnapshot(connection, requestId, position, getTail().getHistory());
+              } else {
+                super.onFetchRequest(connection, requestId, firstBlockIndex, false, false);
+              }
+            }
+          });
+      cluster.runUntil(() -> cluster.isSynced(index));
+    }
+    isPruned.set(true);
+    var installedIndexes = new ArrayList<Long>();
+
+    cluster.killReplica(4);
+    cluster.startReplica(
+        4,
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+          @Override
+          public void beginSnapshotInstall(BookSnapshot snapshot) {
+            installedIndexes.add(snapshot.position().blockIndex());
+          }
+        });
+    cluster.runUntil(() -> !installedIndexes.isEmpty());
+
+    assertThat(installedIndexes).containsExactly(490L);
+  }
+
   @Test
   void aStandbyDownloadsNoSnapshotWhileItLoadsAnother() {
     var delayedResponses = new ArrayDeque<Runnable>();
@@ -251,11 +300,7 @@ class ProgressTest {
               delayedResponses.add(() -> onFetchRequest(connection, requestId, 1, true, true));
               return;
             }
-            byte[] prefix = BookSnapshot.encodePrefix(tail.getPosition(), tail.getHistory());
-            var writer = new MessageWriter();
-            writer.beginSnapshotChunk(requestId, true);
-            writer.addBytes(new UnsafeBuffer(prefix), 0, prefix.length);
-            writer.sendTo(connection);
+            sendSnapshot(connection, requestId, tail.getPosition(), tail.getHistory());
           }
         });
     cluster.runUntil(() -> cluster.isSynced(3));
@@ -309,6 +354,15 @@ class ProgressTest {
       cluster.runTimeouts(1);
       assertThat(cluster.getProposer(0).getSyncedReplicaCount()).isEqualTo(5);
     }
+  }
+
+  private static void sendSnapshot(
+      Connection connection, long requestId, LogPosition position, EpochHistory history) {
+    byte[] prefix = BookSnapshot.encodePrefix(position, history);
+    var writer = new MessageWriter();
+    writer.beginSnapshotChunk(requestId, true);
+    writer.addBytes(new UnsafeBuffer(prefix), 0, prefix.length);
+    writer.sendTo(connection);
   }
 
   private ConsensusSettings createSlowSettings() {
