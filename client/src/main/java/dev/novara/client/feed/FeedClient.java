@@ -85,7 +85,10 @@ public final class FeedClient implements AutoCloseable {
   private long connectNanos;
   private long deadlineNanos;
   private long lastPollNanos;
-  private long lastFinalityNanos;
+  private long monitoredNanos;
+
+  /** The final step of this request's last FINALITY, or 0. */
+  private long replicaFinalStep;
 
   /** The final step of this request's last FINALITY, or -1 if that came without a sequencer. */
   private long liveFinalStep = -1;
@@ -349,8 +352,9 @@ public final class FeedClient implements AutoCloseable {
     decoder.startRequest().encode(requestBuffer);
     monitor.startRequest();
     liveFinalStep = -1;
-    lastFinalityNanos = clock.nanoTime();
-    drainedNanos = lastFinalityNanos;
+    replicaFinalStep = 0;
+    monitoredNanos = clock.nanoTime();
+    drainedNanos = monitoredNanos;
     extendDeadline();
     if (connection != null && !connection.send(requestBuffer, 0, FeedRequest.BYTES)) {
       switchReplica("the request queue is full", false);
@@ -434,16 +438,27 @@ public final class FeedClient implements AutoCloseable {
     if (type == FeedMessages.RECORDS) {
       failures.recordSuccess();
       monitor.recordDelivery();
-      decoder.deliverRecords(buffer, offset, length);
+      // A slow link's buffers can hold a whole backlog, with no FINALITY between its records.
+      if (!decoder.isCompleteThrough(replicaFinalStep)
+          && monitor.isSlow(takeElapsedNanos(), getCompleteStep(), replicaFinalStep)) {
+        switchReplica("the records arrive too slowly", false);
+      } else {
+        decoder.deliverRecords(buffer, offset, length);
+      }
     }
+  }
+
+  /** The time since the last call counts for one timeout at most: this client may have paused. */
+  private long takeElapsedNanos() {
+    long previousNanos = monitoredNanos;
+    monitoredNanos = clock.nanoTime();
+    return Math.min(timeoutNanos, monitoredNanos - previousNanos);
   }
 
   private void receiveFinality(long finalStep, boolean hasSequencer) {
     boolean isComplete = decoder.isCompleteThrough(finalStep);
-    long nowNanos = clock.nanoTime();
-    // The time since the last one counts for one timeout at most: this client may have paused.
-    long elapsedNanos = Math.min(timeoutNanos, nowNanos - lastFinalityNanos);
-    lastFinalityNanos = nowNanos;
+    long elapsedNanos = takeElapsedNanos();
+    replicaFinalStep = finalStep;
     if (monitor.isStalled(elapsedNanos, isComplete)) {
       // This replica has not refused, and gets more time in the next round.
       failures.clearRefusals();

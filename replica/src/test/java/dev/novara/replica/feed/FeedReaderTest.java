@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Programs whose listeners throw, or that poll rarely. */
 final class FeedReaderTest extends FeedFixture {
@@ -172,6 +173,23 @@ final class FeedReaderTest extends FeedFixture {
     replicas.getFirst().hasSequencer = false;
     runUntil(() -> subscriber.client.getFailureCount() > 2 * replicas.size());
     assertThat(subscriber.client.isCurrent()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void isNotCurrentOnAReplicaThatHasLongNotFlushedAFinalStep() {
+    log.addRandomBlocks(1);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntil(subscriber.client::isCurrent);
+    log.addRandomBlocks(1);
+    replicas.stream().skip(1).forEach(replica -> replica.finalizeBlocks(log));
+    replicas.getFirst().finalStep = log.getLastStep();
+
+    runCycles(3 * TIMEOUT_CYCLES);
+
+    assertThat(subscriber.client.isCurrent() && subscriber.progressStep < log.getLastStep())
+        .isFalse();
   }
 
   @Test
