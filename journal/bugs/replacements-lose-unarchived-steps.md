@@ -7,5 +7,5 @@
   The runbook also says to copy the archive.
 - **Cost:** A replacement copies the log since the last prune, as it does in a venue that was never pruned.
 - **Limit:** If steps arrived between the end of a segment and the snapshot that let `prune` archive it, a replacement lacks them, as it does the archive.
-  They precede that prune, so the backup that follows it has them.
+  They precede that prune, so the backup that follows it has them. `LogArchiveTest.archiveReachesTheSnapshotFromWhichAReplacementStarts` is expected to fail.
 - **Test:** `ReplicaReplacementTest`, on real processes. It failed before the fix.

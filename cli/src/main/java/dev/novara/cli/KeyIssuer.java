@@ -226,7 +226,7 @@ final class KeyIssuer {
         holder.role() == Principal.Role.LANE
             ? LaneGrant.read(config.keyDirectory(), holder.index())
             : null;
-    if (grant != null) {
+    if (grant != null && grant.hasCurrentUserId()) {
       LaneCommand.openGrants(config).addGrant(grant);
     }
     System.out.println("The new key is " + keys.getKeyPath(holder) + ".");

@@ -186,6 +186,18 @@ class IsolationCommandsTest {
     runCommand("lane", "revoke", "--lane=0").assertUserError("not granted");
   }
 
+  @Test
+  void keyReplaceOpensNothingToAnIdThatTheGrantsUserNoLongerHas() throws IOException {
+    Path file = copyKeyDirectory("other-ids");
+    Path keys = cluster.getDirectory().resolve("other-ids-keys");
+    Files.writeString(
+        keys.resolve("lane0.grant"), "version=1\nuser=nobody\nuser_id=54321\nfirms=0,2,6\n");
+
+    runNovara("key", "replace", "--lane=0", "-c", file).assertSuccess();
+
+    assertThat(AccessControlLists.getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
+  }
+
   private static KeyIssuer createLaneKeyIssuer(Path configFile) {
     return new KeyIssuer(
         CommandLine.populateCommand(new ControlOptions(), "-c", configFile.toString()),

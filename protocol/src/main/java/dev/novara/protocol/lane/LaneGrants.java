@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 
@@ -44,8 +43,7 @@ public final class LaneGrants {
       try {
         LaneGrant grant = LaneGrant.read(keyDirectory, lane);
         if (grant != null) {
-          checkUserId(keyDirectory, grant);
-          setLaneAccess(laneDirectory, grant, READ_WRITE, true);
+          restoreGrant(keyDirectory, laneDirectory, grant);
         }
       } catch (IOException | NovaraException exception) {
         System.getLogger(LaneGrants.class.getName())
@@ -56,16 +54,15 @@ public final class LaneGrants {
     }
   }
 
-  /** The key directory may come from a host on which the users have other ids. */
-  private static void checkUserId(Path keyDirectory, LaneGrant grant) throws IOException {
-    OptionalInt userId = AccessControlLists.findUserId(grant.userName());
-    if (userId.equals(OptionalInt.of(grant.userId()))) {
+  private static void restoreGrant(Path keyDirectory, Path laneDirectory, LaneGrant grant)
+      throws IOException {
+    if (grant.hasCurrentUserId()) {
+      setLaneAccess(laneDirectory, grant, READ_WRITE, true);
+      setKeyAccess(keyDirectory, grant, READ);
       return;
     }
-    // A name is also unknown while a directory service is down.
-    if (userId.isPresent()) {
-      setKeyAccess(keyDirectory, grant, NONE);
-    }
+    setLaneFileAccess(laneDirectory, grant, NONE);
+    setKeyAccess(keyDirectory, grant, NONE);
     throw new NovaraException(
         "%s does not have the user id %s on this host; run 'novara lane revoke', and grant the lane again"
             .formatted(grant.userName(), Integer.toUnsignedString(grant.userId())));
@@ -117,7 +114,9 @@ public final class LaneGrants {
   private static void setKeyAccess(Path keyDirectory, LaneGrant grant, int permissions)
       throws IOException {
     Path keyFile = KeyDirectory.open(keyDirectory).getKeyPath(Principal.ofLane(grant.lane()));
-    if (Files.exists(keyFile)) {
+    // A sequencer's key directory can be read-only.
+    if (Files.exists(keyFile)
+        && AccessControlLists.getUserPermissions(keyFile, grant.userId()) != permissions) {
       AccessControlLists.setUserPermissions(keyFile, grant.userId(), permissions);
     }
   }
@@ -132,8 +131,8 @@ public final class LaneGrants {
     }
   }
 
-  private static void setLaneAccess(
-      Path directory, LaneGrant grant, int lanePermissions, boolean hasAnyLane) throws IOException {
+  private static void setLaneFileAccess(Path directory, LaneGrant grant, int permissions)
+      throws IOException {
     // The user cannot create files in the directory, so the lock file must exist.
     Path lockPath = LaneDirectory.getLanePath(directory, grant.lane(), "lock");
     if (Files.notExists(lockPath)) {
@@ -141,8 +140,13 @@ public final class LaneGrants {
     }
     for (String extension : List.of("requests", "events", "lock")) {
       Path path = LaneDirectory.getLanePath(directory, grant.lane(), extension);
-      AccessControlLists.setUserPermissions(path, grant.userId(), lanePermissions);
+      AccessControlLists.setUserPermissions(path, grant.userId(), permissions);
     }
+  }
+
+  private static void setLaneAccess(
+      Path directory, LaneGrant grant, int lanePermissions, boolean hasAnyLane) throws IOException {
+    setLaneFileAccess(directory, grant, lanePermissions);
     for (Path path :
         List.of(EventFiles.getFinalityPath(directory), LaneDirectory.getControlPath(directory))) {
       AccessControlLists.setUserPermissions(path, grant.userId(), hasAnyLane ? READ : NONE);

@@ -70,6 +70,20 @@ class LaneFileReplacementTest {
   }
 
   @Test
+  void startClosesTheLaneOfAnUnknownUserAndRestoresTheKeyOfAKnownOne() throws IOException {
+    Path keys = root.resolve("keys");
+    grants.addGrant(new LaneGrant(0, "no-such-user", 54_321, List.of(0)));
+    AccessControlLists.setUserPermissions(
+        keys.resolve("lane1.key"), grant.userId(), AccessControlLists.NONE);
+
+    LaneGrants.restoreGrants(keys, directory, 2);
+
+    assertThat(getUserPermissions(directory.resolve("lane-0.requests"), 54_321)).isZero();
+    assertThat(getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
+    assertThat(getUserPermissions(keys.resolve("lane1.key"), grant.userId())).isPositive();
+  }
+
+  @Test
   void changesNothingInADirectoryThatOtherUsersControl() throws IOException {
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
 

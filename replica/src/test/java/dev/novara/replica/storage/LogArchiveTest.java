@@ -309,6 +309,17 @@ final class LogArchiveTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a prune ends at a segment boundary, and a replacement starts at the next snapshot",
+      withExceptions = AssertionError.class)
+  void archiveReachesTheSnapshotFromWhichAReplacementStarts() {
+    long archivedIndex = directory.getLog().getFirstBlockIndex() - 1;
+    try (SnapshotFile snapshot = directory.getSnapshots().openOldestFile(archivedIndex)) {
+      assertThat(snapshot.getPrefix().position().blockIndex()).isEqualTo(archivedIndex);
+    }
+  }
+
+  @Test
   void pruneNeedsNoSpaceInTheArchive() throws Exception {
     appendFinalDay(directory, chain);
     disk.openArchive().setFull(true);
