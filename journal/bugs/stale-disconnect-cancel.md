@@ -6,6 +6,6 @@
 - **Fix:** The lane drops it if its feed shows the venue's cancel of that firm, and no order of the gateway follows that step or is still open. If the lane
   can send before its feed has that step, both cancels remain. The first attempt ignored a cancel of the venue during the session, and another tester
   found that case: it counts too, unless this host leads and so renews the registration. So does a request of the firm on another host, whose program either takes the
-  registration over or lets it time out. If the lead returns and the firm logs on within that timeout, the new session inherits the registration.
+  registration over or lets it time out. That cancel is dropped [after 6 s](dropped-cancel-then-next-logon.md).
 - **Test:** `GatewayRestartTest.anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder` and `aSessionThatEndsAfterTheVenuesCancelHasNoSecondOne`. Each fails without its fix.
 - **Reproduction:** It passes.

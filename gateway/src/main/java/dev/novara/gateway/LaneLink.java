@@ -428,11 +428,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   /** A second cancel of the session could only remove orders that other programs entered since. */
-  private boolean tryDropDisconnectCancel(int firm) {
+  private boolean tryDropDisconnectCancel(int firm, Duration delay) {
     boolean hasOpenOrderRequest =
         openRequests.values().stream()
             .anyMatch(request -> request.firm() == firm && !request.isCancel());
-    LaneRequest cancel = hasOpenOrderRequest ? null : scheduler.removeDisconnectCancel(firm);
+    LaneRequest cancel =
+        hasOpenOrderRequest
+            ? null
+            : scheduler.removeDisconnectCancel(firm, System.nanoTime() - delay.toNanos());
     if (cancel != null) {
       sessions.postResult(
           firm,

@@ -1,7 +1,11 @@
 package dev.novara.gateway;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
 /**
@@ -9,14 +13,20 @@ import java.util.function.IntPredicate;
  * registration can wait long for this host to lead, and must not hit another program's then.
  */
 final class RegistrationTracker {
+  /** By then a released registration has had its timeout, unless a program has taken it over. */
+  static final Duration TAKEOVER_DELAY = LaneLink.DISCONNECT_TIMEOUT.multipliedBy(2);
+
   private final IntPredicate isLocalEpoch;
   private final long reportedStep;
 
   /** The log may hold a registration that this gateway has made for them. */
   private final Set<Integer> registeredFirms = new HashSet<>();
 
-  /** Since their last order, the venue has canceled them, or they have sent on another host. */
-  private final Set<Integer> supersededFirms = new HashSet<>();
+  /**
+   * How long a session's cancel must have waited to be dropped, for the firms that since their last
+   * order were canceled by the venue, or have sent on another host.
+   */
+  private final Map<Integer, Duration> dropDelaysByFirm = new HashMap<>();
 
   /** Up to {@code reportedStep}, the gateway's own requests may no longer be recognized. */
   RegistrationTracker(IntPredicate isLocalEpoch, long reportedStep) {
@@ -44,27 +54,28 @@ final class RegistrationTracker {
     }
     if (step.request != null) {
       if (!step.request.isCancel()) {
-        supersededFirms.remove(step.firm);
+        dropDelaysByFirm.remove(step.firm);
       }
-    } else if (step.step > reportedStep && (isVenueCancel || (step.result != null && !isLocal))) {
-      // A program there has taken the registration over, or else it runs into its timeout.
-      supersededFirms.add(step.firm);
+    } else if (step.step > reportedStep && isVenueCancel) {
+      dropDelaysByFirm.put(step.firm, Duration.ZERO);
+    } else if (step.step > reportedStep && step.result != null && !isLocal) {
+      dropDelaysByFirm.putIfAbsent(step.firm, TAKEOVER_DELAY);
     }
   }
 
   /**
    * Offers each firm whose session needs no cancel of the gateway to {@code dropCancel}, which
-   * returns whether it has dropped one.
+   * returns whether it has dropped one that had waited for the given delay.
    *
    * @param isRenewed whether a firm's session has its registration again
    */
-  void dropCancels(IntPredicate isRenewed, IntPredicate dropCancel) {
-    for (var firms = supersededFirms.iterator(); firms.hasNext(); ) {
+  void dropCancels(IntPredicate isRenewed, BiPredicate<Integer, Duration> dropCancel) {
+    for (var firms = dropDelaysByFirm.keySet().iterator(); firms.hasNext(); ) {
       int firm = firms.next();
       if (isRenewed.test(firm)) {
         registeredFirms.add(firm);
         firms.remove();
-      } else if (dropCancel.test(firm)) {
+      } else if (dropCancel.test(firm, dropDelaysByFirm.get(firm))) {
         registeredFirms.remove(firm);
         firms.remove();
       }

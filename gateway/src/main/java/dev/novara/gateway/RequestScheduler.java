@@ -76,13 +76,17 @@ final class RequestScheduler {
         .add(new QueuedRequest(request, deadlineNanos));
   }
 
-  /** Removes and returns the next request of {@code firm} if it is a cancel on disconnect. */
-  @Nullable LaneRequest removeDisconnectCancel(int firm) {
+  /**
+   * Removes and returns the next request of {@code firm} if it is a cancel on disconnect that was
+   * queued by {@code lastQueueNanos}.
+   */
+  @Nullable LaneRequest removeDisconnectCancel(int firm, long lastQueueNanos) {
     FirmQueue queue = queuesByFirm.get(firm);
     if (queue == null
         || queue.offeredRequest != null
         || queue.requests.isEmpty()
-        || queue.requests.getFirst().request.command().kind() != Command.Kind.DISCONNECT_CANCEL) {
+        || queue.requests.getFirst().request.command().kind() != Command.Kind.DISCONNECT_CANCEL
+        || queue.requests.getFirst().deadlineNanos - getCancelTimeoutNanos() - lastQueueNanos > 0) {
       return null;
     }
     queue.resetBackOff();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.RequestType;
 import dev.novara.protocol.ResultCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ final class RegistrationTrackerTest {
   private final RegistrationTracker tracker =
       new RegistrationTracker(epoch -> epoch == LOCAL_EPOCH, 1);
   private long lastStep = 1;
+  private Duration cancelAge = Duration.ZERO;
 
   @Test
   void onlyARegistrationOfThisHostCanBeTheGateways() {
@@ -32,8 +34,13 @@ final class RegistrationTrackerTest {
   void aRequestOnAnotherHostTakesTheSessionsCancelOver() {
     trackRegistration(LOCAL_EPOCH, 3);
     tracker.trackStep(createOrderStep(LOCAL_EPOCH));
+    cancelAge = RegistrationTracker.TAKEOVER_DELAY;
     assertThat(dropCancels(false)).isEmpty();
     tracker.trackStep(createOrderStep(REMOTE_EPOCH));
+    // The next session must not start while the registration may still be the ended one's.
+    cancelAge = LaneLink.DISCONNECT_TIMEOUT;
+    assertThat(dropCancels(false)).isEmpty();
+    cancelAge = RegistrationTracker.TAKEOVER_DELAY;
     assertThat(dropCancels(false)).containsExactly(FIRM);
     assertThat(tracker.mayBeRegistered(FIRM)).isFalse();
   }
@@ -63,7 +70,8 @@ final class RegistrationTrackerTest {
 
   private List<Integer> dropCancels(boolean isRenewed) {
     List<Integer> firms = new ArrayList<>();
-    tracker.dropCancels(_ -> isRenewed, firms::add);
+    tracker.dropCancels(
+        _ -> isRenewed, (firm, delay) -> delay.compareTo(cancelAge) <= 0 && firms.add(firm));
     return firms;
   }
 

@@ -93,6 +93,16 @@ final class RequestSchedulerTest {
     assertThat(appliedIds).containsExactly(1L);
   }
 
+  @Test
+  void aCancelOnDisconnectIsRemovedOnlyIfItWasQueuedEarlyEnough() {
+    var cancel =
+        new LaneRequest(
+            Command.DISCONNECT_CANCEL, 1, 1, 0, RequestType.MASS_CANCEL, 0, 0, 0, 0, null);
+    scheduler.addRequest(cancel, 5, 5);
+    assertThat(scheduler.removeDisconnectCancel(1, 4)).isNull();
+    assertThat(scheduler.removeDisconnectCancel(1, 5)).isEqualTo(cancel);
+  }
+
   private LaneRequest addRequest(long id, RequestType type, long creationNanos) throws Exception {
     Command command = InProcessFirm.parseCommand("35=q 11=a 530=7");
     var request = new LaneRequest(command, 1, id, 0, type, 0, 0, 0, 0, null);
