@@ -6,5 +6,5 @@
 - **Cause:** A result without events was reported from the lane, ahead of the feed, which alone has the step's time.
 - **Fix:** Every result comes from the feed. An estimate from earlier steps would be wrong after a jump, and would give a repeated report another
   ExecID. Cost: an acknowledgment waits for the feed, which [measured](../fix-reports.md) 1.6-2.3 ms before, and for up to 1 s if its replica hangs.
-- **Test:** `FixOrderTest.everyReportOfAStepHasItsTime`. It was not run on the old code.
+- **Test:** `FixOrderTest.everyReportOfAStepHasItsTime`. It fails if an acceptance has the gateway's time.
 - **Reproduction:** It passes.

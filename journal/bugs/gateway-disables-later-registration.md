@@ -5,5 +5,5 @@
 - **Cause:** The gateway asked to end its own registration, which the venue had already done. The request waited for the lead, and counted as the firm's polling.
   Dropping the [second cancel](stale-disconnect-cancel.md) exposed it; a refused Logon with 7001=Y had the same effect before.
 - **Fix:** `RegistrationTracker` follows the registrations in the lane's feed. While another host leads, the request is withdrawn unless the log may hold one of this host.
-- **Test:** `GatewayRestartTest.aSessionThatEndsAfterTheVenuesCancelHasNoSecondOne`, which fails with the fix taken out, and `RegistrationTrackerTest`.
-- **Reproduction:** Both variants pass.
+- **Test:** `RegistrationTrackerTest`. No test covers the withdrawal itself: `GatewayRestartTest.aSessionThatEndsAfterTheVenuesCancelHasNoSecondOne` passes without it.
+- **Reproduction:** It passes. Its variant without a second failover was not rerun.

@@ -4,6 +4,5 @@
 - **Symptom:** Logons were refused for 30 s with 12 lanes.
 - **Cause:** `LaneClient.open` waits for the registrations in its options, and the gateway named every stored firm.
 - **Fix:** The client is opened with no firm. Registrations follow through calls that do not block.
-- **Test:** `GatewayRestartTest.servesFirmsWhileAnotherHostLeadsAndThenGetsTheLead` takes this path, but asserts no duration, so only the reproduction
-  shows the delay.
+- **Test:** `GatewayRestartTest.aRestartAwayFromTheLeaderWaitsForNoRegistration`. It fails if the client is opened with a firm.
 - **Reproduction:** It passes.

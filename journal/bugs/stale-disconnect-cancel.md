@@ -7,5 +7,5 @@
   can send before its feed has that step, both cancels remain. The first attempt ignored a cancel of the venue during the session, and another tester
   found that case: it counts too, unless this host leads and so renews the registration. So does a request of the firm on another host, whose program either takes the
   registration over or lets it time out. That cancel is dropped [after 6 s](dropped-cancel-then-next-logon.md).
-- **Test:** `GatewayRestartTest.anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder` and `aSessionThatEndsAfterTheVenuesCancelHasNoSecondOne`. Each fails without its fix.
-- **Reproduction:** It passes.
+- **Test:** `GatewayRestartTest.anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder` and `aSessionThatEndsAfterTheVenuesCancelHasNoSecondOne`. The first failed before the fix; the second was not run without its fix.
+- **Reproduction:** Both pass. That of the takeover was not rerun.
