@@ -76,12 +76,7 @@ final class LaneCommand {
               + options.lane
               + " belongs to a gateway; remove it from that table's lanes first");
     }
-    LaneGrant ended = LaneGrant.readEnded(config.keyDirectory(), options.lane);
-    if (ended != null) {
-      throw new NovaraException(
-          "%s may still have a valid key of lane %d; repeat 'novara lane revoke' first"
-              .formatted(ended.userName(), ended.lane()));
-    }
+    checkNoRevocationIsPending(config, options.lane);
     var grant = new LaneGrant(options.lane, userName, userId, firms);
     checkFirms(config, grant);
     new KeyIssuer(options.control, Principal.ofLane(grant.lane())).prepareGrantedKey();
@@ -160,11 +155,21 @@ final class LaneCommand {
       throw new NovaraException(
           "run 'novara firm add' on a sequencer host, because only those know the lanes' grants");
     }
+    checkNoRevocationIsPending(config, config.venue().getLane(firm));
     LaneGrant grant = LaneGrant.read(config.keyDirectory(), config.venue().getLane(firm));
     if (grant != null && !grant.firms().contains(firm)) {
       throw new NovaraException(
           "firm %d would be on lane %d, whose user %s could act as it; choose another number, or list it in 'novara lane grant --firms'"
               .formatted(firm, grant.lane(), grant.userName()));
+    }
+  }
+
+  private static void checkNoRevocationIsPending(ClusterConfig config, int lane) {
+    LaneGrant pending = LaneGrant.readEnded(config.keyDirectory(), lane);
+    if (pending != null) {
+      throw new NovaraException(
+          "%s may still have a valid key of lane %d; repeat 'novara lane revoke' first"
+              .formatted(pending.userName(), lane));
     }
   }
 

@@ -179,6 +179,7 @@ class IsolationCommandsTest {
 
     runCommand("lane", "grant", "--lane=0", "--user=root", "--firms=0,2,6")
         .assertUserError("lane revoke");
+    runCommand("firm", "add", "--firm=10").assertUserError("lane revoke");
     runCommand("lane", "revoke", "--lane=0").assertSuccess();
 
     assertKeyIsRevoked(grantedKey, 0);
