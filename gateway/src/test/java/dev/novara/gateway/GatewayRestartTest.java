@@ -4,7 +4,9 @@ import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.GatewayCluster.GATEWAY;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.cli.CommandResult;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneListener;
@@ -33,11 +35,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -430,6 +434,72 @@ final class GatewayRestartTest {
   }
 
   /** A lane whose tail word moves counts as a sender, and can take the lead from a real one. */
+  @Test
+  @ExpectedToFail(
+      value = "the ended session's dropped cancel starts the client's probes",
+      withExceptions = AssertionError.class)
+  void aRestartAwayFromTheLeaderSendsNothingForASessionThatTheVenueHasCanceled() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      loseGatewayAndSequencer(venue, client);
+      Path laneFile = venue.config.gateways().getFirst().laneDirectory().resolve("lane-1.requests");
+      long tailWord = readTailWord(laneFile);
+
+      venue.restartGateway();
+
+      assertStaysFalse(() -> readTailWord(laneFile) != tailWord);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "in a local epoch, the gateway takes any registration for its own",
+      withExceptions = AssertionError.class)
+  void aStartOnTheLeadingHostKeepsAnotherProgramsRegistration() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      loseGatewayAndSequencer(venue, client);
+      var options = new LaneClientOptions().setCancelOnDisconnect(Duration.ofHours(1), client.firm);
+      Path otherLanes = venue.config.sequencers().getLast().laneDirectory();
+      try (var laneClient = LaneClient.open(otherLanes, client.firm, IDLE_LISTENER, options)) {
+        waitUntil(
+            () -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending(client.firm));
+      }
+      venue.cluster.kill(new Member(Role.SEQUENCER, 1));
+      venue.cluster.restart(new Member(Role.SEQUENCER, 0));
+      waitUntil(
+          () ->
+              CommandResult.runNovara("resume", "-c", venue.cluster.getConfigFile()).exitCode()
+                  == 0);
+      long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
+
+      venue.restartGateway();
+
+      assertStaysFalse(() -> countLoggedSteps(venue, "set_cancel_on_disconnect") > changeCount);
+    }
+  }
+
+  private static void loseGatewayAndSequencer(GatewayCluster venue, FixClient client)
+      throws Exception {
+    sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+    venue.cluster.kill(GATEWAY);
+    venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+    venue.runCommand("resume");
+    waitUntil(() -> countLoggedSteps(venue, "disconnect_cancel") > 0);
+  }
+
+  private static long countLoggedSteps(GatewayCluster venue, String type) {
+    return venue
+        .runCommand("tail", "--from", 1)
+        .lines()
+        .filter(line -> line.contains("," + type))
+        .count();
+  }
+
+  private static void assertStaysFalse(Callable<Boolean> condition) {
+    assertThatThrownBy(() -> waitUntil(condition)).isInstanceOf(ConditionTimeoutException.class);
+  }
+
   @Test
   void aRestartAwayFromTheLeaderSendsNothingUntilAFirmDoes() throws Exception {
     try (var venue = startTwoHosts();

@@ -148,6 +148,32 @@ final class FeedReaderTest extends FeedFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a read of over 16 KiB is taken for one that left a backlog",
+      withExceptions = AssertionError.class)
+  void isCurrentIfEachPollDeliversAllOfALargeBatch() {
+    FeedClient client = openWaitingClient(OPERATOR, new RecordingSubscriber());
+    log.addRandomBlocks(1);
+    applyLog();
+    client.subscribe(1, ALL);
+    pollUntilComplete(client, 1);
+
+    for (int count = 0; count < 10; count++) {
+      for (long lastStep = log.getLastStep() + 400; log.getLastStep() < lastStep; ) {
+        log.addRandomBlocks(1);
+      }
+      applyLog();
+      runCycles(TIMEOUT_CYCLES / 4);
+      client.poll(0);
+    }
+
+    if (client.getCompleteStep() < log.getLastStep()) {
+      throw new IllegalStateException("one poll did not deliver a whole batch");
+    }
+    assertThat(client.isCurrent()).isTrue();
+  }
+
+  @Test
   void isCurrentAgainAfterAPauseAlthoughNoPollIsEmpty() {
     log.addRandomBlocks(1);
     applyLog();

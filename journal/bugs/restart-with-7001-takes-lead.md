@@ -1,0 +1,11 @@
+# A restarted gateway whose sessions had 7001=Y takes the lead (open)
+
+**Found by** an independent model tester of the gateway's fixes, on a07cbe2.
+
+**How it shows.** With no firm logged on, the only trading client, on the other host, got BUSY for 9.5 s.
+
+**Cause.** By reading, the ended session's mass cancel sets `LaneLink.needsSequencer` for good. The cancel is dropped, but the client's recovery goes on probing.
+
+**Fix.** Not tried yet.
+
+**Test.** `GatewayRestartTest.aRestartAwayFromTheLeaderSendsNothingForASessionThatTheVenueHasCanceled`, expected to fail.
