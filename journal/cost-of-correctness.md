@@ -22,6 +22,29 @@ The cost is not divided among the fixes. Five noisier pairs of 90f9340, which ha
 | Commit | 12 KiB for each flush; a metadata flush each second; the replica's record in shared memory |
 | Client | Two checksums for each request; the registration check in `stage`; a few loads in `poll` |
 
+## The later fixes
+
+They added `TailAgeLimit`, a branch in `checkRequest` and mass cancels in the warm-up to the round; about 100 bytes and a checksum to each flush; and a store for each result to the client's poll.
+
+| Pair | 4f839d1: goodput, BUSY, late, maximum, late notices | b8ed386 |
+|---|---|---|
+| 1 | 6.34M/s, 83.9%, 1,670, 198 µs, 205,317 | 6.79M/s, 82.9%, 933, 55 µs, 51,894 |
+| 2 | 6.74M/s, 83.1%, 3,256, 78 µs, 49,046 | 5.96M/s, 85.0%, 743, 193 µs, 69,941 |
+| 3 | 8.82M/s, 77.9%, 2,296, 40 µs, 2,347 | 7.13M/s, 82.2%, 851, 55 µs, 10,180 |
+| 4 | 7.51M/s, 81.2%, 1,018, 42 µs, 7,602 | 6.37M/s, 84.0%, 975, 39 µs, 21,069 |
+| 5 | 6.94M/s, 82.3%, 1,081, 1,212 µs, 240,286 | 5.69M/s, 85.7%, 1,390, 149 µs, 95,150 |
+
+The medians are 6.9 and 6.4M/s, and b8ed386 is slower in four pairs. The host was slower for 0.4.0 than above, so this shows no gain over 86a36ca. Four pairs of 85dd046 and 4d6e3b1, which has most of these fixes, gave:
+
+| | 85dd046 | 4d6e3b1 |
+|---|---|---|
+| The open | 4.17, 6.50, 7.81, 7.94M/s | 7.42, 5.51, 5.77, 6.42M/s |
+| `steady` with a sequencer kill: failover | 4.4, 4.8, 4.7, 5.0 ms | 5.4, 5.2, 7.6, 16.9 ms |
+| Revoked results | 973; 6,070; 3,277; 3,356 | 3,681; 3,001; 1,290; 1,555 |
+| Late notices | 1,165; 6,980; 8,564; 3,384 | 112,685; 14,575; 18,010; 46,161 |
+
+The failover is slower in every pair, and has more late notices. A winner's further fetch is the likely cause of the first; the cause of the second is not known.
+
 ## The open of 0.4.0
 
 The flow of `open.toml`, with a burst of 4 s, of which the generator offered 38.8-39.9M/s. A step takes about 3.0 bytes. Commit `cfd1069`.
