@@ -9,6 +9,9 @@ import java.util.List;
 
 /** Measures every request of one lane, and classifies each late response. */
 public final class LatencyAnalyzer implements RequestListener {
+  private static final dev.novara.protocol.lane.CommitTrace LATE =
+      dev.novara.protocol.lane.StallLog.create("late", 1 << 22);
+
   private final int lane;
   private final RunStatistics statistics;
   private final CommitTimeline commits;
@@ -151,6 +154,17 @@ public final class LatencyAnalyzer implements RequestListener {
 
   private void classifyLateResponses(
       PhaseStatistics phase, RecordedRequest request, int count, long latencyNanos, long decision) {
+    if (LATE != null) {
+      boolean isFrozen =
+          stalls.isFrozen(request.sendNanos, request.responseNanos, latencyNanos - boundNanos);
+      synchronized (LATE) {
+        LATE.append(
+            request.sendNanos,
+            request.responseNanos,
+            request.publishedNanos,
+            4 * count + (request.isBusy() ? 2 : 0) + (isFrozen ? 1 : 0));
+      }
+    }
     if (stalls.isFrozen(request.sendNanos, request.responseNanos, latencyNanos - boundNanos)) {
       phase.lateHostFreezeCount += count;
     } else if (request.publishedNanos != RecordedRequest.NEVER

@@ -63,6 +63,8 @@ public final class CpuExchange {
   /** Is {@link #SUSPENDED} during an exchange, and after a failed one. */
   private final AtomicLong nextExchangeNanos = new AtomicLong(Long.MIN_VALUE);
 
+  private final dev.novara.protocol.lane.CommitTrace exchanges =
+      dev.novara.protocol.lane.StallLog.create("exchange", 1 << 12);
   private volatile boolean isStarted;
   private volatile boolean isLoaded;
 
@@ -145,6 +147,9 @@ public final class CpuExchange {
     }
     if (primary.tryMove(secondaryIndex)) {
       nextExchangeNanos.set(nowNanos + INTERVAL_NANOS);
+      if (exchanges != null) {
+        exchanges.append(nowNanos, clock.nanoTime(), 0, 0);
+      }
     } else {
       boolean unused = secondary.tryMove(secondaryIndex);
     }

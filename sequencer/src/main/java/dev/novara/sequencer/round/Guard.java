@@ -21,6 +21,9 @@ public final class Guard implements Agent {
   private final long ageNanos;
   private final AtomicCounter commitCounter;
   private @Nullable FreezeForecast forecast;
+  private final CommitTrace stalls;
+  private long previousNanos;
+  private boolean wasDue;
 
   /** Guards with a higher {@code slot} answer slightly later, so that they rarely collide. */
   public Guard(
@@ -30,6 +33,7 @@ public final class Guard implements Agent {
       Counters counters,
       @Nullable CommitTrace trace) {
     this.clock = clock;
+    stalls = dev.novara.protocol.lane.StallLog.create("guard" + slot, 1 << 22);
     decision = new DecisionWriter(control, clock, counters, trace);
     RoundTiming timing = RoundTiming.forBound(control.getSettings().boundNanos());
     ageNanos = timing.guardAgeNanos() + (long) slot * timing.guardStaggerNanos();
@@ -44,8 +48,13 @@ public final class Guard implements Agent {
   @Override
   public int doWork() {
     long nowNanos = clock.nanoTime();
+    if (stalls != null && nowNanos - previousNanos >= 400 && previousNanos != 0) {
+      stalls.append(previousNanos, nowNanos, wasDue ? 1 : 0, 0);
+    }
+    previousNanos = nowNanos;
     // The notification is skipped at the deadline, where its cache miss would delay the answer.
     boolean isDue = nowNanos - decision.getCutoffNanos() >= ageNanos;
+    wasDue = isDue;
     if (!isDue) {
       decision.pollNotification(nowNanos);
     } else if (decision.tryCommit(decision.getWord(), 0, nowNanos, nowNanos)) {

@@ -61,6 +61,8 @@ public final class RoundEngine implements Agent {
   private State state = State.INACTIVE;
 
   private long nextCounterNanos;
+  private final CommitTrace stalls = dev.novara.protocol.lane.StallLog.create("round", 1 << 18);
+  private long previousNanos;
 
   /** The committed steps that wait in the book's records until their last, a long order, ends. */
   private int unqueuedStepCount;
@@ -164,6 +166,10 @@ public final class RoundEngine implements Agent {
 
   private int serveLanes() {
     long startNanos = clock.nanoTime();
+    if (stalls != null && startNanos - previousNanos >= 10_000 && previousNanos != 0) {
+      stalls.append(previousNanos, startNanos, 0, 0);
+    }
+    previousNanos = startNanos;
     if (planner.isStalled(startNanos - decision.getCutoffNanos())) {
       recoverFromStall();
       if (state != State.SERVING) {
