@@ -24,6 +24,7 @@ final class DecisionWriter {
 
   private final AtomicCounter lateCounter;
   private final AtomicCounter maxAgeCounter;
+  private final CommitTrace stalls;
   private long word;
   private long cutoffNanos;
   private long commitNanos;
@@ -36,6 +37,7 @@ final class DecisionWriter {
     this.control = control;
     this.clock = clock;
     this.trace = trace;
+    stalls = trace == null ? null : dev.novara.protocol.lane.StallLog.create("commit", 1 << 22);
     boundNanos = control.getSettings().boundNanos();
     maxProposedLeadNanos = Math.min(boundNanos, DecisionWord.MAX_LEAD_NANOS / 2);
     lateCounter = counters.getCounter(RoundCounters.LATE_DECISIONS);
@@ -92,8 +94,12 @@ final class DecisionWriter {
     long newCutoffNanos =
         Math.max(minCutoffNanos, Math.min(proposedNanos, pastNanos + maxProposedLeadNanos));
     long proposal = DecisionWord.replaceCutoff(stepAndSeat, newCutoffNanos);
+    long beforeNanos = clock.nanoTime();
     long found = control.exchangeDecision(word, proposal);
     commitNanos = clock.nanoTime();
+    if (stalls != null && found == word && commitNanos - beforeNanos >= 400) {
+      stalls.append(beforeNanos, commitNanos, 0, 0);
+    }
     ageNanos = commitNanos - cutoffNanos;
 
     boolean isWon = found == word;
