@@ -134,7 +134,7 @@ public final class SequencerProcess implements AutoCloseable {
     restrictProcessIfPinned(backgroundCpus);
 
     CpuExchange cpuExchange =
-        Boolean.getBoolean("novara.exchange") && member.cpus().size() == CpuExchange.THREAD_COUNT
+        config.idleMode() == IdleMode.SPIN && member.cpus().size() == CpuExchange.THREAD_COUNT
             ? new CpuExchange(member.cpus(), book::getLastStep)
             : null;
     startAgents(
