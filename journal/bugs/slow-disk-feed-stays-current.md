@@ -1,8 +1,9 @@
-# Open: a feed reader stays on a replica with a slow disk, and calls its old state current
+# A feed reader stayed on a replica with a slow disk, and called its old state current
 
 - **Found by:** an independent model tester of the gateway's feed, by reading.
-- **Symptom:** While a replica's flushes take seconds, but less than ten election timeouts, its readers are that far behind, and `isCurrent()` is true.
-- **Cause:** FINALITY announces only flushed steps, and says that the replica follows a sequencer.
-- **Attempt:** FINALITY had option 0 while a final block took over five heartbeats to flush, which moved the readers. With it, `ReplicaScenarioTest.snapshotInstallSurvivesAKillAPowerLossOrAFullDisk`
-  ended in NO_PROGRESS on two different commits: a synced replica did not catch up. The cause was not found, so the change was not kept.
-- **Test:** `FeedReaderTest.isNotCurrentOnAReplicaThatHasLongNotFlushedAFinalStep`, expected to fail.
+- **Symptom:** While a replica's flushes took seconds, but less than ten election timeouts, its readers were that far behind, and `isCurrent()` was true.
+- **Cause:** FINALITY announces only flushed steps. The replica ended its subscriptions only after a lag of ten election timeouts, which is 0.5 s by default, but grows with that setting.
+- **Fix:** `LagMonitor` limits that time to 0.5 s. Readers of every release then move.
+- **Earlier attempt:** A second monitor that cleared FINALITY's option. It was dropped when `ReplicaScenarioTest.snapshotInstallSurvivesAKillAPowerLossOrAFullDisk` ended in NO_PROGRESS, which a trace
+  later showed to be that test's own time limit on a longer log. It would not have moved a reader that gets records each second.
+- **Test:** `LagMonitorTest`, which failed before the fix, and `FeedSubscriptionTest` for the move. They replace an expected failure whose scripted voter bypassed the monitor.

@@ -2,6 +2,9 @@ package dev.novara.consensus;
 
 /** Detects a replica that takes longer than a timeout to flush what others have made final. */
 final class LagMonitor {
+  /** Feed readers take a position for current for 1 s, and a detection can take two timeouts. */
+  private static final long MAX_TIMEOUT_NANOS = 500_000_000;
+
   private final long timeoutNanos;
   private long announcedBlockIndex;
   private long targetBlockIndex;
@@ -10,7 +13,7 @@ final class LagMonitor {
 
   LagMonitor(long timeoutNanos, long nowNanos) {
     targetNanos = nowNanos;
-    this.timeoutNanos = timeoutNanos;
+    this.timeoutNanos = Math.min(timeoutNanos, MAX_TIMEOUT_NANOS);
   }
 
   void onFinalBlockAnnounced(long blockIndex) {

@@ -1,0 +1,24 @@
+package dev.novara.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class LagMonitorTest {
+  /** One block becomes final each millisecond, and the replica flushes it after the delay. */
+  @ParameterizedTest
+  @CsvSource({"20000, 3000, true", "20000, 600, true", "20000, 400, false", "100, 200, true"})
+  void detectsALagWithinASecondAtAnyTimeout(
+      long timeoutMillis, long delayMillis, boolean isLagExpected) {
+    var monitor = new LagMonitor(MILLISECONDS.toNanos(timeoutMillis), 0);
+    for (long millis = 1; millis < 10_000; millis++) {
+      monitor.onFinalBlockAnnounced(millis);
+      monitor.update(Math.max(0, millis - delayMillis), MILLISECONDS.toNanos(millis));
+      if (millis >= 1000) {
+        assertThat(monitor.isLagging()).as("after %d ms", millis).isEqualTo(isLagExpected);
+      }
+    }
+  }
+}
