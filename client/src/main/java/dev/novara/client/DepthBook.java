@@ -88,6 +88,9 @@ public final class DepthBook implements AutoCloseable {
   /** The side, price and quantity difference of each change of {@link #pendingStep}. */
   private final IntArrayList pendingChanges = new IntArrayList();
 
+  /** The venue's incarnation before the first page was read. */
+  private final long incarnation;
+
   private final FeedClient client;
   private Listener listener = (_, _, _, _) -> {};
 
@@ -106,6 +109,7 @@ public final class DepthBook implements AutoCloseable {
    */
   public DepthBook(
       FeedQueries queries, int pageLevelCount, Function<FeedListener, FeedClient> clientFactory) {
+    incarnation = queries.getIncarnation();
     do {
       Depth page =
           queries.getDepth(
@@ -116,7 +120,7 @@ public final class DepthBook implements AutoCloseable {
       snapshotStep = page.step();
     } while (!bids.isLoaded() || !asks.isLoaded());
     client = clientFactory.apply(new Updater());
-    client.subscribe(step + 1, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
+    client.subscribe(step + 1, FeedFilter.ALL, incarnation);
   }
 
   /**
@@ -295,6 +299,15 @@ public final class DepthBook implements AutoCloseable {
 
     @Override
     public void onFinality(long replicaFinalStep, EpochHistory history) {
+      // The subscription checks only the steps up to that of the first page.
+      if (client.getIncarnation(snapshotStep) > incarnation) {
+        client.unsubscribe();
+        throw new HistoryDivergedException(
+            "the venue was restored or lost data before the snapshot's step %d: open a new book"
+                .formatted(snapshotStep),
+            step,
+            snapshotStep);
+      }
       finalStep = replicaFinalStep;
     }
 

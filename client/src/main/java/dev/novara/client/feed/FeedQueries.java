@@ -11,6 +11,7 @@ import dev.novara.protocol.certificate.StepStatement;
 import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.Depth;
 import dev.novara.protocol.feed.FeedError;
+import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.OpenOrders;
@@ -106,6 +107,17 @@ public final class FeedQueries implements AutoCloseable {
    */
   public long getFinalStep(long sufficientStep) {
     return findMaxFinalStep(querySyncedReplicas(sufficientStep));
+  }
+
+  /**
+   * Returns the id of the venue's incarnation. Call it before a query whose result a subscription
+   * continues, and pass it to {@link FeedClient#subscribe(long, FeedFilter, long)}.
+   */
+  public long getIncarnation() {
+    int filter = FeedMessages.encodeEnum(FeedFilter.FINALITY_ONLY);
+    return queryAny(
+        new FeedRequest(FeedRequest.SUBSCRIBE, filter, 0, 1, 0),
+        bytes -> ByteBuffer.wrap(bytes).getLong());
   }
 
   /** Returns up to {@code levelCount} levels a side, after {@code minStep} or a later step. */

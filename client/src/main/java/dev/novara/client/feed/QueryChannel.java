@@ -1,7 +1,9 @@
 package dev.novara.client.feed;
 
 import static dev.novara.protocol.feed.FeedMessages.HEADER_BYTES;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.FeedError;
@@ -13,6 +15,7 @@ import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal;
 import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,11 @@ final class QueryChannel {
   private final ByteArrayOutputStream result = new ByteArrayOutputStream();
   private @Nullable Connection connection;
   private boolean isPending;
+
+  /** If the query is a SUBSCRIBE, the final step that ends it, or else 0. */
+  private long awaitedFinalStep;
+
+  private long incarnation;
   private @Nullable String failure;
   private @Nullable FeedError error;
 
@@ -74,6 +82,8 @@ final class QueryChannel {
   void startQuery(FeedRequest request) {
     request.encode(requestBuffer);
     result.reset();
+    awaitedFinalStep = request.type() == FeedRequest.SUBSCRIBE ? request.step() : 0;
+    incarnation = 0;
     isPending = true;
     failure = null;
     error = null;
@@ -98,6 +108,8 @@ final class QueryChannel {
         error = FeedMessages.decodeEnum(FeedError.class, option);
         failure = error.getDescription();
         isPending = false;
+      } else if (isPending && awaitedFinalStep > 0) {
+        receiveHistory(type, buffer, offset, length);
       } else if (isPending
           && type == FeedMessages.RESULT
           && result.size() + length - HEADER_BYTES <= OpenOrders.MAX_BYTES) {
@@ -110,6 +122,28 @@ final class QueryChannel {
       }
     } catch (NovaraException exception) {
       abort(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /** The result of a SUBSCRIBE is the id of the last incarnation in the final history. */
+  private void receiveHistory(int type, DirectBuffer buffer, int offset, int length) {
+    if (type == FeedMessages.EPOCH) {
+      FeedMessages.checkLength(length == FeedMessages.EPOCH_BYTES, length);
+      int epoch = buffer.getInt(offset + FeedMessages.EPOCH_NUMBER_OFFSET, LITTLE_ENDIAN);
+      if (Incarnations.getGeneration(epoch) != incarnation >>> Integer.SIZE) {
+        int epochId = buffer.getInt(offset + FeedMessages.EPOCH_ID_OFFSET, LITTLE_ENDIAN);
+        incarnation = Incarnations.getId(epoch, epochId);
+      }
+      return;
+    }
+    FeedMessages.checkLength(
+        type == FeedMessages.FINALITY && length == FeedMessages.FINALITY_BYTES, length);
+    long finalStep = buffer.getLong(offset + FeedMessages.STEP_OFFSET, LITTLE_ENDIAN);
+    // A SUBSCRIBE cannot name step 0.
+    if (Math.max(1, finalStep) >= awaitedFinalStep) {
+      result.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(incarnation).array());
+      isPending = false;
+      abort("only a close ends a subscription");
     }
   }
 

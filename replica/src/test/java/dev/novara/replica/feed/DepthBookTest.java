@@ -7,6 +7,7 @@ import dev.novara.book.OrderBook;
 import dev.novara.book.PriceLevel;
 import dev.novara.client.DepthBook;
 import dev.novara.client.Side;
+import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DepthBookTest extends FeedFixture {
   private static final Principal READER = Principal.ofLane(1);
@@ -181,6 +184,56 @@ final class DepthBookTest extends FeedFixture {
     book.poll(0);
 
     assertThat(callCount).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noticesARestoreOfItsSnapshotBeforeItsFirstPoll(boolean isFirstPageKept) {
+    log.addRandomBlocks(10);
+    applyLog();
+    Runnable addSteps =
+        () -> {
+          log.addRandomBlocks(1);
+          finalizeLog();
+          runCycles(1);
+        };
+    var book =
+        new DepthBook(openQueries(READER, addSteps), 1, listener -> openClient(READER, listener));
+    try (var restored = new GeneratedLog(1)) {
+      while (restored.getLastStep() < (isFirstPageKept ? book.getStep() : 1)) {
+        restored.addRandomBlocks(1);
+      }
+      restored.startIncarnation();
+      restored.addRestingOrders(1, (int) log.getLastStep());
+      replaceReplicas(restored);
+    }
+
+    assertThatThrownBy(() -> runUntil(() -> book.poll(0) >= 0 && book.isCurrent()))
+        .isInstanceOf(HistoryDivergedException.class);
+    assertThatThrownBy(() -> book.poll(0)).isInstanceOf(HistoryDivergedException.class);
+    assertThat(book.isCurrent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void followsRestoresThatKeepItsSnapshot(int restoredBlockCount) {
+    log.addRandomBlocks(3);
+    log.startIncarnation();
+    log.addRandomBlocks(restoredBlockCount);
+    applyLog();
+    DepthBook book = openBook();
+    log.startIncarnation();
+    log.addRandomBlocks(3);
+    applyLog();
+
+    followLog(book);
+  }
+
+  private void replaceReplicas(GeneratedLog source) {
+    replicas.forEach(ScriptedReplica::stop);
+    replicas.clear();
+    startReplicas();
+    replicas.forEach(replica -> replica.finalizeBlocks(source));
   }
 
   private DepthBook openBook() {

@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
@@ -85,6 +86,11 @@ final class GeneratedLog implements AutoCloseable {
   void startEpoch() {
     epoch += 2;
     addBlock(encoder.encodeEpochStart(epoch, VENUE, buffer, 0));
+  }
+
+  void startIncarnation() {
+    epoch = Incarnations.getInitialPromise(Incarnations.getGeneration(epoch) + 1);
+    startEpoch();
   }
 
   void addRandomBlocks(int blockCount) {
