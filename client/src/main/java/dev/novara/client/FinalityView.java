@@ -78,6 +78,9 @@ final class FinalityView {
     for (int seat = 0; seat < records.length && !isCurrent; seat++) {
       boolean isSeatCurrent = isRecent(records[seat].getCurrentNanos(), nowNanos, timeoutNanos);
       readRecords();
+      if (isSeatCurrent) {
+        knownHistory.verifyCurrentEpochCount(epochs.size());
+      }
       if (isSeatCurrent && epochs.size() >= Math.max(1, knownHistory.getEpochCount())) {
         resumeCheck.verifyLastIncarnation(lastIncarnation);
         isCurrent = true;

@@ -68,6 +68,16 @@ final class KnownHistory {
     }
   }
 
+  /**
+   * Checks the running venue's {@code epochCount}. One that ends before the ring has no entry to
+   * compare, as after a second restore of a backup.
+   */
+  void verifyCurrentEpochCount(int epochCount) {
+    if (epochCount > 0 && epochCount <= getOldestIndex()) {
+      throw new HistoryDivergedException(0, getFinalStep());
+    }
+  }
+
   /** Every epoch that begins at or before {@code step} must have been verified. */
   void advanceFinalStep(long step) {
     if (step > getFinalStep()) {

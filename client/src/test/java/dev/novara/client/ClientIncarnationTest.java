@@ -85,6 +85,30 @@ final class ClientIncarnationTest implements LaneListener {
   }
 
   @Test
+  void noticesASecondRestoreAfterMoreEpochsThanItsStateHolds() {
+    restoreBackup();
+    EpochHistory history = venue.getHistory();
+    for (int count = 0; count < 4100; count++) {
+      history = history.withEpoch(history.getLastEpoch() + 1, 1, history.getLastEpoch() + 1L);
+    }
+    var verifier = new HistoryVerifier(ResumePoint.ofStep(1), 0);
+    verifier.verifyFinality(5, history);
+    var options = new LaneClientOptions().setResumePoint(verifier.getResumePoint(6));
+    options.setFeed(new ScriptedFeed(venue, 0, () -> 3));
+
+    restoreBackup();
+
+    assertThatThrownBy(() -> runTicks(venue.openClient(0, 0, state, this, options)))
+        .isInstanceOf(HistoryDivergedException.class)
+        .hasMessageEndingWith("resume from step 1");
+    LaneClient client = venue.openClient(0, 0, state, this, options.setResumeStep(1));
+    runTicks(client);
+    venue.finalizeAll();
+    runTicks(client);
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.CONNECTED);
+  }
+
+  @Test
   void knowsTheIncarnationOfAnEpochWhoseStartIsNotFinal() {
     restoreBackup();
     LaneClient client = openClient(state);
