@@ -6,7 +6,7 @@
 
 **Cause.** Heartbeats that had waited in the socket counted as fresh.
 
-**Fix.** A heartbeat is dated by the last read before it that emptied the socket. After a pause, a program must poll for up to 100 ms more to see `isCurrent()`.
+**Fix.** A heartbeat is dated by [the last round trip](paced-feed-never-current.md) before it. After a pause, a program must poll for up to 100 ms more to see `isCurrent()`.
 
 **Failed attempt.** A flag that a pause between polls set, and an empty poll cleared. Another independent model tester showed on 138fdb5 that it missed time in callbacks, and stayed set for a reader
 that waits on a busy venue. `FeedReaderTest.heartbeatsThatWaitedForACallbackConfirmNothing` and `isCurrentAgainAfterAPauseAlthoughNoPollIsEmpty` failed with it.

@@ -1,11 +1,9 @@
-# `isCurrent()` stays false for a reader with one large read in each poll (open)
+# `isCurrent()` stayed false for a reader with one large read in each poll
 
-**Found by** an independent model tester of the client library's fixes, on a07cbe2.
-
-**How it shows.** At 5,000 steps/s and one poll every 200 ms, no poll was current, although the reader kept up.
-
-**Cause.** The fix f7f06e8 takes only a read of at most 16 KiB as proof of an empty socket. It stays, because the bug that it fixed called old data current.
-
-**Fix.** Not tried yet. `Network.poll` could say whether its read filled the buffer.
-
-**Test.** `FeedReaderTest.isCurrentIfEachPollDeliversAllOfALargeBatch`, expected to fail.
+- **Found by:** an independent model tester of the client library's fixes, on a07cbe2.
+- **Symptom:** At 5,000 steps/s and one poll every 200 ms, no poll was current, although the reader kept up. Reading showed the converse too: behind a slow link, old data was current.
+- **Cause:** A read of at most 16 KiB, and only such a read, counted as proof that no older message was waiting.
+- **Fix:** The client sends STATUS on the subscription's connection, and dates each FINALITY by the request whose response precedes it.
+- **Rejected:** Asking whether a read filled its buffer. That does not show the backlog of the sender or the link.
+- **Cost:** Up to four STATUS queries a second for each subscription.
+- **Test:** `FeedReaderTest.isCurrentIfEachPollDeliversAllOfALargeBatch` and `SlowLinkTest.isNotCurrentWhileABacklogOfHeartbeatsArrivesInSmallReads`, which both failed before the fix.

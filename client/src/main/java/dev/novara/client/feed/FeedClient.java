@@ -42,8 +42,13 @@ public final class FeedClient implements AutoCloseable {
   /** Bounds the wait for a connection also where the clock does not advance inside a poll. */
   private static final int MAX_CONNECT_POLLS = 30;
 
-  /** A read that fills the receive buffer delivers more, whatever the sizes of its messages. */
-  private static final int MAX_DRAINING_READ_BYTES = FeedMessages.MAX_MESSAGE_BYTES / 4;
+  /**
+   * Its response follows all that the replica has sent before it, so it dates the later messages.
+   * No subscription has its request id.
+   */
+  private static final FeedRequest PROBE = new FeedRequest(FeedRequest.STATUS, 0, -1, 0, 0);
+
+  private static final int PROBES_PER_TIMEOUT = 4;
 
   private final Network network;
   private final NanoClock clock;
@@ -68,15 +73,13 @@ public final class FeedClient implements AutoCloseable {
   /** Whether a FINALITY has arrived since the deadline was last extended. */
   private boolean hasHeartbeat;
 
-  /** No unread message of this request arrived before this time. */
-  private long drainedNanos;
+  private boolean isProbePending;
+  private long probeNanos;
 
-  private long lastDrainingReadNanos;
+  /** The replica sent every unread message of this request after this time. */
+  private long earliestSendNanos;
 
-  /** The size of the messages of the current read. */
-  private int readBytes;
-
-  /** The {@link #drainedNanos} of the last FINALITY. */
+  /** The {@link #earliestSendNanos} of the last FINALITY. */
   private long confirmedNanos;
 
   private int replicaIndex;
@@ -331,15 +334,7 @@ public final class FeedClient implements AutoCloseable {
           network.connect(feedAddresses.get(replicaIndex), Principal.ofReplica(replicaIndex));
       extendDeadline();
     }
-    readBytes = 0;
     int workCount = network.poll(handler, Math.min(waitNanos, timeoutNanos / 10));
-    if (readBytes <= MAX_DRAINING_READ_BYTES) {
-      // After a backlog, the first such read only makes space for what the sender has kept back.
-      if (startNanos - lastDrainingReadNanos < timeoutNanos && startNanos - drainedNanos > 0) {
-        drainedNanos = startNanos;
-      }
-      lastDrainingReadNanos = startNanos;
-    }
     // The time from before the callbacks, because their duration is not the replica's silence.
     if (connection != null && startNanos - deadlineNanos >= 0) {
       switchReplica(
@@ -354,10 +349,21 @@ public final class FeedClient implements AutoCloseable {
     liveFinalStep = -1;
     replicaFinalStep = 0;
     monitoredNanos = clock.nanoTime();
-    drainedNanos = monitoredNanos;
+    earliestSendNanos = monitoredNanos;
+    probeNanos = monitoredNanos;
     extendDeadline();
     if (connection != null && !connection.send(requestBuffer, 0, FeedRequest.BYTES)) {
       switchReplica("the request queue is full", false);
+    }
+  }
+
+  private void sendProbeIfDue(long nowNanos) {
+    if (connection != null
+        && !isProbePending
+        && nowNanos - probeNanos > timeoutNanos / PROBES_PER_TIMEOUT) {
+      PROBE.encode(requestBuffer);
+      probeNanos = nowNanos;
+      isProbePending = connection.send(requestBuffer, 0, FeedRequest.BYTES);
     }
   }
 
@@ -373,6 +379,7 @@ public final class FeedClient implements AutoCloseable {
     }
     connection = null;
     isConnected = false;
+    isProbePending = false;
     liveFinalStep = -1;
   }
 
@@ -392,7 +399,13 @@ public final class FeedClient implements AutoCloseable {
     int type;
     try {
       type = FeedMessages.decodeType(buffer, offset, length);
-      if (FeedMessages.getRequestId(buffer, offset) != decoder.getRequestId()) {
+      int requestId = FeedMessages.getRequestId(buffer, offset);
+      if (requestId == PROBE.requestId()) {
+        isProbePending = false;
+        earliestSendNanos = probeNanos;
+        return;
+      }
+      if (requestId != decoder.getRequestId()) {
         // The answer to the current request is queued behind this message.
         extendDeadline();
         return;
@@ -480,7 +493,8 @@ public final class FeedClient implements AutoCloseable {
       failures.recordSuccess();
     }
     liveFinalStep = hasSequencer ? finalStep : -1;
-    confirmedNanos = drainedNanos;
+    confirmedNanos = earliestSendNanos;
+    sendProbeIfDue(monitoredNanos);
     decoder.deliverFinality(finalStep);
   }
 
@@ -496,7 +510,6 @@ public final class FeedClient implements AutoCloseable {
     @Override
     public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
       if (source.equals(connection)) {
-        readBytes += length;
         receiveMessage(buffer, offset, length);
       }
     }

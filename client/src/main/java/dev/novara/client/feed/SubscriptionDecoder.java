@@ -89,7 +89,7 @@ final class SubscriptionDecoder {
 
   /** Ends the delivery of the current request, also from inside a callback. */
   void cancelRequest() {
-    requestId++;
+    requestId = (requestId + 1) & Integer.MAX_VALUE;
   }
 
   int getRequestId() {

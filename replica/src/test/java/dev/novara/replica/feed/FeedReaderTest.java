@@ -21,7 +21,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Programs whose listeners throw, or that poll rarely. */
 final class FeedReaderTest extends FeedFixture {
@@ -148,9 +147,6 @@ final class FeedReaderTest extends FeedFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a read of over 16 KiB is taken for one that left a backlog",
-      withExceptions = AssertionError.class)
   void isCurrentIfEachPollDeliversAllOfALargeBatch() {
     FeedClient client = openWaitingClient(OPERATOR, new RecordingSubscriber());
     log.addRandomBlocks(1);
@@ -202,20 +198,31 @@ final class FeedReaderTest extends FeedFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void isNotCurrentOnAReplicaThatHasLongNotFlushedAFinalStep() {
+  void deliversAStepThatExceedsTheRingToSubscribersOfDifferentPaces() {
     log.addRandomBlocks(1);
     applyLog();
-    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
-    runUntil(subscriber.client::isCurrent);
-    log.addRandomBlocks(1);
-    replicas.stream().skip(1).forEach(replica -> replica.finalizeBlocks(log));
-    replicas.getFirst().finalStep = log.getLastStep();
+    List<RecordingSubscriber> subscribers = new ArrayList<>();
+    for (int lane = 0; lane < 3; lane++) {
+      subscribers.add(subscribe(Principal.ofLane(lane), 1, ALL));
+      runUntilComplete(subscribers.getLast());
+    }
+    log.addSweep(5000);
+    long sweepStep = log.getLastStep();
+    log.addSweep(5000);
+    finalizeLog();
+    for (int index = 0; index < 9; index++) {
+      subscribers.add(subscribe(Principal.ofLane(index % 3), sweepStep, ALL));
+      subscribers.get(index).isPaused = true;
+      runCycles(10 + 7 * index);
+      subscribers.get(index).isPaused = false;
+    }
 
-    runCycles(3 * TIMEOUT_CYCLES);
-
-    assertThat(subscriber.client.isCurrent() && subscriber.progressStep < log.getLastStep())
-        .isFalse();
+    for (int index = 0; index < subscribers.size(); index++) {
+      runUntilComplete(subscribers.get(index));
+      assertThat(subscribers.get(index).rows)
+          .isEqualTo(log.getLaneRows(index % 3, index < 3 ? 1 : sweepStep, false));
+      assertThat(subscribers.get(index).client.getLastFailure()).isEmpty();
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedMessages;
+import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.net.Principal;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -43,8 +44,29 @@ final class SlowLinkTest {
     assertThat(client.getLastFailure()).isEqualTo("replica0: the records arrive too slowly");
   }
 
+  @Test
+  void isNotCurrentWhileABacklogOfHeartbeatsArrivesInSmallReads() {
+    client.subscribe(1, FeedFilter.OWN_LANE);
+    client.poll(0);
+
+    for (int step = 1; step <= 30; step++) {
+      clock.advance(TIMEOUT_NANOS / 10);
+      sendMessage(FeedMessages.FINALITY, FeedMessages.FINALITY_BYTES, step);
+      sendMessage(FeedMessages.RECORDS, FeedMessages.RECORDS_OFFSET, step);
+      assertThat(client.isCurrent()).as("at step %d", step).isEqualTo(step < 10);
+    }
+
+    assertThat(client.getLastFailure()).isEmpty();
+  }
+
   private void sendMessage(int type, int length, long step) {
-    int requestId = FeedMessages.getRequestId(new UnsafeBuffer(network.outbound.getLast()), 0);
+    int requestId =
+        network.outbound.stream()
+            .map(bytes -> FeedRequest.decode(new UnsafeBuffer(bytes), 0, bytes.length))
+            .filter(request -> request.type() == FeedRequest.SUBSCRIBE)
+            .toList()
+            .getLast()
+            .requestId();
     var message = new UnsafeBuffer(new byte[length]);
     FeedMessages.putHeader(message, type, 1, requestId);
     message.putLong(FeedMessages.STEP_OFFSET, step, LITTLE_ENDIAN);
