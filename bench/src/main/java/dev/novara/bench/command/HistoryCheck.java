@@ -12,6 +12,7 @@ import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.consensus.ClusterObserver;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.net.KeyDirectory;
@@ -91,22 +92,24 @@ final class HistoryCheck implements AutoCloseable {
     }
   }
 
-  /** Waits until every replica's log is final to {@code lastStep}, and notes any that is not. */
+  /** Waits until every log is repaired and final to {@code lastStep}, and notes any that lags. */
   void waitForReplicas(long lastStep) {
     isPruningStopped = true;
     pruner.join();
 
     Deadlines.waitUntil(
         () -> {
+          ClusterObserver.View view = ReplicaProbe.readView(setup.cluster().config());
           List<StatusResult> results = queries.getStatuses();
           finalSteps = ReplicaProbe.getFinalSteps(results);
 
-          return results.stream()
-              .allMatch(
-                  result ->
-                      result.status() == null
-                          ? !isStarting(result.replicaIndex())
-                          : finalSteps[result.replicaIndex()] >= lastStep);
+          return !ReplicaProbe.isRepairPending(view, results)
+              && results.stream()
+                  .allMatch(
+                      result ->
+                          result.status() == null
+                              ? !isStarting(result.replicaIndex())
+                              : finalSteps[result.replicaIndex()] >= lastStep);
         },
         CATCH_UP_TIMEOUT_NANOS);
     for (int index = 0; index < finalSteps.length; index++) {

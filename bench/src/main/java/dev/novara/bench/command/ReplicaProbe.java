@@ -4,12 +4,20 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.client.feed.FeedQueries.StatusResult;
+import dev.novara.consensus.ClusterObserver;
+import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.TcpNetwork;
+import dev.novara.protocol.net.TcpSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.SystemNanoClock;
 
 /** Reaches the replicas of a cluster as its operator. */
 final class ReplicaProbe {
@@ -32,6 +40,27 @@ final class ReplicaProbe {
         .mapToLong(
             status -> status == null ? 0 : Math.min(status.finalStep(), status.flushedStep()))
         .toArray();
+  }
+
+  static ClusterObserver.View readView(ClusterConfig config) {
+    try (Network network = new TcpNetwork(loadCredentials(config), TcpSettings.REPLICATION)) {
+      return ClusterObserver.readView(
+          ConsensusSettings.from(config),
+          network,
+          SystemNanoClock.INSTANCE,
+          IntStream.range(0, Limits.REPLICA_COUNT).boxed().toList(),
+          QUERY_TIMEOUT);
+    }
+  }
+
+  /**
+   * Returns whether a replica may still discard final blocks of {@code laterResults}, to fetch them
+   * again. One that is missing from {@code view} may have just begun to.
+   */
+  static boolean isRepairPending(ClusterObserver.View view, List<StatusResult> laterResults) {
+    return view.faults().containsValue(ClusterObserver.ReplicaFault.DAMAGED_LOG)
+        || view.answerCount()
+            < laterResults.stream().filter(result -> result.status() != null).count();
   }
 
   private static Credentials loadCredentials(ClusterConfig config) {
