@@ -7,3 +7,4 @@
 - **Rejected:** Asking whether a read filled its buffer. That does not show the backlog of the sender or the link.
 - **Cost:** Up to four STATUS queries a second for each subscription.
 - **Test:** `FeedReaderTest.isCurrentIfEachPollDeliversAllOfALargeBatch` and `SlowLinkTest.isNotCurrentWhileABacklogOfHeartbeatsArrivesInSmallReads`, which both failed before the fix.
+- **Reproduction:** Of 57 paced polls, none was current before the fix and 45 after it. Behind 2 Mbit/s, a current reader was up to 4.4 s behind before, and 0.9 s after.

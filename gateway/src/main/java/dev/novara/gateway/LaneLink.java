@@ -549,7 +549,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
             && client != null
             && !isPassedOn(client.getFinalStep())
             && !sessions.isBacklogFull(lane);
-    if (feedStalls.isStalled(isBehind, nextStep + finalSteps.getEventCount(), nowNanos)) {
+    long finalStep = client == null ? 0 : client.getFinalStep();
+    if (feedStalls.isStalled(isBehind, nextStep + finalSteps.getEventCount(), nowNanos)
+        || feedStalls.isLagging(isBehind, nextStep, finalStep, nowNanos)) {
       feed.leaveReplica();
       LOGGER.log(
           Level.INFO,
