@@ -35,6 +35,7 @@ final class LaneChecker {
   final Deque<Result> finalResults = new ArrayDeque<>();
   final Deque<Entry> finalEvents = new ArrayDeque<>();
   final List<Entry> revocations = new ArrayList<>();
+  final List<Entry> connections = new ArrayList<>();
 
   private final int lane;
   private final List<Entry> entries;
@@ -252,6 +253,7 @@ final class LaneChecker {
         findings.addCount("handles for forging", entry.detail());
         forgedCount = Math.max(0, forgedCount) + entry.step();
       }
+      case CONNECTED -> connections.add(entry);
       case POLL -> {}
     }
   }
@@ -351,6 +353,7 @@ final class LaneChecker {
             OFFER,
             IDLE_POLL,
             POLL,
+            CONNECTED,
             REFUSALS,
             DRAINED,
             HANDLES,

@@ -62,6 +62,7 @@ final class LogChecker implements Consumer<LogStep> {
   private final ControlChecker controlChecker;
   private final RateChecker rateChecker;
   private final RegistrationChecker registrationChecker;
+  private final ConfirmationChecker confirmationChecker;
   private final NavigableMap<Long, List<LaneChecker>> lanesByViewStep = new TreeMap<>();
 
   /** A replay omits the steps that are logged as malformed. */
@@ -97,6 +98,7 @@ final class LogChecker implements Consumer<LogStep> {
     this.controlChecker = controlChecker;
     rateChecker = new RateChecker(findings);
     registrationChecker = new RegistrationChecker(findings);
+    confirmationChecker = new ConfirmationChecker(history, findings);
     book = new ReferenceBook(venue.bookCapacity(), venue.firmCount());
     permitsProbes = lanes.stream().anyMatch(LaneChecker::hasResumed);
     for (LaneChecker lane : lanes) {
@@ -163,6 +165,10 @@ final class LogChecker implements Consumer<LogStep> {
             Promise.DISCONNECT, "firm " + firm + " has resting orders after its client closed");
       }
     }
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      confirmationChecker.checkLane(lanes.get(lane).connections, venue.getFirms(lane));
+    }
+    history.fixPeriods.forEach(period -> period.records().forEach(confirmationChecker::checkLogons));
     findings.addCount("steps", lastStep);
     findings.addCount("epochs with steps", epochByFirstStep.size());
     findings.addCount("long orders", countByResultCode[ResultCode.PENDING]);
@@ -244,6 +250,7 @@ final class LogChecker implements Consumer<LogStep> {
     registrationChecker.checkStep(
         step, claimCount > 0 || isOfGateway(step), step.epoch() <= lastLegacyEpoch);
     disconnectTimeChecker.checkStep(step, result);
+    confirmationChecker.addStep(step, result);
     if (claimCount > 1) {
       findings.addViolation(Promise.P5, claimCount + " final results name " + step);
     } else if (request.type() == OrderType.DISCONNECT_CANCEL) {

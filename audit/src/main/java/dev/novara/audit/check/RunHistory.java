@@ -44,6 +44,9 @@ public final class RunHistory {
   /** The last epoch of any earlier release, or 0. */
   public int lastOldReleaseEpoch;
 
+  /** When this release was started, or the greatest long if the records have several clocks. */
+  public long releaseStartNanos = Long.MAX_VALUE;
+
   public boolean isPruned;
 
   /** Call it before the restore that ends the sessions is added. */

@@ -245,6 +245,7 @@ public final class RunCommand implements Callable<Integer> {
       var history = new RunHistory();
       history.uncheckedLane = cluster.getUncheckedLane();
       history.isPruned = isPruning;
+      history.releaseStartNanos = System.nanoTime();
       var gateway = new GatewayScenario(cluster, check, history, seed, findings);
       try {
         injectFaults(seed, cluster, check, gateway, history, findings);

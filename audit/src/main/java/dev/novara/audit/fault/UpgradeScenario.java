@@ -74,6 +74,7 @@ final class UpgradeScenario {
       cluster.emptyLaneDirectories();
     }
     cluster.setInstallation(AuditCluster.INSTALLATION_DIRECTORY);
+    history.releaseStartNanos = System.nanoTime();
     cluster.replicas.forEach(ManagedProcess::restart);
     history.lastOldReleaseEpoch = waitForPromisedEpoch();
     history.lastLegacyEpoch = isLegacyRelease ? history.lastOldReleaseEpoch : 0;

@@ -10,8 +10,10 @@ import java.util.List;
  */
 public record FixRecord(
     int firm, List<FixMessage> requests, List<FixMessage> reports, List<String> sessionViolations) {
-  /** Only the marker has this tag. It holds the recorders' clock. */
+  /** Only the marker has these tags. They hold the recorders' clock. */
   private static final int LOGON_NANOS_TAG = 9000;
+
+  private static final int LOGON_REQUEST_NANOS_TAG = 9001;
 
   public static boolean isLogon(FixMessage message) {
     return message.getType().equals("A");
@@ -21,8 +23,12 @@ public record FixRecord(
     return logon.getLong(LOGON_NANOS_TAG);
   }
 
-  public void addLogon(long nowNanos) {
-    FixMessage logon = FixMessage.create("A").set(LOGON_NANOS_TAG, nowNanos);
+  public static long getLogonRequestNanos(FixMessage logon) {
+    return logon.getLong(LOGON_REQUEST_NANOS_TAG);
+  }
+
+  public void addLogon(long requestNanos, long nowNanos) {
+    FixMessage logon = FixMessage.create("A").set(LOGON_NANOS_TAG, nowNanos).set(LOGON_REQUEST_NANOS_TAG, requestNanos);
     requests.add(logon);
     reports.add(logon);
   }

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ final class FixSession {
   private final Supplier<ClusterConfig.Gateway> gatewaySupplier;
   private final Consumer<FixMessage> reportConsumer;
   private final Consumer<String> violationConsumer;
-  private final LongConsumer logonConsumer;
+  private final BiConsumer<Long, Long> logonConsumer;
   private final NavigableMap<Long, FixMessage> sentRequests = new TreeMap<>();
   private final Map<Long, FixMessage> receivedReports = new HashMap<>();
   private @Nullable FixConnection connection;
@@ -50,14 +50,15 @@ final class FixSession {
   private long highestReceivedNumber;
   private long gapEndNumber;
   private long receiveNanos;
+  private long logonRequestNanos;
 
-  /** {@code reportConsumer} gets each application message once, in order. */
+  /** {@code reportConsumer} gets each application message once, in order. {@code logonConsumer} gets the times of each confirmed Logon and of its reply. */
   FixSession(
       int firm,
       Supplier<ClusterConfig.Gateway> gatewaySupplier,
       Consumer<FixMessage> reportConsumer,
       Consumer<String> violationConsumer,
-      LongConsumer logonConsumer) {
+      BiConsumer<Long, Long> logonConsumer) {
     this.logonConsumer = logonConsumer;
     this.firm = firm;
     this.gatewaySupplier = gatewaySupplier;
@@ -87,6 +88,7 @@ final class FixSession {
     connection = new FixConnection(address, gatewayDirectory.resolve("tls.crt"));
     state = State.LOGON_SENT;
     receiveNanos = System.nanoTime();
+    logonRequestNanos = receiveNanos;
     gapEndNumber = 0;
     isResetRequested = false;
     FixMessage logon =
@@ -178,7 +180,7 @@ final class FixSession {
     switch (type) {
       case "A" -> {
         state = State.LOGGED_ON;
-        logonConsumer.accept(receiveNanos);
+        logonConsumer.accept(logonRequestNanos, receiveNanos);
         reset = Reset.NONE;
         gapEndNumber = Math.min(gapEndNumber, number);
       }

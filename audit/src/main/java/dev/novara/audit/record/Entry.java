@@ -72,7 +72,9 @@ public record Entry(
      * A poll began at this time, and has returned. The step is the index of its lane directory in
      * the cluster file. Only lanes with cancel on disconnect record polls, at most every 10 ms.
      */
-    POLL
+    POLL,
+    /** The client of the last OPEN, whose time is the detail, was first seen CONNECTED. */
+    CONNECTED
   }
 
   /** Creates an entry that describes no request or event. */

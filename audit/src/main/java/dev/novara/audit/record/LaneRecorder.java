@@ -65,6 +65,10 @@ final class LaneRecorder {
   private int hostIndex;
   private long generation;
   private long openNanos;
+
+  /** When the client was opened, until it is seen CONNECTED. */
+  private OptionalLong connectStartNanos = OptionalLong.empty();
+
   private long scheduleNanos;
   private long markerNanos;
   private long resumePointNanos;
@@ -185,6 +189,10 @@ final class LaneRecorder {
     record.markPollComplete();
     if (forger != null) {
       forger.collectHandles(client.getUnansweredCount());
+    }
+    if (connectStartNanos.isPresent() && client.getConnectionState() == ConnectionState.CONNECTED) {
+      record.add(Entry.createMarker(Kind.CONNECTED, System.nanoTime(), connectStartNanos.getAsLong(), 0));
+      connectStartNanos = OptionalLong.empty();
     }
     if (nowNanos - markerNanos < MARKER_PERIOD_NANOS) {
       return callbackCount;
@@ -368,6 +376,7 @@ final class LaneRecorder {
     openNanos = System.nanoTime();
     scheduleNanos = openNanos;
     generation = opened.generation();
+    connectStartNanos = OptionalLong.of(opened.startNanos());
     record.add(
         Entry.createOpen(
             opened.startNanos(),

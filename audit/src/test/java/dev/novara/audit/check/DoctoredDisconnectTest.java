@@ -1,5 +1,6 @@
 package dev.novara.audit.check;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.audit.check.LaneChecker.Result;
@@ -73,7 +74,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
   @Test
   void acceptsACancelAfterTheEndOfAFixSession() {
     logOnAndEnterOrder("A", 0);
-    session.addLogon(10);
+    session.addLogon(10, 10);
     addCancelReport("A");
     logOnAndEnterOrder("B", 20);
     assertThat(hasSessionViolation()).isFalse();
@@ -96,6 +97,47 @@ class DoctoredDisconnectTest extends CorrectHistory {
     assertThat(hasSessionViolation()).isTrue();
   }
 
+  /** The results around its steps confine the registration to the time from 100 to 200 ns. */
+  @ParameterizedTest
+  @CsvSource({"10, 99, true", "10, 100, false", "200, 300, false", "201, 300, true"})
+  void rejectsAConfirmationWithoutARegistration(
+      long requestNanos, long confirmationNanos, boolean isViolation) {
+    history.releaseStartNanos = 0;
+    session.addLogon(requestNanos, confirmationNanos);
+    Entry connection = Entry.createMarker(Kind.CONNECTED, confirmationNanos, requestNanos, 0);
+    var fixFindings = new Findings();
+
+    createConfirmationChecker(findings).checkLane(List.of(connection), VENUE.getFirms(0));
+    createConfirmationChecker(fixFindings).checkLogons(session);
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isViolation);
+    assertThat(fixFindings.getBrokenPromises()).isEqualTo(findings.getBrokenPromises());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsAConfirmationIfTheLogHasNoRegistration(boolean isLogon) {
+    history.releaseStartNanos = 0;
+    if (isLogon) {
+      session.addLogon(0, 1);
+      history.addFixRecords(List.of(session), 1);
+    } else {
+      insertAfter(SELL_FINAL, Entry.createMarker(Kind.CONNECTED, 1, 0, 0));
+    }
+    assertThat(checkHistory()).containsExactly(Promise.DISCONNECT);
+  }
+
+  private ConfirmationChecker createConfirmationChecker(Findings checkerFindings) {
+    var checker = new ConfirmationChecker(history, checkerFindings);
+    Entry firstOffer = Entry.createOffer(100, 0, SELL);
+    Entry lastOffer = Entry.createOffer(200, 1, SELL);
+    checker.addStep(log.getFirst(), new Result(firstOffer, firstOffer, false));
+    checker.addStep(createRegistration(FIRM), null);
+    checker.addStep(createRegistration(FIRM, 0), null);
+    checker.addStep(log.getFirst(), new Result(lastOffer, lastOffer, false));
+    return checker;
+  }
+
   private void checkGatewayStep(LogStep step) {
     history.uncheckedLane = 0;
     history.addFixRecords(List.of(session), 1);
@@ -105,7 +147,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
   }
 
   private void logOnAndEnterOrder(String id, long nowNanos) {
-    session.addLogon(nowNanos);
+    session.addLogon(nowNanos, nowNanos);
     session.requests().add(FixMessage.parse("35=D|54=1|44=100|38=1|11=" + id));
     session
         .reports()
@@ -135,8 +177,12 @@ class DoctoredDisconnectTest extends CorrectHistory {
   }
 
   private static LogStep createRegistration(int firm) {
+    return createRegistration(firm, 500 * MILLISECOND);
+  }
+
+  private static LogStep createRegistration(int firm, long timeoutNanos) {
     int code = ControlKind.SET_CANCEL_ON_DISCONNECT.getCode();
     return new LogStep(
-        1, 1, new Request(firm, OrderType.CONTROL, 0, 0, 500 * MILLISECOND, code, 0), RESTS);
+        1, 1, new Request(firm, OrderType.CONTROL, 0, 0, timeoutNanos, code, 0), RESTS);
   }
 }
