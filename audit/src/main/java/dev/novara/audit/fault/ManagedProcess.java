@@ -87,6 +87,10 @@ final class ManagedProcess {
     hasDamagedLane = true;
   }
 
+  long getStartNanos() {
+    return startNanos;
+  }
+
   boolean isAlive() {
     ChildProcess current = process;
     return current != null && current.isAlive();
