@@ -64,8 +64,8 @@ final class ConfirmationChecker {
   /** Call it after the last step, with the CONNECTED entries and the firms of one lane. */
   void checkLane(List<Entry> entries, int[] firms) {
     for (Entry entry : entries) {
-        for (int firm : firms) {
-          checkConfirmation(firm, entry.detail(), entry.timeNanos(), "its client was CONNECTED");
+      for (int firm : firms) {
+        checkConfirmation(firm, entry.detail(), entry.timeNanos(), "its client was CONNECTED");
       }
     }
   }

@@ -53,6 +53,13 @@ final class LaneChecker {
   private final Map<Long, Entry> openEvents = new HashMap<>();
   private final Deque<Result> undelayedResults = new ArrayDeque<>();
   private final Set<Long> delayedSequences = new HashSet<>();
+
+  /** The responses and events that were open at a resume, by their copy with the time 0. */
+  private final Map<Entry, Entry> inheritedOriginals = new HashMap<>();
+
+  /** The revocations of interrupted polls, with the time 0. A resumed client may repeat them. */
+  private final Set<Entry> interruptedRevocations = new HashSet<>();
+
   private final Set<Long> eventsAfterFinal = new HashSet<>();
   private final Map<CallbackKey, Entry> repeatableCallbacks = new HashMap<>();
   private final Map<Integer, Long> highestAnsweredIdByFirm = new HashMap<>();
@@ -282,6 +289,8 @@ final class LaneChecker {
     replay.startReplay(
         resumeStep,
         Stream.concat(unansweredOffers.stream(), openResults.values().stream().map(Result::offer)));
+    Stream.concat(openResults.values().stream().map(Result::response), openEvents.values().stream())
+        .forEach(entry -> inheritedOriginals.put(entry.copyAs(entry.kind(), 0), entry));
     unansweredOffers.clear();
     openResults.clear();
     openEvents.clear();
@@ -293,20 +302,16 @@ final class LaneChecker {
     lastFinalStep = 0;
   }
 
-  /**
-   * Before its replay, a resumed client revokes what its state file had open. A kill can have kept
-   * the original from the record.
-   */
+  /** Before its replay, a resumed client revokes what its state file had open. */
   private boolean acceptInheritedRevocation(Entry outcome, Kind outcomeKind, Kind originalKind) {
     if (outcome.kind() != outcomeKind || !isBeforeReplay) {
       return false;
     }
+    Entry original = inheritedOriginals.remove(outcome.copyAs(originalKind, 0));
+    if (original == null) {
+      return interruptedRevocations.remove(outcome.copyAs(outcomeKind, 0));
+    }
     findings.addCount("revocations after a resume", 1);
-    Entry original =
-        entries.subList(0, resumeIndex).reversed().stream()
-            .filter(entry -> entry.kind() == originalKind && outcome.hasSameContent(entry))
-            .findFirst()
-            .orElse(outcome);
     addRevocation(outcome, original);
     return true;
   }
@@ -347,6 +352,9 @@ final class LaneChecker {
     }
     // An offer is recorded before it is staged, so a kill can leave offers that were never sent.
     unansweredOffers.removeIf(offer -> offer.sequence() >= open.sequence());
+    entries.subList((int) open.detail(), index).stream()
+        .filter(entry -> entry.kind() == Kind.REVOKED || entry.kind() == Kind.EVENT_REVOKED)
+        .forEach(entry -> interruptedRevocations.add(entry.copyAs(entry.kind(), 0)));
     for (Entry entry : entries.subList(Math.max((int) open.detail(), resumeIndex + 1), index)) {
       switch (entry.kind()) {
         case OPEN,

@@ -168,7 +168,8 @@ final class LogChecker implements Consumer<LogStep> {
     for (int lane = 0; lane < lanes.size(); lane++) {
       confirmationChecker.checkLane(lanes.get(lane).connections, venue.getFirms(lane));
     }
-    history.fixPeriods.forEach(period -> period.records().forEach(confirmationChecker::checkLogons));
+    history.fixPeriods.forEach(
+        period -> period.records().forEach(confirmationChecker::checkLogons));
     findings.addCount("steps", lastStep);
     findings.addCount("epochs with steps", epochByFirstStep.size());
     findings.addCount("long orders", countByResultCode[ResultCode.PENDING]);

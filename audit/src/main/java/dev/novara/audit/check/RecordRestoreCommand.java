@@ -45,7 +45,9 @@ public final class RecordRestoreCommand implements Callable<Integer> {
     if (Files.exists(path)) {
       for (String line : Files.readAllLines(path)) {
         String[] fields = line.split(" ", 2);
-        history.addRestore(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+        // The old lane directories are gone, so no later notice of a lost step is accepted.
+        long lastStep = Long.parseLong(fields[1]);
+        history.addRestore(Long.parseLong(fields[0]), lastStep, lastStep);
       }
     }
   }

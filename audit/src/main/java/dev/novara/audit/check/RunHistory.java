@@ -11,8 +11,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** What happened to a cluster besides the requests of its recorders. */
 public final class RunHistory {
-  /** A restore that ended at {@code timeNanos}, and kept the steps up to {@code lastStep}. */
-  record Restore(long timeNanos, long lastStep) {}
+  /**
+   * A restore that ended at {@code timeNanos}, and kept the steps up to {@code lastStep}. The old
+   * lane directories had announced those up to {@code oldFinalStep} as final.
+   */
+  record Restore(long timeNanos, long lastStep, long oldFinalStep) {}
 
   /**
    * The sessions on one store of the gateway. Their firms had no order before {@code firstStep},
@@ -68,7 +71,8 @@ public final class RunHistory {
   /**
    * Returns a history with only the restores, each at the time at which it reached the lane of
    * {@code entries}. A client that was stalled still delivers what its old lane directory holds, so
-   * that is when it next has nothing to deliver, is opened, or discards steps.
+   * that is when it next has nothing to deliver, is opened, discards steps, or reports a final step
+   * that the directory had not announced.
    */
   RunHistory delayRestores(List<Entry> entries) {
     var delayed = new RunHistory();
@@ -80,19 +84,20 @@ public final class RunHistory {
                   entry ->
                       switch (entry.kind()) {
                         case IDLE_POLL, OPEN, RESUMED, DIVERGED -> true;
+                        case FINAL, EVENT_FINAL -> entry.step() > restore.oldFinalStep();
                         default -> false;
                       })
               .mapToLong(entry -> entry.timeNanos() - 1)
               .findFirst()
               .orElse(restore.timeNanos());
-      delayed.addRestore(timeNanos, restore.lastStep());
+      delayed.addRestore(timeNanos, restore.lastStep(), restore.oldFinalStep());
     }
     return delayed;
   }
 
   /** Call it while the observers are closed, and before any process of the new cluster starts. */
-  public void addRestore(long timeNanos, long lastStep) {
-    restores.add(new Restore(timeNanos, lastStep));
+  public void addRestore(long timeNanos, long lastStep, long oldFinalStep) {
+    restores.add(new Restore(timeNanos, lastStep, oldFinalStep));
     observers.forEach(
         observer -> observer.getDigests().forEach(digest -> digest.truncate(lastStep)));
   }

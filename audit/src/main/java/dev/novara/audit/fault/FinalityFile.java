@@ -21,9 +21,12 @@ final class FinalityFile {
   static long readMaxFinalStep(List<Path> laneDirectories) throws IOException {
     long maxStep = 0;
     for (Path laneDirectory : laneDirectories) {
-      ByteBuffer file =
-          ByteBuffer.wrap(Files.readAllBytes(laneDirectory.resolve("finality")))
-              .order(ByteOrder.LITTLE_ENDIAN);
+      Path path = laneDirectory.resolve("finality");
+      if (!Files.exists(laneDirectory.resolve("control"))) {
+        // Its servers have not created the lanes since the last fault.
+        continue;
+      }
+      ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(path)).order(ByteOrder.LITTLE_ENDIAN);
       int recordBytes = RECORD_HEADER_BYTES + EPOCH_BYTES * file.getInt(EPOCH_CAPACITY_OFFSET);
       for (int seat = 0; seat < file.getInt(SEAT_COUNT_OFFSET); seat++) {
         maxStep = Math.max(maxStep, file.getLong(FIRST_RECORD_OFFSET + seat * recordBytes));

@@ -197,6 +197,7 @@ final class RestoreScenario {
     }
     ManagedProcess.killAll(concatenate(processes, List.of(lateRecorder)));
     history.observers.forEach(FeedObserver::close);
+    long oldFinalStep = FinalityFile.readMaxFinalStep(cluster.getConfig().getLaneDirectories());
     cluster.emptyLaneDirectories();
     for (ManagedProcess replica : cluster.replicas) {
       Files.move(cluster.getReplicaDirectory(replica), getOldDisk(replica, restoreCount));
@@ -204,14 +205,14 @@ final class RestoreScenario {
     String output = runRestoreCommand(backup.directory().toString());
     Matcher matcher = RESTORED_STEP.matcher(output);
     long lastStep = matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
-    log("restored " + backup + " up to step " + lastStep);
+    log("restored " + backup + " up to step " + lastStep + " of " + oldFinalStep);
     if (lastStep < backup.minStep()) {
       findings.addViolation(Promise.RESTORE, backup + " was restored only up to step " + lastStep);
     }
     copyArchives();
     restoreCount++;
     findings.addCount("restores", 1);
-    history.addRestore(System.nanoTime(), lastStep);
+    history.addRestore(System.nanoTime(), lastStep, oldFinalStep);
     history
         .confirmedControls
         .subList(backup.controlCount(), history.confirmedControls.size())

@@ -28,7 +28,10 @@ public record FixRecord(
   }
 
   public void addLogon(long requestNanos, long nowNanos) {
-    FixMessage logon = FixMessage.create("A").set(LOGON_NANOS_TAG, nowNanos).set(LOGON_REQUEST_NANOS_TAG, requestNanos);
+    FixMessage logon =
+        FixMessage.create("A")
+            .set(LOGON_NANOS_TAG, nowNanos)
+            .set(LOGON_REQUEST_NANOS_TAG, requestNanos);
     requests.add(logon);
     reports.add(logon);
   }

@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,10 @@ final class FixSession {
   private long receiveNanos;
   private long logonRequestNanos;
 
-  /** {@code reportConsumer} gets each application message once, in order. {@code logonConsumer} gets the times of each confirmed Logon and of its reply. */
+  /**
+   * {@code reportConsumer} gets each application message once, in order. {@code logonConsumer} gets
+   * the times of each confirmed Logon and of its reply.
+   */
   FixSession(
       int firm,
       Supplier<ClusterConfig.Gateway> gatewaySupplier,

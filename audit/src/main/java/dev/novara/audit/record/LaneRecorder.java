@@ -191,7 +191,8 @@ final class LaneRecorder {
       forger.collectHandles(client.getUnansweredCount());
     }
     if (connectStartNanos.isPresent() && client.getConnectionState() == ConnectionState.CONNECTED) {
-      record.add(Entry.createMarker(Kind.CONNECTED, System.nanoTime(), connectStartNanos.getAsLong(), 0));
+      record.add(
+          Entry.createMarker(Kind.CONNECTED, System.nanoTime(), connectStartNanos.getAsLong(), 0));
       connectStartNanos = OptionalLong.empty();
     }
     if (nowNanos - markerNanos < MARKER_PERIOD_NANOS) {

@@ -1,6 +1,5 @@
 package dev.novara.audit.check;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.audit.check.LaneChecker.Result;
@@ -17,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Firm 3 has cancel on disconnect, with a timeout of 500 ms. */
 class DoctoredDisconnectTest extends CorrectHistory {

@@ -57,6 +57,21 @@ class DoctoredReplayTest extends CorrectHistory {
   }
 
   @Test
+  void rejectsARevocationWithoutAnOriginalAfterAResume() {
+    entries.add(entries.indexOf(REPLAYED_SELL), REVOCATION.copyWithSequence(9));
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void acceptsARepeatedRevocationAfterAResumeOnlyFromAnInterruptedPoll() {
+    entries.add(entries.indexOf(REPLAYED_SELL), REVOCATION);
+    assertThat(checkHistory()).isEmpty();
+    int resumeIndex = entries.indexOf(RESUMED);
+    entries.set(resumeIndex + 1, Entry.createOpen(0, 0, 0, resumeIndex, true));
+    assertThat(checkHistory()).containsExactly(Promise.P6);
+  }
+
+  @Test
   void rejectsTheRevocationOfAnOpenResultThatTheLogHas() {
     entries.add(entries.indexOf(REPLAYED_SELL), BUY_FINAL.copyAs(Kind.REVOKED, 0));
     assertThat(checkHistory()).containsExactly(Promise.P6);

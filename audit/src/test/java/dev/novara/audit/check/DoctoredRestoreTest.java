@@ -22,7 +22,7 @@ class DoctoredRestoreTest extends CorrectHistory {
             RESUMED,
             Entry.createOpen(0, 0, 0, 0, false),
             Entry.createMarker(Kind.DRAINED, 0, 0, 1)));
-    history.addRestore(RESTORE_NANOS, 1);
+    history.addRestore(RESTORE_NANOS, 1, 2);
   }
 
   @Test
@@ -61,9 +61,17 @@ class DoctoredRestoreTest extends CorrectHistory {
     assertThat(checkHistory()).contains(Promise.P4);
   }
 
+  @Test
+  void rejectsAStalledClientsFinalNoticeThatItsOldLaneDirectoryLacked() {
+    deliverStepTwoAfterTheRestore();
+    history.restores.clear();
+    history.addRestore(RESTORE_NANOS - 1_000, 1, 1);
+    assertThat(checkHistory()).contains(Promise.P4);
+  }
+
   private void deliverStepTwoAfterTheRestore() {
     history.restores.clear();
-    history.addRestore(RESTORE_NANOS - 1_000, 1);
+    history.addRestore(RESTORE_NANOS - 1_000, 1, 2);
     for (int index = entries.indexOf(BUY_RESPONSE); index < entries.indexOf(DIVERGED); index++) {
       entries.set(index, entries.get(index).copyAs(entries.get(index).kind(), RESTORE_NANOS - 1));
     }
@@ -72,14 +80,14 @@ class DoctoredRestoreTest extends CorrectHistory {
   @Test
   void rejectsTheLossOfAStepThatBecameFinalAfterTheRestore() {
     history.restores.clear();
-    history.addRestore(0, 1);
+    history.addRestore(0, 1, 2);
     assertThat(checkHistory()).contains(Promise.P4);
   }
 
   @Test
   void rejectsARestoreOfARevokedStep() {
     history.restores.clear();
-    history.addRestore(RESTORE_NANOS, 2);
+    history.addRestore(RESTORE_NANOS, 2, 2);
     log.add(new LogStep(2, 1, REVOKED_BUY, createFill(REVOKED_BUY, 100)));
     assertThat(checkHistory()).contains(Promise.P6);
   }
