@@ -236,17 +236,20 @@ class OrderFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "1,limit,1,sell,101,1,7,",
-        "1,limit,1,sell,101,1,5000,",
-        "1,limit,1,sell,101,1,, / 1,limit,2,sell,101,500,0,",
-        "1,limit,1,sell,101,1,500, / 1,limit,2,sell,101,1,7,",
-        "1,limit,1,sell,101,1,, / 1,cancel,2,sell,101,500,1,"
-      })
-  void anUnusedNumberIsIgnoredIfEveryRowIsComplete(String rows) throws IOException {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1,limit,1,sell,101,1,7,                             | 1,rest,1,1,101,1,,,
+          1,limit,1,sell,101,1,5000,                          | 1,rest,1,1,101,1,,,
+          1,limit,1,sell,101,1,, / 1,limit,2,sell,101,500,0,  | 1,rest,1,1,101,1,,,/2,rest,1,2,101,500,,,
+          1,limit,1,sell,101,1,500, / 1,limit,2,sell,101,1,7, | 1,rest,1,1,101,1,,,/2,rest,1,2,101,1,,,
+          1,limit,1,sell,101,1,, / 1,cancel,2,sell,101,500,1, | 1,rest,1,1,101,1,,,/2,cancel,1,1,101,1,,,
+          """)
+  void anUnusedNumberIsIgnoredIfEveryRowIsComplete(String rows, String expectedEvents)
+      throws IOException {
     assertThat(replayOffline((HEADER + rows.replace('/', '\n')).getBytes(UTF_8)))
-        .contains("\n1,rest,1,1,101,1,,,\n");
+        .endsWith("\n" + expectedEvents.replace('/', '\n') + "\n");
   }
 
   @ParameterizedTest
