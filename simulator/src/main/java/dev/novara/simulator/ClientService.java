@@ -2,6 +2,7 @@ package dev.novara.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.LaneMemory;
@@ -36,6 +37,7 @@ final class ClientService extends Service {
   private final long stateBytes;
   private LaneHost laneHost;
   private @Nullable LaneClient client;
+  private Runnable openListener = () -> {};
   private OfferResult lastOfferResult = OfferResult.DISCONNECTED;
   private boolean isOffering = true;
   private boolean isPolling = true;
@@ -116,6 +118,15 @@ final class ClientService extends Service {
     pollListener = listener;
   }
 
+  /** {@code listener} runs before each client is opened. */
+  void setOpenListener(Runnable listener) {
+    openListener = listener;
+  }
+
+  boolean isConnected() {
+    return client != null && client.getConnectionState() == ConnectionState.CONNECTED;
+  }
+
   void discardScriptedRequests() {
     scriptedRequests.clear();
   }
@@ -161,6 +172,7 @@ final class ClientService extends Service {
 
   @Override
   void runMain(SimulatedProcess process) {
+    openListener.run();
     ReplicaFeed feed = createFeed(process);
     var memory =
         new LaneMemory(

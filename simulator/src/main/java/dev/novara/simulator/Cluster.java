@@ -32,7 +32,7 @@ final class Cluster implements AutoCloseable {
   final List<Service> services = new ArrayList<>();
   final FeedObserver feedObserver;
   final OperatorService operator;
-  private final QuorumCheck quorumCheck =
+  final QuorumCheck quorumCheck =
       new QuorumCheck(() -> replicas.forEach(ReplicaService::recordFlush));
   private final NativeMemory memory = new NativeMemory();
 

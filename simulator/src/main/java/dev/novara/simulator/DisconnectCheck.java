@@ -8,6 +8,9 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.simulator.FinalLog.Input;
 import dev.novara.simulator.Violation.Kind;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -30,11 +33,23 @@ final class DisconnectCheck {
     long silenceEndNanos;
   }
 
+  /** The final steps when a client was opened, and when it first was CONNECTED. */
+  private record Confirmation(long openStep, long connectedStep) {}
+
   private final Cluster cluster;
   private final Environment environment;
   private final ClientService client;
   private final long timeoutNanos;
   private final Map<Host, PollHistory> pollsByHost = new HashMap<>();
+
+  /** The steps after which the firm is registered. */
+  private final BitSet registeredSteps = new BitSet();
+
+  private final Deque<Confirmation> uncheckedConfirmations = new ArrayDeque<>();
+
+  /** The final step when the client was opened, or -1 once it was CONNECTED. */
+  private long openStep = -1;
+
   private long checkedStep;
   private boolean isRegistered;
   private int cancelCount;
@@ -46,6 +61,7 @@ final class DisconnectCheck {
     client = cluster.clients.getFirst();
     timeoutNanos = environment.profile().disconnectTimeoutNanos();
     cluster.laneHosts.forEach(laneHost -> pollsByHost.put(laneHost.getHost(), new PollHistory()));
+    client.setOpenListener(() -> openStep = cluster.quorumCheck.getHighestFinalStep());
     client.setPollListener(this::recordPoll);
     for (SequencerService sequencer : cluster.sequencers) {
       sequencer.setDisconnectListener(cycleNanos -> checkSilence(sequencer, cycleNanos));
@@ -95,7 +111,7 @@ final class DisconnectCheck {
     FinalCheck.waitForNewFinalResults(cluster, cluster::moveClientsToActiveHost, "");
   }
 
-  /** Requires a registration for each order and each cancel among the new final steps. */
+  /** Requires a registration for each order, cancel and confirmation among the new final steps. */
   void checkLog() {
     FinalLog log = cluster.finalLog;
     while (checkedStep < log.getLastStep()) {
@@ -114,6 +130,19 @@ final class DisconnectCheck {
         cancelCount++;
         environment.coverage().increment(Coverage.Event.DISCONNECT_CANCELS);
       }
+      registeredSteps.set((int) checkedStep, isRegistered);
+    }
+    while (!uncheckedConfirmations.isEmpty()
+        && uncheckedConfirmations.getFirst().connectedStep() <= checkedStep) {
+      checkConfirmation(uncheckedConfirmations.removeFirst());
+    }
+  }
+
+  private void checkConfirmation(Confirmation confirmation) {
+    int step = registeredSteps.nextSetBit((int) confirmation.openStep());
+    if (step < 0 || step > confirmation.connectedStep()) {
+      throw new Violation(
+          Kind.DISCONNECT, "a client was CONNECTED without a final registration: " + confirmation);
     }
   }
 
@@ -137,6 +166,11 @@ final class DisconnectCheck {
   private void recordPoll(long startNanos) {
     PollHistory polls = updateSilence(client.getHost());
     polls.pollNanos = startNanos;
+    if (timeoutNanos > 0 && openStep >= 0 && client.isConnected()) {
+      uncheckedConfirmations.add(
+          new Confirmation(openStep, cluster.quorumCheck.getHighestFinalStep()));
+      openStep = -1;
+    }
   }
 
   /** During faults, only the polls on a sequencer's own host are certain to reach it. */

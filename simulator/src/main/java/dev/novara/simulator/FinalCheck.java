@@ -111,7 +111,7 @@ final class FinalCheck {
             replica -> replica.hasOldDisk() || (hasOverridden && replica.hasStepOutsideFinalLog()))
         .forEach(ReplicaService::wipeDisk);
     // Only the operator knows whether a disk with other steps is from an earlier restore, and acts
-    // only if a sequencer names it.
+    // only if a sequencer names those steps.
     leaderlessCount = cluster.findActiveSequencer().isEmpty() ? leaderlessCount + 1 : 0;
     if (leaderlessCount == OLD_DISK_DELAY_CHECKS) {
       cluster.replicas.stream()

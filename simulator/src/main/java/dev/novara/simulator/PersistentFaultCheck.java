@@ -5,6 +5,7 @@ import static dev.novara.simulator.Profile.MILLISECOND;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -21,6 +22,7 @@ final class PersistentFaultCheck {
   private final Cluster cluster;
   private final Environment environment;
   private final List<ReplicaService> replicas;
+  private final int suspectCount;
   private final List<String> faults = new ArrayList<>();
   private final List<Runnable> repairs = new ArrayList<>();
 
@@ -30,13 +32,12 @@ final class PersistentFaultCheck {
     environment = cluster.environment;
     replicas = new ArrayList<>(cluster.replicas);
     Collections.shuffle(replicas, environment.random());
+    // Damage that a restart reveals would be a further lost replica, so those are lost first.
+    replicas.sort(Comparator.comparing(replica -> !replica.isSuspect()));
+    suspectCount = (int) replicas.stream().filter(ReplicaService::isSuspect).count();
   }
 
   void run() {
-    // Damage that a restart reveals would be a further lost replica.
-    if (replicas.stream().anyMatch(ReplicaService::isSuspect)) {
-      return;
-    }
     cluster.clients.forEach(client -> client.setOffering(true));
     if (environment.drawChance(0.12)) {
       slowDownFlushes();
@@ -68,7 +69,7 @@ final class PersistentFaultCheck {
       cluster.setPartitioned(laggingHosts, true);
       pruneBeyondLaggingReplicas();
     }
-    int lostCount = environment.drawChance(0.2) ? 2 : 1;
+    int lostCount = Math.max(suspectCount, environment.drawChance(0.2) ? 2 : 1);
     replicas.subList(0, lostCount).forEach(this::loseReplica);
     if (lostCount == 1) {
       // After two restarts, the lost replica decides whether three seem to be synced.

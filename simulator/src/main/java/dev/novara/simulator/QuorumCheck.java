@@ -27,10 +27,16 @@ final class QuorumCheck {
   private final TreeMap<Integer, Winner> winners = new TreeMap<>();
   private final TreeMap<Integer, Long> finalIndexes = new TreeMap<>();
   private long highestFinalIndex;
+  private long highestFinalStep;
 
   /** {@code flushRecorder} calls {@link #recordFlush} for every running replica. */
   QuorumCheck(Runnable flushRecorder) {
     this.flushRecorder = flushRecorder;
+  }
+
+  /** Returns the last step that any sequencer has finalized. The replicas learn of it later. */
+  long getHighestFinalStep() {
+    return highestFinalStep;
   }
 
   void recordFlush(int replicaIndex, LogPosition position) {
@@ -56,6 +62,7 @@ final class QuorumCheck {
     long finalIndex = proposer.getLog().getFinalBlockIndex();
     if (finalIndex > highestFinalIndex) {
       highestFinalIndex = finalIndex;
+      highestFinalStep = proposer.getLog().getFinalStep();
       checkFinalization(name, epoch, finalIndex);
     }
   }

@@ -145,9 +145,12 @@ abstract class Service {
     };
   }
 
-  /** Returns whether the process's last explanation of an outage names {@code cause}. */
-  final boolean isWaitingBecauseOf(Service cause) {
-    return waitMessage.contains(cause.name + ": ");
+  /**
+   * Returns whether the process's last explanation of an outage names the disputed steps of {@code
+   * replica}.
+   */
+  final boolean isWaitingBecauseOf(Service replica) {
+    return waitMessage.contains(replica.name + ": it alone has steps after the restored ones");
   }
 
   private void onExit() {

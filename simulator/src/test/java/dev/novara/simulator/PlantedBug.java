@@ -90,6 +90,8 @@ enum PlantedBug {
   ORDERS_WITHOUT_REGISTRATION(
       new Edit("sequencer.round.RegistrationGate", "isRegistrationMissing", replaceResult(0)),
       new Edit("client.DisconnectRegistration", "isRequestBlocked", replaceResult(0))),
+  CONNECTED_WITHOUT_REGISTRATION(
+      "client.DisconnectRegistration", "isInitialRequestPending", replaceResult(0)),
   NO_CANCEL_ON_DISCONNECT(
       "sequencer.control.DisconnectMonitor", "isDisconnected", replaceResult(0)),
   EARLY_CANCEL_ON_DISCONNECT(
