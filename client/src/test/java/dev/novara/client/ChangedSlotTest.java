@@ -108,9 +108,10 @@ class ChangedSlotTest {
     }
   }
 
+  /** The sender knows that it sent a checksum, so it takes a lost round's response 0 for damage. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void requestWithoutAChecksumGetsThePlainResponse(boolean isRoundWon) {
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void requestWithoutAChecksumGetsThePlainResponse(boolean isRoundWon, boolean isRestarted) {
     try (var venue = new Venue()) {
       long slot = venue.sendBuyOrder();
       MEMORY.putLong(slot + LaneLayout.RESPONSE_OFFSET, 0);
@@ -128,7 +129,8 @@ class ChangedSlotTest {
           .isEqualTo(isRoundWon ? 1L << 40 | 2 << 8 | ResultCode.FILLED : 0);
       assertThat(MEMORY.getLong(slot + LaneLayout.STEP_OFFSET)).isEqualTo(2);
       venue.lanes.expireBound();
-      assertThat(venue.lanes.new Client(0, 1).poll().getLast())
+      LaneFixture.Client client = isRestarted ? venue.lanes.new Client(0, 1) : venue.client;
+      assertThat(client.poll().getLast())
           .isEqualTo(isRoundWon ? FILL : new Answer(2, OrderType.LIMIT, 0, 0, 0, 0));
     }
   }
