@@ -24,6 +24,7 @@ public final class BlockLog {
   private final LogView view;
   private final GroupCache cache;
   private final SegmentMaintenance maintenance;
+  private final boolean hasReserve;
   private final BlockValidator validator = new BlockValidator();
 
   // Guarded by appendLock, which is never held during I/O.
@@ -52,7 +53,9 @@ public final class BlockLog {
     cache = new GroupCache(disk, settings.cacheBytes());
     var compactor = new SegmentCompactor(disk, view, cache, settings.maxGroupBytes());
     maintenance = new SegmentMaintenance(disk, clock, chain.lastSequence(), compactor);
-    writer = new SegmentWriter(view, cache, maintenance, clock, settings.segmentBytes());
+    hasReserve = settings.hasWriteGaps();
+    SegmentReserve reserve = hasReserve ? new SegmentReserve(disk, settings.maxGroupBytes()) : null;
+    writer = new SegmentWriter(view, cache, maintenance, clock, settings.segmentBytes(), reserve);
     openGroup = new FlushGroup(disk, settings.maxGroupBytes(), settings.hasWriteGaps());
     sealedGroup = new FlushGroup(disk, settings.maxGroupBytes(), settings.hasWriteGaps());
     history = recovery.end().history();
@@ -268,7 +271,8 @@ public final class BlockLog {
     return new LogBounds(
         state.getFirstBlockIndex(),
         state.segments().getLast().sequence(),
-        state.flushed().blockIndex());
+        state.flushed().blockIndex(),
+        hasReserve);
   }
 
   SegmentMaintenance getMaintenance() {

@@ -50,6 +50,12 @@ final class FlushGroup {
     blockBytes = 0;
   }
 
+  /** Returns the padded size. A checkpoint adds no page. */
+  int computeLength(int prefixBytes) {
+    return PageBuffer.alignToPage(GroupHeader.BYTES + blockBytes + prefixBytes)
+        + (hasWriteGap ? Disk.WRITE_GAP_BYTES : 0);
+  }
+
   /** Writes the group, which follows {@code start}, and returns its padded size. */
   int write(
       Disk.File file,

@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param firstBlockIndex the log starts at or before this block
  * @param lastSequence this segment or a later one is the last
  * @param lastBlockIndex the log reaches this block, if {@code lastSequence} is its last segment
+ * @param hasReserve whether the last segment was written with a {@link SegmentReserve}
  */
-record LogBounds(long firstBlockIndex, long lastSequence, long lastBlockIndex) {
+record LogBounds(long firstBlockIndex, long lastSequence, long lastBlockIndex, boolean hasReserve) {
   /** Every log satisfies these. Metadata before version 3 has no others. */
-  static final LogBounds UNKNOWN = new LogBounds(Long.MAX_VALUE, 0, 0);
+  static final LogBounds UNKNOWN = new LogBounds(Long.MAX_VALUE, 0, 0, false);
 
   /** Returns the bounds of a directory that no process writes. */
   static LogBounds measure(Disk disk) {
@@ -23,7 +24,8 @@ record LogBounds(long firstBlockIndex, long lastSequence, long lastBlockIndex) {
         : new LogBounds(
             segments.getFirst().base().blockIndex() + 1,
             segments.getLast().sequence(),
-            findLastBlockIndex(disk, segments.getLast()));
+            findLastBlockIndex(disk, segments.getLast()),
+            false);
   }
 
   /**
@@ -39,13 +41,13 @@ record LogBounds(long firstBlockIndex, long lastSequence, long lastBlockIndex) {
       return null;
     }
     long lastBlockIndex = segments.isEmpty() ? 0 : findLastBlockIndex(disk, segments.getLast());
-    String defect = findEndDefect(before.newest(), segments, lastBlockIndex);
+    String defect = findEndDefect(disk, before.newest(), segments, lastBlockIndex);
     return defect == null ? after.newest().bounds().findStartDefect(segments) : defect;
   }
 
   /** {@code actualBlockIndex} is the last intact block of the last of {@code segments}. */
   static @Nullable String findEndDefect(
-      MetadataRecord metadata, List<Segment> segments, long actualBlockIndex) {
+      Disk disk, MetadataRecord metadata, List<Segment> segments, long actualBlockIndex) {
     if (segments.isEmpty()) {
       return metadata.hasLog() ? "there is no valid log segment" : null;
     }
@@ -55,10 +57,24 @@ record LogBounds(long firstBlockIndex, long lastSequence, long lastBlockIndex) {
     if (actualSequence < bounds.lastSequence) {
       return "the last segment " + name + " is missing or its first group is invalid";
     }
-    return actualSequence == bounds.lastSequence && actualBlockIndex < bounds.lastBlockIndex
-        ? "the last segment %s ends at block %d, expected %d"
-            .formatted(name, actualBlockIndex, bounds.lastBlockIndex)
-        : null;
+    if (actualSequence == bounds.lastSequence && actualBlockIndex < bounds.lastBlockIndex) {
+      return "the last segment %s ends at block %d, expected %d"
+          .formatted(name, actualBlockIndex, bounds.lastBlockIndex);
+    }
+    return bounds.hasReserve ? findReserveDefect(disk, segments.getLast()) : null;
+  }
+
+  private static @Nullable String findReserveDefect(Disk disk, Segment segment) {
+    try (var reader = new SegmentReader(disk, null)) {
+      GroupHeader group = reader.findLastGroup(segment.sequence());
+      // A running replica extends the file before it writes a group, and can close and compact it.
+      long sizeBytes = reader.getFileSize();
+      return group != null
+              && group.version() == GroupHeader.GAP_VERSION
+              && sizeBytes < group.getNextGroupPosition() + Disk.PAGE_BYTES
+          ? "the last segment %s was cut to %d bytes".formatted(segment.getFileName(), sizeBytes)
+          : null;
+    }
   }
 
   @Nullable String findStartDefect(List<Segment> segments) {
@@ -70,7 +86,7 @@ record LogBounds(long firstBlockIndex, long lastSequence, long lastBlockIndex) {
   }
 
   LogBounds withFirstBlockIndex(long blockIndex) {
-    return new LogBounds(blockIndex, lastSequence, lastBlockIndex);
+    return new LogBounds(blockIndex, lastSequence, lastBlockIndex, hasReserve);
   }
 
   /** Reads only the last group. Damage before it is a defect of a block, and not of the end. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * 48  i32  promised epoch
  * 52  u8   empty flag
  * 53  u8   log flag: a segment was flushed, so a directory without one is damaged
+ * 54  u8   reserve flag of the bounds, from version 3
  * 56  i64  first block index, last segment sequence, last block index: the bounds, from version 3
  * </pre>
  */
@@ -81,7 +82,8 @@ record MetadataRecord(
               ? new LogBounds(
                   buffer.getLong(offset + 56, LITTLE_ENDIAN),
                   buffer.getLong(offset + 64, LITTLE_ENDIAN),
-                  buffer.getLong(offset + 72, LITTLE_ENDIAN))
+                  buffer.getLong(offset + 72, LITTLE_ENDIAN),
+                  buffer.getByte(offset + 54) != 0)
               : LogBounds.UNKNOWN);
     } catch (NovaraException exception) {
       return null;
@@ -99,6 +101,7 @@ record MetadataRecord(
     buffer.putInt(48, promisedEpoch, LITTLE_ENDIAN);
     buffer.putByte(52, (byte) (isEmpty ? 1 : 0));
     buffer.putByte(53, (byte) (hasLog ? 1 : 0));
+    buffer.putByte(54, (byte) (bounds.hasReserve() ? 1 : 0));
     buffer.putLong(56, bounds.firstBlockIndex(), LITTLE_ENDIAN);
     buffer.putLong(64, bounds.lastSequence(), LITTLE_ENDIAN);
     buffer.putLong(72, bounds.lastBlockIndex(), LITTLE_ENDIAN);

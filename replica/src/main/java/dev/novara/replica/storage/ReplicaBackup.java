@@ -353,12 +353,24 @@ public final class ReplicaBackup {
    * segment is complete if its successor is not empty.
    */
   private static void copyFiles(Disk source, Disk target) {
-    for (String suffix : List.of(FileNames.SNAPSHOT_SUFFIX, FileNames.SEGMENT_SUFFIX)) {
-      for (long number : FileNames.listNumbers(source, suffix).reversed()) {
-        copyFileIfPresent(source, target, FileNames.formatName(number, suffix));
-      }
+    for (long blockIndex : FileNames.listNumbers(source, FileNames.SNAPSHOT_SUFFIX).reversed()) {
+      copyFileIfPresent(source, target, SnapshotStore.formatName(blockIndex), Long.MAX_VALUE);
+    }
+    LogBounds bounds = readMetadata(source).bounds();
+    for (long sequence : FileNames.listNumbers(source, FileNames.SEGMENT_SUFFIX).reversed()) {
+      // A running replica fills the reserve, so a copy of it could have zeros between two groups.
+      boolean mayBeActive = bounds.hasReserve() && sequence >= bounds.lastSequence();
+      long maxBytes = mayBeActive ? findEndOfGroups(source, sequence) : Long.MAX_VALUE;
+      copyFileIfPresent(source, target, FileNames.formatSegmentName(sequence), maxBytes);
     }
     target.syncDirectory();
+  }
+
+  private static long findEndOfGroups(Disk disk, long sequence) {
+    try (var reader = new SegmentReader(disk, null)) {
+      GroupHeader group = reader.findLastGroup(sequence);
+      return group == null ? 0 : group.getNextGroupPosition();
+    }
   }
 
   private static void createMetadata(
@@ -369,7 +381,7 @@ public final class ReplicaBackup {
             .withBounds(LogBounds.measure(disk)));
   }
 
-  private static void copyFileIfPresent(Disk source, Disk target, String name) {
+  private static void copyFileIfPresent(Disk source, Disk target, String name, long maxBytes) {
     Disk.File input = openIfPresent(source, name);
     if (input == null) {
       return;
@@ -377,7 +389,7 @@ public final class ReplicaBackup {
     try (input;
         Disk.File output = target.open(name, Disk.Mode.CREATE);
         var buffer = new PageBuffer(source, CHUNK_BYTES)) {
-      long sizeBytes = input.getSize() / Disk.PAGE_BYTES * Disk.PAGE_BYTES;
+      long sizeBytes = Math.min(maxBytes, input.getSize()) / Disk.PAGE_BYTES * Disk.PAGE_BYTES;
       for (long position = 0; position < sizeBytes; position += CHUNK_BYTES) {
         int length = (int) Math.min(CHUNK_BYTES, sizeBytes - position);
         buffer.write(output, position, buffer.read(input, position, length));

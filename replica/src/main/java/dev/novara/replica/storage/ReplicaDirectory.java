@@ -106,7 +106,7 @@ public final class ReplicaDirectory implements AutoCloseable {
       List<Segment> segments = recovery.chain().segments();
       String endDefect =
           LogBounds.findEndDefect(
-              stored.newest(), segments, recovery.end().position().blockIndex());
+              disk, stored.newest(), segments, recovery.end().position().blockIndex());
       if (endDefect != null) {
         report = report.combine(Outcome.DAMAGED, endDefect);
       }

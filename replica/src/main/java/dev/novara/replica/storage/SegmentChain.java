@@ -32,12 +32,16 @@ record SegmentChain(
     try (var reader = new SegmentReader(disk, null)) {
       for (long sequence : sequences.reversed()) {
         SegmentReader.Head head = reader.readHead(sequence);
+        boolean hasLaterGroup = head == null && reader.findLaterGroup() != null;
+        if (hasLaterGroup) {
+          // A running replica may have written both groups since the first read.
+          head = reader.readHead(sequence);
+        }
         if (head != null) {
           validSegments.put(sequence, head.segment());
           superseded.add(sequence);
           continue;
         }
-        boolean hasLaterGroup = reader.findLaterGroup() != null;
         (hasLaterGroup ? superseded : unused).add(sequence);
         // An invalid file before a valid one matters only if a link names it.
         if (validSegments.isEmpty() && (hasLaterGroup || !reader.isRemainderZero())) {

@@ -232,6 +232,23 @@ final class SegmentReader implements AutoCloseable {
     return group != null;
   }
 
+  /** Opens a file, and returns its last valid group header, or null if it has none. */
+  @Nullable GroupHeader findLastGroup(long fileSequence) {
+    Head head = readHead(fileSequence);
+    if (head != null) {
+      openSegment(head.segment());
+      seekGroup(_ -> true);
+    }
+    while (skipToLaterGroup()) {
+      // A defect can end the binary search early.
+    }
+    return readGroupHeader(groupPosition);
+  }
+
+  long getFileSize() {
+    return getFile().getSize();
+  }
+
   /** Returns whether the file has only zeros from the current group on. */
   boolean isRemainderZero() {
     for (long position = groupPosition; ; position += PAGE_BYTES) {

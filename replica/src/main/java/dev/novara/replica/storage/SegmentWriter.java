@@ -24,6 +24,7 @@ final class SegmentWriter {
   private final SegmentMaintenance maintenance;
   private final NanoClock clock;
   private final int segmentBytes;
+  private final @Nullable SegmentReserve reserve;
   private Disk.@Nullable File file;
   private @Nullable Segment segment;
   private @Nullable Restart restart;
@@ -36,12 +37,14 @@ final class SegmentWriter {
       GroupCache cache,
       SegmentMaintenance maintenance,
       NanoClock clock,
-      int segmentBytes) {
+      int segmentBytes,
+      @Nullable SegmentReserve reserve) {
     this.view = view;
     this.cache = cache;
     this.maintenance = maintenance;
     this.clock = clock;
     this.segmentBytes = segmentBytes;
+    this.reserve = reserve;
   }
 
   /**
@@ -68,11 +71,18 @@ final class SegmentWriter {
     rollIfNeeded(start.position());
     Segment active = Objects.requireNonNull(segment);
     Disk.File activeFile = Objects.requireNonNull(file);
+    if (reserve != null) {
+      int prefixBytes = position == 0 ? start.getEncodedLength() : 0;
+      reserve.extendFile(activeFile, position, position + group.computeLength(prefixBytes));
+    }
     long finalBlockIndex = view.getFinalBlockIndex().get();
     int length =
         group.write(
             activeFile, active, position, start.position(), start.history(), finalBlockIndex);
     activeFile.flush();
+    if (reserve != null) {
+      reserve.onFlushed();
+    }
     if (position > 0) {
       recordedFinalBlockIndex = finalBlockIndex;
     }

@@ -7,8 +7,8 @@ package dev.novara.replica.storage;
  * @param maxGroupBytes the most that one flush writes, unless a single block is larger
  * @param cacheBytes memory for recent flush groups, at least twice {@code maxGroupBytes}
  * @param minVerifiedBytes how much of the log's end recovery verifies even if a snapshot covers it
- * @param hasWriteGaps whether zeros separate each flush group from the next; see {@link
- *     Disk#WRITE_GAP_BYTES}
+ * @param hasWriteGaps whether zeros separate each flush group from the next, and the last one from
+ *     the end of the file; see {@link Disk#WRITE_GAP_BYTES} and {@link SegmentReserve}
  */
 public record StorageSettings(
     int segmentBytes,

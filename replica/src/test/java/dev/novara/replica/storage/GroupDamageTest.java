@@ -141,7 +141,7 @@ class GroupDamageTest {
   }
 
   private int getSegmentBytes() {
-    return StoredBytes.readFiles(disk).get(name).length;
+    return (int) log.getWrittenBytes();
   }
 
   private SimulatedDisk copyWithDamage(int start, int end, int fillByte) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaBackupTest {
   private final BlockChain chain = new BlockChain(1);
@@ -131,24 +130,6 @@ class ReplicaBackupTest {
     files.put(name, Arrays.copyOf(files.get(name), Disk.PAGE_BYTES));
 
     assertIsRefused(files, name + " ends at block");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a crashed replica's metadata does not name the blocks of its last second",
-      withExceptions = AssertionError.class)
-  void inspectionFindsACutWithinTheLastSecondBeforeACrash() {
-    SortedMap<String, byte[]> earlierFiles;
-    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
-      earlierFiles = StoredBytes.readFiles(source);
-      BlockChain.appendBlock(directory.getLog(), chain.addBlock());
-      directory.getLog().flush();
-    }
-    SortedMap<String, byte[]> files = StoredBytes.readFiles(source);
-    String name = findLastSegment(files);
-    files.put(name, Arrays.copyOf(files.get(name), earlierFiles.get(name).length));
-
-    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isNotEmpty();
   }
 
   @Test

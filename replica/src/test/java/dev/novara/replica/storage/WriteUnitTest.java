@@ -39,8 +39,7 @@ class WriteUnitTest {
     for (int count = 0; count < 8; count++) {
       chain.appendGroups(directory, 1);
       SortedMap<String, byte[]> files = StoredBytes.readFiles(disk);
-      int position = files.get(name).length;
-      files.put(name, Arrays.copyOf(files.get(name), position + PAGE_BYTES));
+      int position = (int) directory.getLog().getWrittenBytes();
       invalidateUnits(files.get(name), position, position + PAGE_BYTES, unitBytes, firstPageInUnit);
 
       ReplicaDirectory recovered = BlockChain.openDirectory(StoredBytes.createDisk(files));
