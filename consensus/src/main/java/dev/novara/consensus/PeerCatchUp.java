@@ -31,8 +31,8 @@ final class PeerCatchUp implements LogFetcher.Listener {
 
   private int peerIndex;
 
-  /** The peers that were tried since the last usable response. */
-  private int failedPeerCount;
+  /** Whether this peer's previous offer was declined. All others have been tried since. */
+  private boolean isOfferRepeated;
 
   private @Nullable Connection connection;
   private boolean isConnected;
@@ -92,9 +92,9 @@ final class PeerCatchUp implements LogFetcher.Listener {
       }
     } else if (voter.getCatchUpBytesPerSecond() == 0) {
       isStartLogged = false;
-      // The count outlasts the pause between two attempts to start an epoch.
+      // The offers outlast the pause between two attempts to start an epoch.
       if (nowNanos - catchUpNanos > settings.getConnectionTimeoutNanos()) {
-        failedPeerCount = 0;
+        clearOffers();
       }
       if (connection != null
           && !isConnected
@@ -114,6 +114,7 @@ final class PeerCatchUp implements LogFetcher.Listener {
       activityNanos = nowNanos;
       rateNanos = nowNanos;
       rateByteCount = 0;
+      isOfferRepeated = declinedOffers[peerIndex] > 0;
       declinedOffers[peerIndex] = 0;
       connection =
           network.connect(
@@ -147,7 +148,7 @@ final class PeerCatchUp implements LogFetcher.Listener {
   @Override
   public boolean onSnapshotOffered(long blockIndex) {
     boolean isAccepted =
-        failedPeerCount >= Limits.REPLICA_COUNT - 1
+        isOfferRepeated
             && Arrays.stream(declinedOffers).noneMatch(other -> other > 0 && other < blockIndex);
     declinedOffers[peerIndex] = isAccepted ? 0 : blockIndex;
     return isAccepted;
@@ -168,7 +169,7 @@ final class PeerCatchUp implements LogFetcher.Listener {
     if (isPeerSlow(byteCount, bytesPerSecond, nowNanos)) {
       selectNextPeer(nowNanos);
     }
-    failedPeerCount = 0;
+    clearOffers();
     if (bytesPerSecond > 0) {
       // Limited credit from earlier requests makes up for the granularity of the poll timeout.
       long earliestNanos = activityNanos - settings.getHeartbeatIntervalNanos();
@@ -191,9 +192,13 @@ final class PeerCatchUp implements LogFetcher.Listener {
     return rate < bytesPerSecond / 2.0;
   }
 
+  private void clearOffers() {
+    isOfferRepeated = false;
+    Arrays.fill(declinedOffers, 0);
+  }
+
   private void selectNextPeer(long nowNanos) {
     disconnect();
-    failedPeerCount++;
     do {
       peerIndex = (peerIndex + 1) % Limits.REPLICA_COUNT;
     } while (peerIndex == replicaIndex);
