@@ -38,6 +38,7 @@ final class RepairScheduler {
     }
     nextRequestNanos = nowNanos + settings.electionTimeoutNanos();
     ReplicaSession damaged = null;
+    ReplicaSession laggingDamaged = null;
     int voterCount = 0;
     long expectedIndex = checkedBlockIndex;
     checkedBlockIndex = lastBlockIndex;
@@ -51,12 +52,16 @@ final class RepairScheduler {
       if (session.getState() != ReplicaState.SYNCED) {
         return;
       }
-      // A damaged replica that lags would act on the request at an unknown later time.
       if (replicator.hasVotedFor(session.getReplicaIndex(), expectedIndex)) {
         voterCount++;
         damaged = damaged == null && session.getDamagedBlockIndex() > 0 ? session : damaged;
+      } else if (session.getDamagedBlockIndex() > 0
+          // A replica with a blocked flush would act on the request at an unknown later time.
+          && !replicator.isVoteOverdue(session.getReplicaIndex(), nowNanos)) {
+        laggingDamaged = session;
       }
     }
+    damaged = damaged == null ? laggingDamaged : damaged;
     if (damaged != null && voterCount > Limits.QUORUM_SIZE) {
       requestRepair(damaged, 0);
       // The replica closes its connections, and must be seen as empty before the next repair.

@@ -17,9 +17,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that can safely serve does so by itself. */
@@ -163,15 +165,25 @@ class ProgressTest {
     assertThat(standby.getLog().getTail().getLastStep()).isEqualTo(5);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 0})
-  void aRepairWaitsUntilItsReplicaAndThreeOthersVote(int blockedIndex) {
-    var isDamaged = new AtomicBoolean();
-    var isRepairPermitted = new AtomicBoolean();
+  private void startDamageableReplica(AtomicBoolean isDamaged, AtomicBoolean isRepairPermitted) {
     cluster.killReplica(0);
     cluster.startReplica(
         0,
         new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+          private LogPosition completedPosition = LogPosition.START;
+
+          /** Completes the previous flush and starts the next, as a disk does. */
+          @Override
+          void flush() {
+            completedPosition = super.getFlushedPosition();
+            super.flush();
+          }
+
+          @Override
+          public LogPosition getFlushedPosition() {
+            return completedPosition;
+          }
+
           @Override
           public long getDamagedBlockIndex() {
             return isDamaged.get() ? 1 : 0;
@@ -183,6 +195,37 @@ class ProgressTest {
           }
         });
     cluster.runUntil(() -> cluster.isSynced(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true, true", "4, false, false", "1000, true, false"})
+  void aLaggingReplicaIsRepairedIfItStillVotesAndAllOthersKeepUp(
+      int flushTimeouts, boolean areAllRunning, boolean isRepairExpected) {
+    var isDamaged = new AtomicBoolean();
+    var isRepairPermitted = new AtomicBoolean();
+    startDamageableReplica(isDamaged, isRepairPermitted);
+    if (!areAllRunning) {
+      cluster.killReplica(4);
+    }
+    cluster.flushCycles.put(0, flushTimeouts * MemoryCluster.CYCLES_PER_TIMEOUT);
+
+    for (int count = 0; count < 50; count++) {
+      isDamaged.set(count >= 15);
+      cluster.addSteps(0, 1);
+      for (int cycle = 1; cycle < MemoryCluster.CYCLES_PER_TIMEOUT; cycle++) {
+        cluster.runCycle();
+      }
+    }
+
+    assertThat(isRepairPermitted.get()).isEqualTo(isRepairExpected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 0})
+  void aRepairWaitsUntilItsReplicaAndThreeOthersVote(int blockedIndex) {
+    var isDamaged = new AtomicBoolean();
+    var isRepairPermitted = new AtomicBoolean();
+    startDamageableReplica(isDamaged, isRepairPermitted);
     cluster.killReplica(4);
     cluster.stalledDisks.add(blockedIndex);
     cluster.addSteps(0, 5);
@@ -235,8 +278,9 @@ class ProgressTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3})
-  void aReplacementInstallsTheOldestSnapshotOfAnyPeer(int oldestIndex) {
+  @CsvSource({"0, 0", "1, 0", "2, 0", "3, 0", "0, 9", "1, 9", "2, 9", "3, 9", "0, 2", "1, 2"})
+  void aReplacementInstallsTheOldestSnapshotOfAnyPeer(int oldestIndex, int failureCount) {
+    var remainingFailures = new AtomicInteger(failureCount);
     cluster.addSteps(0, 500);
     BlockBuffer blocks = cluster.getProposer(0).getLog().getTail().getBlocks();
     var isPruned = new AtomicBoolean();
@@ -254,7 +298,11 @@ class ProgressTest {
                 long firstBlockIndex,
                 boolean isFinalOnly,
                 boolean isSnapshotPreferred) {
-              if (isPruned.get()) {
+              if (isPruned.get()
+                  && firstBlockIndex == 1
+                  && remainingFailures.getAndDecrement() > 0) {
+                connection.close();
+              } else if (isPruned.get()) {
                 sendSnapshot(connection, requestId, position, getTail().getHistory());
               } else {
                 super.onFetchRequest(connection, requestId, firstBlockIndex, false, false);
