@@ -10,3 +10,4 @@
 - **No fix:** A segment that 0.4.0 wrote has no reserve, and the cut file is byte for byte that of an earlier crash. So is a file whose last groups are zeroed, or a segment that is emptied
   before the metadata names it, one flush after its first. Only a second flushed write before each vote could record those groups, and the same fault can undo that write.
   `SegmentReserveTest.inspectionFinds*` are expected to fail.
+- **Reproduction:** On real processes, `inspect` reported the cut of the last flush on five of five killed replicas.
