@@ -273,3 +273,28 @@ No bug was planted for `--pruned` and `--last-legacy-epoch`, which select existi
 
 These passed on commits before `3c9278c`: `--spin` with the seeds 9001 (after the gateway's fix), 9002-9004, 9006 and 9007; the sleeping seeds 9010-9012 and 9021; and both
 runs on separate machines. The upgrade from 0.2.0 reached 51M/s offered in seed 9006, and that from 0.1.0 28M/s in seed 9007.
+
+## Sixth audit: rule 5, and the checks of release 0.5.0
+
+A model that wrote none of these changes reviewed them.
+
+| Change | Verdict |
+|---|---|
+| The snapshot install scenario prunes before each trial | As strict for installs: the same 12 trials, faults and limits. It no longer has a long unpruned log, which a replacement now copies by design. |
+| `twoStaleHostRecordsLoseNoStep` moved to `HostMoveTest` | As strict: the old body is unchanged under another name, and still expected to fail. |
+| A restore is dated by each lane's next idle poll | Looser: a stalled client could call any lost step final. The old lane directory must now have announced it. |
+| Revocations after a resume | Looser: they needed no original, and could repeat. Each now needs an open original, or an interrupted poll. |
+| The persistent faults skip a cluster with a suspect disk | Not needed. Those replicas are now the ones that are lost. |
+| The simulated operator empties a disk of an earlier restore | Looser than its reason: any mention of the replica sufficed, a refused connection too. A sequencer must now name its disputed steps. |
+| `FixFirms` waits for accepted orders, and may move the gateway | Stricter: rejections counted before. Only runs on two hosts move it. |
+| `SessionTimingTest` | As strict: each stale order is still rejected, one after a TestRequest. |
+| `ChangedSlotTest` reads a plain response with a new client | It had dropped the sender's read of a won round, which is back. |
+| `OrderFileTest` | Looser: it compared only the first event. It now compares all. |
+| `FailoverScenarioTest` skips BUSY responses | As strict: it fails if all are BUSY, and has three seeds. |
+
+| Run | Result |
+|---|---|
+| This audit, compiled against 0.4.0, on two lane directories | It reports early cancels (rule 3). Its check of rule 2 assumes that a cancel ends the registration, which 0.4.0 did not do, so that one was off. Two runs showed no breach of rules 1 and 5 there. |
+| Planted: a client is `CONNECTED` without its registration | 4 violations of rule 5. The simulator finds it too. |
+| A network namespace for each of eight hosts: partitions, reboots, the loss of the leading host, FIX and prunes | Passed. A reboot was a kill with a new boot id and an empty tmpfs, so it lost no write. |
+| The same with two restores and old disks | Three orders had no registration: a client was preempted inside `poll`, and missed its own timeout. A slow callback repeats that. |

@@ -188,7 +188,8 @@ a checksum of one digit cost the next message, and that an invalid HeartBtInt go
 | `14b`, of QuickFIX | Of the two missing tags 11 and 55, the Reject names 11. | The specification prescribes no order. | It passes with one missing tag. |
 | `1d_InvalidLogonBadSendingTime`, of QuickFIX | A disconnection without a Logout. | An invalid Logon of a known firm gets a Logout with the reason. QuickFIX/J's definition of that name demands it, so no acceptor passes both. | Not applicable |
 
-That leaves 61 of QuickFIX/J's 65, and 52 of QuickFIX's 59.
+That leaves 61 of QuickFIX/J's 65, and 52 of QuickFIX's 59. With release 0.5.0 and both projects' current definitions, the same ones differ.
+But in 9 of the 61 and 7 of the 52 the gateway now sends a TestRequest for its unconfirmed reports before its Logout, and they pass only if that message is skipped.
 
 ## Planted bugs
 
