@@ -6,3 +6,4 @@
 - **Fix:** The book asks `FeedQueries.getIncarnation()` before its first page. `poll` throws `HistoryDivergedException` if another incarnation replaced a step of any page.
 - **Cost:** One more query and handshake when a book is opened.
 - **Test:** `DepthBookTest.noticesARestoreOfItsSnapshotBeforeItsFirstPoll`, which failed before the fix, and `followsRestoresThatKeepItsSnapshot`.
+- **Reproduction:** On real processes, the book was current with a lost level before the fix, and throws after it.

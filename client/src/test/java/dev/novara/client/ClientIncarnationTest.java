@@ -82,6 +82,7 @@ final class ClientIncarnationTest implements LaneListener {
     venue.finalizeAll();
     runTicks(client);
     assertThat(outcomes).containsExactly("REVOKED 1 of epoch 2", "FINAL 1 of epoch 10000001");
+    assertThat(client.getIncarnation(2)).isZero();
   }
 
   @Test

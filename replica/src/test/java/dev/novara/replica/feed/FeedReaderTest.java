@@ -13,6 +13,7 @@ import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.net.Principal;
@@ -21,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Programs whose listeners throw, or that poll rarely. */
 final class FeedReaderTest extends FeedFixture {
@@ -223,6 +225,21 @@ final class FeedReaderTest extends FeedFixture {
           .isEqualTo(log.getLaneRows(index % 3, index < 3 ? 1 : sweepStep, false));
       assertThat(subscribers.get(index).client.getLastFailure()).isEmpty();
     }
+  }
+
+  /** That library takes an error code that it does not know for a permanent failure. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void libraryOfRelease3KnowsTheErrorForUnconfirmedKeys() {
+    replicas.forEach(replica -> replica.areKeysConfirmed = false);
+    log.startIncarnation();
+    log.addRandomBlocks(1);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(Principal.ofLane(1), 1, ALL);
+    runCycles(TIMEOUT_CYCLES);
+
+    assertThat(subscriber.client.getLastFailure())
+        .doesNotContain(FeedError.KEYS_UNCONFIRMED.getDescription());
   }
 
   @Test

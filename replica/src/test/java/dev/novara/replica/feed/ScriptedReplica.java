@@ -28,6 +28,7 @@ final class ScriptedReplica implements VoterView {
   long finalStep;
   int promisedEpoch = 9;
   Map<Principal, Long> recordedKeySteps = Map.of();
+  boolean areKeysConfirmed = true;
   boolean isLagging;
   boolean isPaused;
   boolean isReplayBlocked;
@@ -70,7 +71,7 @@ final class ScriptedReplica implements VoterView {
             directory,
             this,
             signer,
-            incarnation -> new RevocationList(incarnation, recordedKeySteps),
+            incarnation -> new RevocationList(areKeysConfirmed ? incarnation : 0, recordedKeySteps),
             networkFactory.apply(identity.replicaIndex()),
             clock,
             counters);
