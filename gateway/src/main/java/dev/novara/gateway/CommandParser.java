@@ -5,7 +5,6 @@ import dev.novara.gateway.Command.Kind;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
@@ -13,58 +12,6 @@ import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.*;
-import quickfix.field.Account;
-import quickfix.field.AccountType;
-import quickfix.field.AcctIDSource;
-import quickfix.field.CashMargin;
-import quickfix.field.ClOrdID;
-import quickfix.field.ClOrdLinkID;
-import quickfix.field.ClearingFeeIndicator;
-import quickfix.field.ComplianceID;
-import quickfix.field.CoveredOrUncovered;
-import quickfix.field.Currency;
-import quickfix.field.CustOrderCapacity;
-import quickfix.field.EncodedSecurityDesc;
-import quickfix.field.EncodedSecurityDescLen;
-import quickfix.field.EncodedText;
-import quickfix.field.EncodedTextLen;
-import quickfix.field.ExDestination;
-import quickfix.field.ExecInst;
-import quickfix.field.ForexReq;
-import quickfix.field.HandlInst;
-import quickfix.field.IOIID;
-import quickfix.field.ListID;
-import quickfix.field.LocateReqd;
-import quickfix.field.MassCancelRequestType;
-import quickfix.field.MsgType;
-import quickfix.field.NoPartyIDs;
-import quickfix.field.OrdStatusReqID;
-import quickfix.field.OrdType;
-import quickfix.field.OrderCapacity;
-import quickfix.field.OrderID;
-import quickfix.field.OrderQty;
-import quickfix.field.OrderRestrictions;
-import quickfix.field.OrigClOrdID;
-import quickfix.field.OrigOrdModTime;
-import quickfix.field.PositionEffect;
-import quickfix.field.PrevClosePx;
-import quickfix.field.Price;
-import quickfix.field.PriceType;
-import quickfix.field.ProcessCode;
-import quickfix.field.QtyType;
-import quickfix.field.SecondaryClOrdID;
-import quickfix.field.SecurityDesc;
-import quickfix.field.SecurityExchange;
-import quickfix.field.SecurityID;
-import quickfix.field.SecurityIDSource;
-import quickfix.field.SettlType;
-import quickfix.field.Side;
-import quickfix.field.SolicitedFlag;
-import quickfix.field.Symbol;
-import quickfix.field.Text;
-import quickfix.field.TimeInForce;
-import quickfix.field.TradeOriginationDate;
-import quickfix.field.TransactTime;
 
 /** Converts one application message, which has passed dictionary validation, to a command. */
 final class CommandParser {
@@ -80,58 +27,62 @@ final class CommandParser {
       Pattern.compile("(?=.{1,64}$)([0-9]+\\.?|[0-9]*\\.[0-9]+)");
   private static final BigDecimal MAX_UNIT_COUNT = BigDecimal.valueOf(Integer.MAX_VALUE);
 
-  /** The fields of an order or a replacement that {@link #parseCommand} reads. */
-  private static final Set<Integer> ORDER_TAGS =
-      Set.of(
-          ClOrdID.FIELD,
-          OrigClOrdID.FIELD,
-          Account.FIELD,
-          Symbol.FIELD,
-          SecurityID.FIELD,
+  /**
+   * The FIX 4.4 instructions that change an order's price, quantity, time or terms. Dictionary
+   * validation admits no field of another version, and the remaining ones only describe the order.
+   */
+  private static final List<Integer> UNSUPPORTED_ORDER_TAGS =
+      List.of(
+          MinQty.FIELD,
+          MaxFloor.FIELD,
+          MaxShow.FIELD,
+          StopPx.FIELD,
+          EffectiveTime.FIELD,
+          ExpireTime.FIELD,
+          ExpireDate.FIELD,
+          NoTradingSessions.FIELD,
+          CashOrderQty.FIELD,
+          OrderPercent.FIELD,
+          PegOffsetValue.FIELD,
+          PegMoveType.FIELD,
+          PegOffsetType.FIELD,
+          PegLimitType.FIELD,
+          PegRoundDirection.FIELD,
+          PegScope.FIELD,
+          DiscretionInst.FIELD,
+          DiscretionOffsetValue.FIELD,
+          DiscretionMoveType.FIELD,
+          DiscretionOffsetType.FIELD,
+          DiscretionLimitType.FIELD,
+          DiscretionRoundDirection.FIELD,
+          DiscretionScope.FIELD,
+          TargetStrategy.FIELD,
+          TargetStrategyParameters.FIELD,
+          ParticipationRate.FIELD,
+          Yield.FIELD,
+          Spread.FIELD,
+          Price2.FIELD,
+          OrderQty2.FIELD,
+          SettlDate.FIELD,
+          SettlDate2.FIELD,
+          NoStipulations.FIELD);
+
+  /** They select one contract among those of a symbol, which the gateway cannot verify. */
+  private static final List<Integer> CONTRACT_TAGS =
+      List.of(MaturityMonthYear.FIELD, MaturityDate.FIELD, PutOrCall.FIELD, StrikePrice.FIELD);
+
+  /** Fields that would limit a mass cancel to some orders. */
+  private static final List<Integer> UNSUPPORTED_MASS_CANCEL_TAGS =
+      List.of(
           Side.FIELD,
-          OrdType.FIELD,
-          TimeInForce.FIELD,
-          ExecInst.FIELD,
-          Price.FIELD,
-          OrderQty.FIELD,
-          Currency.FIELD,
-          Tags.SELF_TRADE_PREVENTION);
+          TradingSessionID.FIELD,
+          TradingSessionSubID.FIELD,
+          UnderlyingSymbol.FIELD,
+          UnderlyingSecurityID.FIELD);
 
-  private static final Set<Integer> MASS_CANCEL_TAGS =
-      Set.of(ClOrdID.FIELD, MassCancelRequestType.FIELD, Symbol.FIELD, SecurityID.FIELD);
-
-  /** They neither select an instrument nor change what is traded, so they are ignored. */
-  private static final Set<Integer> DESCRIPTIVE_TAGS =
-      Set.of(
-          TransactTime.FIELD,
-          Text.FIELD,
-          EncodedTextLen.FIELD,
-          EncodedText.FIELD,
-          SecurityIDSource.FIELD,
-          SecurityDesc.FIELD,
-          EncodedSecurityDescLen.FIELD,
-          EncodedSecurityDesc.FIELD,
-          PrevClosePx.FIELD,
-          HandlInst.FIELD,
-          NoPartyIDs.FIELD,
-          SecondaryClOrdID.FIELD,
-          ClOrdLinkID.FIELD,
-          OrderID.FIELD,
-          OrigOrdModTime.FIELD,
-          ListID.FIELD,
-          IOIID.FIELD,
-          ComplianceID.FIELD,
-          TradeOriginationDate.FIELD,
-          AcctIDSource.FIELD,
-          AccountType.FIELD,
-          OrderCapacity.FIELD,
-          OrderRestrictions.FIELD,
-          CustOrderCapacity.FIELD,
-          SolicitedFlag.FIELD,
-          ClearingFeeIndicator.FIELD,
-          CashMargin.FIELD,
-          PositionEffect.FIELD,
-          CoveredOrUncovered.FIELD);
+  /** They describe a named instrument. Without one, they select a class of instruments. */
+  private static final List<Integer> INSTRUMENT_CLASS_TAGS =
+      List.of(Product.FIELD, CFICode.FIELD, SecurityType.FIELD);
 
   /** Each of these fields may state the one value that the venue implements. */
   private static final Map<Integer, String> FIXED_VALUES_BY_TAG =
@@ -142,16 +93,10 @@ final class CommandParser {
           "2",
           QtyType.FIELD,
           "0",
-          ProcessCode.FIELD,
-          "0",
           LocateReqd.FIELD,
           "N",
           ForexReq.FIELD,
-          "N",
-          ExDestination.FIELD,
-          Logon.VENUE_COMP_ID,
-          SecurityExchange.FIELD,
-          Logon.VENUE_COMP_ID);
+          "N");
 
   private final Message message;
   private final Instrument instrument;
@@ -199,6 +144,7 @@ final class CommandParser {
     checkInstrumentName(Symbol.FIELD, "Symbol");
     if (hasTerms || kind == Kind.MASS_CANCEL) {
       checkInstrumentName(SecurityID.FIELD, "SecurityID");
+      rejectTags(CONTRACT_TAGS);
     }
     char side = kind == Kind.MASS_CANCEL ? Side.BUY : message.getChar(Side.FIELD);
     if (side != Side.BUY && side != Side.SELL) {
@@ -255,26 +201,33 @@ final class CommandParser {
     if (type != '1' && type != '7') {
       rejectAsUnsupported("MassCancelRequestType(530) must be 1 or 7");
     }
-    if (type == '1' && !message.isSetField(Symbol.FIELD) && !message.isSetField(SecurityID.FIELD)) {
-      reject(
-          "unknown_symbol: MassCancelRequestType(530)=1 needs Symbol(55)",
-          OrdRejReason.UNKNOWN_SYMBOL);
+    if (!message.isSetField(Symbol.FIELD) && !message.isSetField(SecurityID.FIELD)) {
+      if (type == '1') {
+        reject(
+            "unknown_symbol: MassCancelRequestType(530)=1 needs Symbol(55)",
+            OrdRejReason.UNKNOWN_SYMBOL);
+      }
+      rejectTags(INSTRUMENT_CLASS_TAGS);
     }
-    rejectOtherTags(MASS_CANCEL_TAGS);
+    rejectTags(UNSUPPORTED_MASS_CANCEL_TAGS);
   }
 
-  private void checkCurrency() {
-    if (!getText(Currency.FIELD, instrument.currency()).equals(instrument.currency())) {
-      rejectAsUnsupported(
-          instrument.currency().isEmpty()
-              ? "Currency(15) must be omitted, because the cluster file states no currency"
-              : "Currency(15) must be " + instrument.currency());
+  private void checkInstructions() {
+    rejectTags(UNSUPPORTED_ORDER_TAGS);
+    FIXED_VALUES_BY_TAG.forEach(
+        (tag, value) -> {
+          if (!getText(tag, value).equals(value)) {
+            rejectAsUnsupported("tag " + tag + " must be " + value);
+          }
+        });
+    String currency = instrument.currency();
+    if (!currency.isEmpty() && !getText(Currency.FIELD, currency).equals(currency)) {
+      rejectAsUnsupported("Currency(15) must be " + currency);
     }
   }
 
   private RequestType parseType(Kind kind) throws FieldNotFound {
-    rejectOtherTags(ORDER_TAGS);
-    checkCurrency();
+    checkInstructions();
     List<String> values =
         List.of(
             message.getString(OrdType.FIELD),
@@ -294,9 +247,6 @@ final class CommandParser {
           "OrdType(40)=%s with TimeInForce(59)=%s and ExecInst(18)=%.32s"
               .formatted(values.get(0), values.get(1), values.get(2)));
       return RequestType.LIMIT;
-    }
-    if (type == RequestType.MARKET && !getText(Price.FIELD, "0").matches("[0.]+")) {
-      rejectAsUnsupported("a market order has no limit, so Price(44) must be omitted or 0");
     }
     return type;
   }
@@ -323,16 +273,9 @@ final class CommandParser {
     return message.getOptionalString(tag).orElse(defaultText);
   }
 
-  /** Any field that is not known to be harmless could change the request's meaning. */
-  private void rejectOtherTags(Set<Integer> parsedTags) {
-    for (var fields = message.iterator(); fields.hasNext(); ) {
-      int tag = fields.next().getTag();
-      String fixedValue = FIXED_VALUES_BY_TAG.get(tag);
-      if (fixedValue != null) {
-        if (!getText(tag, "").equals(fixedValue)) {
-          rejectAsUnsupported("tag " + tag + " must be " + fixedValue);
-        }
-      } else if (!parsedTags.contains(tag) && !DESCRIPTIVE_TAGS.contains(tag)) {
+  private void rejectTags(List<Integer> tags) {
+    for (int tag : tags) {
+      if (message.isSetField(tag)) {
         rejectAsUnsupported("tag " + tag);
       }
     }

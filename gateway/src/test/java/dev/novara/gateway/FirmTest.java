@@ -111,14 +111,11 @@ final class FirmTest {
         "854=1",
         "200=202812",
         "202=5",
-        "167=FUT",
-        "65=WI",
-        "207=XNYS",
-        "100=XNYS",
         "114=Y",
-        "120=XTS",
-        "12=1",
-        "40=1"
+        "121=Y",
+        "64=20281201",
+        "110=1",
+        "423=1"
       })
   void anInstructionThatTheVenueLacksIsRejected(String field) throws Exception {
     subject.exchange("35=D 11=a 54=1 44=90 38=1 " + field, "150=8 58=unsupported");
@@ -129,11 +126,30 @@ final class FirmTest {
       strings = {
         "15=EUR 21=1 58=note 528=A 526=b",
         "854=0 63=0 423=2 114=N 207=NOVARA",
-        "40=1 44=0.00"
+        "40=1 44=0.00",
+        "40=1 44=90",
+        "167=CS 461=ESXXXX 460=5 65=A 106=Issuer",
+        "207=XNOV 100=XNOV",
+        "75=20270108 12=1 13=3 120=EUR 81=1 70=allocation"
       })
   void aFieldThatKeepsTheMeaningIsAccepted(String fields) throws Exception {
     subject.exchange("35=D 11=a 54=1 44=90 38=1 " + fields);
     assertThat(subject.requests).hasSize(1);
+  }
+
+  @Test
+  void anyCurrencyIsAcceptedIfTheClusterFileStatesNone() throws Exception {
+    var instrument = new Instrument(INSTRUMENT.symbol(), "", INSTRUMENT.tickSize());
+    Message order = createReceivedMessage("35=D 11=a 54=1 44=90 38=1 15=USD");
+    assertThat(CommandParser.parse(order, instrument, false, false).rejection()).isNull();
+  }
+
+  @Test
+  void aReplacementAndAMassCancelMayDescribeTheInstrument() throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=1");
+    subject.exchange("35=G 11=b 41=a 54=1 44=91 38=1 167=CS 207=XNOV 75=20270108");
+    subject.exchange("35=q 11=c 530=1 55=NOVARA 167=CS 460=5 461=ESXXXX 207=XNOV");
+    assertThat(subject.requests).hasSize(3);
   }
 
   @Test
