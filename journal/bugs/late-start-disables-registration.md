@@ -1,4 +1,4 @@
-# A starting gateway ends another program's cancel on disconnect (open)
+# A starting gateway ends another program's cancel on disconnect
 
 **Found by** an independent model tester of the gateway's fixes, on a07cbe2.
 
@@ -7,6 +7,7 @@ then logs the end of the registration, and that client's orders rest for good.
 
 **Cause.** `LaneLink.hasNoOwnRegistration` is false in every local epoch, although `RegistrationTracker` has seen the other program's registration.
 
-**Fix.** Not tried yet. The tester proposes to use `mayBeRegistered` in local epochs too, once the lane has recovered and before the change is sent.
+**Fix.** The end of a registration waits for the lane's catch-up, and is not sent if the last one in the feed is of another host or has another timeout than the gateway's.
+The log names no sender, so one of exactly 3 s that a program made on the gateway's host counts as the gateway's.
 
-**Test.** `GatewayRestartTest.aStartOnTheLeadingHostKeepsAnotherProgramsRegistration`, expected to fail.
+**Test.** `GatewayRestartTest.aStartOnTheLeadingHostKeepsAnotherProgramsRegistration`, which failed before the fix.

@@ -131,6 +131,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private int markerFirm;
 
   private boolean isClaimed;
+  private boolean hasHadLogon;
   private boolean lacksFeed;
   private boolean isCaughtUp;
 
@@ -182,8 +183,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
             this::failRequest);
   }
 
-  /** Makes the gateway hold the lane from now on. Until then, other programs can use it. */
+  /** Makes the gateway hold the lane from this Logon on. Until then, other programs can use it. */
   void claimLane() {
+    hasHadLogon = true;
     isClaimed = true;
   }
 
@@ -201,7 +203,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   void submitRequest(LaneRequest request, long creationNanos) {
-    needsSequencer = true;
+    needsSequencer |= request.command().kind() != Command.Kind.DISCONNECT_CANCEL;
     scheduler.addRequest(request, creationNanos, System.nanoTime());
   }
 
@@ -221,7 +223,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   void setOptions(int firm, Firm.Options options) {
     Firm.Options oldOptions = optionsByFirm.put(firm, options);
-    needsSequencer |= options.registration().mode() != Mode.RELEASED;
+    needsSequencer |= options.registration().mode() == Mode.REGISTERED;
     if (client != null
         && (oldOptions == null || !oldOptions.registration().equals(options.registration()))) {
       applyRegistration(client, firm, options.registration());
@@ -252,7 +254,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
     updateFeedState();
     registrations.dropCancels(this::isRegisteredAgain, this::tryDropDisconnectCancel);
-    return workCount + scheduler.offerRequests(System.nanoTime());
+    workCount += scheduler.offerRequests(System.nanoTime());
+    // An ended session's cancel that was not dropped blocks the firm's next session.
+    needsSequencer |= hasHadLogon && isCaughtUp && scheduler.hasRequests();
+    return workCount;
   }
 
   @Override
@@ -467,6 +472,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     if (!isRecovered || client == null) {
       return false;
     }
+    if (request.command().kind() == Command.Kind.DISCONNECT_CANCEL
+        && registrations.isCancelObsolete(request.firm())) {
+      return false;
+    }
     long targetId = request.selectTargetId(id -> unappliedIds.containsId(request.firm(), id));
     boolean isEnqueued =
         client.offer(request.copyTo(orderRequest, targetId)) == OfferResult.ENQUEUED;
@@ -590,6 +599,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     nextStep = endStep;
     if (isCatchUpEnd) {
       isCaughtUp = true;
+      applyDeferredRegistrations();
       sessions.postCatchUp(lane);
     }
     if (isCaughtUp && !isRecovered && recoveryEndStep >= 0 && endStep > recoveryEndStep) {
@@ -698,12 +708,34 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   private void applyRegistration(LaneClient client, int firm, Change change) {
+    unconfirmedChangesByFirm.remove(firm);
     switch (change.mode()) {
       case RELEASED -> client.releaseCancelOnDisconnect(firm);
       case REGISTERED -> client.setCancelOnDisconnect(DISCONNECT_TIMEOUT, listRegisteredFirms());
-      case DISABLED -> client.disableCancelOnDisconnect(firm);
+      case DISABLED -> {
+        if (!isCaughtUp) {
+          return;
+        }
+        if (hasNoOwnRegistration(firm)) {
+          client.releaseCancelOnDisconnect(firm);
+          sessions.postRegistration(firm, change);
+          return;
+        }
+        needsSequencer = true;
+        client.disableCancelOnDisconnect(firm);
+      }
     }
     unconfirmedChangesByFirm.put(firm, change);
+  }
+
+  /** The end of a registration waits for the missed steps, which can show another program's. */
+  private void applyDeferredRegistrations() {
+    optionsByFirm.forEach(
+        (firm, options) -> {
+          if (client != null && options.registration().mode() == Mode.DISABLED) {
+            applyRegistration(client, firm, options.registration());
+          }
+        });
   }
 
   private void confirmRegistrations(LaneClient client) {
@@ -726,13 +758,13 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
-  /** It is known once the feed has passed the last epoch that this host led. */
+  /** The feed shows another program's, or none up to the end of this host's last epoch. */
   private boolean hasNoOwnRegistration(int firm) {
     int epoch = finalSteps.getLastEpoch();
     return epoch != 0
-        && !leaders.isLocalEpoch(epoch)
         && isPassedOn(finalSteps.getLastEpochFirstStep() - 1)
-        && !registrations.mayBeRegistered(firm);
+        && (registrations.hasForeignRegistration(firm)
+            || (!leaders.isLocalEpoch(epoch) && !registrations.mayBeRegistered(firm)));
   }
 
   private int[] listRegisteredFirms() {

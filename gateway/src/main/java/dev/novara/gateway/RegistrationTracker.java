@@ -22,6 +22,9 @@ final class RegistrationTracker {
   /** The log may hold a registration that this gateway has made for them. */
   private final Set<Integer> registeredFirms = new HashSet<>();
 
+  /** The registration that the log holds for them is another program's. */
+  private final Set<Integer> foreignRegistrationFirms = new HashSet<>();
+
   /**
    * How long a session's cancel must have waited to be dropped, for the firms that since their last
    * order were canceled by the venue, or have sent on another host.
@@ -43,6 +46,15 @@ final class RegistrationTracker {
     return registeredFirms.contains(firm);
   }
 
+  boolean hasForeignRegistration(int firm) {
+    return foreignRegistrationFirms.contains(firm);
+  }
+
+  /** Returns whether {@link #dropCancels} will drop a session's cancel of {@code firm}. */
+  boolean isCancelObsolete(int firm) {
+    return dropDelaysByFirm.containsKey(firm);
+  }
+
   /** Takes each step in order, after its request was attached. */
   void trackStep(FinalStep step) {
     boolean isLocal = isLocalEpoch.test(step.epoch);
@@ -51,6 +63,12 @@ final class RegistrationTracker {
       registeredFirms.add(step.firm);
     } else if (step.disconnectTimeoutNanos >= 0) {
       registeredFirms.remove(step.firm);
+    }
+    if (step.disconnectTimeoutNanos > 0
+        && (!isLocal || step.disconnectTimeoutNanos != LaneLink.DISCONNECT_TIMEOUT.toNanos())) {
+      foreignRegistrationFirms.add(step.firm);
+    } else if (step.disconnectTimeoutNanos >= 0 || isVenueCancel) {
+      foreignRegistrationFirms.remove(step.firm);
     }
     if (step.request != null) {
       if (!step.request.isCancel()) {
@@ -70,6 +88,7 @@ final class RegistrationTracker {
    * @param isRenewed whether a firm's session has its registration again
    */
   void dropCancels(IntPredicate isRenewed, BiPredicate<Integer, Duration> dropCancel) {
+    foreignRegistrationFirms.removeIf(isRenewed::test);
     for (var firms = dropDelaysByFirm.keySet().iterator(); firms.hasNext(); ) {
       int firm = firms.next();
       if (isRenewed.test(firm)) {

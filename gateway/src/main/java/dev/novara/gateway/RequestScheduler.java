@@ -23,6 +23,9 @@ final class RequestScheduler {
   /** A cancel that is long enough to cause its own revocation must not be repeated for ever. */
   static final int MAX_REVOKED_RETRY_COUNT = 2;
 
+  /** An ended session's orders expire this long after its end, before its registration does. */
+  static final long ENDED_SESSION_TIMEOUT_NANOS = LaneLink.DISCONNECT_TIMEOUT.toNanos() / 2;
+
   private final long timeoutNanos;
   private final Predicate<LaneRequest> lane;
   private final Consumer<LaneRequest> failureSink;
@@ -33,13 +36,28 @@ final class RequestScheduler {
 
   private record AppliedRequest(long id, int retryCount) {}
 
-  private record QueuedRequest(LaneRequest request, long deadlineNanos) {}
+  private record QueuedRequest(LaneRequest request, long deadlineNanos) {
+    QueuedRequest limitOrderDeadline(long maxDeadlineNanos) {
+      return request.isCancel() || deadlineNanos - maxDeadlineNanos <= 0
+          ? this
+          : new QueuedRequest(request, maxDeadlineNanos);
+    }
+  }
 
   private static final class FirmQueue {
     final ArrayDeque<QueuedRequest> requests = new ArrayDeque<>();
     final BackOff backOff = new BackOff();
     @Nullable QueuedRequest offeredRequest;
     int busyCount;
+
+    void limitOrderDeadlines(long maxDeadlineNanos) {
+      for (int count = requests.size(); count > 0; count--) {
+        requests.addLast(requests.removeFirst().limitOrderDeadline(maxDeadlineNanos));
+      }
+      if (offeredRequest != null) {
+        offeredRequest = offeredRequest.limitOrderDeadline(maxDeadlineNanos);
+      }
+    }
 
     void resetBackOff() {
       backOff.onSuccess();
@@ -70,10 +88,15 @@ final class RequestScheduler {
     long deadlineNanos =
         nowNanos
             + (request.isCancel() ? getCancelTimeoutNanos() : Math.min(timeoutNanos, freshNanos));
-    queuesByFirm
-        .computeIfAbsent(request.firm(), _ -> new FirmQueue())
-        .requests
-        .add(new QueuedRequest(request, deadlineNanos));
+    FirmQueue queue = queuesByFirm.computeIfAbsent(request.firm(), _ -> new FirmQueue());
+    if (request.command().kind() == Command.Kind.DISCONNECT_CANCEL) {
+      queue.limitOrderDeadlines(nowNanos + ENDED_SESSION_TIMEOUT_NANOS);
+    }
+    queue.requests.add(new QueuedRequest(request, deadlineNanos));
+  }
+
+  boolean hasRequests() {
+    return !queuesByFirm.isEmpty();
   }
 
   /**

@@ -4,7 +4,6 @@ import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.GatewayCluster.GATEWAY;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.cli.CommandResult;
 import dev.novara.client.LaneClient;
@@ -35,13 +34,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
-import org.awaitility.core.ConditionTimeoutException;
+import org.agrona.concurrent.HighResolutionClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -435,9 +434,6 @@ final class GatewayRestartTest {
 
   /** A lane whose tail word moves counts as a sender, and can take the lead from a real one. */
   @Test
-  @ExpectedToFail(
-      value = "the ended session's dropped cancel starts the client's probes",
-      withExceptions = AssertionError.class)
   void aRestartAwayFromTheLeaderSendsNothingForASessionThatTheVenueHasCanceled() throws Exception {
     try (var venue = startTwoHosts();
         var client = venue.createClient(1).logOn(" 7001=Y")) {
@@ -447,36 +443,74 @@ final class GatewayRestartTest {
 
       venue.restartGateway();
 
-      assertStaysFalse(() -> readTailWord(laneFile) != tailWord);
+      client.logOn("").expect("150=4 11=a 58=cancel_on_disconnect");
+      client.exchange("35=H 11=a 54=2", "150=I");
+      client.logOut();
+      assertThat(readTailWord(laneFile)).isEqualTo(tailWord);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "in a local epoch, the gateway takes any registration for its own",
-      withExceptions = AssertionError.class)
   void aStartOnTheLeadingHostKeepsAnotherProgramsRegistration() throws Exception {
     try (var venue = startTwoHosts();
         var client = venue.createClient(1).logOn(" 7001=Y")) {
       loseGatewayAndSequencer(venue, client);
-      var options = new LaneClientOptions().setCancelOnDisconnect(Duration.ofHours(1), client.firm);
-      Path otherLanes = venue.config.sequencers().getLast().laneDirectory();
-      try (var laneClient = LaneClient.open(otherLanes, client.firm, IDLE_LISTENER, options)) {
-        waitUntil(
-            () -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending(client.firm));
-      }
-      venue.cluster.kill(new Member(Role.SEQUENCER, 1));
-      venue.cluster.restart(new Member(Role.SEQUENCER, 0));
-      waitUntil(
-          () ->
-              CommandResult.runNovara("resume", "-c", venue.cluster.getConfigFile()).exitCode()
-                  == 0);
+      takeOverFirm(venue, client.firm);
+      returnLead(venue);
       long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
 
       venue.restartGateway();
 
-      assertStaysFalse(() -> countLoggedSteps(venue, "set_cancel_on_disconnect") > changeCount);
+      // The gateway sends no order of the firm before its change of the registration is final.
+      client.logOn("").expect("150=4 11=a 58=cancel_on_disconnect");
+      sendUntilAccepted(client, "35=D 11=b 54=2 44=100 38=5");
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 2);
+      assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
     }
+  }
+
+  @Test
+  void aReturnOfTheLeadKeepsTheOrdersOfAProgramThatTookTheFirmOver() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      takeOverFirm(venue, client.firm);
+      long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
+      CloseHelper.close(client);
+      waitUntil(() -> venue.readGatewayCounter("fix_sessions") == 0);
+
+      returnLead(venue);
+
+      sendUntilAccepted(client.logOn(""), "35=D 11=b 54=2 44=100 38=5");
+      assertThat(countLoggedSteps(venue, "mass_cancel")).isZero();
+      assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
+    }
+  }
+
+  /** Registers {@code firm} on the second host for an hour, and enters an order there. */
+  private static void takeOverFirm(GatewayCluster venue, int firm) {
+    var options = new LaneClientOptions().setCancelOnDisconnect(Duration.ofHours(1), firm);
+    Path otherLanes = venue.config.sequencers().getLast().laneDirectory();
+    long id = HighResolutionClock.epochMicros();
+    var order = new OrderRequest().setOrder(firm, id, RequestType.POST_ONLY, Side.SELL, 200, 1);
+    try (var laneClient = LaneClient.open(otherLanes, firm, IDLE_LISTENER, options)) {
+      waitUntil(() -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending(firm));
+      waitUntil(
+          () -> {
+            laneClient.poll();
+            var unused = laneClient.offer(order);
+            return countLoggedSteps(venue, "post_only") > 0;
+          });
+    }
+  }
+
+  private static void returnLead(GatewayCluster venue) {
+    venue.cluster.kill(new Member(Role.SEQUENCER, 1));
+    venue.cluster.restart(new Member(Role.SEQUENCER, 0));
+    waitUntil(
+        () ->
+            CommandResult.runNovara("resume", "-c", venue.cluster.getConfigFile()).exitCode() == 0);
   }
 
   private static void loseGatewayAndSequencer(GatewayCluster venue, FixClient client)
@@ -494,10 +528,6 @@ final class GatewayRestartTest {
         .lines()
         .filter(line -> line.contains("," + type))
         .count();
-  }
-
-  private static void assertStaysFalse(Callable<Boolean> condition) {
-    assertThatThrownBy(() -> waitUntil(condition)).isInstanceOf(ConditionTimeoutException.class);
   }
 
   @Test

@@ -14,7 +14,7 @@ final class RequestSchedulerTest {
   private final List<LaneRequest> offeredRequests = new ArrayList<>();
   private final List<Long> appliedIds = new ArrayList<>();
   private final List<Long> failedIds = new ArrayList<>();
-  private final RequestScheduler scheduler =
+  private RequestScheduler scheduler =
       new RequestScheduler(
           TIMEOUT_NANOS, offeredRequests::add, request -> failedIds.add(request.id()));
   private long nowNanos;
@@ -101,6 +101,30 @@ final class RequestSchedulerTest {
     scheduler.addRequest(cancel, 5, 5);
     assertThat(scheduler.removeDisconnectCancel(1, 4)).isNull();
     assertThat(scheduler.removeDisconnectCancel(1, 5)).isEqualTo(cancel);
+  }
+
+  @Test
+  void theOrdersOfAnEndedSessionExpireBeforeItsRegistration() throws Exception {
+    scheduler =
+        new RequestScheduler(
+            Command.MAX_AGE.toNanos(),
+            offeredRequests::add,
+            request -> failedIds.add(request.id()));
+    addRequest(1, RequestType.LIMIT, nowNanos);
+    addRequest(2, RequestType.LIMIT, nowNanos);
+    scheduler.offerRequests(nowNanos);
+    offeredRequests.clear();
+    var cancel =
+        new LaneRequest(
+            Command.DISCONNECT_CANCEL, 1, 3, 0, RequestType.MASS_CANCEL, 0, 0, 0, 0, null);
+    scheduler.addRequest(cancel, nowNanos, nowNanos);
+
+    nowNanos += LaneLink.DISCONNECT_TIMEOUT.toNanos();
+    scheduler.handleResponse(1, true, nowNanos);
+    scheduler.offerRequests(nowNanos);
+
+    assertThat(offeredRequests).containsExactly(cancel);
+    assertThat(failedIds).containsExactly(1L, 2L);
   }
 
   private LaneRequest addRequest(long id, RequestType type, long creationNanos) throws Exception {
