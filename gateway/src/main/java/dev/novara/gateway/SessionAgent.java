@@ -51,6 +51,7 @@ final class SessionAgent implements Agent {
   /** A lane with more unreported results leaves further ones on the replicas. */
   private static final int MAX_LANE_BACKLOG = 1 << 20;
 
+  private static final Duration QUERY_RETRY_INTERVAL = Duration.ofMillis(500);
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -211,11 +212,16 @@ final class SessionAgent implements Agent {
    * the steps that it missed. Returns false after {@code timeout}.
    */
   boolean waitForLane(int firm, Duration timeout) throws InterruptedException {
-    if (!tryQueryHistory(getLane(firm), timeout)) {
-      return false;
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!tryQueryHistory(getLane(firm), timeout)) {
+      Thread.sleep(QUERY_RETRY_INTERVAL);
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
     }
     lanes.postToLane(getLane(firm), LaneLink::claimLane);
-    return getLaneState(getLane(firm)).catchUpLatch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    long remainingNanos = deadlineNanos - System.nanoTime();
+    return getLaneState(getLane(firm)).catchUpLatch.await(remainingNanos, TimeUnit.NANOSECONDS);
   }
 
   boolean isServed(int firm) {
@@ -406,8 +412,7 @@ final class SessionAgent implements Agent {
               timeout)) {
         long step = queries.getFinalStep();
         for (int firm : queries.getFirms(step)) {
-          if (queries.getOpenOrders(firm, Long.MAX_VALUE, step).lastOrderId()
-              > LogMarker.CLIENT_ORDER_ID) {
+          if (queries.getFirstOrderStep(firm, step) <= step) {
             tasks.add(() -> getFirm(firm).orders.markForgottenIds());
           }
         }

@@ -11,7 +11,9 @@ import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import quickfix.Message;
 
@@ -44,6 +46,39 @@ final class LaneAvailabilityTest {
 
       Members.listByRole(venue.config, Role.REPLICA).forEach(venue.cluster::kill);
       waitUntil(() -> venue.readGatewayCounter("fix_lanes_without_feed") == 2);
+    }
+  }
+
+  @Test
+  void aFirstLogonOutlastsAFailedQueryOfTheReplicas() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(2);
+        var executor = Executors.newSingleThreadExecutor()) {
+      Path keyFile = venue.config.keyDirectory().resolve("lane2.key");
+      Path movedFile = Files.move(keyFile, keyFile.resolveSibling("moved"));
+      var logon = executor.submit(() -> client.logOn(""));
+      waitUntil(() -> venue.readGatewayLog().contains("cannot query the firms of lane 2"));
+      Files.move(movedFile, keyFile);
+      logon.get().exchange(ORDER + "11=a", "150=0");
+    }
+  }
+
+  @Test
+  void aNewStoreExecutesNoResentOrderAfterAResetOfIds() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(4).logOn("");
+        var idleClient = venue.createClient(7)) {
+      client.exchange(ORDER + "11=a", "150=0");
+      venue.cluster.kill(GATEWAY);
+      venue.runCommand("firm", "reset-ids", "--firm", client.firm);
+      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      IoUtil.delete(gatewayDirectory.resolve("store").toFile(), false);
+      Files.delete(gatewayDirectory.resolve("commit-marker"));
+      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+      venue.restartGateway();
+
+      client.logOn(" 141=Y").exchange(ORDER + "11=a 97=Y", "35=j 58=forgotten_cl_ord_id");
+      idleClient.logOn("").exchange(ORDER + "11=a 97=Y", "150=0");
     }
   }
 
