@@ -4,5 +4,5 @@
 - **Symptom:** The repeated command said that the lane was not granted. The next user got the same key, and the previous one read its orders.
 - **Cause:** The command deleted the grant's file before it revoked the key.
 - **Fix:** It renames the file to `laneN.ended-grant`, which opens nothing, and deletes that once the key is replaced. A repeat continues from there, and `lane grant` refuses meanwhile.
-  So does `firm add`, which the first fix missed, as another independent model tester showed. A gateway still starts on such a lane.
+  So does `firm add`, which the first fix missed, as another independent model tester showed. So does [a gateway](gateway-starts-on-incomplete-revoke.md).
 - **Test:** `IsolationCommandsTest.laneRevokeThatDidNotReplaceTheKeyBlocksAGrantUntilItIsRepeated`. Only the reproduction was seen to fail before the fix.

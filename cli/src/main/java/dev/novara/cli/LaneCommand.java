@@ -167,9 +167,7 @@ final class LaneCommand {
   private static void checkNoRevocationIsPending(ClusterConfig config, int lane) {
     LaneGrant pending = LaneGrant.readEnded(config.keyDirectory(), lane);
     if (pending != null) {
-      throw new NovaraException(
-          "%s may still have a valid key of lane %d; repeat 'novara lane revoke' first"
-              .formatted(pending.userName(), lane));
+      throw pending.createIncompleteRevocationException();
     }
   }
 

@@ -48,6 +48,10 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
       if (grant != null) {
         throw grant.createConflictException();
       }
+      LaneGrant endedGrant = LaneGrant.readEnded(config.keyDirectory(), lane);
+      if (endedGrant != null) {
+        throw endedGrant.createIncompleteRevocationException();
+      }
     }
     Thread.ofPlatform().name("feed-warm-up").daemon().start(FeedWarmUp::run);
     Path storeDirectory = gateway.directory().resolve("store");

@@ -110,6 +110,13 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
         "lane %d is granted to %s; run 'novara lane revoke' first".formatted(lane, userName));
   }
 
+  /** Returns the error for another owner, while this ended grant's key is not yet replaced. */
+  public NovaraException createIncompleteRevocationException() {
+    return new NovaraException(
+        "%s may still have a valid key of lane %d; repeat 'novara lane revoke' first"
+            .formatted(userName, lane));
+  }
+
   public String formatFirms() {
     return firms.stream().map(String::valueOf).collect(joining(","));
   }
