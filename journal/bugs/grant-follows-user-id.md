@@ -7,6 +7,5 @@
   The grant does not follow the name, because the old id's user may have read that key: `lane revoke` replaces it.
 - **Failed attempt:** The first fix left the key readable if the name was unknown, and missed `key replace`. Another independent model tester showed both.
 - **Cost:** One lookup of a user for each grant at a start. A start while a directory service is down closes its users' lanes until the next start.
-- **Limit:** A process whose key directory is read-only cannot change the key's access, and logs that.
 - **Test:** `LaneFileReplacementTest.grantIsNotRestoredForAnIdThatItsUserNoLongerHas` and `startClosesTheLaneOfAnUnknownUserAndRestoresTheKeyOfAKnownOne` failed before their fixes.
   `IsolationCommandsTest.keyReplaceOpensNothingToAnIdThatTheGrantsUserNoLongerHas` was written with its fix.

@@ -78,6 +78,7 @@ final class LaneCommand {
     }
     checkNoRevocationIsPending(config, options.lane);
     var grant = new LaneGrant(options.lane, userName, userId, firms);
+    openGrants(config).checkNoOtherUser(grant);
     checkFirms(config, grant);
     new KeyIssuer(options.control, Principal.ofLane(grant.lane())).prepareGrantedKey();
     openGrants(config).addGrant(grant);
@@ -102,6 +103,8 @@ final class LaneCommand {
     }
     System.out.printf("%s can no longer open lane %d.%n", grant.userName(), grant.lane());
     try {
+      // The key comes last, because a second replacement would revoke that of the other hosts.
+      waitForNewFiles(config, grant.lane(), options.control.getTimeout());
       issuer.replaceGrantedKey();
     } catch (NovaraException exception) {
       throw new NovaraException(
@@ -110,19 +113,18 @@ final class LaneCommand {
           exception);
     }
     grant.deleteEnded(config.keyDirectory());
-    waitForNewFiles(config, grant, options.control.getTimeout());
   }
 
   /** Waits until no sequencer of this host maps a replaced file of the lane. */
-  private static void waitForNewFiles(ClusterConfig config, LaneGrant grant, Duration timeout) {
+  private static void waitForNewFiles(ClusterConfig config, int lane, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     for (int index = 0; index < config.sequencers().size(); index++) {
       while (Members.isLocalHost(config.sequencers().get(index).host())
-          && mapsReplacedFile(config.getCountersPath("sequencer" + index), grant.lane())) {
+          && mapsReplacedFile(config.getCountersPath("sequencer" + index), lane)) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new NovaraException(
-              "sequencer%d still uses the old files of lane %d: restart it, or end the processes of %s"
-                  .formatted(index, grant.lane(), grant.userName()));
+              "sequencer%d still uses the old files of lane %d: resume or restart it"
+                  .formatted(index, lane));
         }
         LockSupport.parkNanos(POLL_NANOS);
       }

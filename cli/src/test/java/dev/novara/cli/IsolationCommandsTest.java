@@ -199,6 +199,41 @@ class IsolationCommandsTest {
     assertThat(AccessControlLists.getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
   }
 
+  @Test
+  void refusedGrantIssuesNoKey() {
+    grantLaneZero(cluster.getConfigFile());
+    runCommand("key", "revoke", "--lane=0").assertSuccess();
+
+    runCommand("lane", "grant", "--lane=0", "--user=root", "--firms=0,2,6")
+        .assertUserError("granted to nobody");
+
+    try {
+      assertKeyIsRevoked(loadKey(Principal.ofLane(0)), 0);
+    } finally {
+      runCommand("lane", "revoke", "--lane=0").assertSuccess();
+    }
+  }
+
+  @Test
+  void laneRevokeThatAPausedStandbyDelaysBlocksAGrantUntilItIsRepeated() {
+    grantLaneZero(cluster.getConfigFile());
+    FeedAccess grantedKey = loadKey(Principal.ofLane(0));
+    cluster.waitUntilReady();
+    var standby = new Member(Role.SEQUENCER, 1 - cluster.findActiveSequencer().orElseThrow());
+    cluster.pause(standby);
+    try {
+      runCommand("lane", "revoke", "--lane=0", "--timeout=1")
+          .assertUserError("still uses the old files");
+      runCommand("lane", "grant", "--lane=0", "--user=nobody", "--firms=0,2,6")
+          .assertUserError("lane revoke");
+    } finally {
+      cluster.resume(standby);
+    }
+
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+    assertKeyIsRevoked(grantedKey, 0);
+  }
+
   private static KeyIssuer createLaneKeyIssuer(Path configFile) {
     return new KeyIssuer(
         CommandLine.populateCommand(new ControlOptions(), "-c", configFile.toString()),

@@ -61,19 +61,30 @@ public final class LaneGrants {
       setKeyAccess(keyDirectory, grant, READ);
       return;
     }
-    setLaneFileAccess(laneDirectory, grant, NONE);
-    setKeyAccess(keyDirectory, grant, NONE);
-    throw new NovaraException(
+    String problem =
         "%s does not have the user id %s on this host; run 'novara lane revoke', and grant the lane again"
-            .formatted(grant.userName(), Integer.toUnsignedString(grant.userId())));
+            .formatted(grant.userName(), Integer.toUnsignedString(grant.userId()));
+    try {
+      setLaneFileAccess(laneDirectory, grant, NONE);
+      setKeyAccess(keyDirectory, grant, NONE);
+    } catch (IOException exception) {
+      throw IoErrors.createException(problem + ". Until then that id keeps its access", exception);
+    }
+    throw new NovaraException(problem);
+  }
+
+  /** Compares the names too, because a new user can get the id of a deleted one. */
+  public void checkNoOtherUser(LaneGrant grant) {
+    LaneGrant previous = LaneGrant.read(keyDirectory, grant.lane());
+    if (previous != null
+        && (previous.userId() != grant.userId() || !previous.userName().equals(grant.userName()))) {
+      throw previous.createConflictException();
+    }
   }
 
   /** Stores and applies {@code grant}, which may replace one of the same user. */
   public void addGrant(LaneGrant grant) {
-    LaneGrant previous = LaneGrant.read(keyDirectory, grant.lane());
-    if (previous != null && previous.userId() != grant.userId()) {
-      throw previous.createConflictException();
-    }
+    checkNoOtherUser(grant);
     try {
       PrivateDirectories.checkOwnership(keyDirectory);
       // Stored first, so that no access exists that a revocation would not find.

@@ -54,6 +54,13 @@ class LaneFileReplacementTest {
   }
 
   @Test
+  void anotherUserWithTheIdOfTheGrantIsRefused() {
+    assertThatThrownBy(
+            () -> grants.addGrant(new LaneGrant(1, "successor", grant.userId(), List.of(1))))
+        .hasMessageContaining("granted to nobody");
+  }
+
+  @Test
   void grantIsNotRestoredForAnIdThatItsUserNoLongerHas() throws IOException {
     Path keys = root.resolve("keys");
     grants.addGrant(new LaneGrant(0, "nobody", 54_321, List.of(0)));
