@@ -3,7 +3,7 @@
 - **Found by:** the model that wrote the sequencer's stall monitor, by reading.
 - **Symptom:** If the only sender's timestamps were false, a healthy venue was `UNAVAILABLE`.
 - **Cause:** The monitor took any ten requests without a step for a fault of the venue.
-- **Fix:** It ignores a lane whose newest timestamp is more than a second from the sequencer's clock. Those requests still count as BUSY for their lane.
+- **Fix:** It ignores a lane whose newest timestamp precedes the last sample at which that request was unpublished, or is more than a sample interval ahead. A first fix tolerated a whole second. Those requests still count as BUSY for their lane.
 - **Cost:** While no step becomes final, the replication thread reads one slot in each ring of a sending lane at each heartbeat.
-- **Limit:** A timestamp that is less than a second old cannot be told from a request that the venue answered late, and still counts.
+- **Limit:** An error below the sample interval gives the same samples as a request that the venue answered late, and still counts. `LaneMonitorTest.timestampsThatAreWrongByLessThanASampleIntervalAreNoStall` is expected to fail.
 - **Test:** `LaneMonitorTest.refusedRequestsWithFalseTimestampsAreNoStall`, written with the fix.

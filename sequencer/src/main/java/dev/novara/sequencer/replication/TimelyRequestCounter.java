@@ -1,7 +1,5 @@
 package dev.novara.sequencer.replication;
 
-import static dev.novara.sequencer.replication.LaneMonitor.STALL_NANOS;
-
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
@@ -17,6 +15,11 @@ final class TimelyRequestCounter {
   private final long[] laneAddresses;
   private final IntToLongFunction sweptCounts;
   private final long[] lastSweptCounts;
+  private final long[] lastTails;
+
+  /** By lane, the last time at which its newest request was not yet published. */
+  private final long[] unpublishedNanos;
+
   private long timelyCount;
   private long lastReadNanos;
 
@@ -31,12 +34,19 @@ final class TimelyRequestCounter {
     this.laneAddresses = laneAddresses;
     this.sweptCounts = sweptCounts;
     lastSweptCounts = new long[laneAddresses.length];
+    lastTails = new long[laneAddresses.length];
+    unpublishedNanos = new long[laneAddresses.length];
   }
 
   /** A lane's newest request stands for all that it has sent since the previous call. */
   long readCount(long nowNanos) {
     for (int lane = 0; lane < laneAddresses.length; lane++) {
       long count = sweptCounts.applyAsLong(lane);
+      long tail = memory.getLongAcquire(laneAddresses[lane] + LaneLayout.getTailOffset(lane));
+      if (tail != lastTails[lane]) {
+        lastTails[lane] = tail;
+        unpublishedNanos[lane] = lastReadNanos;
+      }
       if (count != lastSweptCounts[lane] && isNewestRequestTimely(lane, nowNanos)) {
         timelyCount += count - lastSweptCounts[lane];
       }
@@ -48,12 +58,15 @@ final class TimelyRequestCounter {
 
   /** It looks in every seat's ring, because a request in the wrong one is a fault of the venue. */
   private boolean isNewestRequestTimely(int lane, long nowNanos) {
-    long tail = memory.getLongAcquire(laneAddresses[lane] + LaneLayout.getTailOffset(lane));
-    long slotOffset = ((tail - 1) & (settings.ringCapacity() - 1)) * LaneLayout.SLOT_BYTES;
+    long minNanos = unpublishedNanos[lane] - settings.boundNanos();
+    // The request can have been published since the caller read the clock.
+    long maxNanos = nowNanos + (nowNanos - lastReadNanos) + settings.boundNanos();
+    long slotOffset =
+        ((lastTails[lane] - 1) & (settings.ringCapacity() - 1)) * LaneLayout.SLOT_BYTES;
     for (int seat = 0; seat < settings.seatCount(); seat++) {
       long slot = laneAddresses[lane] + LaneLayout.getRingOffset(settings, seat) + slotOffset;
       long timestamp = memory.getLong(slot + LaneLayout.TIMESTAMP_OFFSET);
-      if (timestamp >= lastReadNanos - STALL_NANOS && timestamp <= nowNanos + STALL_NANOS) {
+      if (timestamp >= minNanos && timestamp <= maxNanos) {
         return true;
       }
     }

@@ -11,6 +11,7 @@ import java.lang.foreign.Arena;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LaneMonitorTest {
   private static final long SAMPLE_NANOS = 100_000_000;
@@ -59,7 +60,14 @@ final class LaneMonitorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, REQUESTS", "-500, REQUESTS", "-5000, NONE", "5000, NONE"})
+  @CsvSource({
+    "0, REQUESTS",
+    "-100, REQUESTS",
+    "-101, NONE",
+    "101, NONE",
+    "-5000, NONE",
+    "5000, NONE"
+  })
   void refusedRequestsWithFalseTimestampsAreNoStall(long errorMillis, Stall expectedStall) {
     var settings = new LaneSettings(new VenueSettings(2, 2, 10), 2, 5_000, 10_000_000, 4);
     try (Arena arena = Arena.ofConfined()) {
@@ -80,6 +88,14 @@ final class LaneMonitorTest {
       }
       assertThat(stall).isEqualTo(expectedStall);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the samples equal those of a request that was published at its timestamp",
+      withExceptions = AssertionError.class)
+  void timestampsThatAreWrongByLessThanASampleIntervalAreNoStall() {
+    refusedRequestsWithFalseTimestampsAreNoStall(-50, Stall.NONE);
   }
 
   private Stall runSamples(int sampleCount, int requestsPerSample) {
