@@ -133,7 +133,8 @@ final class DiskVoterStorage implements VoterStorage {
   @Override
   public boolean hasSnapshotOutside(EpochHistory history) {
     LogPrefix snapshot = directory.getRecoveredSnapshot();
-    return snapshot.position().lastStep() > snapshot.history().findLastCommonStep(history);
+    long blockIndex = snapshot.position().blockIndex();
+    return snapshot.history().findLastCommonBlock(blockIndex, history, Long.MAX_VALUE) < blockIndex;
   }
 
   @Override

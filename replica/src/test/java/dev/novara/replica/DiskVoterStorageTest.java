@@ -1,14 +1,17 @@
 package dev.novara.replica;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.WakeUpSignal;
+import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
@@ -22,23 +25,38 @@ class DiskVoterStorageTest {
   private static final VenueSettings VENUE = new VenueSettings(1, 1, 10);
   private static final int TAIL_BYTES = 1 << 16;
 
+  private final SimulatedDisk disk = new SimulatedDisk(1);
+
+  @Test
+  void snapshotOfAnotherRestoresEpochStartIsOutsideTheHistory() {
+    var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(0)]);
+    new BlockEncoder(1).encodeEpochStart(1, 7, VENUE, buffer, 0);
+    BlockHeader block = new BlockHeader().wrap(buffer, 0);
+    EpochHistory history = EpochHistory.EMPTY.withEntry(block.getEpochEntry());
+    try (ReplicaDirectory directory = openDirectory();
+        var writer =
+            directory.getSnapshots().beginSnapshot(new LogPrefix(block.getPosition(), history))) {
+      while (!writer.writeNextChunk()) {
+        Thread.onSpinWait();
+      }
+    }
+
+    try (ReplicaDirectory directory = openDirectory()) {
+      DiskVoterStorage storage = createStorage(directory, createFlushAgent(directory));
+
+      assertThat(storage.hasSnapshotOutside(history)).isFalse();
+      assertThat(
+              storage.hasSnapshotOutside(
+                  EpochHistory.EMPTY.withEntry(new EpochHistory.Entry(1, 1, 1, 8))))
+          .isTrue();
+    }
+  }
+
   @Test
   void blockThatIsDamagedInMemoryStopsTheReplica() {
-    var addresses =
-        Collections.nCopies(Limits.REPLICA_COUNT, InetSocketAddress.createUnresolved("unused", 1));
-    var settings = new ConsensusSettings(VENUE, addresses, 1, 1000, 1000, 1000, 100, 1, TAIL_BYTES);
-    try (ReplicaDirectory directory =
-        ReplicaDirectory.open(
-            new SimulatedDisk(1),
-            new ReplicaIdentity(1, 0, VENUE),
-            StorageSettings.SMALL,
-            () -> 0)) {
-      var flushAgent =
-          new FlushAgent(
-              settings, directory, () -> 0, () -> {}, Counters.createInMemory(), (_, _) -> {});
-      var storage =
-          new DiskVoterStorage(
-              directory, TAIL_BYTES, flushAgent, new WakeUpSignal(1), new LogRewriteLock());
+    try (ReplicaDirectory directory = openDirectory()) {
+      FlushAgent flushAgent = createFlushAgent(directory);
+      DiskVoterStorage storage = createStorage(directory, flushAgent);
       var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(0)]);
       int length = new BlockEncoder(1).encodeEpochStart(1, VENUE, buffer, 0);
       buffer.byteArray()[length - 1] ^= 1;
@@ -48,5 +66,23 @@ class DiskVoterStorageTest {
       assertThatThrownBy(storage::submitBlocks)
           .hasMessageContainingAll("block 1 was damaged in memory", "checksum");
     }
+  }
+
+  private ReplicaDirectory openDirectory() {
+    return ReplicaDirectory.open(
+        disk, new ReplicaIdentity(1, 0, VENUE), StorageSettings.SMALL, () -> 0);
+  }
+
+  private static FlushAgent createFlushAgent(ReplicaDirectory directory) {
+    var addresses =
+        Collections.nCopies(Limits.REPLICA_COUNT, InetSocketAddress.createUnresolved("unused", 1));
+    var settings = new ConsensusSettings(VENUE, addresses, 1, 1000, 1000, 1000, 100, 1, TAIL_BYTES);
+    return new FlushAgent(
+        settings, directory, () -> 0, () -> {}, Counters.createInMemory(), (_, _) -> {});
+  }
+
+  private static DiskVoterStorage createStorage(ReplicaDirectory directory, FlushAgent flushAgent) {
+    return new DiskVoterStorage(
+        directory, TAIL_BYTES, flushAgent, new WakeUpSignal(1), new LogRewriteLock());
   }
 }
