@@ -3,6 +3,9 @@
 - **Finder:** a model audit of the incarnation rules, and a review of them for two rollbacks.
 - **Effect:** With one wiped and one rolled-back disk the cluster waited. With two disks rolled back to their restored state it would have elected without the final steps.
 - **Cause:** The disks are the same as after a second restore of one backup whose first election failed, beside one disk of the first restore. No rule can tell these apart.
-- **Fix:** Unless three directories have never promised, that replica counts as absent, so the cluster waits. The log names it and both remedies. The wait itself remains. A random candidate id, stored with each promise and used as the epoch id, could tell the two apart if a granter keeps its disk; it was not built.
+- **Fix:** Unless three directories have never promised, that replica counts as absent, so the cluster waits. The log names it and both remedies. The wait itself remains.
+- **Failed attempt:** A candidate id in each promise could show that two granters belong to the holder's restore. A prototype of `IncarnationSelector` assumed that best case, by matching epochs, and still elected nobody.
+  The unused directory has lost its votes, so two replicas are empty, and the granters were never synced, so they are unverified. That election can give an epoch two winners.
+  Also trusting the unused directory in the selector did not help, and made `fourFormattedDirectoriesWaitForTheFifthReplica` fail.
 - **Test:** `IncarnationTest.twoRollbacksToTheRestoredDiskDoNotDropTheLastCopy`. It fails with the fix reverted. `theOnlyCopyOfTheFirstStepsAfterARestoreIsAdopted` is expected to fail.
 - **Reproduction:** None on real processes.
