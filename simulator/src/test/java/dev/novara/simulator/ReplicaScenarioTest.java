@@ -290,7 +290,7 @@ class ReplicaScenarioTest {
     int detectedCount = 0;
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       ReplicaService replica = scenario.getReplica(0);
-      for (int trial = 0; trial < 16; trial++) {
+      for (int trial = 0; trial < 17; trial++) {
         scenario.waitForFinalResults();
         scenario.setOffering(false);
         scenario.runMillis(12);
@@ -298,11 +298,16 @@ class ReplicaScenarioTest {
         int promisedEpoch = replica.getPromisedEpoch();
         scenario.cluster.setPartitioned(List.of(replica.getHost()), true);
         replica.kill();
-        flipBit(
-            replica,
-            trial % 4 == 0 ? "metadata" : ".segment",
-            trial % 2 == 0 ? Disk.PAGE_BYTES : 256,
-            random);
+        if (trial < 16) {
+          flipBit(
+              replica,
+              trial % 4 == 0 ? "metadata" : ".segment",
+              trial % 2 == 0 ? Disk.PAGE_BYTES : 256,
+              random);
+        } else {
+          // Most pages hold only zeros, so all random bits can miss the blocks.
+          flipBitInBlock(replica, votedIndex);
+        }
         scenario.cluster.waitUntil("the replica has restarted", replica::isReady);
 
         if (replica.hasState(ReplicaState.EMPTY)) {
