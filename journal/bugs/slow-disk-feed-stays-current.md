@@ -8,3 +8,5 @@
   later showed to be that test's own time limit on a longer log. It would not have moved a reader that gets records each second.
 - **Test:** `LagMonitorTest`, which failed before the fix, and `FeedSubscriptionTest` for the move. They replace an expected failure whose scripted voter bypassed the monitor.
 - **Reproduction:** With flushes of 3 s and an election timeout of 2 s, a current reader was up to 8.0 s behind before the fix, and 0.5 s after it.
+- **Correction:** With that limit, an interval of over 0.5 s between two updates counted as a lag, as on an idle replica with an election timeout above 5 s. Reading found it.
+  A replica now lags only once it was seen without an overdue block.

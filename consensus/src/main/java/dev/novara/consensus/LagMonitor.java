@@ -21,11 +21,12 @@ final class LagMonitor {
     targetBlockIndex = Math.min(targetBlockIndex, blockIndex);
   }
 
-  /** A lagging replica recovers only when it reaches a target within the timeout. */
+  /** A lagging replica recovers when it reaches a target within the timeout, or has every block. */
   void update(long flushedBlockIndex, long nowNanos) {
     boolean isOverdue = nowNanos - targetNanos > timeoutNanos;
     if (flushedBlockIndex >= targetBlockIndex) {
-      isLagging = isOverdue;
+      // A long interval between two updates is no evidence of a lag.
+      isLagging &= isOverdue && flushedBlockIndex < announcedBlockIndex;
       targetBlockIndex = announcedBlockIndex;
       targetNanos = nowNanos;
     } else {

@@ -3,10 +3,24 @@ package dev.novara.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class LagMonitorTest {
+  @Test
+  void aReplicaWithEveryBlockDoesNotLagAtAnyUpdateInterval() {
+    var monitor = new LagMonitor(Long.MAX_VALUE, 0);
+    monitor.update(0, MILLISECONDS.toNanos(6000));
+    assertThat(monitor.isLagging()).isFalse();
+    monitor.onFinalBlockAnnounced(1);
+    monitor.update(0, MILLISECONDS.toNanos(12_000));
+    monitor.update(0, MILLISECONDS.toNanos(18_000));
+    assertThat(monitor.isLagging()).isTrue();
+    monitor.update(1, MILLISECONDS.toNanos(24_000));
+    assertThat(monitor.isLagging()).isFalse();
+  }
+
   /** One block becomes final each millisecond, and the replica flushes it after the delay. */
   @ParameterizedTest
   @CsvSource({"20000, 3000, true", "20000, 600, true", "20000, 400, false", "100, 200, true"})
