@@ -7,11 +7,13 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import java.util.BitSet;
+import org.agrona.concurrent.NanoClock;
 
 /** The client's part of {@code docs/cancel-on-disconnect.md}: the firms that it names. */
 final class DisconnectRegistration {
   private final SessionRecord record;
   private final LaneSettings settings;
+  private final NanoClock clock;
   private final int lane;
   private final long heartbeatIntervalNanos;
   private final BitSet enabledFirms = new BitSet();
@@ -32,7 +34,9 @@ final class DisconnectRegistration {
       LaneSettings settings,
       int lane,
       long heartbeatIntervalNanos,
+      NanoClock clock,
       long nowNanos) {
+    this.clock = clock;
     this.heartbeatIntervalNanos = heartbeatIntervalNanos;
     heartbeatNanos = nowNanos;
     this.record = record;
@@ -76,13 +80,16 @@ final class DisconnectRegistration {
     releaseFirms(enabledFirms.stream().toArray());
   }
 
-  /** Publishes a heartbeat. After a stall it first asks for the registrations again. */
+  /** Publishes a heartbeat. After a stall it asks for the registrations again. */
   void publishHeartbeat(long nowNanos) {
-    if (hasExpired(nowNanos)) {
+    boolean isRegistered = !enabledFirms.isEmpty();
+    // The thread can stall at any point, so a silence runs from before one store to after the next.
+    long startNanos = isRegistered ? clock.nanoTime() : nowNanos;
+    record.publishHeartbeat(startNanos);
+    if (isRegistered && hasExpired(clock.nanoTime())) {
       publishRequest(enabledFirms);
     }
-    heartbeatNanos = nowNanos;
-    record.publishHeartbeat(nowNanos);
+    heartbeatNanos = startNanos;
   }
 
   /** Returns whether the venue has yet to confirm that some firm's change is final. */

@@ -111,6 +111,7 @@ public final class LaneClient implements AutoCloseable {
             settings,
             lane,
             files == null ? () -> false : files::isDirectoryReplaced,
+            clock,
             nowNanos);
     state.bindCluster(finality.readClusterId());
     boolean isOfOtherBoot = state.isOfOtherBoot(memory.control());
@@ -257,6 +258,10 @@ public final class LaneClient implements AutoCloseable {
     }
     isPolling = true;
     try {
+      if (session.getNextHeartbeatNanos() - nowNanos <= 0 && divergence == null) {
+        // The callbacks of the responses must not add to the silence before this poll.
+        session.publishHeartbeat(nowNanos);
+      }
       long initialCallbackCount = dispatcher.getCallbackCount();
       dispatcher.repeatResponses();
       if (recovery == null) {

@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import java.util.function.BooleanSupplier;
+import org.agrona.concurrent.NanoClock;
 
 /** Exchanges heartbeats with the sequencers. Its intervals are multiples of the finality bound. */
 final class LaneSession {
@@ -21,6 +22,7 @@ final class LaneSession {
       LaneSettings settings,
       int lane,
       BooleanSupplier isDirectoryReplaced,
+      NanoClock clock,
       long nowNanos) {
     this.record = record;
     this.finality = finality;
@@ -28,7 +30,8 @@ final class LaneSession {
     finalityBoundNanos = settings.finalityBoundNanos();
     lastDirectoryCheckNanos = nowNanos;
     registration =
-        new DisconnectRegistration(record, settings, lane, getHeartbeatIntervalNanos(), nowNanos);
+        new DisconnectRegistration(
+            record, settings, lane, getHeartbeatIntervalNanos(), clock, nowNanos);
   }
 
   DisconnectRegistration getRegistration() {

@@ -448,6 +448,55 @@ final class LaneClientTest extends MakerTakerFixture {
   }
 
   @Test
+  void stallInsideAPollCountsTowardsTheTimeout() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(4L * FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    runTicks(3 * BOUND_TICKS);
+
+    pollWithStall(client, 3 * BOUND_TICKS);
+
+    assertThat(venue.log.getLastStep()).as("the registration, its cancel and its end").isEqualTo(3);
+    assertThat(client.offer(createOrder(1, SELL))).isEqualTo(OfferResult.DISCONNECTED);
+    confirmRegistration();
+    send(maker, createOrder(1, SELL));
+  }
+
+  @Test
+  void consecutivePollsThatEachStallForLessThanTheTimeoutBlockNoOrder() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(4L * FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    runTicks(BOUND_TICKS / 5);
+
+    pollWithStall(client, 3 * BOUND_TICKS);
+    pollWithStall(client, 3 * BOUND_TICKS);
+
+    assertThat(venue.log.getLastStep()).as("the registration").isOne();
+    send(maker, createOrder(1, SELL));
+  }
+
+  @Test
+  void pollCountsBeforeItsSlowCallback() {
+    LaneClientOptions options = createOptions();
+    LaneClient client =
+        venue.openClient(
+            0, 0, venue.allocateState(options), _ -> runTicks(3 * BOUND_TICKS), options);
+    client.setCancelOnDisconnect(Duration.ofNanos(4L * FINALITY_BOUND_NANOS), 0);
+    for (int tick = 0; tick < 2 * BOUND_TICKS; tick++) {
+      venue.tick();
+      venue.finalizeAll();
+      client.poll();
+    }
+    assertThat(client.offer(createOrder(1, SELL))).isEqualTo(OfferResult.ENQUEUED);
+    runTicks(3 * BOUND_TICKS);
+
+    assertThat(client.poll()).isPositive();
+
+    assertThat(venue.log.getRestingOrderCount()).isOne();
+  }
+
+  @Test
   void orderThatWasStagedBeforeAStallIsBusy() {
     LaneClient client = maker.getClient();
     client.setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
@@ -508,6 +557,12 @@ final class LaneClientTest extends MakerTakerFixture {
     assertThat(venue.log.getLastStep()).as("the registration").isOne();
     runTicks(BOUND_TICKS * 4 / 10);
     assertThat(venue.log.getLastStep()).as("its cancel and its end").isEqualTo(3);
+  }
+
+  private void pollWithStall(LaneClient client, int stallTicks) {
+    long startNanos = venue.clock.nanoTime();
+    runTicks(stallTicks);
+    client.poll(startNanos, LaneClient.DEFAULT_POLL_LIMIT);
   }
 
   private void confirmRegistration() {
