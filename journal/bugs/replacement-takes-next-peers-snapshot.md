@@ -5,4 +5,4 @@
 - **Cause:** A replica accepted the first snapshot that was offered after one round of its peers.
 - **Fix:** It remembers each peer's offer, and takes the oldest. **Cost:** up to three more requests.
 - **Test:** `ProgressTest.aReplacementInstallsTheOldestSnapshotOfAnyPeer`, seen to fail before the fix.
-- **Reproduction:** The case with a damaged snapshot holds on real processes. The [limit](replacements-lose-unarchived-steps.md) after a prune under load remains: that case still lost 238 steps, between the end of the kept archive and the oldest snapshot.
+- **Reproduction:** The case with a damaged snapshot holds on real processes. The case with a prune under load had [another cause](archive-ends-before-peers-snapshot.md).

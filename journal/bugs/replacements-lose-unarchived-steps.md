@@ -6,6 +6,5 @@
 - **Fix:** A replica gets the oldest snapshot that the peer's log continues, also in place of a damaged block. A sequencer still gets the newest.
   The runbook also says to copy the archive.
 - **Cost:** A replacement copies the log since the last prune, as it does in a venue that was never pruned.
-- **Still open:** An independent model tester lost steps with a `prune` that no `snapshot` preceded. If steps arrived between the end of a segment and the snapshot that let `prune` archive it, a replacement lacks them, as it does the archive.
-  They precede that prune, so the backup that follows it has them. `LogArchiveTest.archiveReachesTheSnapshotFromWhichAReplacementStarts` is expected to fail.
+- **Variant:** [An archive could end before that snapshot](archive-ends-before-peers-snapshot.md).
 - **Test:** `ReplicaReplacementTest`, on real processes. It failed before the fix.

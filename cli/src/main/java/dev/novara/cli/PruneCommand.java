@@ -9,6 +9,7 @@ import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.Principal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +22,8 @@ import picocli.CommandLine.Option;
     name = "prune",
     description = {
       "Moves old log segments to each running replica's archive directory. It deletes nothing.",
-      "It archives only segments that the snapshots of three synced replicas cover.",
+      "Only segments that the snapshots of three synced replicas cover leave the log.",
+      "Each archive also gets the later segments, up to the newest snapshot of any replica.",
       "Feeds, certificates, 'trades' and 'export' still read the archived steps.",
       "Exits with 1 if a replica could not be pruned, or archived a damaged file."
     })
@@ -52,31 +54,61 @@ final class PruneCommand implements Callable<Integer> {
     if (isDryRun) {
       return 0;
     }
-    boolean isComplete = true;
+    long newestSnapshotStep = listSnapshotStatuses(results).getFirst().snapshotStep();
+    var prunedIndexes = new ArrayList<Integer>();
+    int completeCount = 0;
     try (FeedQueries queries = access.withTimeout(PRUNE_TIMEOUT).openQueries()) {
       for (FeedQueries.StatusResult result : results) {
-        isComplete &= pruneReplica(queries, result, limit.snapshotBlockIndex());
+        if (pruneReplica(queries, result, limit.snapshotBlockIndex())) {
+          prunedIndexes.add(result.replicaIndex());
+        }
+      }
+      // This closes a segment, which a full disk can do only after the step above.
+      for (int index : prunedIndexes) {
+        completeCount += extendArchive(queries, index, newestSnapshotStep) ? 1 : 0;
       }
     }
-    return isComplete ? 0 : EXIT_INCOMPLETE;
+    return completeCount == results.size() ? 0 : EXIT_INCOMPLETE;
   }
 
   /** Returns the status of the synced replica with the third-newest snapshot. */
   static ReplicaStatus findQuorumSnapshot(List<FeedQueries.StatusResult> results) {
-    List<ReplicaStatus> statuses =
-        results.stream()
-            .map(FeedQueries.StatusResult::status)
-            .filter(Objects::nonNull)
-            .filter(status -> status.state() == ReplicaState.SYNCED)
-            .filter(status -> status.snapshotBlockIndex() > 0)
-            .sorted(Comparator.comparingLong(ReplicaStatus::snapshotBlockIndex).reversed())
-            .toList();
+    List<ReplicaStatus> statuses = listSnapshotStatuses(results);
     if (statuses.size() < Limits.QUORUM_SIZE) {
       throw new NovaraException(
           "cannot prune: %d synced replicas report a snapshot, but %d are required; run 'novara snapshot'"
               .formatted(statuses.size(), Limits.QUORUM_SIZE));
     }
     return statuses.get(Limits.QUORUM_SIZE - 1);
+  }
+
+  /** Returns the statuses of the synced replicas that have a snapshot, newest snapshot first. */
+  private static List<ReplicaStatus> listSnapshotStatuses(List<FeedQueries.StatusResult> results) {
+    return results.stream()
+        .map(FeedQueries.StatusResult::status)
+        .filter(Objects::nonNull)
+        .filter(status -> status.state() == ReplicaState.SYNCED)
+        .filter(status -> status.snapshotBlockIndex() > 0)
+        .sorted(Comparator.comparingLong(ReplicaStatus::snapshotBlockIndex).reversed())
+        .toList();
+  }
+
+  /** A replacement starts at a peer's snapshot, so each archive must reach the newest of them. */
+  private static boolean extendArchive(FeedQueries queries, int replicaIndex, long step) {
+    try {
+      int segmentCount = queries.copySegmentsToArchive(replicaIndex, step);
+      if (segmentCount > 0) {
+        System.out.printf(
+            "replica%d: archived segments that also stay in the log: %d%n",
+            replicaIndex, segmentCount);
+      }
+      return true;
+    } catch (FeedException exception) {
+      System.err.printf(
+          "novara: the archive of replica%d may lack steps up to %d; repeat the prune once it is healthy: %s%n",
+          replicaIndex, step, exception.getMessage());
+      return false;
+    }
   }
 
   private static boolean pruneReplica(

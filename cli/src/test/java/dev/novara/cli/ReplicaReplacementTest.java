@@ -2,10 +2,15 @@ package dev.novara.cli;
 
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,5 +36,42 @@ class ReplicaReplacementTest {
     }
 
     assertThat(runNovara("export", replica, "--from", 18).assertSuccess()).isEqualTo(expected);
+  }
+
+  @Test
+  void archiveOfAReplicaWithAnOldSnapshotReachesThoseOfItsPeers(@TempDir Path directory)
+      throws IOException {
+    Path file = StoredCluster.VERSION_3.unpackFiles(directory);
+    Path replica = directory.resolve("data/replica0");
+    try (var cluster = LocalCluster.start(file, directory)) {
+      for (String command : new String[] {"halt", "snapshot", "resume"}) {
+        runNovara(command, "-c", file).assertSuccess();
+      }
+      // The replicas take their periodic snapshots in turns.
+      try (FeedQueries queries =
+          FeedAccess.load(cluster.getConfig(), Principal.OPERATOR, Duration.ofMinutes(1))
+              .openQueries()) {
+        long step = queries.getFinalStep();
+        for (int index = 1; index < Limits.REPLICA_COUNT; index++) {
+          queries.requestSnapshot(index, step);
+        }
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .pollInSameThread()
+            .until(
+                () ->
+                    queries.getStatuses().stream()
+                        .skip(1)
+                        .allMatch(
+                            result ->
+                                result.status() != null && result.status().snapshotStep() >= step));
+      }
+      runNovara("prune", "-c", file).assertSuccess();
+      cluster.stopInOrder();
+    }
+
+    assertThat(runNovara("export", replica.resolve("archive"), "--from", 17).assertSuccess())
+        .hasLineCount(3)
+        .isEqualTo(runNovara("export", replica, "--from", 17).assertSuccess());
   }
 }

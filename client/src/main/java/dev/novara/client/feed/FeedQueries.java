@@ -219,7 +219,15 @@ public final class FeedQueries implements AutoCloseable {
    * @throws FeedException also if a file could not be archived, or was archived damaged
    */
   public int pruneSegments(int replicaIndex, long blockIndex) {
-    var request = new FeedRequest(FeedRequest.PRUNE, 0, 0, 0, blockIndex);
+    return repeatPrune(replicaIndex, new FeedRequest(FeedRequest.PRUNE, 0, 0, 0, blockIndex));
+  }
+
+  /** As {@link #pruneSegments}, for the segments through {@code step}, which stay in the log. */
+  public int copySegmentsToArchive(int replicaIndex, long step) {
+    return repeatPrune(replicaIndex, new FeedRequest(FeedRequest.PRUNE, 0, 0, step, 0));
+  }
+
+  private int repeatPrune(int replicaIndex, FeedRequest request) {
     var failures = new ArrayList<String>();
     int segmentCount = 0;
     PruneResult result;

@@ -31,7 +31,11 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
   /** Returns a certificate of {@code step} that holds this replica's vote alone. */
   public static final int VOTE = 5;
 
-  /** Archives the segments up to block {@code argument}, and returns their count as i32. */
+  /**
+   * Archives the segments up to block {@code argument}, and returns their count as i32. If {@code
+   * step} is not 0, it instead adds those through that step to the archive, and keeps them in the
+   * log.
+   */
   public static final int PRUNE = 6;
 
   /** Starts a snapshot at or after {@code step}, and returns its least block index as i64. */

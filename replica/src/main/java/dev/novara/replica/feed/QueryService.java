@@ -143,7 +143,8 @@ final class QueryService implements Agent, AutoCloseable {
       case FeedRequest.PRUNE -> {
         refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
         yield diskQueries.submitQuery(
-            new Query(0, () -> pruneSegments(request.argument())).disableThrottling());
+            new Query(0, () -> pruneSegments(request.argument(), request.step()))
+                .disableThrottling());
       }
       case FeedRequest.SNAPSHOT -> {
         refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
@@ -316,11 +317,16 @@ final class QueryService implements Agent, AutoCloseable {
     throw new RequestRefusedException(FeedError.PRUNED);
   }
 
-  private byte[] pruneSegments(long blockIndex) {
+  private int copySegments(long step) {
+    refuseUnless(directory.getArchive().tryCloseSegments(step), FeedError.NOT_FINAL);
+    return directory.getArchive().copySegments(step);
+  }
+
+  private byte[] pruneSegments(long blockIndex, long step) {
     int segmentCount = 0;
     var failures = new ArrayList<String>();
     try {
-      segmentCount = directory.archiveSegments(blockIndex);
+      segmentCount = step > 0 ? copySegments(step) : directory.archiveSegments(blockIndex);
     } catch (ArchiveFailureException | DiskFullException exception) {
       failures.add(String.valueOf(exception.getMessage()));
     }

@@ -32,10 +32,15 @@ record ArchivedRange(Disk archive, String name, long lastStep, String digest) {
         .toList();
   }
 
-  /** Atomic, and durable on return. {@code names} is not empty. */
-  static void createFile(Disk archive, long firstStep, long lastStep, List<String> names) {
+  /**
+   * Atomic, and durable on return. {@code names} is not empty.
+   *
+   * @param writerId differs between replicas, which can share an archive and have equal files
+   */
+  static void createFile(
+      Disk archive, long firstStep, long lastStep, List<String> names, long writerId) {
     byte[] content = (String.join("\n", names) + "\n").getBytes(US_ASCII);
-    String temporaryName = names.getFirst() + ".range" + FileNames.TEMPORARY_SUFFIX;
+    String temporaryName = Long.toHexString(writerId) + ".range" + FileNames.TEMPORARY_SUFFIX;
     try {
       archive.delete(temporaryName);
       try (Disk.File file = archive.open(temporaryName, Disk.Mode.CREATE);

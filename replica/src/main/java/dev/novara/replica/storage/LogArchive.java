@@ -28,6 +28,9 @@ public final class LogArchive {
   private final SnapshotStore snapshots;
   private final Queue<String> defects = new ConcurrentLinkedQueue<>();
 
+  /** The last segment that {@link #copySegments} added. */
+  private volatile long lastCopiedSequence;
+
   LogArchive(Disk disk, BlockLog log, SnapshotStore snapshots) {
     this.disk = disk;
     this.log = log;
@@ -96,6 +99,59 @@ public final class LogArchive {
     return segmentCount;
   }
 
+  /**
+   * Returns whether closed, final segments hold each final block that starts by the step after
+   * {@code step}. It requests the roll that this needs, and does not wait.
+   */
+  public boolean tryCloseSegments(long step) {
+    if (log.getSegments().getLast().base().lastStep() <= step) {
+      log.requestRoll();
+    }
+    long finalIndex = log.getFinalBlockIndex();
+    LogPosition end = listFinalSegments(finalIndex).getLast().base();
+    return end.lastStep() > step || end.blockIndex() >= finalIndex;
+  }
+
+  /**
+   * Adds the closed, final segments that start by the step after {@code step}, or the oldest of
+   * them if they are many, and returns their count. They also stay in the log. A replacement starts
+   * at a peer's snapshot, so only an archive can give it the blocks before that.
+   */
+  public int copySegments(long step) {
+    List<Segment> segments =
+        listFinalSegments(log.getFinalBlockIndex()).stream()
+            .filter(segment -> segment.sequence() > lastCopiedSequence)
+            .toList();
+    int count = 0;
+    while (count < segments.size() - 1 && segments.get(count).base().lastStep() <= step) {
+      count++;
+    }
+    if (count == 0) {
+      return 0;
+    }
+    log.getMaintenance().completeCompaction();
+    var intactNames = new ArrayList<String>();
+    var damagedNames = new ArrayList<String>();
+    addSegments(segments, segments.get(count).base().blockIndex(), intactNames, damagedNames);
+    count = intactNames.size() + damagedNames.size();
+    addRange(
+        segments.getFirst().base().lastStep() + 1,
+        segments.get(count).base().lastStep(),
+        intactNames);
+    damagedNames.forEach(name -> defects.add(describeDefect(name)));
+    lastCopiedSequence = segments.get(count - 1).sequence();
+    return count;
+  }
+
+  /** Returns the closed segments that end by {@code finalIndex}, and the one after them. */
+  private List<Segment> listFinalSegments(long finalIndex) {
+    List<Segment> segments = log.getSegments();
+    long maxBaseIndex = Math.max(finalIndex, segments.getFirst().base().blockIndex());
+    return segments.stream()
+        .filter(segment -> segment.base().blockIndex() <= maxBaseIndex)
+        .toList();
+  }
+
   /** Returns the last block of the segments that were added. */
   private long addSegments(
       List<Segment> segments,
@@ -129,7 +185,8 @@ public final class LogArchive {
       Disk archive = disk.openArchive();
       // The operator may have moved the whole archive meanwhile.
       if (archive != null && !names.isEmpty() && firstStep <= lastStep) {
-        ArchivedRange.createFile(archive, firstStep, lastStep, names);
+        ArchivedRange.createFile(
+            archive, firstStep, lastStep, names, log.getSegments().getLast().salt());
       }
     } catch (DiskFailureException exception) {
       throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);

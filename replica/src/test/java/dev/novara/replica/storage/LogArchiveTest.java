@@ -309,14 +309,69 @@ final class LogArchiveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a prune ends at a segment boundary, and a replacement starts at the next snapshot",
-      withExceptions = AssertionError.class)
   void archiveReachesTheSnapshotFromWhichAReplacementStarts() {
-    long archivedIndex = directory.getLog().getFirstBlockIndex() - 1;
-    try (SnapshotFile snapshot = directory.getSnapshots().openOldestFile(archivedIndex)) {
-      assertThat(snapshot.getPrefix().position().blockIndex()).isEqualTo(archivedIndex);
+    long firstIndex = directory.getLog().getFirstBlockIndex();
+    try (SnapshotFile snapshot = directory.getSnapshots().openOldestFile(firstIndex - 1)) {
+      LogPosition start = snapshot.getPrefix().position();
+      assertThat(readPositions(disk.openArchive())).doesNotContain(start);
+
+      extendArchive(start.lastStep());
+
+      try (LogArchive.Reader reader = directory.getArchive().newReader()) {
+        for (long index = 1; index <= start.blockIndex(); index++) {
+          assertThat(reader.readBlock(index).getPosition())
+              .isEqualTo(chain.getBlock(index).getPosition());
+        }
+      }
     }
+    assertThat(directory.getLog().getFirstBlockIndex()).isEqualTo(firstIndex);
+  }
+
+  @Test
+  void extendedArchiveHasOnlyFinalBlocksAndTheNextPruneContinuesIt() throws Exception {
+    long step = directory.getLog().getFlushedPosition().lastStep();
+    chain.appendGroups(directory, 10);
+    int finalCount = chain.getBlockCount();
+    directory.getLog().advanceFinalBlockIndex(finalCount);
+    chain.appendGroups(directory, 10);
+
+    assertThat(directory.getArchive().tryCloseSegments(step)).isTrue();
+    assertThat(directory.getLog().isRollRequested()).isFalse();
+    assertThat(directory.getArchive().copySegments(Long.MAX_VALUE)).isPositive();
+    assertThat(readPositions(disk.openArchive())).hasSizeLessThanOrEqualTo(finalCount);
+
+    appendFinalDay(directory, chain);
+    directory.archiveSegments(Long.MAX_VALUE);
+    assertThat(readPositions(disk)).isEqualTo(chain.getPositions());
+    assertThat(DirectoryInspection.inspect(disk).defects()).isEmpty();
+    assertThat(DirectoryInspection.inspect(disk.openArchive()).defects()).isEmpty();
+  }
+
+  private void extendArchive(long step) {
+    LogArchive archive = directory.getArchive();
+    assertThat(archive.tryCloseSegments(step)).isFalse();
+    directory.getLog().rollIfRequested();
+    assertThat(archive.tryCloseSegments(step)).isTrue();
+    assertThat(archive.copySegments(step)).isPositive();
+    assertThat(archive.copySegments(step)).isZero();
+  }
+
+  @Test
+  void twoReplicasWriteEqualRangesToOneArchiveAtOnce() {
+    var shared = new SimulatedDisk(2);
+    List<String> names = List.of("equal.segment");
+    var interleaved =
+        new ForwardingDisk(shared) {
+          @Override
+          public void rename(String sourceName, String targetName) {
+            ArchivedRange.createFile(shared, 1, 2, names, 2);
+            super.rename(sourceName, targetName);
+          }
+        };
+
+    ArchivedRange.createFile(interleaved, 1, 2, names, 1);
+
+    assertThat(shared.listFiles()).singleElement().asString().endsWith(".range");
   }
 
   @Test
