@@ -45,6 +45,18 @@ The medians are 6.9 and 6.4M/s, and b8ed386 is slower in four pairs. The host wa
 
 The failover is slower in every pair, and has more late notices. A winner's further fetch is the likely cause of the first; the cause of the second is not known.
 
+## The segment's reserve
+
+Flushes now fill a hole at the end of the segment. The host was contended: the runs waited 0.1 to 36 s for their virtual CPUs, so these pairs resolve no cost. The medians are 6.4 and 5.6M/s.
+
+| Pair | 4f839d1: goodput, BUSY without refusals, late, maximum, late notices | 3495e10 |
+|---|---|---|
+| 1 | 2.81M/s, 89.9%, 1,212, 153 µs, 2,007,972 | 7.42M/s, 80.8%, 1,906, 65 µs, 912 |
+| 2 | 7.29M/s, 81.1%, 1,690, 62 µs, 194,029 | 5.14M/s, 85.7%, 457, 55 µs, 764,919 |
+| 3 | 6.36M/s, 83.1%, 417, 49 µs, 410,415 | 0.87M/s, 93.3%, 1,485, 102 µs, 3,251,563 |
+| 4 | 2.25M/s, 90.2%, 1,769, 307 µs, 2,924,196 | 5.56M/s, 85.4%, 506, 197 µs, 96,908 |
+| 5 | 7.67M/s, 80.4%, 1,035, 45 µs, 2,081 | 9.04M/s, 76.9%, 1,612, 46 µs, 786 |
+
 ## The open of 0.4.0
 
 The flow of `open.toml`, with a burst of 4 s, of which the generator offered 38.8-39.9M/s. A step takes about 3.0 bytes. Commit `cfd1069`.

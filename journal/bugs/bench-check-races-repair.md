@@ -5,3 +5,4 @@
 - **Cause:** A replica with damaged final blocks [keeps its vote](old-damage-on-three-replicas-stops-cluster.md), and discards the blocks only once four others are synced. The check waited for just that moment, and then read the log that was being fetched again.
 - **Fix:** The check also waits until no replica reports damage. It then verifies all five logs whole, as before. The workload, the faults and the timeout are unchanged.
 - **Test:** `ReplicaProbeTest`, written with the fix.
+- **Reproduction:** Not repeated with the fix; the cause is from reading.
