@@ -12,13 +12,6 @@ final class FeedStallDetector {
   /** The timeout doubles up to this one, because every replica needs time to apply a long step. */
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** A feed that delivers steadily may be this far behind the lane. It doubles too. */
-  private static final long MIN_LAG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private long lastNextStep;
-  private long lagTargetStep;
-  private long lagStartNanos;
-  private long lagTimeoutNanos = MIN_LAG_TIMEOUT_NANOS;
   private boolean wasBehind;
   private long lastProgress;
   private long timeoutNanos;
@@ -34,31 +27,6 @@ final class FeedStallDetector {
     }
     timeoutNanos = isWaiting ? Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS) : MIN_TIMEOUT_NANOS;
     deadlineNanos = nowNanos + timeoutNanos;
-    if (isWaiting) {
-      // The next replica gets its whole timeout, or a long replay would never end.
-      lagStartNanos = deadlineNanos;
-    }
     return isWaiting;
-  }
-
-  /** Returns true if {@code nextStep} has not passed an earlier {@code finalStep} in time. */
-  boolean isLagging(boolean isBehind, long nextStep, long finalStep, long nowNanos) {
-    boolean hasCompletedStep = nextStep != lastNextStep;
-    lastNextStep = nextStep;
-    if (!isBehind || nextStep > lagTargetStep || lagTargetStep == 0) {
-      if (!isBehind) {
-        lagTimeoutNanos = MIN_LAG_TIMEOUT_NANOS;
-      }
-      lagTargetStep = isBehind ? finalStep : 0;
-      lagStartNanos = nowNanos;
-      return false;
-    }
-    // Within a long step, the next replica could need a replay of it.
-    if (!hasCompletedStep || nowNanos - lagStartNanos < lagTimeoutNanos) {
-      return false;
-    }
-    lagTimeoutNanos = Math.min(2 * lagTimeoutNanos, MAX_TIMEOUT_NANOS);
-    lagStartNanos = nowNanos;
-    return true;
   }
 }

@@ -558,9 +558,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
             && client != null
             && !isPassedOn(client.getFinalStep())
             && !sessions.isBacklogFull(lane);
-    long finalStep = client == null ? 0 : client.getFinalStep();
-    if (feedStalls.isStalled(isBehind, nextStep + finalSteps.getEventCount(), nowNanos)
-        || feedStalls.isLagging(isBehind, nextStep, finalStep, nowNanos)) {
+    if (feedStalls.isStalled(isBehind, nextStep + finalSteps.getEventCount(), nowNanos)) {
       feed.leaveReplica();
       LOGGER.log(
           Level.INFO,
