@@ -2,6 +2,7 @@ package dev.novara.gateway;
 
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.config.Members;
+import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaState;
@@ -20,6 +21,7 @@ final class LeaderLocation {
 
   private final ClusterConfig config;
   private final List<Boolean> localFlagsBySequencer;
+  private final long startNanos = System.nanoTime();
 
   /**
    * Once the final history has {@code epoch} and {@code step}, it has the outcome of every request
@@ -62,6 +64,7 @@ final class LeaderLocation {
 
   /** Asks the replicas, and blocks for that. It is empty unless another host leads. */
   Optional<RemotePosition> queryRemotePosition(int lane) {
+    long uptimeNanos = System.nanoTime() - startNanos;
     try (var queries =
         FeedQueries.create(
             KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
@@ -70,14 +73,20 @@ final class LeaderLocation {
       return findRemotePosition(
           queries.getStatuses().stream()
               .flatMap(result -> Stream.ofNullable(result.status()))
-              .toList());
+              .toList(),
+          uptimeNanos);
     } catch (NovaraException _) {
       return Optional.empty();
     }
   }
 
   /** A majority has promised every epoch that was led, so none is above its highest promise. */
-  Optional<RemotePosition> findRemotePosition(List<ReplicaStatus> statuses) {
+  Optional<RemotePosition> findRemotePosition(List<ReplicaStatus> statuses, long uptimeNanos) {
+    // Until then, the replicas may follow a sequencer whose encoder stalled before this start.
+    if (uptimeNanos
+        < ConsensusSettings.from(config).getSettleNanos() + 2 * config.electionTimeoutNanos()) {
+      return Optional.empty();
+    }
     int epoch =
         statuses.stream()
             .filter(status -> status.state() == ReplicaState.SYNCED)

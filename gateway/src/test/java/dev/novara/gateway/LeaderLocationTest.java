@@ -4,6 +4,7 @@ import static dev.novara.gateway.LeaderLocation.findLocalSequencers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cluster.config.ClusterFile;
+import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ClusterConfig.Sequencer;
 import dev.novara.protocol.feed.ReplicaState;
@@ -35,11 +36,25 @@ final class LeaderLocationTest {
     ClusterConfig config =
         ClusterFile.read(GatewayCluster.writeTwoHosts(GatewayCluster.createOptions(), directory));
     var leaders = new LeaderLocation(config, config.gateways().getFirst());
-    assertThat(leaders.findRemotePosition(createStatuses(true, true, true)))
+    assertThat(leaders.findRemotePosition(createStatuses(true, true, true), Long.MAX_VALUE))
         .contains(new LeaderLocation.RemotePosition(2, 9));
-    assertThat(leaders.findRemotePosition(createStatuses(false, false, false))).isEmpty();
-    assertThat(leaders.findRemotePosition(createStatuses(true, true, false, false, false)))
+    assertThat(leaders.findRemotePosition(createStatuses(false, false, false), Long.MAX_VALUE))
         .isEmpty();
+    assertThat(
+            leaders.findRemotePosition(
+                createStatuses(true, true, false, false, false), Long.MAX_VALUE))
+        .isEmpty();
+  }
+
+  @Test
+  void heartbeatsDecideNoRequestWhileTheEncoderMayBeStalled(@TempDir Path directory)
+      throws Exception {
+    ClusterConfig config =
+        ClusterFile.read(GatewayCluster.writeTwoHosts(GatewayCluster.createOptions(), directory));
+    var leaders = new LeaderLocation(config, config.gateways().getFirst());
+    long uptimeNanos =
+        ConsensusSettings.from(config).getSettleNanos() + config.electionTimeoutNanos();
+    assertThat(leaders.findRemotePosition(createStatuses(true, true, true), uptimeNanos)).isEmpty();
   }
 
   private static List<ReplicaStatus> createStatuses(Boolean... sequencerFlags) {
