@@ -3,7 +3,6 @@
 - **Found by:** an independent model tester of the FIX gateway's fixes.
 - **Symptom:** The firm had sent one request on another host. Its session ended, the lead returned, and it logged on within 3 s, under the old registration.
 - **Cause:** The [fix for takeovers](stale-disconnect-cancel.md) dropped the gateway's cancel at once, although the registration had not yet timed out.
-- **Fix:** Without a cancel of the venue, it is dropped only after two timeouts. If the lead returns earlier, it is sent, and also removes the orders of a client that took over.
-  A venue that is stopped all that time counts no silence, so the case remains for a Logon directly after such a stop.
+- **Fix:** Without a cancel of the venue, it is dropped only after two timeouts. They must be [without an outage](cancel-dropped-during-outage.md), and it is [withheld](returned-lead-cancels-taken-over-firm.md) until then.
 - **Test:** `RegistrationTrackerTest.aRequestOnAnotherHostTakesTheSessionsCancelOver` and `RequestSchedulerTest`. They were not run without the fix.
 - **Reproduction:** It passes.

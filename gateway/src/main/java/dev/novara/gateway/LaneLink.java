@@ -253,6 +253,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
           exception);
     }
     updateFeedState();
+    registrations.trackLeader(
+        finalSteps.getLastEpoch(), feed != null && feed.isCurrent(), System.nanoTime());
     registrations.dropCancels(this::isRegisteredAgain, this::tryDropDisconnectCancel);
     workCount += scheduler.offerRequests(System.nanoTime());
     // An ended session's cancel that was not dropped blocks the firm's next session.

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
@@ -15,6 +16,9 @@ import java.util.function.IntPredicate;
 final class RegistrationTracker {
   /** By then a released registration has had its timeout, unless a program has taken it over. */
   static final Duration TAKEOVER_DELAY = LaneLink.DISCONNECT_TIMEOUT.multipliedBy(2);
+
+  /** A feed that is not current for longer than this indicates an outage of the venue. */
+  private static final long MAX_FEED_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final IntPredicate isLocalEpoch;
   private final long reportedStep;
@@ -30,6 +34,12 @@ final class RegistrationTracker {
    * order were canceled by the venue, or have sent on another host.
    */
   private final Map<Integer, Duration> dropDelaysByFirm = new HashMap<>();
+
+  private int leaderEpoch;
+  private long lastCurrentNanos;
+
+  /** How long the sequencer of {@link #leaderEpoch} has led without an outage. */
+  private long leadNanos;
 
   /** Up to {@code reportedStep}, the gateway's own requests may no longer be recognized. */
   RegistrationTracker(IntPredicate isLocalEpoch, long reportedStep) {
@@ -53,6 +63,20 @@ final class RegistrationTracker {
   /** Returns whether {@link #dropCancels} will drop a session's cancel of {@code firm}. */
   boolean isCancelObsolete(int firm) {
     return dropDelaysByFirm.containsKey(firm);
+  }
+
+  /** Measures the time in which the venue can run a released registration into its timeout. */
+  void trackLeader(int epoch, boolean isFeedCurrent, long nowNanos) {
+    long gapNanos = nowNanos - lastCurrentNanos;
+    if (epoch != leaderEpoch || gapNanos > MAX_FEED_GAP_NANOS) {
+      leaderEpoch = epoch;
+      leadNanos = 0;
+    } else if (isFeedCurrent) {
+      leadNanos += gapNanos;
+    }
+    if (isFeedCurrent || leadNanos == 0) {
+      lastCurrentNanos = nowNanos;
+    }
   }
 
   /** Takes each step in order, after its request was attached. */
@@ -91,10 +115,12 @@ final class RegistrationTracker {
     foreignRegistrationFirms.removeIf(isRenewed::test);
     for (var firms = dropDelaysByFirm.keySet().iterator(); firms.hasNext(); ) {
       int firm = firms.next();
+      Duration delay = Objects.requireNonNull(dropDelaysByFirm.get(firm));
+      boolean isDecided = hasForeignRegistration(firm) || leadNanos >= delay.toNanos();
       if (isRenewed.test(firm)) {
         registeredFirms.add(firm);
         firms.remove();
-      } else if (dropCancel.test(firm, dropDelaysByFirm.get(firm))) {
+      } else if (isDecided && dropCancel.test(firm, delay)) {
         registeredFirms.remove(firm);
         firms.remove();
       }

@@ -17,6 +17,7 @@ final class RegistrationTrackerTest {
   private final RegistrationTracker tracker =
       new RegistrationTracker(epoch -> epoch == LOCAL_EPOCH, 1);
   private long lastStep = 1;
+  private long nowNanos;
   private Duration cancelAge = Duration.ZERO;
 
   @Test
@@ -37,6 +38,7 @@ final class RegistrationTrackerTest {
     cancelAge = RegistrationTracker.TAKEOVER_DELAY;
     assertThat(dropCancels(false)).isEmpty();
     tracker.trackStep(createOrderStep(REMOTE_EPOCH));
+    runLeader(REMOTE_EPOCH, true, 7);
     // The next session must not start while the registration may still be the ended one's.
     cancelAge = LaneLink.DISCONNECT_TIMEOUT;
     assertThat(dropCancels(false)).isEmpty();
@@ -66,6 +68,28 @@ final class RegistrationTrackerTest {
     assertThat(dropCancels(false)).isEmpty();
     trackVenueCancel(2);
     assertThat(dropCancels(false)).containsExactly(FIRM);
+  }
+
+  @Test
+  void anOutageOrANewLeaderRestartsTheDelayOfATakeover() {
+    tracker.trackStep(createOrderStep(REMOTE_EPOCH));
+    runLeader(REMOTE_EPOCH, true, 7);
+    runLeader(REMOTE_EPOCH, false, 7);
+    cancelAge = RegistrationTracker.TAKEOVER_DELAY;
+    assertThat(dropCancels(false)).isEmpty();
+    runLeader(REMOTE_EPOCH, true, 4);
+    assertThat(dropCancels(false)).isEmpty();
+    runLeader(LOCAL_EPOCH, true, 4);
+    assertThat(dropCancels(false)).isEmpty();
+    runLeader(LOCAL_EPOCH, true, 3);
+    assertThat(dropCancels(false)).containsExactly(FIRM);
+  }
+
+  private void runLeader(int epoch, boolean isFeedCurrent, int seconds) {
+    for (int index = 0; index < 10 * seconds; index++) {
+      nowNanos += Duration.ofMillis(100).toNanos();
+      tracker.trackLeader(epoch, isFeedCurrent, nowNanos);
+    }
   }
 
   private List<Integer> dropCancels(boolean isRenewed) {
