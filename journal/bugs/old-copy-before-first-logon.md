@@ -1,6 +1,8 @@
-# A gateway accepts a copy from before a lane's first Logon (open)
+# A copy of `store` from before a lane's first Logon was taken for the latest
 
-- **Finder:** an independent model tester of the FIX gateway.
-- **Effect:** After a reboot and that restore, a fill was not reported, and a cancel of a resting order got `unknown_order`.
-- **Cause, by reading:** A lane without a resume point starts at the present step, so its markers are never read.
-- **State:** A fix that logs a marker on the other lanes passes the reproduction, and is not merged yet. It has no test here yet.
+- **Found by:** an independent model tester of the FIX gateway.
+- **Symptom:** After a reboot and a restore, the gateway reported no fill of that lane's resting order, and answered its cancel with `unknown_order`.
+- **Cause:** A store reads the markers only of the lanes that it has held, and those were idle.
+- **Fix:** A lane's first Logon logs a marker on every lane that the gateway already holds. A copy from before any Logon stays undetected: it has no position in the log,
+  and acts as a lost `store` does. Exposing it needs a search of the whole log, which was not built.
+- **Test:** `GatewayRestartTest.theLogExposesACopyFromBeforeTheFirstLogonOfOneLane`. `aCopyFromBeforeAnyLogonDeniesNoRestingOrder` is expected to fail.

@@ -102,7 +102,7 @@ final class SessionAgent implements Agent {
 
     long markerNanos;
 
-    /** Whether a request was stored, or a fill or a removal reported, since that marker. */
+    /** Whether a request, a fill, a removal or a new lane was stored since that marker. */
     boolean hasUnmarkedEvents;
   }
 
@@ -286,6 +286,11 @@ final class SessionAgent implements Agent {
                   state.hasUnmarkedEvents |= !step.events.isEmpty();
                   return firm.continueStep(step);
                 });
+          }
+          if (state.endPoint == null) {
+            // An earlier copy of the store does not hold this lane, and reads only the others'
+            // markers.
+            laneStates.values().forEach(other -> other.hasUnmarkedEvents |= other.endPoint != null);
           }
           state.endPoint = point;
           state.hasAdvanced = true;

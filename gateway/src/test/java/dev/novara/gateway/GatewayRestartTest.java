@@ -237,6 +237,56 @@ final class GatewayRestartTest {
     }
   }
 
+  @Test
+  void theLogExposesACopyFromBeforeTheFirstLogonOfOneLane() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(2)) {
+      venue.createClient(1).logOn("").logOut();
+      copyGatewayDirectory(venue);
+      long copyMillis = System.currentTimeMillis();
+      client.logOn("").exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      waitForMarker(venue, copyMillis);
+
+      restoreGatewayDirectory(venue);
+      venue.cluster.restart(GATEWAY);
+
+      waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+      assertThat(venue.cluster.getProcess(GATEWAY).describeExit()).contains("is an old copy");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a store that has held no lane reads no marker",
+      withExceptions = AssertionError.class)
+  void aCopyFromBeforeAnyLogonDeniesNoRestingOrder() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient()) {
+      copyGatewayDirectory(venue);
+      client.logOn("").exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+
+      restoreGatewayDirectory(venue);
+      venue.restartGateway();
+
+      client.logOn(" 141=Y").exchange("35=H 11=a 54=2", "150=I 39=0");
+    }
+  }
+
+  private void copyGatewayDirectory(GatewayCluster venue) throws IOException {
+    venue.cluster.pause(GATEWAY);
+    copyDirectory(venue.config.gateways().getFirst().directory(), directory.resolve("copy"));
+    venue.cluster.resume(GATEWAY);
+  }
+
+  /** Kills the gateway, and leaves its files as a reboot and a restore do. */
+  private void restoreGatewayDirectory(GatewayCluster venue) throws IOException {
+    Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+    venue.cluster.kill(GATEWAY);
+    IoUtil.delete(gatewayDirectory.toFile(), false);
+    copyDirectory(directory.resolve("copy"), gatewayDirectory);
+    Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+  }
+
   /** The marker of the first order is too recent for the second to have one at once. */
   @Test
   void aMarkerFollowsTheLastOrder() throws Exception {
@@ -553,7 +603,7 @@ final class GatewayRestartTest {
     return ByteBuffer.wrap(Files.readAllBytes(fileOfLane1)).getLong(64);
   }
 
-  /** Waits until the log has a marker whose target holds a time of {@code minMillis} or later. */
+  /** Waits until lane 1 has a marker whose target holds a time of {@code minMillis} or later. */
   private static void waitForMarker(GatewayCluster venue, long minMillis) {
     waitUntil(
         () ->
@@ -561,7 +611,9 @@ final class GatewayRestartTest {
                 .runCommand("tail", "--from", 1)
                 .lines()
                 .map(line -> line.split(",", -1))
-                .filter(cells -> cells[2].equals("cancel") && cells[4].equals("1"))
+                .filter(
+                    cells ->
+                        cells[2].equals("cancel") && cells[3].equals("1") && cells[4].equals("1"))
                 .anyMatch(cells -> (Long.parseLong(cells[8]) & ((1L << 48) - 1)) >= minMillis));
   }
 
