@@ -5,4 +5,4 @@
 - **Cause:** A replica with damaged final blocks [keeps its vote](old-damage-on-three-replicas-stops-cluster.md), and discards the blocks only once four others are synced. The check waited for just that moment, and then read the log that was being fetched again.
 - **Fix:** The check also waits until no replica reports damage. It then verifies all five logs whole, as before. The workload, the faults and the timeout are unchanged.
 - **Test:** `ReplicaProbeTest`, written with the fix.
-- **Reproduction:** Not repeated with the fix; the cause is from reading.
+- **Reproduction:** The same command passed 6 of 6 spinning runs of `77b8105` on an idle machine. `4f839d1` passed its six runs beside them too, so that machine restarts a replica too quickly to show the original outage.
