@@ -5,6 +5,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells when a lane's feed should leave a replica that does not deliver a step which the lane knows
  * to be final. The feed client would wait for a second of silence.
+ *
+ * <p>A change discards the replica's replay. So a backlog causes at most one change, after which
+ * the feed client's own timeouts apply until the backlog is delivered.
  */
 final class FeedStallDetector {
   static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -13,13 +16,24 @@ final class FeedStallDetector {
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private boolean wasBehind;
+  private boolean hasChangedReplica;
   private long lastProgress;
   private long timeoutNanos;
   private long deadlineNanos;
 
-  /** {@code progress} is any number that changes whenever the feed has delivered something. */
-  boolean isStalled(boolean isBehind, long progress, long nowNanos) {
-    boolean isWaiting = isBehind && wasBehind && progress == lastProgress;
+  /**
+   * Returns true if the feed must change its replica now.
+   *
+   * @param isBehind whether the lane awaits a step that it knows to be final
+   * @param hasBacklog whether the feed has announced a final step that it has not delivered
+   * @param progress any number that changes whenever the feed has delivered something
+   */
+  boolean isStalled(boolean isBehind, boolean hasBacklog, long progress, long nowNanos) {
+    boolean hasProgress = progress != lastProgress;
+    if (hasProgress && !hasBacklog) {
+      hasChangedReplica = false;
+    }
+    boolean isWaiting = isBehind && wasBehind && !hasProgress && !(hasBacklog && hasChangedReplica);
     wasBehind = isBehind;
     lastProgress = progress;
     if (isWaiting && nowNanos - deadlineNanos < 0) {
@@ -27,6 +41,7 @@ final class FeedStallDetector {
     }
     timeoutNanos = isWaiting ? Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS) : MIN_TIMEOUT_NANOS;
     deadlineNanos = nowNanos + timeoutNanos;
+    hasChangedReplica |= isWaiting;
     return isWaiting;
   }
 }

@@ -560,7 +560,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
             && client != null
             && !isPassedOn(client.getFinalStep())
             && !sessions.isBacklogFull(lane);
-    if (feedStalls.isStalled(isBehind, nextStep + finalSteps.getEventCount(), nowNanos)) {
+    boolean hasBacklog = !isPassedOn(history.getVerifiedStep());
+    long progress = nextStep + finalSteps.getEventCount();
+    if (feedStalls.isStalled(isBehind, hasBacklog, progress, nowNanos)) {
       feed.leaveReplica();
       LOGGER.log(
           Level.INFO,

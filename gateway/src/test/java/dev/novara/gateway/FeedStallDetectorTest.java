@@ -20,12 +20,52 @@ final class FeedStallDetectorTest {
         .containsExactly(100, 1800);
   }
 
+  /** A replay delivers its first step after 3 s, and then pauses for 0.2 s in each second. */
+  @Test
+  void aBacklogCausesOneChangeOfReplica() {
+    int changeCount = 0;
+    long replayStartMillis = 0;
+    long progress = 0;
+    for (long millis = 0; millis < 20_000; millis++) {
+      long replayMillis = millis - replayStartMillis;
+      progress += replayMillis >= 3000 && replayMillis % 1000 < 800 ? 1 : 0;
+      if (detector.isStalled(true, true, progress, millis * 1_000_000)) {
+        changeCount++;
+        replayStartMillis = millis;
+      }
+    }
+
+    assertThat(changeCount).isEqualTo(1);
+  }
+
+  @Test
+  void theEndOfABacklogPermitsTheNextChange() {
+    LongStream stallMillis =
+        LongStream.range(0, 2000)
+            .filter(
+                millis ->
+                    detector.isStalled(
+                        true, millis != 1000, Math.clamp(millis, 500, 1000), millis * 1_000_000));
+
+    assertThat(stallMillis).containsExactly(100L, 1100L);
+  }
+
+  @Test
+  void aBacklogThatTheNextReplicaAnnouncesCausesNoSecondChange() {
+    LongStream stallMillis =
+        LongStream.range(0, 2000)
+            .filter(millis -> detector.isStalled(true, millis > 110, 0, millis * 1_000_000));
+
+    assertThat(stallMillis).containsExactly(100L);
+  }
+
   private long[] listStallMillis(long firstBehindMillis, LongUnaryOperator progressByMillis) {
     return LongStream.range(0, 2000)
         .filter(
             millis ->
                 detector.isStalled(
                     millis >= firstBehindMillis,
+                    false,
                     progressByMillis.applyAsLong(millis),
                     millis * 1_000_000))
         .toArray();
