@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A subscription to the final steps. When its replica fails, falls silent, delivers too slowly or
- * is cut off from the sequencer, it continues on the next one with no gap and no repeat. It holds a
- * connection only while it is subscribed, and allocates nothing per record. One thread uses it.
+ * too late, or is cut off from the sequencer, it continues on the next one with no gap and no
+ * repeat. It holds a connection only while it is subscribed, and allocates nothing per record. One
+ * thread uses it.
  */
 public final class FeedClient implements AutoCloseable {
   public static final long DEFAULT_TIMEOUT_NANOS = 1_000_000_000;
@@ -58,6 +59,7 @@ public final class FeedClient implements AutoCloseable {
   private final SubscriptionDecoder decoder;
   private final ReplicaFailures failures;
   private final DeliveryMonitor monitor;
+  private final LinkDelayMonitor delayMonitor;
   private final Network.Handler handler = new ConnectionHandler();
   private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[FeedRequest.BYTES]);
 
@@ -73,8 +75,10 @@ public final class FeedClient implements AutoCloseable {
   /** Whether a FINALITY has arrived since the deadline was last extended. */
   private boolean hasHeartbeat;
 
-  private boolean isProbePending;
   private long probeNanos;
+
+  /** The {@link #replicaFinalStep} when the last probe was sent. */
+  private long probeFinalStep;
 
   /** The replica sent every unread message of this request after this time. */
   private long earliestSendNanos;
@@ -131,6 +135,7 @@ public final class FeedClient implements AutoCloseable {
     decoder = new SubscriptionDecoder(listener);
     failures = new ReplicaFailures(feedAddresses.size(), timeoutNanos);
     monitor = new DeliveryMonitor(timeoutNanos);
+    delayMonitor = new LinkDelayMonitor(this::connectToReplica, feedAddresses.size(), timeoutNanos);
     connectNanos = clock.nanoTime();
   }
 
@@ -330,15 +335,39 @@ public final class FeedClient implements AutoCloseable {
   private int pollNetwork(long waitNanos) {
     long startNanos = clock.nanoTime();
     if (isSubscribed && connection == null && startNanos - connectNanos >= 0) {
-      connection =
-          network.connect(feedAddresses.get(replicaIndex), Principal.ofReplica(replicaIndex));
+      connection = connectToReplica(replicaIndex);
       extendDeadline();
     }
     int workCount = network.poll(handler, Math.min(waitNanos, timeoutNanos / 10));
+    workCount += checkLinkDelay(startNanos);
     // The time from before the callbacks, because their duration is not the replica's silence.
     if (connection != null && startNanos - deadlineNanos >= 0) {
       switchReplica(
           hasHeartbeat ? "the replica has no sequencer" : "no response within the timeout", false);
+    }
+    return workCount;
+  }
+
+  private Connection connectToReplica(int index) {
+    return network.connect(feedAddresses.get(index), Principal.ofReplica(index));
+  }
+
+  /** Moves from a delayed link to a faster one, and returns a work count. */
+  private int checkLinkDelay(long nowNanos) {
+    int workCount = 0;
+    if (delayMonitor.isProbeOverdue(nowNanos)) {
+      // Only an empty poll shows that the response is not queued behind unread messages.
+      workCount = network.poll(handler, 0);
+      if (workCount == 0 && decoder.isCompleteThrough(probeFinalStep)) {
+        delayMonitor.markProbeLate();
+      }
+    }
+    Connection fasterConnection = delayMonitor.takeFasterConnection();
+    if (fasterConnection != null) {
+      switchReplica("its link is delayed", false);
+      replicaIndex = fasterConnection.getPeer().index();
+      connection = fasterConnection;
+      handler.onConnected(fasterConnection);
     }
     return workCount;
   }
@@ -359,11 +388,14 @@ public final class FeedClient implements AutoCloseable {
 
   private void sendProbeIfDue(long nowNanos) {
     if (connection != null
-        && !isProbePending
+        && !delayMonitor.isProbePending()
         && nowNanos - probeNanos > timeoutNanos / PROBES_PER_TIMEOUT) {
       PROBE.encode(requestBuffer);
       probeNanos = nowNanos;
-      isProbePending = connection.send(requestBuffer, 0, FeedRequest.BYTES);
+      probeFinalStep = replicaFinalStep;
+      if (connection.send(requestBuffer, 0, FeedRequest.BYTES)) {
+        delayMonitor.startProbe(replicaIndex, nowNanos);
+      }
     }
   }
 
@@ -379,7 +411,7 @@ public final class FeedClient implements AutoCloseable {
     }
     connection = null;
     isConnected = false;
-    isProbePending = false;
+    delayMonitor.resetProbes();
     liveFinalStep = -1;
   }
 
@@ -401,7 +433,7 @@ public final class FeedClient implements AutoCloseable {
       type = FeedMessages.decodeType(buffer, offset, length);
       int requestId = FeedMessages.getRequestId(buffer, offset);
       if (requestId == PROBE.requestId()) {
-        isProbePending = false;
+        delayMonitor.endProbe();
         earliestSendNanos = probeNanos;
         return;
       }
@@ -504,6 +536,8 @@ public final class FeedClient implements AutoCloseable {
       if (source.equals(connection)) {
         isConnected = true;
         sendRequest();
+      } else {
+        delayMonitor.recordConnection(source, clock.nanoTime());
       }
     }
 
@@ -518,6 +552,8 @@ public final class FeedClient implements AutoCloseable {
     public void onClosed(Connection source, boolean isRefused) {
       if (source.equals(connection)) {
         switchReplica(source.getCloseReason(), false);
+      } else {
+        delayMonitor.recordClose(source);
       }
     }
   }

@@ -39,7 +39,8 @@ abstract class FeedFixture {
 
   static final int TIMEOUT_CYCLES = 1000;
 
-  private static final long CYCLE_NANOS = 100_000;
+  static final long CYCLE_NANOS = 100_000;
+
   private static final Duration TIMEOUT = Duration.ofNanos(TIMEOUT_CYCLES * CYCLE_NANOS);
   private static final int MAX_CYCLE_COUNT = 20_000;
   private static final Map<Principal, Credentials> CREDENTIALS = new HashMap<>();
@@ -125,7 +126,11 @@ abstract class FeedFixture {
 
   /** Returns a client of replica 0 that the caller polls. */
   FeedClient openClient(Principal self, FeedListener listener) {
-    return new FeedClient(createNetwork(self), clock, addresses, 0, TIMEOUT.toNanos(), listener);
+    return openClient(createNetwork(self), listener);
+  }
+
+  FeedClient openClient(Network network, FeedListener listener) {
+    return new FeedClient(network, clock, addresses, 0, TIMEOUT.toNanos(), listener);
   }
 
   /** Returns a client of replica 0 that runs the replicas whenever it waits. */
@@ -143,7 +148,7 @@ abstract class FeedFixture {
             return workCount;
           }
         };
-    return new FeedClient(network, clock, addresses, 0, TIMEOUT.toNanos(), listener);
+    return openClient(network, listener);
   }
 
   FeedQueries openQueries(Principal self) {
