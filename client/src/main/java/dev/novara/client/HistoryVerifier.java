@@ -46,6 +46,7 @@ public final class HistoryVerifier {
       }
       verifiedHistory = history;
     }
+    knownHistory.verifyPosition(history.entries().size(), finalStep);
     if (finalStep >= lastUsedStep && history.entries().size() == knownHistory.getEpochCount()) {
       verifiedStep = Math.max(verifiedStep, finalStep);
       knownHistory.advanceFinalStep(finalStep);

@@ -78,6 +78,16 @@ final class KnownHistory {
     }
   }
 
+  /**
+   * Checks a replica's position. A history that ends before the ring can be that of a replica that
+   * is behind, unless its {@code finalStep} is of an epoch in the ring.
+   */
+  void verifyPosition(int epochCount, long finalStep) {
+    if (finalStep >= getFirstStep(getOldestIndex())) {
+      verifyCurrentEpochCount(epochCount);
+    }
+  }
+
   /** Every epoch that begins at or before {@code step} must have been verified. */
   void advanceFinalStep(long step) {
     if (step > getFinalStep()) {

@@ -54,6 +54,27 @@ final class HistoryVerifierTest {
         .isInstanceOf(HistoryDivergedException.class);
   }
 
+  /** The point keeps the epochs from step 906 on, and none that the second restore has. */
+  @Test
+  void detectsASecondRestoreBeforeTheOldestKnownEpoch() {
+    int firstEpoch = Incarnations.getInitialPromise(1) + 1;
+    EpochHistory history = HISTORY.withEntry(new EpochHistory.Entry(firstEpoch, 2, 2, 7));
+    for (int step = 3; step <= 5001; step++) {
+      history = history.withEpoch(firstEpoch + step, step, step);
+    }
+    var first = new HistoryVerifier(ResumePoint.ofStep(1), 0);
+    first.verifyFinality(5001, history);
+    var verifier = new HistoryVerifier(first.getResumePoint(5002), 5001);
+
+    // A replica that is behind in the same history causes no error.
+    verifier.verifyFinality(905, history.getFirstEntries(905));
+    EpochHistory restored = HISTORY.withEntry(new EpochHistory.Entry(firstEpoch, 2, 2, 8));
+    assertThatThrownBy(() -> verifier.verifyFinality(906, restored))
+        .isInstanceOfSatisfying(
+            HistoryDivergedException.class,
+            exception -> assertThat(exception.getLastCommonStep()).isZero());
+  }
+
   /** Returns the point of step 10 in a history that is final up to step 20. */
   private static ResumePoint createPoint() {
     var verifier = new HistoryVerifier(ResumePoint.ofStep(1), 0);

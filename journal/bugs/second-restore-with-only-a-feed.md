@@ -1,0 +1,8 @@
+# A verifier with only a feed missed a second restore after 4,096 epochs
+
+- **Found by:** a model developer, by reading; a test confirmed it. It was not run on real processes.
+- **Symptom:** A gateway whose host has no sequencer waited without an error, however far the restored venue advanced.
+- **Cause:** [That fix](second-restore-before-known-epochs.md) needs a lane directory. `HistoryVerifier` took a history that ends before its ring for that of a replica that is behind.
+- **Fix:** Such a history proves the divergence once its final step has reached the ring's oldest epoch. The last common step is 0.
+- **Limit:** Before that step, a replica that is behind sends the same messages, so the verifier waits and verifies no step. The gateway's lane client reports the restore as soon as a sequencer of its host has caught up.
+- **Test:** `HistoryVerifierTest.detectsASecondRestoreBeforeTheOldestKnownEpoch`, which failed before the fix.
