@@ -49,7 +49,7 @@ final class ClientProgramsTest {
 
   @BeforeAll
   static void startCluster() {
-    var venue = new VenueSettings(8, 8, 1000);
+    var venue = new VenueSettings(9, 9, 1000);
     cluster = LocalCluster.start(new LocalClusterOptions(venue, CpuLayout.createSleeping()));
     config = cluster.getConfig();
   }
@@ -193,6 +193,20 @@ final class ClientProgramsTest {
       taker.applyRequest(request.setOrder(7, nextOrderId, RequestType.MARKET, Side.BUY, 0, 7));
       taker.pollUntil(() -> maker.isQuoting(1002, 100));
       assertThat(maker.stop()).isEqualTo("position=-10");
+    }
+  }
+
+  /** The limit rejects each ask, and the maker's second quote is one. */
+  @Test
+  void marketMakerContinuesAfterARejectedQuote() throws Exception {
+    String command = "firm set-limits --firm 8 --max-notional 10000 --timeout 60 --config";
+    runNovara(
+            Stream.concat(Stream.of(command.split(" ")), Stream.of(cluster.getConfigFile()))
+                .toArray())
+        .assertSuccess();
+    try (var maker = new ExampleMaker(config, 8, directory.resolve("checkpoint"))) {
+      maker.waitForQuotes(5);
+      assertThat(maker.stop()).isEqualTo("position=0");
     }
   }
 

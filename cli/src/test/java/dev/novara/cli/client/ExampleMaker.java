@@ -27,6 +27,7 @@ final class ExampleMaker implements AutoCloseable {
           "examples/market-maker/src/main/java/com/example/maker/MarketMaker.java");
 
   private static final Duration QUERY_INTERVAL = Duration.ofMillis(50);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterConfig config;
   private final int firm;
@@ -77,10 +78,18 @@ final class ExampleMaker implements AutoCloseable {
             == bestAskPrice;
   }
 
+  void waitForQuotes(int quoteCount) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (ClusterClient.queryOrders(config, firm).size() != quoteCount) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the timeout").isNegative();
+      LockSupport.parkNanos(QUERY_INTERVAL.toNanos());
+    }
+  }
+
   /** Makes it cancel its quotes and exit, and returns its last line. */
   String stop() throws IOException, InterruptedException {
     process.getOutputStream().close();
-    assertThat(process.waitFor(Duration.ofMinutes(2))).isTrue();
+    assertThat(process.waitFor(TIMEOUT)).isTrue();
     assertThat(ClusterClient.queryOrders(config, firm)).isEmpty();
     return new String(process.getInputStream().readAllBytes(), UTF_8).lines().toList().getLast();
   }

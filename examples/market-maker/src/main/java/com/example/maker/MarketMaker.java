@@ -11,7 +11,9 @@ import dev.novara.client.TradingConfig;
 import dev.novara.client.TradingListener;
 import dev.novara.client.TradingSession;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Quotes five levels a side around a mid price, and shifts them against its position. */
@@ -20,6 +22,10 @@ public final class MarketMaker {
   private static final int QUOTE_QUANTITY = 10;
   private static final int POSITION_LIMIT = 100;
   private static final Duration TIMEOUT = Duration.ofMillis(100);
+  private static final long RETRY_NANOS = 1_000_000_000;
+
+  /** When each quote that has not rested was sent. A halt or a limit would reject it again. */
+  private static final Map<Quote, Long> ATTEMPTS = new HashMap<>();
 
   private record Quote(Side side, int price) {}
 
@@ -71,14 +77,19 @@ public final class MarketMaker {
     OrderTracker tracker = session.getTracker(firm);
     var request = new OrderRequest();
     for (TrackedOrder order : tracker.getOpenOrders()) {
-      if (!quotes.remove(new Quote(order.getSide(), order.getPrice()))) {
+      var quote = new Quote(order.getSide(), order.getPrice());
+      ATTEMPTS.remove(quote);
+      if (!quotes.remove(quote)) {
         request.setCancel(firm, tracker.takeNextOrderId(), order.getClientOrderId());
         session.submit(request, TIMEOUT);
         return;
       }
     }
+    ATTEMPTS.values().removeIf(sendNanos -> System.nanoTime() - sendNanos > RETRY_NANOS);
+    quotes.removeAll(ATTEMPTS.keySet());
     if (!quotes.isEmpty()) {
       Quote quote = quotes.iterator().next();
+      ATTEMPTS.put(quote, System.nanoTime());
       long id = tracker.takeNextOrderId();
       request.setOrder(firm, id, RequestType.POST_ONLY, quote.side, quote.price, QUOTE_QUANTITY);
       session.submit(request, TIMEOUT);
