@@ -1,11 +1,15 @@
 package dev.novara.client;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.runtime.MappedFile;
 import dev.novara.protocol.runtime.ProcessLock;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,10 +40,16 @@ final class LaneFiles implements AutoCloseable {
       Path statePath =
           Objects.requireNonNullElse(
               options.stateFile, LaneDirectory.getLanePath(directory, lane, "state"));
-      register(ProcessLock.acquire(Path.of(statePath + ".lock"), "the state file " + statePath));
+      Path stateLockPath = Path.of(statePath + ".lock");
+      boolean isLockNew = !Files.exists(stateLockPath);
+      register(ProcessLock.acquire(stateLockPath, "the state file " + statePath));
+      if (isLockNew) {
+        assignToDirectoryOwner(stateLockPath);
+      }
       if (!Files.exists(statePath)) {
         long stateBytes = LaneMemory.getStateBytes(control.getSettings(), options);
         MappedFile.create(statePath, stateBytes, _ -> {});
+        assignToDirectoryOwner(statePath);
       }
       ClientState.upgradeFile(statePath);
       MappedFile stateFile = register(MappedFile.open(statePath, true));
@@ -87,6 +97,19 @@ final class LaneFiles implements AutoCloseable {
   public void close() {
     CloseHelper.closeAll(resources.reversed());
     resources.clear();
+  }
+
+  /** A new file of root in the lane directory would be closed to the clients of its owner. */
+  private void assignToDirectoryOwner(Path newFile) {
+    try {
+      if (Files.getAttribute(newFile, "unix:uid", NOFOLLOW_LINKS).equals(0)
+          && Files.isSameFile(newFile.toAbsolutePath().getParent(), directory)) {
+        Files.setAttribute(
+            newFile, "unix:uid", Files.getAttribute(directory, "unix:uid"), NOFOLLOW_LINKS);
+      }
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot change the owner of " + newFile, exception);
+    }
   }
 
   private <T extends AutoCloseable> T register(T resource) {

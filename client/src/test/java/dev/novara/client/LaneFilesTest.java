@@ -3,6 +3,7 @@ package dev.novara.client;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
@@ -67,6 +68,25 @@ final class LaneFilesTest {
   @Test
   void lockFileExistsBeforeTheFirstClient() {
     assertThat(LaneDirectory.getLanePath(directory, 1, "lock")).exists();
+  }
+
+  @Test
+  void rootGivesItsFilesInTheLaneDirectoryToThatDirectorysOwner() throws IOException {
+    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change owners");
+    int ownerId = 54_321;
+    Files.setAttribute(directory, "unix:uid", ownerId);
+    Path otherDirectory = Files.createDirectory(root.resolve("other"));
+    Files.setAttribute(otherDirectory, "unix:uid", ownerId);
+    Path privateFile = otherDirectory.resolve("state");
+
+    openLane(0).close();
+    LaneClient.open(directory, 1, NO_LISTENER, new LaneClientOptions().setStateFile(privateFile))
+        .close();
+
+    for (String name : List.of("lane-0.state", "lane-0.state.lock")) {
+      assertThat(Files.getAttribute(directory.resolve(name), "unix:uid")).isEqualTo(ownerId);
+    }
+    assertThat(Files.getAttribute(privateFile, "unix:uid")).isEqualTo(0);
   }
 
   @Test
