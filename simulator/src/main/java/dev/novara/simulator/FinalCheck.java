@@ -113,7 +113,7 @@ final class FinalCheck {
     // Only the operator knows whether a disk with other steps is from an earlier restore, and acts
     // only if a sequencer names those steps.
     leaderlessCount = cluster.findActiveSequencer().isEmpty() ? leaderlessCount + 1 : 0;
-    if (leaderlessCount == OLD_DISK_DELAY_CHECKS) {
+    if (leaderlessCount >= OLD_DISK_DELAY_CHECKS) {
       cluster.replicas.stream()
           .filter(ReplicaService::hasDiskOfEarlierRestore)
           .filter(

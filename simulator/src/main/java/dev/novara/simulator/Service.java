@@ -146,11 +146,12 @@ abstract class Service {
   }
 
   /**
-   * Returns whether the process's last explanation of an outage names the disputed steps of {@code
-   * replica}.
+   * Returns whether the process's last explanation of an outage names the disputed or superseding
+   * steps of {@code replica}.
    */
   final boolean isWaitingBecauseOf(Service replica) {
-    return waitMessage.contains(replica.name + ": it alone has steps after the restored ones");
+    return waitMessage.contains(replica.name + ": it alone has steps after the restored ones")
+        || waitMessage.contains(replica.name + ": it has the steps of a later restore");
   }
 
   private void onExit() {

@@ -75,6 +75,35 @@ class RestoreScenarioTest {
     }
   }
 
+  /** The other four look like old directories beside the survivor of a forced election. */
+  @Test
+  void diskOfAnEarlierRestoreWithAForcedElectionStopsElectionsUntilItIsEmptied() {
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      backups.tryCreateBackup(scenario.getReplica(0));
+      scenario.checkPromises();
+      backups.retireCluster(scenario.cluster);
+    }
+    SimulatedDisk.Image oldDisk;
+    try (Scenario first = Scenario.restoreBackup(2, backups)) {
+      first.cluster.hosts.forEach(first.cluster::cutPower);
+      first.getReplicas(3, 4).forEach(ReplicaService::wipeDisk);
+      first.cluster.hosts.forEach(first.cluster::restorePower);
+      first.checkPromises();
+      assertThat(first.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isPositive();
+      oldDisk = first.getReplica(0).getDisk().copyImage();
+    }
+    try (Scenario second = Scenario.restoreBackup(3, backups)) {
+      second.getReplica(0).returnOldDisk(oldDisk, true);
+      second.cluster.replicas.forEach(Service::kill);
+      second.cluster.sequencers.forEach(Service::kill);
+      second.runMillis(100);
+      assertThat(second.cluster.findActiveSequencer()).isEmpty();
+
+      second.checkPromises();
+      assertThat(second.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isZero();
+    }
+  }
+
   @Test
   void diskOfAnEarlierRestoreOfTheSameBackupIsRefused() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
