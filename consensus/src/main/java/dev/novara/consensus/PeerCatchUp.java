@@ -18,6 +18,9 @@ final class PeerCatchUp implements LogFetcher.Listener {
   /** A peer's rate is measured over this many progress timeouts. */
   private static final int RATE_INTERVAL_TIMEOUTS = 10;
 
+  /** A peer's offer defers newer ones until this many transfers of it have failed. */
+  private static final int MAX_TRANSFER_COUNT = 3;
+
   private final ConsensusSettings settings;
   private final int replicaIndex;
   private final Network network;
@@ -27,11 +30,16 @@ final class PeerCatchUp implements LogFetcher.Listener {
   private final LogFetcher fetcher;
 
   /** By peer, the last block of the snapshot that it offered on its last connection, or 0. */
-  private final long[] declinedOffers = new long[Limits.REPLICA_COUNT];
+  private final long[] offeredBlockIndexes = new long[Limits.REPLICA_COUNT];
+
+  /** By peer, the transfers of a snapshot that began since the last usable response. */
+  private final int[] transferCounts = new int[Limits.REPLICA_COUNT];
 
   private int peerIndex;
 
-  /** Whether this peer's previous offer was declined. All others have been tried since. */
+  /**
+   * Whether this peer made an offer on its previous connection. All others have been tried since.
+   */
   private boolean isOfferRepeated;
 
   private @Nullable Connection connection;
@@ -114,8 +122,8 @@ final class PeerCatchUp implements LogFetcher.Listener {
       activityNanos = nowNanos;
       rateNanos = nowNanos;
       rateByteCount = 0;
-      isOfferRepeated = declinedOffers[peerIndex] > 0;
-      declinedOffers[peerIndex] = 0;
+      isOfferRepeated = offeredBlockIndexes[peerIndex] > 0;
+      offeredBlockIndexes[peerIndex] = 0;
       connection =
           network.connect(
               settings.replicaAddresses().get(peerIndex), Principal.ofReplica(peerIndex));
@@ -143,20 +151,37 @@ final class PeerCatchUp implements LogFetcher.Listener {
 
   /**
    * A snapshot replaces this replica's whole log, so every peer is asked for the blocks first, and
-   * the oldest offer is taken. A peer whose transfer fails has none until it is asked again.
+   * the oldest offer is taken.
    */
   @Override
   public boolean onSnapshotOffered(long blockIndex) {
-    boolean isAccepted =
-        isOfferRepeated
-            && Arrays.stream(declinedOffers).noneMatch(other -> other > 0 && other < blockIndex);
-    declinedOffers[peerIndex] = isAccepted ? 0 : blockIndex;
-    return isAccepted;
+    offeredBlockIndexes[peerIndex] = blockIndex;
+    if (!isOfferRepeated || hasOlderOffer(blockIndex)) {
+      return false;
+    }
+    transferCounts[peerIndex]++;
+    return true;
+  }
+
+  private boolean hasOlderOffer(long blockIndex) {
+    for (int index = 0; index < offeredBlockIndexes.length; index++) {
+      if (offeredBlockIndexes[index] > 0
+          && offeredBlockIndexes[index] < blockIndex
+          && transferCounts[index] < MAX_TRANSFER_COUNT) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
   public boolean onFetchedSnapshot(BookSnapshot snapshot) {
-    return voter.getCatchUpBytesPerSecond() > 0 && voter.installSnapshot(snapshot);
+    if (voter.getCatchUpBytesPerSecond() == 0) {
+      // The catch-up is paused, which is no failure of the peer.
+      transferCounts[peerIndex]--;
+      return false;
+    }
+    return voter.installSnapshot(snapshot);
   }
 
   @Override
@@ -194,7 +219,8 @@ final class PeerCatchUp implements LogFetcher.Listener {
 
   private void clearOffers() {
     isOfferRepeated = false;
-    Arrays.fill(declinedOffers, 0);
+    Arrays.fill(offeredBlockIndexes, 0);
+    Arrays.fill(transferCounts, 0);
   }
 
   private void selectNextPeer(long nowNanos) {
