@@ -1,6 +1,12 @@
-# A reader is current on a replica whose replication link is slow (open)
+# A reader was current on a replica whose replication link was slow
 
 - **Finder:** an independent model tester of the feed.
 - **Effect:** A `DepthBook` was 12.6 s behind with `isCurrent()` true, in 4 of 4 runs.
-- **Cause, by reading:** `LagMonitor` reads the final position from the same delayed stream.
-- **State:** No fix was attempted yet. It has no test here yet.
+- **Cause:** `LagMonitor` read the final position from the same delayed stream. The replica received heartbeats, and flushed each block that it knew of in time.
+- **Fix:** A status carries the replica's monotonic clock. Each heartbeat returns that value, plus the time for which the sequencer held it, so the replica measures the round trip.
+  Above the lag timeout it ends its subscriptions, and readers of every release move. Elections and votes do not use the value.
+- **Cost:** The replication messages are version 7, with 8 more bytes in each status and heartbeat. While the round trip to all five replicas exceeds 0.5 s, no replica serves a subscription.
+- **Rejected:** The sequencer's clock in its reports needs no new field, but shows only a growth of the delay, and a suspension of its host would look like a lasting one.
+  A sequencer that closes the connection or stops its heartbeats is heard just as late.
+- **Test:** `DelayedLinkTest` of the consensus module, which failed before the fix.
+- **Reproduction:** On real processes, with a delay to one replica that grew by 0.3 s each second, a current `DepthBook` was 4.2 s behind after 18 s. With the fix it was at most 0.5 s behind, and moved.

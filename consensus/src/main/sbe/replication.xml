@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="6" byteOrder="littleEndian">
+                   id="1" version="7" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -75,6 +75,7 @@
     <field name="damagedBlockIndex" id="19" type="int64"/>
     <field name="fencingToken" id="20" type="int64"/>
     <field name="syncedFencingToken" id="21" type="int64"/>
+    <field name="clockNanos" id="22" type="int64"/>
   </sbe:message>
   <sbe:message name="ElectionResponse" id="3">
     <field name="bootId" id="1" type="int64"/>
@@ -125,6 +126,7 @@
   <sbe:message name="Heartbeat" id="14">
     <field name="epoch" id="1" type="int32"/>
     <field name="fencingToken" id="2" type="int64"/>
+    <field name="replicaClockNanos" id="3" type="int64"/>
   </sbe:message>
   <sbe:message name="RepairRequest" id="19">
     <field name="lostBlockIndex" id="1" type="int64"/>

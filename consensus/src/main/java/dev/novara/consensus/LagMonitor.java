@@ -1,6 +1,6 @@
 package dev.novara.consensus;
 
-/** Detects a replica that takes longer than a timeout to flush what others have made final. */
+/** Detects a replica that takes longer than a timeout to learn of a final block, or to flush it. */
 final class LagMonitor {
   /** Feed readers take a position for current for 1 s, and a detection can take two timeouts. */
   private static final long MAX_TIMEOUT_NANOS = 500_000_000;
@@ -10,6 +10,7 @@ final class LagMonitor {
   private long targetBlockIndex;
   private long targetNanos;
   private boolean isLagging;
+  private boolean isStreamDelayed;
 
   LagMonitor(long timeoutNanos, long nowNanos) {
     targetNanos = nowNanos;
@@ -19,6 +20,11 @@ final class LagMonitor {
   void onFinalBlockAnnounced(long blockIndex) {
     announcedBlockIndex = blockIndex;
     targetBlockIndex = Math.min(targetBlockIndex, blockIndex);
+  }
+
+  /** The announcements travel with the heartbeats, so they cannot show their own delay. */
+  void onRoundTripMeasured(long roundTripNanos) {
+    isStreamDelayed = roundTripNanos > timeoutNanos;
   }
 
   /** A lagging replica recovers when it reaches a target within the timeout, or has every block. */
@@ -35,6 +41,6 @@ final class LagMonitor {
   }
 
   boolean isLagging() {
-    return isLagging;
+    return isLagging || isStreamDelayed;
   }
 }

@@ -9,6 +9,7 @@ import dev.novara.consensus.codec.VoteDecoder;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.net.Network.Connection;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -502,11 +503,17 @@ public final class Proposer {
     heartbeatNanos = cycleNanos;
     if (pipeline.isAdvancing(cycleNanos)
         && (!isEpochStartFinal() || (hasSyncedQuorum() && !monitor.isStalled()))) {
-      writer
-          .beginHeartbeat()
-          .epoch(epoch)
-          .fencingToken(replicator == null ? 0 : replicator.getFencingToken());
-      ReplicaSession.sendToAll(sessions, writer);
+      for (ReplicaSession session : sessions) {
+        Connection connection = session.getConnection();
+        if (connection != null) {
+          writer
+              .beginHeartbeat()
+              .epoch(epoch)
+              .fencingToken(replicator == null ? 0 : replicator.getFencingToken())
+              .replicaClockNanos(session.estimateClockNanos(cycleNanos));
+          writer.sendTo(connection);
+        }
+      }
     }
   }
 

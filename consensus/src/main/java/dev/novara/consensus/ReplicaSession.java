@@ -65,6 +65,7 @@ public final class ReplicaSession {
   private long finalStep;
   private long flushedStep;
   private long utcMicros;
+  private long clockOffsetNanos;
 
   ReplicaSession(ConsensusSettings settings, int replicaIndex, Network network, long nowNanos) {
     this.settings = settings;
@@ -182,6 +183,7 @@ public final class ReplicaSession {
     lastBlockIndex = status.lastBlockIndex();
     lastStep = status.lastStep();
     utcMicros = status.utcMicros();
+    clockOffsetNanos = status.clockNanos() - lastMessageNanos;
     finalBlockIndex = status.finalBlockIndex();
     finalStep = status.finalStep();
   }
@@ -258,6 +260,13 @@ public final class ReplicaSession {
   /** Returns the replica's time when it sent its last status. */
   long getUtcMicros() {
     return utcMicros;
+  }
+
+  /**
+   * Returns the replica's monotonic clock at {@code nowNanos}, less the delay of its last status.
+   */
+  long estimateClockNanos(long nowNanos) {
+    return nowNanos + clockOffsetNanos;
   }
 
   int getPromisedEpoch() {

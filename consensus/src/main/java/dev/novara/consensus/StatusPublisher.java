@@ -106,13 +106,13 @@ final class StatusPublisher {
       Subscriber subscriber = subscribers.get(index);
       if (subscriber.isOutdated && subscriber.historySender.sendHistory(history, writer)) {
         subscriber.isOutdated = false;
-        writeStatus();
+        writeStatus(nowNanos);
         writer.sendTo(subscriber.connection);
       }
     }
   }
 
-  private void writeStatus() {
+  private void writeStatus(long nowNanos) {
     VenueSettings venue = settings.venue();
     writer
         .beginReplicaStatus()
@@ -122,6 +122,7 @@ final class StatusPublisher {
         .finalBlockIndex(voter.getFinalBlockIndex())
         .finalStep(voter.getFinalStep())
         .utcMicros(utcClock.microTime())
+        .clockNanos(nowNanos)
         .promisedEpoch(sentPromisedEpoch)
         .laneCount(venue.laneCount())
         .firmCount(venue.firmCount())

@@ -310,8 +310,9 @@ public final class Voter {
     }
   }
 
-  void onHeartbeat(Connection connection, int epoch, long nowNanos) {
+  void onHeartbeat(Connection connection, int epoch, long replicaClockNanos, long nowNanos) {
     if (isBoundTo(connection, epoch)) {
+      lagMonitor.onRoundTripMeasured(nowNanos - replicaClockNanos);
       silenceNanos = 0;
       tickNanos = nowNanos;
     }
@@ -521,7 +522,7 @@ public final class Voter {
     return phase == Phase.JOINED && !isSequencerSilent();
   }
 
-  /** Returns whether this replica stays far behind a final position that a quorum can serve. */
+  /** Returns whether this replica stays far behind the final position, or learns of it late. */
   public boolean isLagging() {
     return lagMonitor.isLagging() && hasSequencer();
   }

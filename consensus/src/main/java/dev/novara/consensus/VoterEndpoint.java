@@ -227,7 +227,8 @@ public final class VoterEndpoint implements Network.Handler {
           voter.onAppend(connection, reader.readFields(append), reader);
       case HeartbeatDecoder.TEMPLATE_ID -> {
         voter.onFencingToken(reader.readFields(heartbeat).fencingToken());
-        voter.onHeartbeat(connection, heartbeat.epoch(), clock.nanoTime());
+        voter.onHeartbeat(
+            connection, heartbeat.epoch(), heartbeat.replicaClockNanos(), clock.nanoTime());
       }
       case ElectionRequestDecoder.TEMPLATE_ID -> {
         reader.readFields(electionRequest);

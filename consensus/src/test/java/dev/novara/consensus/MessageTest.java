@@ -20,9 +20,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class MessageTest {
-  // Frames of version 6. They never change.
+  // Frames of version 7. They never change.
   private static final String VOTE_FRAME =
-      "2500050001000600"
+      "2500050001000700"
           + "0700000000000000"
           + "6400000000000000"
           + "feffffffffffffff"
@@ -30,7 +30,7 @@ class MessageTest {
           + "03000000"
           + "02";
   private static final String HISTORY_FRAME =
-      "0500010001000600"
+      "0500010001000700"
           + "00000000"
           + "01"
           + "18000000"
@@ -116,7 +116,7 @@ class MessageTest {
   void anotherVersionIsRefusedByName() {
     assertThatThrownBy(() -> wrapFrame("04000c0001000100"))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll("version 6", "version 1");
+        .hasMessageContainingAll("version 7", "version 1");
   }
 
   private EpochHistory readHistory(String frame) {

@@ -68,8 +68,9 @@ final class VoterAgent implements Agent, VoterView {
 
   private void publishState() {
     LogPosition flushed = storage.getFlushedPosition();
-    hasSequencer = voter.hasSequencer();
+    // A late heartbeat sets both, and the feed reads them in the opposite order.
     isLagging = voter.isLagging();
+    hasSequencer = voter.hasSequencer();
     epochCounter.setRelease(voter.getPromisedEpoch());
     flushedStepCounter.setRelease(flushed.lastStep());
     if (storage.getFinalBlockIndex()

@@ -27,6 +27,7 @@ final class ScriptedCluster extends MemoryCluster {
 
   private int cycleCount;
   private final Set<Link> heldLinks = new HashSet<>();
+  private final Map<Link, Integer> frameBudgets = new HashMap<>();
 
   private ScriptedCluster(List<String> messages) {
     super((format, arguments) -> messages.add(format.formatted(arguments)));
@@ -53,7 +54,9 @@ final class ScriptedCluster extends MemoryCluster {
 
   @Override
   boolean isLinkUp(Principal sender, Principal receiver) {
-    return !heldLinks.contains(new Link(sender, receiver));
+    var link = new Link(sender, receiver);
+    Integer budget = frameBudgets.computeIfPresent(link, (_, count) -> count - 1);
+    return !heldLinks.contains(link) && (budget == null || budget >= 0);
   }
 
   @Override
@@ -74,6 +77,13 @@ final class ScriptedCluster extends MemoryCluster {
     }
   }
 
+  /** Holds the sequencer's frames to the replica after the next {@code frameCount}. */
+  void limitRequests(int sequencerIndex, int replicaIndex, int frameCount) {
+    frameBudgets.put(
+        new Link(Principal.ofSequencer(sequencerIndex), Principal.ofReplica(replicaIndex)),
+        frameCount);
+  }
+
   void holdResponses(int sequencerIndex, int... replicaIndexes) {
     for (int index : replicaIndexes) {
       heldLinks.add(new Link(Principal.ofReplica(index), Principal.ofSequencer(sequencerIndex)));
@@ -87,6 +97,7 @@ final class ScriptedCluster extends MemoryCluster {
 
   void healLinks() {
     heldLinks.clear();
+    frameBudgets.clear();
   }
 
   Proposer startSequencer(int index) {
