@@ -121,6 +121,28 @@ class GroupDamageTest {
     assertThat(BlockChain.openDirectory(pruned).getMetadata().isEmpty()).isFalse();
   }
 
+  @Test
+  void damageToAFinalBlockHidesNoDamageToALaterOneThatIsNotFinal() {
+    int finalPosition = getSegmentBytes();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.flush();
+    log.advanceFinalBlockIndex(1);
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.flush();
+    int laterPosition = getSegmentBytes();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.sealTail();
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk);
+    for (int position : List.of(finalPosition, laterPosition)) {
+      Arrays.fill(files.get(name), position, position + SECTOR_BYTES, (byte) 0xA5);
+    }
+
+    ReplicaDirectory directory = BlockChain.openDirectory(StoredBytes.createDisk(files));
+
+    assertThat(directory.getLog().getFlushedBlockIndex()).isLessThan(3);
+    assertThat(directory.getMetadata().isEmpty()).isTrue();
+  }
+
   private List<Long> readSkippingDamage(Disk damaged) {
     var indexes = new ArrayList<Long>();
     try (LogReader reader = ReplicaDirectory.readLog(damaged)) {
