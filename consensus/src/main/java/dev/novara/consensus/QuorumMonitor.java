@@ -24,6 +24,11 @@ final class QuorumMonitor {
   private final ElectionQuorum voters = new ElectionQuorum();
 
   private final BackOffTimer waitingTimer;
+  private final BackOffTimer newCauseTimer;
+
+  /** The replicas whose disputed or superseding steps the last message named, by bit. */
+  private int loggedBlockerMask;
+
   private boolean hasMember;
   private int syncedCount;
   private int followingCount;
@@ -37,6 +42,7 @@ final class QuorumMonitor {
     this.sessions = sessions;
     this.eventLog = eventLog;
     waitingTimer = new BackOffTimer(settings.getProgressTimeoutNanos());
+    newCauseTimer = new BackOffTimer(settings.getProgressTimeoutNanos());
   }
 
   /** {@code replicator} is null unless this sequencer leads an epoch whose start is final. */
@@ -72,13 +78,31 @@ final class QuorumMonitor {
     }
     isStalled = nowNanos - unstalledNanos > MAX_STALL_TIMEOUTS * settings.getProgressTimeoutNanos();
     isElectionRequired = nowNanos - electionUnneededNanos > settings.getStatusIntervalNanos();
-    if (waitingTimer.isDue(!quorum.isSafe(), nowNanos)) {
+    // Only an operator can remove these causes, so they do not wait for the back-off.
+    int blockerMask = findBlockerMask(nowNanos);
+    boolean isNewCauseDue =
+        newCauseTimer.isDue(!quorum.isSafe() && (blockerMask & ~loggedBlockerMask) != 0, nowNanos);
+    if (waitingTimer.isDue(!quorum.isSafe(), nowNanos) || isNewCauseDue) {
+      loggedBlockerMask = blockerMask;
       eventLog.log(
           "waiting because there are %s%s. Serving needs 3 synced replicas, 4 whose hosts have not rebooted since they were synced, or all 5 with at most 1 empty. Start a replica whose host or disk is lost on an empty directory.%s",
           quorum.toString(),
           describeAbsentReplicas(nowNanos),
           quorum.isSufficient(true) ? DATA_LOSS_ADVICE : "");
     }
+  }
+
+  private int findBlockerMask(long nowNanos) {
+    int mask = 0;
+    for (ReplicaSession session : sessions) {
+      if (session.isPresent(nowNanos)
+          && !session.isDiskFull()
+          && (session.getMembership() == ReplicaSession.Membership.SUPERSEDING
+              || session.getMembership() == ReplicaSession.Membership.DISPUTED)) {
+        mask |= 1 << session.getReplicaIndex();
+      }
+    }
+    return mask;
   }
 
   private String describeAbsentReplicas(long nowNanos) {

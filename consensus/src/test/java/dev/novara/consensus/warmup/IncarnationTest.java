@@ -120,6 +120,26 @@ class IncarnationTest {
   }
 
   @Test
+  void disputedStepsAreLoggedAlthoughTheWaitWasJustExplainedOtherwise() {
+    finalizeFirstStepAfterARestoreOnThreeReplicas();
+    cluster.wipeReplica(1);
+    cluster.hostRecords.remove(2);
+    replaceDisk(2, createRestoredDisk());
+    cluster.healLinks();
+    MemoryStorage lastCopy = cluster.killReplica(0);
+    cluster.startSequencer(0);
+    cluster.runTimeouts(20);
+    assertThat(cluster.messages).anyMatch(message -> message.startsWith("waiting because"));
+
+    cluster.startReplica(0, lastCopy);
+    cluster.runTimeouts(50);
+
+    assertThat(cluster.messages)
+        .filteredOn(message -> message.contains("replica0: it alone has steps"))
+        .hasSize(1);
+  }
+
+  @Test
   void fourFormattedDirectoriesWaitForTheFifthReplica() {
     cluster.killSequencer(0);
     MemoryStorage survivor = cluster.cutPower(4);
