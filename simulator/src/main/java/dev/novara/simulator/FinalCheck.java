@@ -121,6 +121,10 @@ final class FinalCheck {
                   cluster.sequencers.stream()
                       .anyMatch(sequencer -> sequencer.isWaitingBecauseOf(replica)))
           .forEach(ReplicaService::wipeDisk);
+      cluster.replicas.stream()
+          .filter(this::isDisputedLastCopy)
+          .findFirst()
+          .ifPresent(this::wipeOtherDisks);
     }
     boolean isWaiting =
         cluster.findActiveSequencer().isEmpty()
@@ -145,6 +149,21 @@ final class FinalCheck {
       hasOverridden = true;
       cluster.sequencers.getFirst().restartWithOverride();
     }
+  }
+
+  /** Returns whether a sequencer disputes steps of this restore that two other replicas lost. */
+  private boolean isDisputedLastCopy(ReplicaService replica) {
+    return !replica.hasOldDisk()
+        && cluster.replicas.stream().filter(ReplicaService::isSuspect).count() >= 2
+        && cluster.sequencers.stream().anyMatch(sequencer -> sequencer.isDisputingStepsOf(replica));
+  }
+
+  /** Applies the remedy that the sequencer logs. The override follows. */
+  private void wipeOtherDisks(ReplicaService survivor) {
+    cluster.replicas.stream()
+        .filter(replica -> replica != survivor)
+        .forEach(ReplicaService::wipeDisk);
+    leaderlessCount = 0;
   }
 
   /**

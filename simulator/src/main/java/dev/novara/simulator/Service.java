@@ -150,8 +150,12 @@ abstract class Service {
    * steps of {@code replica}.
    */
   final boolean isWaitingBecauseOf(Service replica) {
-    return waitMessage.contains(replica.name + ": it alone has steps after the restored ones")
+    return isDisputingStepsOf(replica)
         || waitMessage.contains(replica.name + ": it has the steps of a later restore");
+  }
+
+  final boolean isDisputingStepsOf(Service replica) {
+    return waitMessage.contains(replica.name + ": it alone has steps after the restored ones");
   }
 
   private void onExit() {

@@ -105,6 +105,49 @@ class RestoreScenarioTest {
   }
 
   @Test
+  void theLoggedRemedyKeepsTheOnlyCopyOfTheFirstStepsAfterARestore() {
+    Environment environment;
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      backups.tryCreateBackup(scenario.getReplica(0));
+      scenario.checkPromises();
+      backups.retireCluster(scenario.cluster);
+      environment = scenario.cluster.environment;
+    }
+    var coverage = new Coverage();
+    try (var restored =
+        new Cluster(
+            new Environment(
+                new Scheduler(), environment.random(), environment.profile(), coverage, null))) {
+      backups.restoreCluster(restored);
+      List<ReplicaService> replicas = restored.replicas;
+      SimulatedDisk.Image unusedDisk = replicas.get(0).getDisk().copyImage();
+      restored
+          .environment
+          .scheduler()
+          .runUntil(
+              () -> restored.sequencers.stream().anyMatch(SequencerService::hasWonEpoch),
+              100 * Profile.MILLISECOND);
+      List<Host> minority = List.of(replicas.get(3).getHost(), replicas.get(4).getHost());
+      restored.setPartitioned(minority, true);
+      new FinalCheck(restored).waitForNewFinalResults();
+      restored.sequencers.forEach(Service::disable);
+      minority.forEach(restored.network::resetConnections);
+      restored.setPartitioned(minority, false);
+      replicas.get(0).restoreImage(unusedDisk);
+      replicas.get(0).losePower();
+      replicas.get(1).wipeDisk();
+      restored.sequencers.forEach(Service::enable);
+      restored.runFor(100 * Profile.MILLISECOND);
+      assertThat(restored.sequencers)
+          .allMatch(sequencer -> sequencer.isDisputingStepsOf(replicas.get(2)));
+
+      new FinalCheck(restored).run();
+
+      assertThat(coverage.getCount(Coverage.Event.OPERATOR_OVERRIDES)).isPositive();
+    }
+  }
+
+  @Test
   void diskOfAnEarlierRestoreOfTheSameBackupIsRefused() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       backups.tryCreateBackup(scenario.getReplica(0));
