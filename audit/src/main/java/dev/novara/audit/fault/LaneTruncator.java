@@ -12,8 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** Damages the files of one lane, and follows the runbook for that. */
@@ -21,20 +19,10 @@ final class LaneTruncator {
   /** A sequencer that is starting needs several seconds on a loaded host. */
   private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(30);
 
-  /**
-   * A sequencer detaches the lane after each 16 modifications, each time for twice as long. The
-   * fourth detachment, after about 56 truncations, outlasts {@link #RESTORE_TIMEOUT}.
-   */
-  private static final int MAX_TRUNCATIONS_PER_SEQUENCER = 30;
-
-  private static final String SKIP_NOTE =
-      " (only killed: no sequencer would restore the file in time)";
-
   private static final Duration GARBAGE_DURATION = Duration.ofMillis(700);
 
   private final AuditCluster cluster;
   private final Findings findings;
-  private final NavigableSet<Long> truncationTimes = new TreeSet<>();
 
   LaneTruncator(AuditCluster cluster, Findings findings) {
     this.cluster = cluster;
@@ -50,7 +38,7 @@ final class LaneTruncator {
     Path path = getLanePath(random.nextBoolean() ? "requests" : "events");
     if (!canBeRestored(path)) {
       recorder.stop(false);
-      return recorder.getName() + SKIP_NOTE;
+      return recorder.getName() + " (only killed: no sequencer runs)";
     }
     long truncatedBytes = random.nextBoolean() ? 0 : random.nextLong(Files.size(path));
     truncateAndWait(path, truncatedBytes);
@@ -68,7 +56,7 @@ final class LaneTruncator {
     recorder.stop(false);
     List<Path> paths = List.of(getLanePath("requests"), getLanePath("events"));
     if (!paths.stream().allMatch(this::canBeRestored)) {
-      return recorder.getName() + SKIP_NOTE;
+      return recorder.getName() + " (only killed: no sequencer runs)";
     }
     int lane = cluster.getTruncatedLane();
     new GarbageWriter(getLaneDirectory(), lane, Venue.fromConfig(cluster.getConfig()), random)
@@ -83,13 +71,7 @@ final class LaneTruncator {
 
   /** The first two sequencers are on the first lane directory. */
   private boolean canBeRestored(Path path) {
-    List<ManagedProcess> sequencers = cluster.sequencers.subList(0, 2);
-    return sequencers.stream().anyMatch(ManagedProcess::isRunning)
-        && sequencers.stream()
-            .allMatch(
-                sequencer ->
-                    truncationTimes.tailSet(sequencer.getStartNanos()).size()
-                        < MAX_TRUNCATIONS_PER_SEQUENCER)
+    return cluster.sequencers.stream().limit(2).anyMatch(ManagedProcess::isRunning)
         && Files.exists(getLaneDirectory().resolve("control"))
         && Files.exists(path);
   }
@@ -100,7 +82,6 @@ final class LaneTruncator {
     try (FileChannel channel = FileChannel.open(path, WRITE)) {
       channel.truncate(truncatedBytes);
     }
-    truncationTimes.add(System.nanoTime());
     long deadlineNanos = System.nanoTime() + RESTORE_TIMEOUT.toNanos();
     while (Files.size(path) != sizeBytes && System.nanoTime() < deadlineNanos) {
       Thread.sleep(5);

@@ -87,10 +87,6 @@ final class ManagedProcess {
     hasDamagedLane = true;
   }
 
-  long getStartNanos() {
-    return startNanos;
-  }
-
   boolean isAlive() {
     ChildProcess current = process;
     return current != null && current.isAlive();

@@ -52,7 +52,6 @@ final class RandomFaultInjector {
   private final ClusterCheck check;
   private final DiskDamage diskDamage;
   private final Findings findings;
-  private final LaneTruncator truncator;
   private final PriorityQueue<ActiveFault> activeFaults =
       new PriorityQueue<>(Comparator.comparingLong(ActiveFault::endMillis));
   private final List<Outage> outages;
@@ -78,7 +77,6 @@ final class RandomFaultInjector {
     this.cluster = cluster;
     this.diskDamage = diskDamage;
     this.findings = findings;
-    truncator = new LaneTruncator(cluster, findings);
   }
 
   /**
@@ -297,6 +295,7 @@ final class RandomFaultInjector {
       case TRUNCATE_LANE, WRITE_GARBAGE -> {
         ManagedProcess recorder = cluster.recorders.getLast();
         recorder.restartIfExited();
+        var truncator = new LaneTruncator(cluster, findings);
         yield new Fault(
             kind == FaultKind.TRUNCATE_LANE
                 ? truncator.truncateFile(recorder, random)

@@ -108,6 +108,11 @@ public final class DetachableMapping implements AutoCloseable {
    * that is modifying the file can block this call.
    */
   public boolean repairFile() {
+    return restoreSize() && populateRange(file.address(), sizeBytes);
+  }
+
+  /** Does the first part of {@link #repairFile}, and returns false if that fails. */
+  public boolean restoreSize() {
     FileChannel channel = file.channel();
     try {
       long foundBytes = channel.size();
@@ -116,7 +121,7 @@ public final class DetachableMapping implements AutoCloseable {
       } else if (foundBytes > sizeBytes) {
         channel.truncate(sizeBytes);
       }
-      return populateRange(file.address(), sizeBytes);
+      return true;
     } catch (IOException _) {
       return false;
     }

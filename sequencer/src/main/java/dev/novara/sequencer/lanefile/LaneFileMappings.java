@@ -20,6 +20,7 @@ import org.agrona.collections.Int2IntHashMap;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CompositeAgent;
 import org.agrona.concurrent.NoOpIdleStrategy;
+import org.agrona.concurrent.SystemNanoClock;
 
 /**
  * A sequencer's mappings of the files that clients can write, with the two threads that keep their
@@ -108,7 +109,8 @@ public final class LaneFileMappings implements AutoCloseable {
               directory,
               lane,
               seat,
-              counters);
+              counters,
+              SystemNanoClock.INSTANCE);
     }
     var signal = new WakeUpSignal(RESTORER_INTERVAL_NANOS);
     AgentThreads threads = resources.add(new AgentThreads());

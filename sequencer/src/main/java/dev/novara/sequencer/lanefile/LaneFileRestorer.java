@@ -9,6 +9,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.status.AtomicCounter;
 
 /**
@@ -20,6 +21,9 @@ final class LaneFileRestorer implements Agent {
   /** A repair also fails if it overlaps the next truncation. */
   private static final int REPAIR_ATTEMPT_COUNT = 3;
 
+  /** The files of a lane that is detached for longer get their sizes back after this quiet time. */
+  private static final long MAX_RESIZE_DELAY_NANOS = 20_000_000_000L;
+
   private static final System.Logger LOGGER = System.getLogger(LaneFileRestorer.class.getName());
 
   private final MappedLane lane;
@@ -29,6 +33,7 @@ final class LaneFileRestorer implements Agent {
   private final Path markerPath;
   private final AtomicCounter restoreCounter;
   private final AtomicCounter detachedCounter;
+  private final NanoClock clock;
   private long quietStartNanos;
   private boolean isReplacing;
 
@@ -40,7 +45,9 @@ final class LaneFileRestorer implements Agent {
       Path directory,
       int laneIndex,
       int seat,
-      Counters counters) {
+      Counters counters,
+      NanoClock clock) {
+    this.clock = clock;
     this.lane = lane;
     this.replacement = replacement;
     this.watchRenewal = watchRenewal;
@@ -69,13 +76,15 @@ final class LaneFileRestorer implements Agent {
     if (detachedCounter.get() == 0) {
       reportDetachment();
     } else if (isModified) {
-      quietStartNanos = System.nanoTime();
-    } else if (System.nanoTime() - quietStartNanos >= lane.getDamageLimit().getQuietNanos()) {
-      quietStartNanos = System.nanoTime();
+      quietStartNanos = clock.nanoTime();
+    } else if (clock.nanoTime() - quietStartNanos >= lane.getDamageLimit().getQuietNanos()) {
+      quietStartNanos = clock.nanoTime();
       if (lane.repairFiles()) {
         attachLane();
         LOGGER.log(Level.INFO, "lane " + laneIndex + " is attached again");
       }
+    } else if (clock.nanoTime() - quietStartNanos >= MAX_RESIZE_DELAY_NANOS) {
+      lane.restoreSizes();
     }
     return 0;
   }
@@ -146,7 +155,7 @@ final class LaneFileRestorer implements Agent {
 
   /** The marker keeps a new client from opening a lane on which it would miss its fills. */
   private void reportDetachment() {
-    quietStartNanos = System.nanoTime();
+    quietStartNanos = clock.nanoTime();
     try {
       Files.write(markerPath, new byte[0]);
     } catch (IOException exception) {

@@ -129,6 +129,12 @@ final class MappedLane {
     return requests.populatePages() && events.populatePages();
   }
 
+  /** Maps no page, so a further truncation of a detached lane's file stalls no round. */
+  void restoreSizes() {
+    requests.restoreSize();
+    events.restoreSize();
+  }
+
   /** See {@link DetachableMapping#repairFile}. */
   boolean repairFiles() {
     return requests.repairFile() && events.repairFile();
