@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits that depend on time, on a manual clock in which each duty cycle takes 300 ns. */
 class FirmGateTest {
@@ -125,6 +126,33 @@ class FirmGateTest {
         .hasSizeGreaterThan(10);
     assertThat(otherClient.answers.stream().filter(Answer::isBusy).count()).isLessThan(30_000 / 20);
     assertThat(otherClient.answers).hasSizeGreaterThan(29_900);
+  }
+
+  @Test
+  void shortMassCancelMakesNoRequestOfAnotherFirmBusy() {
+    assertMassCancelMakesNoOtherRequestBusy(17);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a later step must wait until the long order has ended",
+      withExceptions = AssertionError.class)
+  void longMassCancelMakesNoRequestOfAnotherFirmBusy() {
+    assertMassCancelMakesNoOtherRequestBusy(10_000);
+  }
+
+  private void assertMassCancelMakesNoOtherRequestBusy(int orderCount) {
+    client.lastOrderId = restOrders(0, orderCount);
+    sequencer.engine.activate(1);
+    runCycle();
+    client.send(OrderType.MASS_CANCEL, 0, 0, 0, 0);
+    runCycle();
+    otherClient.sendOrders(1);
+    while (otherClient.poll().isEmpty()) {
+      runCycle();
+    }
+
+    assertThat(otherClient.answers).noneMatch(Answer::isBusy);
   }
 
   @Test

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.novara.cli.CommandResult;
 import dev.novara.cli.Main;
+import dev.novara.client.LaneClient;
 import dev.novara.cluster.launch.JvmRole;
 import dev.novara.cluster.launch.LocalCluster;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@link #main} in a private mount namespace, in which /dev/shm is a small tmpfs. */
 final class FullLaneFileSystemTest {
@@ -30,14 +33,43 @@ final class FullLaneFileSystemTest {
 
   @Test
   void aHoleOnAFullFileSystemHarmsOnlyItsLane() {
+    assertThat(runInNamespace(getClass()).assertSuccess()).isEqualTo("passed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a tmpfs reserves no space for a file that does not exist yet",
+      withExceptions = AssertionError.class)
+  void aFirstClientOpensItsLaneAfterAnotherUserHasFilledTheFileSystem() {
+    CommandResult result = runInNamespace(FirstClient.class);
+    if (result.exitCode() != 0 && !result.errorOutput().contains("lane-1.state")) {
+      throw new IllegalStateException(result.toString());
+    }
+
+    result.assertSuccess();
+  }
+
+  private static CommandResult runInNamespace(Class<?> mainClass) {
     assumeTrue(
         runProcess(new ProcessBuilder(NAMESPACE_COMMAND)).exitCode() == 0,
         "this user cannot create a mount namespace");
     List<String> command = new ArrayList<>(NAMESPACE_COMMAND);
     command.addAll(JvmRole.TOOL.createCommand(List.of(), List.of()));
-    command.set(command.lastIndexOf(Main.class.getName()), getClass().getName());
+    command.set(command.lastIndexOf(Main.class.getName()), mainClass.getName());
+    return runProcess(new ProcessBuilder(command));
+  }
 
-    assertThat(runProcess(new ProcessBuilder(command)).assertSuccess()).isEqualTo("passed");
+  /** Opens lane 1 with the default state file, which is in the lane directory. */
+  static final class FirstClient {
+    static void main() {
+      try (var venue = new TwoLaneCluster()) {
+        Path filler = LocalCluster.SHARED_MEMORY_DIRECTORY.resolve("filler");
+        assertThatThrownBy(() -> Files.write(filler, new byte[TMPFS_BYTES]))
+            .isInstanceOf(IOException.class);
+        Path laneDirectory = venue.cluster.getConfig().getLaneDirectories().getFirst();
+        LaneClient.open(laneDirectory, 1, _ -> {}).close();
+      }
+    }
   }
 
   static void main() throws IOException {

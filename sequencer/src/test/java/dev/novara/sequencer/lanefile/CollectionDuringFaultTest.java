@@ -24,10 +24,23 @@ final class CollectionDuringFaultTest {
       value = "a faulting thread reaches no safepoint",
       withExceptions = AssertionError.class)
   void aRepairEndsAFaultAfterACollectionHasStarted() throws Exception {
-    assertThat(runChild()).contains("faulting", "repaired");
+    assertThat(runChild("collect")).contains("faulting", "repaired");
   }
 
-  private String runChild() throws IOException, InterruptedException {
+  @Test
+  @ExpectedToFail(
+      value = "the faulting access is repeated until another thread has repaired the file",
+      withExceptions = AssertionError.class)
+  void aRoundPassesATruncatedLaneBeforeItsRepair() throws Exception {
+    String output = runChild("observe");
+    if (!output.contains("repaired")) {
+      throw new IllegalStateException(output);
+    }
+
+    assertThat(output).doesNotContain("faulting");
+  }
+
+  private String runChild(String mode) throws IOException, InterruptedException {
     Path outputPath = directory.resolve("output");
     new ProcessBuilder(
             ProcessHandle.current().info().command().orElseThrow(),
@@ -40,7 +53,8 @@ final class CollectionDuringFaultTest {
             "-XX:-CreateCoredumpOnCrash",
             "-cp",
             System.getProperty("java.class.path"),
-            Child.class.getName())
+            Child.class.getName(),
+            mode)
         .directory(directory.toFile())
         .redirectErrorStream(true)
         .redirectOutput(outputPath.toFile())
@@ -51,6 +65,7 @@ final class CollectionDuringFaultTest {
 
   static final class Child {
     public static void main(String[] arguments) throws Exception {
+      boolean isCollecting = arguments[0].equals("collect");
       Path path = Files.write(Path.of("requests"), new byte[FILE_BYTES]);
       var mapping =
           new DetachableMapping(
@@ -63,11 +78,14 @@ final class CollectionDuringFaultTest {
       Files.write(path, new byte[0]);
       Thread round =
           Thread.ofPlatform().start(() -> SharedMemory.DIRECT.getLong(mapping.getAddress()));
-      while (!BusErrors.consumeSignal()) {
-        Thread.sleep(1);
+      // One fault would not show that the thread waits.
+      for (int faultCount = 0; faultCount < 2 && round.isAlive(); Thread.sleep(1)) {
+        faultCount += BusErrors.consumeSignal() ? 1 : 0;
       }
-      System.out.println("faulting");
-      System.gc();
+      System.out.println(round.isAlive() ? "faulting" : "passed");
+      if (isCollecting) {
+        System.gc();
+      }
       mapping.repairFile();
       round.join();
       System.out.println("repaired");
