@@ -3,6 +3,5 @@
 - **Finder:** an independent model tester of the operator's tools.
 - **Effect:** The repetition said "not granted", and `lane grant` succeeded while the standby still mapped the old files.
 - **Cause:** The record of the ended grant was deleted before the wait for the sequencers.
-- **Fix:** The wait comes first, then the key, then the deletion. With the key first, a repetition would replace it again, and so revoke the other hosts' copy.
-  The cost: the key stays valid until the repetition, as the error says. `key revoke --lane` ends it at once.
+- **Fix:** The record is deleted last. The first version also moved the key after the wait, which [left it valid](paused-standby-keeps-lane-key.md).
 - **Test:** `IsolationCommandsTest.laneRevokeThatAPausedStandbyDelaysBlocksAGrantUntilItIsRepeated`, seen to fail before the fix.

@@ -6,6 +6,6 @@
 - **Fix:** If the name does not have that id, a start removes the id's access to the lane's files and key, and logs why. `key replace` gives it nothing.
   The grant does not follow the name, because the old id's user may have read that key: `lane revoke` replaces it.
 - **Failed attempt:** The first fix left the key readable if the name was unknown, and missed `key replace`. Another independent model tester showed both.
-- **Cost:** One lookup of a user for each grant at a start. A start while a directory service is down closes its users' lanes until the next start.
+- **Cost:** One lookup of a user for each grant at a start. A start while a directory service is down closes its users' lanes [until it returns](name-service-outage-closes-lanes.md).
 - **Test:** `LaneFileReplacementTest.grantIsNotRestoredForAnIdThatItsUserNoLongerHas` and `startClosesTheLaneOfAnUnknownUserAndRestoresTheKeyOfAKnownOne` failed before their fixes.
-  `IsolationCommandsTest.keyReplaceOpensNothingToAnIdThatTheGrantsUserNoLongerHas` was written with its fix.
+  `IsolationCommandsTest.keyReplaceOpensNothingToAnIdThatTheGrantsUserNoLongerHas` fails with its fix removed.

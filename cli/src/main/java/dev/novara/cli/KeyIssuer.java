@@ -1,5 +1,8 @@
 package dev.novara.cli;
 
+import static dev.novara.cluster.command.KeySteps.GRANT_END_BIT;
+import static dev.novara.cluster.command.KeySteps.MIN_TIME_KEY_STEP;
+
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlKind;
@@ -25,24 +28,6 @@ final class KeyIssuer {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int MAX_REVOCATION_COUNT = 3;
-
-  /**
-   * Is set in the key step of a key that was issued at the end of a grant, and given to no user.
-   */
-  private static final long GRANT_END_BIT = 1;
-
-  /** Above every step number, and as a time in microseconds in the year 2005. */
-  private static final long MIN_TIME_KEY_STEP = 1L << 50;
-
-  private static final long RECENT_MICROS = 3_600_000_000L;
-
-  /**
-   * Separates new keys from those of a history that a restore has lost.
-   *
-   * @param minKeyStep exceeds the key steps of that history
-   * @param trustedKeyStep that history has not replaced a key with at least this key step
-   */
-  private record KeyStepBound(long minKeyStep, long trustedKeyStep) {}
 
   private final ControlOptions control;
   private final Principal holder;
@@ -102,15 +87,15 @@ final class KeyIssuer {
 
   /** {@code keyStep} was current when the command began. */
   void replaceGrantedKey(long keyStep) {
-    KeyStepBound bound = findBound();
+    long bound = findBound();
     if (isUngranted(keyStep)
         && keys.findKeyFileStep(holder).orElse(keyStep) < keyStep
-        && keyStep >= bound.trustedKeyStep) {
+        && keyStep >= bound) {
       System.out.printf("This host's key of %s is already revoked.%n", holder.getName());
       keys.recordRevocation(holder, keyStep);
       writeKeyFile(keyStep);
     } else {
-      writeKeyFile(revokeKey(keyStep, bound.minKeyStep, GRANT_END_BIT));
+      writeKeyFile(revokeKey(keyStep, bound, GRANT_END_BIT));
     }
   }
 
@@ -118,7 +103,7 @@ final class KeyIssuer {
   void prepareGrantedKey() {
     long keyStep = findCurrentKeyStep();
     if (isUngranted(keyStep)) {
-      revokeKey(keyStep, findBound().minKeyStep, 0);
+      revokeKey(keyStep, findBound(), 0);
     }
     updateKeyFile();
   }
@@ -128,11 +113,23 @@ final class KeyIssuer {
    * first key to someone else, or have revoked it.
    */
   void skipLostKeys() {
-    if (keys.findKeyFileStep(holder).isEmpty() && findFirstRestoredStep().isPresent()) {
-      try (FeedQueries queries = access.openQueries()) {
-        if (!queries.getFirms(queries.getFinalStep()).contains(holder.index())) {
-          keys.recordRevocation(holder, readTimeMicros() & ~GRANT_END_BIT);
-        }
+    OptionalLong firstStep =
+        keys.findKeyFileStep(holder).isEmpty() ? findFirstRestoredStep() : OptionalLong.empty();
+    if (firstStep.isEmpty()) {
+      return;
+    }
+    int firm = holder.index();
+    try (FeedQueries queries = access.openQueries()) {
+      long finalStep = queries.getFinalStep();
+      if (!queries.getFirms(finalStep).contains(firm)) {
+        keys.recordRevocation(holder, findRestoredBound(firstStep.getAsLong()) & ~GRANT_END_BIT);
+      } else if (firm >= config.venue().firmCount()
+          && queries.getFirstOrderStep(firm, finalStep) >= firstStep.getAsLong()
+          && findCurrentKeyStep() == 0) {
+        // A firm from before the restore that has sent nothing looks the same, and keeps its key.
+        throw new NovaraException(
+            "firm %d exists, but a 'novara firm add' on another host may be about to revoke its first key; complete that and repeat this one, copy %s from there, or run 'novara key replace --firm %d'"
+                .formatted(firm, keys.getKeyPath(holder).getFileName(), firm));
       }
     }
   }
@@ -148,22 +145,47 @@ final class KeyIssuer {
     updateKeyFile();
   }
 
-  /** The result is the same on every host, so that commands that run at once choose one key. */
-  private KeyStepBound findBound() {
+  /**
+   * Returns a key step above those of every history that a restore has lost. It is the same on
+   * every host, so that commands that run at once choose one key.
+   */
+  private long findBound() {
     OptionalLong firstStep = findFirstRestoredStep();
-    if (firstStep.isEmpty()) {
-      return new KeyStepBound(MIN_TIME_KEY_STEP, MIN_TIME_KEY_STEP);
-    }
+    return firstStep.isEmpty() ? MIN_TIME_KEY_STEP : findRestoredBound(firstStep.getAsLong());
+  }
+
+  /** Returns the time of the oldest step since {@code firstStep} that a replica still has. */
+  private long findRestoredBound(long firstStep) {
     try (FeedQueries queries = access.openQueries()) {
-      if (queries.getFinalStep() < firstStep.getAsLong()) {
-        // It creates that step, and revokes no key that the caller would keep.
-        control.submitControl(createRevocation(0));
+      if (queries.getFinalStep() < firstStep) {
+        submitNeutralStep();
       }
     }
-    OptionalLong startMicros =
-        IncarnationQuery.findTimeMicros(access, firstStep.getAsLong(), control.getTimeout());
-    long micros = startMicros.orElseGet(KeyIssuer::readTimeMicros);
-    return new KeyStepBound(micros, startMicros.isPresent() ? micros : micros - RECENT_MICROS);
+    OptionalLong micros = IncarnationQuery.findTimeMicros(access, firstStep, control.getTimeout());
+    if (micros.isPresent()) {
+      return micros.getAsLong();
+    }
+    long missingStep = firstStep;
+    long keptStep = submitNeutralStep();
+    long keptMicros =
+        IncarnationQuery.findTimeMicros(access, keptStep, control.getTimeout())
+            .orElseGet(KeyIssuer::readTimeMicros);
+    while (keptStep - missingStep > 1) {
+      long step = (missingStep + keptStep) >>> 1;
+      micros = IncarnationQuery.findTimeMicros(access, step, control.getTimeout());
+      if (micros.isPresent()) {
+        keptStep = step;
+        keptMicros = micros.getAsLong();
+      } else {
+        missingStep = step;
+      }
+    }
+    return keptMicros;
+  }
+
+  /** Returns a new final step that changes nothing, because firm 0 always exists. */
+  private long submitNeutralStep() {
+    return control.submitControl(ControlStep.create(ControlKind.ADD_FIRM, 0));
   }
 
   private OptionalLong findFirstRestoredStep() {

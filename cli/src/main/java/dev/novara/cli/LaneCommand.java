@@ -102,14 +102,19 @@ final class LaneCommand {
       openGrants(config).removeGrant(grant);
     }
     System.out.printf("%s can no longer open lane %d.%n", grant.userName(), grant.lane());
+    String outcome = "the lane's key was not replaced";
     try {
-      // The key comes last, because a second replacement would revoke that of the other hosts.
+      // A second replacement would revoke the key that the other hosts have written.
+      if (!grant.isKeyReplaced(config.keyDirectory())) {
+        issuer.replaceGrantedKey();
+        grant.markKeyReplaced(config.keyDirectory());
+      }
+      outcome = "only the lane's key is replaced";
       waitForNewFiles(config, grant.lane(), options.control.getTimeout());
-      issuer.replaceGrantedKey();
     } catch (NovaraException exception) {
       throw new NovaraException(
-          "repeat 'novara lane revoke --lane %d', because the lane's key was not replaced: %s"
-              .formatted(grant.lane(), exception.getMessage()),
+          "repeat 'novara lane revoke --lane %d', because %s: %s"
+              .formatted(grant.lane(), outcome, exception.getMessage()),
           exception);
     }
     grant.deleteEnded(config.keyDirectory());

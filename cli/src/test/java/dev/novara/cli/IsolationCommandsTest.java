@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.config.Member;
@@ -14,6 +15,7 @@ import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.FreePorts;
+import dev.novara.cluster.launch.JvmRole;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.protocol.ClusterConfig;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -200,6 +203,47 @@ class IsolationCommandsTest {
   }
 
   @Test
+  void keyThatAnotherUserCanReadInAReadOnlyDirectoryIsRevoked() throws IOException {
+    runCommand("key", "replace", "--lane=0").assertSuccess();
+    FeedAccess exposedKey = loadKey(Principal.ofLane(0));
+    Path file = copyKeyDirectory("read-only");
+    Path keys = cluster.getDirectory().resolve("read-only-keys");
+    Files.writeString(
+        keys.resolve("lane0.grant"),
+        "version=1\nuser=no-such-user\nuser_id=" + USER_ID + "\nfirms=0,2,6\n");
+    AccessControlLists.setUserPermissions(keys.resolve("lane0.key"), USER_ID, READ);
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "unshare",
+                "--mount",
+                "sh",
+                "-c",
+                "mount --bind -o ro \"$0\" \"$0\" && exec \"$@\"",
+                keys.toString()));
+    assumeTrue(
+        CommandResult.runProcess(new ProcessBuilder(command)).exitCode() == 0,
+        "this user cannot create a mount namespace");
+    command.addAll(
+        JvmRole.SEQUENCER.createCommand(
+            List.of(), List.of("sequencer", "--index=1", "-c", file.toString())));
+    var member = new Member(Role.SEQUENCER, 1);
+    cluster.kill(member);
+    Process sequencer =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(cluster.getDirectory().resolve("read-only.log").toFile())
+            .start();
+    try {
+      assertKeyIsRevoked(exposedKey, 0);
+    } finally {
+      sequencer.destroyForcibly().onExit().join();
+      cluster.restart(member);
+      cluster.waitUntilReady();
+    }
+  }
+
+  @Test
   void refusedGrantIssuesNoKey() {
     grantLaneZero(cluster.getConfigFile());
     runCommand("key", "revoke", "--lane=0").assertSuccess();
@@ -232,6 +276,28 @@ class IsolationCommandsTest {
 
     runCommand("lane", "revoke", "--lane=0").assertSuccess();
     assertKeyIsRevoked(grantedKey, 0);
+  }
+
+  @Test
+  void laneRevokeThatAPausedStandbyDelaysReplacesTheKeyAtOnceAndOnlyOnce() throws IOException {
+    Path otherHost = copyKeyDirectory("paused");
+    List.of(otherHost, cluster.getConfigFile()).forEach(IsolationCommandsTest::grantLaneZero);
+    FeedAccess grantedKey = loadKey(Principal.ofLane(0));
+    cluster.waitUntilReady();
+    var standby = new Member(Role.SEQUENCER, 1 - cluster.findActiveSequencer().orElseThrow());
+    cluster.pause(standby);
+    try {
+      runCommand("lane", "revoke", "--lane=0", "--timeout=3")
+          .assertUserError("still uses the old files");
+      assertKeyIsRevoked(grantedKey, 0);
+    } finally {
+      cluster.resume(standby);
+      runNovara("lane", "revoke", "--lane=0", "-c", otherHost).assertSuccess();
+      runCommand("lane", "revoke", "--lane=0").assertSuccess();
+    }
+
+    runNovara("book", "--lane=0", "-c", otherHost).assertSuccess();
+    runCommand("book", "--lane=0").assertSuccess();
   }
 
   private static KeyIssuer createLaneKeyIssuer(Path configFile) {
@@ -297,18 +363,8 @@ class IsolationCommandsTest {
         .assertSuccess();
   }
 
-  /** Returns the cluster file of a host with its own copy of the key directory. */
   private static Path copyKeyDirectory(String hostName) throws IOException {
-    Path directory = Files.createDirectory(cluster.getDirectory().resolve(hostName + "-keys"));
-    try (Stream<Path> files = Files.list(config.keyDirectory())) {
-      for (Path file : files.toList()) {
-        Files.copy(file, directory.resolve(file.getFileName()));
-      }
-    }
-    return Files.writeString(
-        cluster.getDirectory().resolve(hostName + ".toml"),
-        Files.readString(cluster.getConfigFile())
-            .replaceFirst("(?m)^key_directory = .*$", "key_directory = \"" + directory + "\""));
+    return HostFiles.copyKeyDirectory(cluster.getConfigFile(), cluster.getDirectory(), hostName);
   }
 
   /** The check only compares the documentation address with this host's, and contacts nothing. */

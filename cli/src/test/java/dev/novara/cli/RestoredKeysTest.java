@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
@@ -20,7 +22,6 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Revokes keys that a history issued which a restore has lost, on real processes. */
@@ -94,6 +95,56 @@ class RestoredKeysTest {
   }
 
   @Test
+  void firmAddOnTwoHostsAtOnceWritesOneKey() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    restoreBackup();
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      List<Path> hosts = List.of(configFile, copyKeyDirectory());
+      List<KeyIssuer> issuers =
+          hosts.stream().map(file -> createIssuer(file, Principal.ofFirm(8))).toList();
+
+      // Both commands find that the firm does not exist.
+      issuers.forEach(KeyIssuer::skipLostKeys);
+      parseOptions(configFile).submitControl(ControlStep.create(ControlKind.ADD_FIRM, 8));
+      issuers.forEach(KeyIssuer::publishCurrentKey);
+
+      hosts.forEach(file -> runNovara("book", "--key-of-firm=8", "-c", file).assertSuccess());
+    }
+  }
+
+  @Test
+  void firmAddWritesNoKeyThatAnUnfinishedOneWillRevoke() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    restoreBackup();
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      Path otherHost = copyKeyDirectory();
+      // The other host's command has added the firm, but has not logged its key step yet.
+      createIssuer(otherHost, Principal.ofFirm(8)).skipLostKeys();
+      parseOptions(otherHost).submitControl(ControlStep.create(ControlKind.ADD_FIRM, 8));
+
+      runCommand("firm add --firm 8").assertUserError("firm 8 exists");
+
+      List<Path> hosts = List.of(otherHost, configFile);
+      hosts.forEach(file -> runNovara("firm", "add", "--firm=8", "-c", file).assertSuccess());
+      hosts.forEach(file -> runNovara("book", "--key-of-firm=8", "-c", file).assertSuccess());
+    }
+  }
+
+  private Path copyKeyDirectory() throws IOException {
+    return HostFiles.copyKeyDirectory(configFile, directory, "other");
+  }
+
+  private static KeyIssuer createIssuer(Path hostFile, Principal holder) {
+    return new KeyIssuer(parseOptions(hostFile), holder);
+  }
+
+  private static ControlOptions parseOptions(Path hostFile) {
+    return CommandLine.populateCommand(new ControlOptions(), "-c", hostFile.toString());
+  }
+
+  @Test
   void laneRevokeOnTwoHostsAtOnceWritesOneKey() throws IOException {
     configFile = StoredCluster.VERSION_2.unpackFiles(directory);
     restoreBackup();
@@ -119,19 +170,13 @@ class RestoredKeysTest {
     KeyDirectory keys = KeyDirectory.open(directory.resolve("data/keys"));
     var keySteps = new HashSet<Long>();
     for (int host = 0; host < 2; host++) {
-      new KeyIssuer(
-              CommandLine.populateCommand(new ControlOptions(), "-c", configFile.toString()),
-              Principal.ofLane(0))
-          .replaceGrantedKey(0);
+      createIssuer(configFile, Principal.ofLane(0)).replaceGrantedKey(0);
       keySteps.add(keys.findKeyFileStep(Principal.ofLane(0)).orElseThrow());
     }
     assertThat(keySteps).singleElement().matches(keyStep -> keyStep > restoreMicros);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without the first step after the restore, each host uses its own clock",
-      withExceptions = AssertionError.class)
   void laneRevokeOnTwoHostsAtOnceWritesOneKeyWithoutTheArchives() throws IOException {
     configFile = StoredCluster.VERSION_2.unpackFiles(directory);
     restoreBackup();

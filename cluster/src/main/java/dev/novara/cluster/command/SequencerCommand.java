@@ -45,6 +45,7 @@ public class SequencerCommand extends ServeCommand {
             index,
             this::decorateNetwork,
             acceptsDataLoss ? KeptStepSelector.createForOption(option) : null);
+    ExposedKeyRevoker.startRevokers(config);
     return process;
   }
 

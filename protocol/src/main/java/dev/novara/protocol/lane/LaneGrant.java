@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LaneGrant(int lane, String userName, int userId, List<Integer> firms) {
   private static final int VERSION = 1;
+  private static final String KEY_REPLACED = "key_replaced";
 
   public LaneGrant {
     firms = firms.stream().distinct().sorted().toList();
@@ -40,15 +41,14 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     return readFile(getPath(keyDirectory, lane), lane);
   }
 
-  /** Returns a grant that has ended, but whose user's key may still be valid, or null. */
+  /** Returns a grant that has ended, but whose revocation is incomplete, or null. */
   public static @Nullable LaneGrant readEnded(Path keyDirectory, int lane) {
     return readFile(getEndedPath(keyDirectory, lane), lane);
   }
 
   private static @Nullable LaneGrant readFile(Path path, int lane) {
-    var properties = new Properties();
-    try (InputStream input = Files.newInputStream(path)) {
-      properties.load(input);
+    try {
+      Properties properties = loadProperties(path);
       int version = Integer.parseInt(properties.getProperty("version", ""));
       if (version != VERSION) {
         throw new UnsupportedVersionException(path.toString(), version, VERSION);
@@ -68,9 +68,20 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     }
   }
 
+  private static Properties loadProperties(Path path) throws IOException {
+    var properties = new Properties();
+    try (InputStream input = Files.newInputStream(path)) {
+      properties.load(input);
+    }
+    return properties;
+  }
+
   /** Creates or replaces the file, atomically and durably. */
   void write(Path keyDirectory) throws IOException {
-    var properties = new Properties();
+    writeFile(keyDirectory, getPath(keyDirectory, lane), new Properties());
+  }
+
+  private void writeFile(Path keyDirectory, Path path, Properties properties) throws IOException {
     properties.setProperty("version", Integer.toString(VERSION));
     properties.setProperty("user", userName);
     properties.setProperty("user_id", Integer.toUnsignedString(userId));
@@ -79,8 +90,13 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     try (OutputStream output = Files.newOutputStream(temporary, WRITE, SYNC)) {
       properties.store(output, null);
     }
-    Files.move(temporary, getPath(keyDirectory, lane), ATOMIC_MOVE);
+    Files.move(temporary, path, ATOMIC_MOVE);
     syncDirectory(keyDirectory);
+  }
+
+  /** Returns whether the lane still has a grant, without the allocations of {@link #read}. */
+  boolean hasFile(Path keyDirectory) {
+    return Files.exists(getPath(keyDirectory, lane));
   }
 
   void markEnded(Path keyDirectory) throws IOException {
@@ -88,7 +104,29 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     syncDirectory(keyDirectory);
   }
 
-  /** Deletes the record of an ended grant. Call it once its user's key is revoked. */
+  /** Records in the file of this ended grant that its user's key is revoked. */
+  public void markKeyReplaced(Path keyDirectory) {
+    Path path = getEndedPath(keyDirectory, lane);
+    var properties = new Properties();
+    properties.setProperty(KEY_REPLACED, "true");
+    try {
+      writeFile(keyDirectory, path, properties);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot write " + path, exception);
+    }
+  }
+
+  /** Returns whether {@link #markKeyReplaced} was called since this grant ended. */
+  public boolean isKeyReplaced(Path keyDirectory) {
+    Path path = getEndedPath(keyDirectory, lane);
+    try {
+      return loadProperties(path).containsKey(KEY_REPLACED);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot read " + path, exception);
+    }
+  }
+
+  /** Deletes the record of an ended grant. Call it once its user has no access left. */
   public void deleteEnded(Path keyDirectory) {
     try {
       Files.deleteIfExists(getEndedPath(keyDirectory, lane));
@@ -110,10 +148,10 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
         "lane %d is granted to %s; run 'novara lane revoke' first".formatted(lane, userName));
   }
 
-  /** Returns the error for another owner, while this ended grant's key is not yet replaced. */
+  /** Returns the error for another owner, while this ended grant's revocation is incomplete. */
   public NovaraException createIncompleteRevocationException() {
     return new NovaraException(
-        "%s may still have a valid key of lane %d; repeat 'novara lane revoke' first"
+        "%s may still have a valid key of lane %d, or its files; repeat 'novara lane revoke' first"
             .formatted(userName, lane));
   }
 

@@ -20,11 +20,17 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 
 /** Gives the user of each {@link LaneGrant} of this host access to that lane's files and key. */
 public final class LaneGrants {
+  private static final long RETRY_INTERVAL_NANOS = 2_000_000_000;
+  private static final System.Logger LOGGER = System.getLogger(LaneGrants.class.getName());
+
   private final Path keyDirectory;
   private final List<Path> laneDirectories;
 
@@ -36,39 +42,86 @@ public final class LaneGrants {
 
   /**
    * Applies the stored grants to a prepared lane directory. A grant that fails is logged and leaves
-   * its lane closed, so that it cannot stop the venue.
+   * its lane closed, so that it cannot stop the venue. That of an unknown user is applied once the
+   * name is known, because an outage of the name service looks like a deleted user.
    */
   public static void restoreGrants(Path keyDirectory, Path laneDirectory, int laneCount) {
+    restoreGrants(keyDirectory, laneDirectory, laneCount, AccessControlLists::findUserId);
+  }
+
+  static void restoreGrants(
+      Path keyDirectory,
+      Path laneDirectory,
+      int laneCount,
+      Function<String, OptionalInt> userIdFinder) {
     for (int lane = 0; lane < laneCount; lane++) {
       try {
         LaneGrant grant = LaneGrant.read(keyDirectory, lane);
-        if (grant != null) {
-          restoreGrant(keyDirectory, laneDirectory, grant);
+        if (grant == null) {
+          continue;
+        }
+        OptionalInt userId = userIdFinder.apply(grant.userName());
+        try {
+          restoreGrant(keyDirectory, laneDirectory, grant, userId);
+        } finally {
+          if (userId.isEmpty()) {
+            Thread.ofPlatform()
+                .name("grant-retry")
+                .daemon()
+                .start(() -> retryGrant(keyDirectory, laneDirectory, grant, userIdFinder));
+          }
         }
       } catch (IOException | NovaraException exception) {
-        System.getLogger(LaneGrants.class.getName())
-            .log(
-                Level.ERROR,
-                "cannot restore the grant of lane " + lane + ": " + exception.getMessage());
+        logFailure(lane, exception);
       }
     }
   }
 
-  private static void restoreGrant(Path keyDirectory, Path laneDirectory, LaneGrant grant)
+  private static void retryGrant(
+      Path keyDirectory,
+      Path laneDirectory,
+      LaneGrant grant,
+      Function<String, OptionalInt> userIdFinder) {
+    OptionalInt userId = OptionalInt.empty();
+    while (userId.isEmpty() && grant.hasFile(keyDirectory)) {
+      LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+      userId = userIdFinder.apply(grant.userName());
+    }
+    try {
+      // The grant can have ended during a slow lookup.
+      if (grant.equals(LaneGrant.read(keyDirectory, grant.lane()))) {
+        restoreGrant(keyDirectory, laneDirectory, grant, userId);
+        LOGGER.log(Level.INFO, "lane " + grant.lane() + " is open to " + grant.userName());
+      }
+    } catch (IOException | NovaraException exception) {
+      logFailure(grant.lane(), exception);
+    }
+  }
+
+  private static void logFailure(int lane, Exception cause) {
+    LOGGER.log(Level.ERROR, "cannot restore the grant of lane " + lane + ": " + cause.getMessage());
+  }
+
+  /** {@code userId} is the one that the grant's user has now. */
+  private static void restoreGrant(
+      Path keyDirectory, Path laneDirectory, LaneGrant grant, OptionalInt userId)
       throws IOException {
-    if (grant.hasCurrentUserId()) {
+    if (userId.equals(OptionalInt.of(grant.userId()))) {
       setLaneAccess(laneDirectory, grant, READ_WRITE, true);
       setKeyAccess(keyDirectory, grant, READ);
       return;
     }
     String problem =
-        "%s does not have the user id %s on this host; run 'novara lane revoke', and grant the lane again"
-            .formatted(grant.userName(), Integer.toUnsignedString(grant.userId()));
+        "%s does not have the user id %s on this host; %srun 'novara lane revoke', and grant the lane again"
+            .formatted(
+                grant.userName(),
+                Integer.toUnsignedString(grant.userId()),
+                userId.isEmpty() ? "unless the name service is down, " : "");
     try {
       setLaneFileAccess(laneDirectory, grant, NONE);
       setKeyAccess(keyDirectory, grant, NONE);
     } catch (IOException exception) {
-      throw IoErrors.createException(problem + ". Until then that id keeps its access", exception);
+      throw IoErrors.createException(problem + ". That id's access cannot be removed", exception);
     }
     throw new NovaraException(problem);
   }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -60,6 +61,8 @@ public final class AccessControlLists {
           CAPTURE_ERRNO);
   private static final MethodHandle GETPWNAM =
       Libc.findFunction("getpwnam", FunctionDescriptor.of(ADDRESS, ADDRESS));
+  private static final MethodHandle GETPWUID =
+      Libc.findFunction("getpwuid", FunctionDescriptor.of(ADDRESS, JAVA_INT));
   private static final MethodHandle STRERROR =
       Libc.findFunction("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
 
@@ -76,6 +79,16 @@ public final class AccessControlLists {
           : OptionalInt.of(
               user.reinterpret(USER_ID_OFFSET + Integer.BYTES).get(JAVA_INT, USER_ID_OFFSET));
     }
+  }
+
+  /** Returns the name of the user with that id, if there is one. */
+  public static synchronized Optional<String> findUserName(int userId) {
+    var user = (MemorySegment) call(GETPWUID, userId);
+    if (user.address() == 0) {
+      return Optional.empty();
+    }
+    MemorySegment name = user.reinterpret(ADDRESS.byteSize()).get(ADDRESS, 0);
+    return Optional.of(name.reinterpret(Integer.MAX_VALUE).getString(0));
   }
 
   /** Returns the permissions in the entry of {@code userId}, or {@link #NONE}. */

@@ -13,6 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +92,42 @@ class LaneFileReplacementTest {
     assertThat(getUserPermissions(directory.resolve("lane-0.requests"), 54_321)).isZero();
     assertThat(getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
     assertThat(getUserPermissions(keys.resolve("lane1.key"), grant.userId())).isPositive();
+  }
+
+  @Test
+  void laneOpensWhenAnOutageOfTheNameServiceEnds() throws Exception {
+    restoreGrantsDuringOutage(() -> {});
+
+    assertThat(getUserPermissions(directory.resolve("lane-1.requests"), grant.userId()))
+        .isPositive();
+    assertThat(getUserPermissions(root.resolve("keys/lane1.key"), grant.userId())).isPositive();
+  }
+
+  @Test
+  void grantThatEndsDuringALookupOfItsUserStaysEnded() throws Exception {
+    restoreGrantsDuringOutage(() -> grants.removeGrant(grant));
+
+    assertThat(getUserPermissions(directory.resolve("lane-1.requests"), grant.userId())).isZero();
+    assertThat(getUserPermissions(root.resolve("keys/lane1.key"), grant.userId())).isZero();
+  }
+
+  /** The first two lookups fail. Returns when the thread of the third has ended. */
+  private void restoreGrantsDuringOutage(Runnable lastLookupAction) throws Exception {
+    var lookupCount = new AtomicInteger();
+    var retryThread = new CompletableFuture<Thread>();
+    LaneGrants.restoreGrants(
+        root.resolve("keys"),
+        directory,
+        2,
+        _ -> {
+          if (lookupCount.incrementAndGet() <= 2) {
+            return OptionalInt.empty();
+          }
+          lastLookupAction.run();
+          retryThread.complete(Thread.currentThread());
+          return OptionalInt.of(grant.userId());
+        });
+    retryThread.get(1, TimeUnit.MINUTES).join();
   }
 
   @Test
