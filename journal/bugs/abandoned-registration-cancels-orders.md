@@ -13,4 +13,4 @@ counts only until it is confirmed.
 **Cost.** None.
 
 **Test.** `DisconnectScenarioTest.abandonedRegistrationOnAStandbysHostIsNeverLogged` and `abandonedDisableRequestDoesNotEndANewerRegistration` failed before the fix.
-`LaneClientTest.closeWithdrawsAnUnconfirmedRegistration` was written after it. The reproduction passes on 696ae86.
+`LaneClientTest.closeWithdrawsAnUnconfirmedRegistration` fails if `close` releases no firm. The reproduction passes on 696ae86.

@@ -8,4 +8,4 @@
 
 **Fix.** The new files, and the count of replacements, are sparse. The sequencers drop the old files at once, and attach the lane when they can allocate its pages.
 
-**Test.** `LaneFileReplacementTest.needsNoFreeSpace`, written with the fix. The reproduction passes with the fix.
+**Test.** `LaneFileReplacementTest.needsNoFreeSpace`, which fails if the new files are allocated. The reproduction passes with the fix.

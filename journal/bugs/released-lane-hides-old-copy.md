@@ -5,5 +5,5 @@
 - **Cause:** The fix for [returning lanes](returned-lane-stops-gateway.md) accepts all markers since the release, and a marker does not name its store.
 - **Fix:** A store that cannot prove to be the latest forgets the release, and so exits at such a marker. Cost: a real return at the first start after a reboot
   needs one more start without the lane. That start would also hide an old copy.
-- **Test:** `LaneAvailabilityTest.aLaneReturnsFromAnotherGateway`. Its new part was not run without the fix.
+- **Test:** `LaneAvailabilityTest.aLaneReturnsFromAnotherGateway`. Its new part fails with the fix removed.
 - **Reproduction:** It passes.

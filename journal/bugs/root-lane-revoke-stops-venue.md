@@ -8,4 +8,4 @@
 
 **Fix.** The key directory and each lane directory are checked before any change.
 
-**Test.** `LaneFileReplacementTest.changesNothingInADirectoryThatOtherUsersControl`, written with the fix. The reproduction passes with the fix.
+**Test.** `LaneFileReplacementTest.changesNothingInADirectoryThatOtherUsersControl`, which fails with the fix removed. The reproduction passes with the fix.

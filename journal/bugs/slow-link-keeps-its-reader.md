@@ -5,4 +5,4 @@
 - **Cause:** The rate was checked only at a FINALITY. The replica had written its backlog into the link's buffers at once, with almost none between the records.
 - **Fix:** Each RECORDS message of a backlog checks it too.
 - **Test:** `SlowLinkTest`.
-- **Reproduction:** With the fix, the reader moved and was complete after 12 s. The test was not run without it.
+- **Reproduction:** With the fix, the reader moved and was complete after 12 s. The test fails with the fix removed.

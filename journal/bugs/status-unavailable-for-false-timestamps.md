@@ -6,4 +6,4 @@
 - **Fix:** It ignores a lane whose newest timestamp precedes the last sample at which that request was unpublished, or is more than a sample interval ahead. A first fix tolerated a whole second. Those requests still count as BUSY for their lane.
 - **Cost:** While no step becomes final, the replication thread reads one slot in each ring of a sending lane at each heartbeat.
 - **Limit:** An error below the sample interval gives the same samples as a request that the venue answered late, and still counts. `LaneMonitorTest.timestampsThatAreWrongByLessThanASampleIntervalAreNoStall` is expected to fail.
-- **Test:** `LaneMonitorTest.refusedRequestsWithFalseTimestampsAreNoStall`, written with the fix.
+- **Test:** `LaneMonitorTest.refusedRequestsWithFalseTimestampsAreNoStall`, which fails with the fix removed.
