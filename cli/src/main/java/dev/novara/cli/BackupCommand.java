@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     description = {
       "Copies a replica's log and snapshots, and verifies the copy. It never overwrites.",
       "It asks the running replicas, with this replica's key, and refuses if the copy could lack a final step.",
-      "For a stopped cluster, it needs the directories of three replicas on this host.",
+      "For a stopped cluster, all five replicas must be on this host, and four directories intact.",
       "The archive, the keys and the cluster file are not copied."
     })
 final class BackupCommand implements Runnable {

@@ -9,14 +9,18 @@ import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.ReplicaBackup;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StoredLog;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from the replicas' statuses which steps a backup must hold. */
 final class BackupFinality {
+  private static final int MAX_FAULT_COUNT = Limits.REPLICA_COUNT - Limits.QUORUM_SIZE;
+  private static final ReplicaStatus EMPTY_STATUS =
+      new ReplicaStatus(ReplicaState.EMPTY, false, false, 0, 0, 0, 0, 0, 0, 0, 0);
+
   private final ReplicaBackup.Origin origin;
   private final String name;
   private long maxFinalStep = Long.MAX_VALUE;
@@ -29,16 +33,16 @@ final class BackupFinality {
 
   /**
    * Returns the status that a replica would report after a start on {@code disk}, as far as a
-   * backup needs it, or null unless that is the intact directory of replica {@code index}.
+   * backup needs it. It is empty unless that is the intact directory of replica {@code index}.
    */
-  @Nullable ReplicaStatus readStoredStatus(Disk disk, int index) {
+  ReplicaStatus readStoredStatus(Disk disk, int index) {
     try {
       ReplicaBackup.Origin stored = ReplicaBackup.readOrigin(disk);
       var log = new StoredLog(disk);
       ReplicaIdentity own = origin.identity();
       if (!stored.identity().equals(new ReplicaIdentity(own.clusterId(), index, own.venue()))
           || log.findLossDefect() != null) {
-        return null;
+        return EMPTY_STATUS;
       }
       return new ReplicaStatus(
           ReplicaState.RESTARTED,
@@ -53,15 +57,15 @@ final class BackupFinality {
           0,
           0);
     } catch (NovaraException _) {
-      return null;
+      return EMPTY_STATUS;
     }
   }
 
   /** For a directory that no replica uses. {@code statuses} has the answers, by replica index. */
   ReplicaBackup.Finality evaluateStopped(Map<Integer, ReplicaStatus> statuses) {
-    List<ReplicaStatus> peers = listPeers(statuses);
-    OptionalLong bound = findMaxFinalStep(peers);
-    long knownStep = peers.stream().mapToLong(ReplicaStatus::finalStep).max().orElse(0);
+    OptionalLong bound = findMaxFinalStep(statuses);
+    long knownStep =
+        listPeers(statuses).stream().mapToLong(ReplicaStatus::finalStep).max().orElse(0);
     return new ReplicaBackup.Finality(0, Math.max(knownStep, bound.orElse(0)), bound);
   }
 
@@ -71,8 +75,7 @@ final class BackupFinality {
    */
   ReplicaBackup.@Nullable Finality evaluateRunning(Map<Integer, ReplicaStatus> statuses) {
     // Revoked steps lower the bound. Later steps do not count.
-    maxFinalStep =
-        Math.min(maxFinalStep, findMaxFinalStep(listPeers(statuses)).orElse(Long.MAX_VALUE));
+    maxFinalStep = Math.min(maxFinalStep, findMaxFinalStep(statuses).orElse(Long.MAX_VALUE));
     ReplicaStatus own = statuses.get(origin.identity().replicaIndex());
     if (own == null) {
       failure = name + " runs, but does not answer";
@@ -80,7 +83,7 @@ final class BackupFinality {
       failure = name + " has not caught up; back up another replica";
     } else if (maxFinalStep == Long.MAX_VALUE) {
       failure =
-          "fewer than %d replicas with a log answer, so %s may lack final steps"
+          "fewer than %d replicas are synced, and too few others answer, so %s may lack final steps"
               .formatted(Limits.QUORUM_SIZE, name);
     } else if (own.finalStep() < maxFinalStep) {
       failure =
@@ -117,13 +120,27 @@ final class BackupFinality {
 
   /**
    * A client learns that a step is final before the replicas do. But a quorum has flushed that
-   * step, so at most two of those that answered lack it.
+   * step, so at most two of those that answered never had it. As in an election, two that are not
+   * synced may have lost it by a rollback, or one if all answer and another is empty.
    */
-  private static OptionalLong findMaxFinalStep(List<ReplicaStatus> peers) {
-    return peers.stream()
-        .sorted(Comparator.comparingLong(ReplicaStatus::flushedStep))
-        .skip(Limits.REPLICA_COUNT - Limits.QUORUM_SIZE)
-        .mapToLong(ReplicaStatus::flushedStep)
+  private OptionalLong findMaxFinalStep(Map<Integer, ReplicaStatus> statuses) {
+    List<ReplicaStatus> peers = listPeers(statuses);
+    int rollbackCount =
+        statuses.size() == Limits.REPLICA_COUNT && peers.size() < statuses.size()
+            ? MAX_FAULT_COUNT - 1
+            : MAX_FAULT_COUNT;
+    return LongStream.concat(
+            sortFlushedSteps(peers, ReplicaState.SYNCED),
+            sortFlushedSteps(peers, ReplicaState.RESTARTED).skip(rollbackCount))
+        .sorted()
+        .skip(MAX_FAULT_COUNT)
         .findFirst();
+  }
+
+  private static LongStream sortFlushedSteps(List<ReplicaStatus> peers, ReplicaState state) {
+    return peers.stream()
+        .filter(status -> status.state() == state)
+        .mapToLong(ReplicaStatus::flushedStep)
+        .sorted();
   }
 }

@@ -70,7 +70,55 @@ final class BackupFinalityTest {
     setStatus(2, SYNCED, 9, 9);
     setStatus(3, SYNCED, 9, 9);
     assertThat(evaluator.evaluateStopped(statuses))
+        .isEqualTo(new ReplicaBackup.Finality(0, 9, OptionalLong.empty()));
+    setStatus(4, SYNCED, 12, 9);
+    assertThat(evaluator.evaluateStopped(statuses))
         .isEqualTo(new ReplicaBackup.Finality(0, 12, OptionalLong.of(12)));
+  }
+
+  /** Replicas 2 to 4 made step 12 final, and crashed before they stored that. */
+  @Test
+  void stoppedClusterNeedsAStepThatRolledBackReplicasLack() {
+    for (int rollbackCount = 1; rollbackCount <= 2; rollbackCount++) {
+      for (int index = 0; index < 5; index++) {
+        setStatus(index, RESTARTED, index < 2 + rollbackCount ? 10 : 12, 10);
+      }
+      assertThat(evaluator.evaluateStopped(statuses))
+          .isEqualTo(new ReplicaBackup.Finality(0, 12, OptionalLong.of(12)));
+    }
+  }
+
+  @Test
+  void stoppedClusterNeedsAllReplicasOfWhichOneMayBeEmpty() {
+    for (int index = 0; index < 4; index++) {
+      setStatus(index, RESTARTED, 10, 10);
+    }
+    assertThat(evaluator.evaluateStopped(statuses).maxFinalStep()).isEmpty();
+    setStatus(4, EMPTY, 0, 0);
+    assertThat(evaluator.evaluateStopped(statuses).maxFinalStep()).hasValue(10);
+    setStatus(3, EMPTY, 0, 0);
+    assertThat(evaluator.evaluateStopped(statuses).maxFinalStep()).isEmpty();
+  }
+
+  @Test
+  void runningReplicaWaitsForAStepThatARolledBackReplicaLacks() {
+    setStatus(0, SYNCED, 10, 10);
+    setStatus(1, SYNCED, 10, 10);
+    setStatus(2, RESTARTED, 10, 10);
+    assertThat(evaluator.evaluateRunning(statuses)).isNull();
+
+    setStatus(3, SYNCED, 12, 12);
+    setStatus(4, SYNCED, 12, 12);
+    assertThat(evaluator.evaluateRunning(statuses)).isNull();
+    assertThat(evaluator.getFailure()).contains("step 12 may be final");
+  }
+
+  @Test
+  void needsNoStepThatThreeSyncedReplicasLack() {
+    for (int index = 0; index < 5; index++) {
+      setStatus(index, index < 3 ? SYNCED : RESTARTED, index < 3 ? 10 : 12, 10);
+    }
+    assertThat(evaluator.evaluateRunning(statuses).minFinalStep()).isEqualTo(10);
   }
 
   @Test

@@ -33,6 +33,13 @@ class StoppedClusterBackupTest {
   }
 
   @Test
+  void acceptsOneLostDirectory() {
+    IoUtil.delete(directory.resolve("data/replica4").toFile(), false);
+
+    assertThat(runBackup(0).assertSuccess()).contains("up to step 20");
+  }
+
+  @Test
   void refusesUnlessThreeDirectoriesAreIntact() throws IOException {
     IoUtil.delete(directory.resolve("data/replica4").toFile(), false);
     Files.delete(directory.resolve("data/replica3/metadata"));

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +181,7 @@ public final class ReplicaBackup {
     String advice = "start the cluster and repeat the backup, or copy the directory as it is";
     if (finality.maxFinalStep.isEmpty()) {
       throw new NovaraException(
-          "%s is final through step %d, but may lack later steps: fewer than %d replicas answer or have an intact directory on this host; %s"
+          "%s is final through step %d, but may lack later steps: fewer than %d replicas are synced, and too few others answer or have an intact directory on this host; %s"
               .formatted(location, contents.finalStep, Limits.QUORUM_SIZE, advice));
     }
     if (contents.finalStep < finality.minFinalStep) {
@@ -256,8 +257,11 @@ public final class ReplicaBackup {
     try {
       for (Disk target : targets) {
         locks.push(target.acquireLock());
-        if (ReplicaDirectory.hasReplicaState(target) && !isInterrupted(target)) {
-          throw new NovaraException(target.getLocation() + " already holds a replica's files");
+        List<String> names = listCopiedFiles(target);
+        if (!names.isEmpty() && !isInterrupted(target)) {
+          throw new NovaraException(
+              "%s already holds a replica's files, or others with their names, such as '%s'"
+                  .formatted(target.getLocation(), names.getFirst()));
         }
       }
       Contents contents;
@@ -296,14 +300,21 @@ public final class ReplicaBackup {
   }
 
   private static void deleteCopiedFiles(Disk target) {
-    FileNames.listStateFiles(target).reversed().forEach(target::delete);
-    target.listFiles().stream()
-        .filter(
-            name ->
-                name.equals(FileNames.MANIFEST)
-                    || name.equals(FileNames.METADATA + FileNames.TEMPORARY_SUFFIX)
-                    || name.endsWith(FileNames.SEGMENT_SUFFIX + FileNames.TEMPORARY_SUFFIX))
-        .forEach(target::delete);
+    listCopiedFiles(target).forEach(target::delete);
+  }
+
+  /** Returns the files whose names a backup or restore uses, in the order of their deletion. */
+  private static List<String> listCopiedFiles(Disk target) {
+    return Stream.concat(
+            FileNames.listStateFiles(target).reversed().stream(),
+            target.listFiles().stream()
+                .filter(
+                    name ->
+                        name.equals(FileNames.MANIFEST)
+                            || name.equals(FileNames.METADATA + FileNames.TEMPORARY_SUFFIX)
+                            || name.endsWith(
+                                FileNames.SEGMENT_SUFFIX + FileNames.TEMPORARY_SUFFIX)))
+        .toList();
   }
 
   /** {@code confirmedIndex} is a block that is known to be final from another source. */

@@ -265,6 +265,16 @@ class ReplicaBackupTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "metadata.partial", "other.segment.partial"})
+  void backupKeepsAnUnrelatedFileInItsTarget(String name) {
+    target.open(name, Disk.Mode.CREATE).close();
+
+    assertThatThrownBy(() -> ReplicaBackup.createBackup(source, target, createRunningFinality(0)))
+        .hasMessageContainingAll("already holds", name);
+    assertThat(target.listFiles()).containsExactly(name);
+  }
+
   @Test
   void restoreNeverOverwritesTheResultOfAnotherRestore() {
     restoreBackup(backup);
