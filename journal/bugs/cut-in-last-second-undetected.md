@@ -7,7 +7,7 @@
   A backup copies the active segment only through its last group, because the replica fills the hole meanwhile.
   **Cost:** one more flush for each segment, and one more page write for each MiB.
 - **Test:** `SegmentReserveTest`: a cut at each page, and no false report after 2,000 power losses. It replaces `ReplicaBackupTest.inspectionFindsACutWithinTheLastSecondBeforeACrash`, which failed before the fix.
-- **No fix:** A segment that 0.4.0 wrote has no reserve, and the cut file is byte for byte that of an earlier crash. So is a file whose last groups are zeroed, or a segment that is emptied
-  before the metadata names it, one flush after its first. Only a second flushed write before each vote could record those groups, and the same fault can undo that write.
+- **No fix:** A segment that 0.4.0 wrote has no reserve, and the cut file is byte for byte that of an earlier crash. So is a file whose last groups are zeroed.
+  Only a second flushed write before each vote could record those groups, and the same fault can undo that write.
   `SegmentReserveTest.inspectionFinds*` are expected to fail.
 - **Reproduction:** On real processes, `inspect` reported the cut of the last flush on five of five killed replicas.

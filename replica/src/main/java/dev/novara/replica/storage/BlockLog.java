@@ -8,6 +8,7 @@ import dev.novara.protocol.block.ChainCursor;
 import dev.novara.protocol.block.LogPosition;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -263,6 +264,15 @@ public final class BlockLog {
 
   long getLastSequence() {
     return getSegments().getLast().sequence();
+  }
+
+  /**
+   * {@code recorder} gets the sequence of each segment before its first blocks count as flushed.
+   */
+  void setSegmentRecorder(LongConsumer recorder) {
+    synchronized (flushLock) {
+      writer.setRecorder(recorder);
+    }
   }
 
   /** Returns what is flushed now. */

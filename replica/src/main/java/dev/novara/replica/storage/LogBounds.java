@@ -89,6 +89,13 @@ record LogBounds(long firstBlockIndex, long lastSequence, long lastBlockIndex, b
     return new LogBounds(blockIndex, lastSequence, lastBlockIndex, hasReserve);
   }
 
+  /** A truncation may have preceded a new segment, so the last block is unknown for it. */
+  LogBounds withLastSequence(long sequence) {
+    return sequence == lastSequence
+        ? this
+        : new LogBounds(firstBlockIndex, sequence, 0, hasReserve);
+  }
+
   /** Reads only the last group. Damage before it is a defect of a block, and not of the end. */
   private static long findLastBlockIndex(Disk disk, Segment segment) {
     try (var reader = new SegmentReader(disk, null)) {

@@ -146,6 +146,8 @@ public final class ReplicaDirectory implements AutoCloseable {
       long firstIndex = Math.max(1, actual.firstBlockIndex() - (isStartDropped ? 1 : 0));
       metadata.updateBounds(
           old -> actual.withFirstBlockIndex(Math.min(old.firstBlockIndex(), firstIndex)));
+      log.setSegmentRecorder(
+          sequence -> metadata.updateBounds(old -> old.withLastSequence(sequence)));
       resources.clear();
       return new ReplicaDirectory(disk, lock, report, snapshot, metadata, log, snapshots);
     } finally {

@@ -3,6 +3,7 @@ package dev.novara.replica.storage;
 import dev.novara.protocol.block.LogPosition;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class SegmentWriter {
   private final NanoClock clock;
   private final int segmentBytes;
   private final @Nullable SegmentReserve reserve;
+  private @Nullable LongConsumer recorder;
   private Disk.@Nullable File file;
   private @Nullable Segment segment;
   private @Nullable Restart restart;
@@ -45,6 +47,10 @@ final class SegmentWriter {
     this.clock = clock;
     this.segmentBytes = segmentBytes;
     this.reserve = reserve;
+  }
+
+  void setRecorder(LongConsumer newRecorder) {
+    recorder = newRecorder;
   }
 
   /**
@@ -85,6 +91,10 @@ final class SegmentWriter {
     }
     if (position > 0) {
       recordedFinalBlockIndex = finalBlockIndex;
+    }
+    if (recorder != null && start.position().equals(active.base()) && !group.isEmpty()) {
+      // Until then, the file equals a spare if it is emptied, so its blocks must not get a vote.
+      recorder.accept(active.sequence());
     }
     cache.add(group.getBytes(), length);
     boolean isFirstGroup = position == 0;

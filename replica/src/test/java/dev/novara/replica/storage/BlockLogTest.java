@@ -102,14 +102,16 @@ class BlockLogTest {
   }
 
   @Test
-  void rollWithSpareCostsOneWriteAndOneFlush() throws Exception {
+  void rollWithSpareCostsOnlyAnUpdateOfTheMetadata() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);
     for (int count = 0; count < 50; count++) {
       directory.getMaintenanceAgent().doWork();
       BlockChain.appendBlock(directory.getLog(), chain.addBlock());
       long operationCount = disk.getOperationCount();
+      long sequence = directory.getLog().getLastSequence();
       directory.getLog().flush();
-      assertThat(disk.getOperationCount() - operationCount).isEqualTo(2);
+      boolean hasRolled = directory.getLog().getLastSequence() != sequence;
+      assertThat(disk.getOperationCount() - operationCount).isEqualTo(hasRolled ? 4 : 2);
     }
     assertThat(disk.listFiles()).hasSizeGreaterThan(10);
   }

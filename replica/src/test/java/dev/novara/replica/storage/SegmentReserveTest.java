@@ -40,6 +40,21 @@ class SegmentReserveTest {
   }
 
   @Test
+  void inspectionRestoreAndStartDetectThatANewSegmentIsEmptied() {
+    BlockLog log = BlockChain.openDirectory(disk, StorageSettings.SMALL).getLog();
+    while (log.getSegments().size() == 1) {
+      flushGroups(log, chain, 1);
+    }
+    String name = log.getSegments().getLast().getFileName();
+
+    SimulatedDisk cut = copyWithCut(name, 0);
+
+    assertThat(DirectoryInspection.inspect(cut).defects()).anyMatch(text -> text.contains(name));
+    assertThatThrownBy(() -> restoreBackup(cut)).hasMessageContaining("is not intact");
+    assertThat(BlockChain.openDirectory(cut, SETTINGS).getMetadata().isEmpty()).isTrue();
+  }
+
+  @Test
   void noPowerLossOrFullDiskIsReportedAsACut() {
     for (int seed = 0; seed < 2000; seed++) {
       SimulatedDisk failing = BlockChain.createFormattedDisk(seed);
