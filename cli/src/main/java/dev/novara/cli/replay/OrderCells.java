@@ -11,7 +11,9 @@ final class OrderCells {
   /** A data frame saves a column with empty cells as decimals. 15 digits are exact in a double. */
   private static final Pattern INTEGER = Pattern.compile("[+-]?(?:[0-9]{1,100}|[0-9]{1,15}\\.00?)");
 
-  private static final Pattern SPLIT_NUMBER = Pattern.compile("[1-9][0-9]{0,2},[0-9]{3}");
+  private static final Pattern ZERO = Pattern.compile("0(?:\\.00?)?");
+  private static final Pattern SPLIT_NUMBER =
+      Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}(?:\\.[0-9]+)?");
 
   private final OrderHeader header;
   private final CsvRow row;
@@ -53,7 +55,8 @@ final class OrderCells {
    */
   int findUnreadNumber() {
     int index = header.getIndex(OrderColumn.TYPE) + 1;
-    while (index < row.getFieldCount() && (isReadAsInteger[index] || !isInteger(index))) {
+    while (index < row.getFieldCount()
+        && (isReadAsInteger[index] || !(isInteger(index) || endsSplitDecimal(index)))) {
       index++;
     }
     Arrays.fill(isReadAsInteger, false);
@@ -72,6 +75,10 @@ final class OrderCells {
       }
     }
     return splitIndex;
+  }
+
+  boolean isZero(int index) {
+    return ZERO.matcher(row.getCell(index)).matches();
   }
 
   /** Returns the cell at {@code index} and the next one, with a comma between them. */
@@ -96,6 +103,13 @@ final class OrderCells {
     }
     isReadAsInteger[index] = true;
     return value;
+  }
+
+  /** A decimal in an unknown column is ordinary, so only those in the known ones count. */
+  private boolean endsSplitDecimal(int index) {
+    return row.startsWithDigitOrSign(index)
+        && Arrays.stream(OrderColumn.values()).anyMatch(column -> header.getIndex(column) == index)
+        && SPLIT_NUMBER.matcher(joinCells(index - 1)).matches();
   }
 
   private boolean isInteger(int index) {

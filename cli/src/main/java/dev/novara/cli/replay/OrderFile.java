@@ -115,7 +115,7 @@ final class OrderFile {
       firstUnreadNumber =
           formatPosition() + "cell %d is %s".formatted(index + 1, row.getCell(index));
     }
-    if (index >= 0 && !row.getCell(index).equals("0")) {
+    if (index >= 0 && !cells.isZero(index)) {
       recordSplitNumber(cells.findSplitNumber(index));
     }
     if (firstShortRowNumber != 0 && firstUnreadNumber != null) {

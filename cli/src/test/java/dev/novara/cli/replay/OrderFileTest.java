@@ -226,6 +226,12 @@ class OrderFileTest {
           1,limit,1,sell,1,500,10,     | cells 5 and 6 can be the one number 1,500
           1,market,1,sell,,25,000,     | cells 6 and 7 can be the one number 25,000
           1,limit,1,sell,5,1,000,000   | cells 6 and 7 can be the one number 1,000
+          1,limit,1,sell,101,1,500.0,  | cells 6 and 7 can be the one number 1,500.0
+          1,limit,1,sell,101,1,000.00, | cells 6 and 7 can be the one number 1,000.00
+          1,limit,1,sell,101,1,500.25, | cells 6 and 7 can be the one number 1,500.25
+          1,limit,1,sell,1,500.0,10,   | cells 5 and 6 can be the one number 1,500.0
+          1,limit,1,sell,101,+1,500,   | cells 6 and 7 can be the one number +1,500
+          1,limit,1,sell,101,1,500,0.0 | cells 6 and 7 can be the one number 1,500
           1,cancel,2,,,,1,500          | cells 7 and 8 can be the one number 1,500
           """)
   void aThousandsSeparatorInTheOnlyShortRowIsRefused(String row, String cause) {
@@ -241,6 +247,8 @@ class OrderFileTest {
       textBlock =
           """
           1,limit,1,sell,101,1,7,                             | 1,rest,1,1,101,1,,,
+          1,limit,1,sell,101,500.0,0.0,                       | 1,rest,1,1,101,500,,,
+          1,limit,1,sell,101,1,7.25                           | 1,rest,1,1,101,1,,,
           1,limit,1,sell,101,1,5000,                          | 1,rest,1,1,101,1,,,
           1,limit,1,sell,101,1,, / 1,limit,2,sell,101,500,0,  | 1,rest,1,1,101,1,,,/2,rest,1,2,101,500,,,
           1,limit,1,sell,101,1,500, / 1,limit,2,sell,101,1,7, | 1,rest,1,1,101,1,,,/2,rest,1,2,101,1,,,
