@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +62,14 @@ record ArchivedRange(Disk archive, String name, long lastStep, String digest) {
     }
   }
 
+  /** Describes each of {@code ranges} that is damaged, or lists a file that is not present. */
+  static List<String> listDefects(List<ArchivedRange> ranges, List<StoredFile> presentFiles) {
+    Set<String> names = presentFiles.stream().map(StoredFile::name).collect(Collectors.toSet());
+    return ranges.stream().map(range -> range.findDefect(names)).filter(Objects::nonNull).toList();
+  }
+
   /** Describes damage to the list, or a file of it that is not in {@code presentNames}. */
-  @Nullable String findDefect(Set<String> presentNames) {
+  private @Nullable String findDefect(Set<String> presentNames) {
     if (!digest.equals(StoredFile.computeDigest(archive, name))) {
       return name + " has changed since it was archived";
     }
@@ -74,7 +82,7 @@ record ArchivedRange(Disk archive, String name, long lastStep, String digest) {
           content.replace("\0", "").lines().filter(line -> !presentNames.contains(line)).toList();
       return missingNames.isEmpty()
           ? null
-          : "the copy lacks %d of the files that %s lists, first %s; if they were removed on purpose, remove that list too"
+          : "the archive lacks %d of the files that %s lists, first %s; if they were removed on purpose, remove that list too"
               .formatted(missingNames.size(), name, missingNames.getFirst());
     }
   }

@@ -56,7 +56,20 @@ final class DirectoryInspector implements StoredLog.Visitor {
       inspection.defects().addAll(archive.defects);
       inspection.notes().addAll(archive.notes);
     }
+    if (hasMetadata) {
+      inspection.defects().addAll(listRangeDefects(disk));
+    }
     return inspection;
+  }
+
+  private static List<String> listRangeDefects(Disk directory) {
+    Disk archive = directory.openArchive();
+    if (archive == null) {
+      return List.of();
+    }
+    // A prune adds its range after its files.
+    List<ArchivedRange> ranges = ArchivedRange.listRanges(archive);
+    return ArchivedRange.listDefects(ranges, StoredFile.listFiles(archive));
   }
 
   private static boolean isArchive(Disk disk) {

@@ -28,7 +28,7 @@ public final class LogArchive {
   private final SnapshotStore snapshots;
   private final Queue<String> defects = new ConcurrentLinkedQueue<>();
 
-  /** The last segment that {@link #copySegments} added. */
+  /** The last segment that {@link #copySegments} added since {@link #moveFiles} began a prune. */
   private volatile long lastCopiedSequence;
 
   LogArchive(Disk disk, BlockLog log, SnapshotStore snapshots) {
@@ -71,6 +71,8 @@ public final class LogArchive {
    * @throws ArchiveFailureException if the archive cannot take a file; the log is then unchanged
    */
   int moveFiles(long blockIndex, LongConsumer startRecorder) {
+    // The operator may have removed the files of the previous prune.
+    lastCopiedSequence = 0;
     log.getMaintenance().completeCleanup();
     var intactNames = new ArrayList<String>();
     var damagedNames = new ArrayList<String>();

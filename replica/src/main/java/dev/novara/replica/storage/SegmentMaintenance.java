@@ -1,7 +1,7 @@
 package dev.novara.replica.storage;
 
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,7 +34,7 @@ final class SegmentMaintenance implements Agent {
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
   private final Queue<Runnable> cleanupTasks = new ConcurrentLinkedQueue<>();
   private final ReentrantLock cleanupLock = new ReentrantLock();
-  private final Set<Long> archivedSequences = ConcurrentHashMap.newKeySet();
+  private final Map<Long, String> archivedNames = new ConcurrentHashMap<>();
   private long nextWorkNanos;
   private long nextArchivalNanos;
 
@@ -119,13 +119,25 @@ final class SegmentMaintenance implements Agent {
   }
 
   void scheduleArchival(long sequence) {
-    scheduleFileTask(
-        sequence, archivedSequences.remove(sequence) ? disk::delete : this::archiveIfPresent);
+    String archivedName = archivedNames.remove(sequence);
+    scheduleFileTask(sequence, name -> moveToArchive(name, archivedName));
   }
 
-  private void archiveIfPresent(String name) {
-    if (disk.listFiles().contains(name)) {
+  /** The operator may have removed the earlier copy {@code archivedName}. */
+  private void moveToArchive(String name, @Nullable String archivedName) {
+    if (archivedName != null && isInArchive(archivedName)) {
+      disk.delete(name);
+    } else if (disk.listFiles().contains(name)) {
       disk.archive(name);
+    }
+  }
+
+  private boolean isInArchive(String archivedName) {
+    try {
+      Disk archive = disk.openArchive();
+      return archive != null && archive.listFiles().contains(archivedName);
+    } catch (DiskFailureException exception) {
+      throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
     }
   }
 
@@ -140,7 +152,7 @@ final class SegmentMaintenance implements Agent {
     try {
       String archivedName = StoredFile.computeArchivedName(disk, name);
       disk.addToArchive(name, archivedName);
-      archivedSequences.add(sequence);
+      archivedNames.put(sequence, archivedName);
       return archivedName;
     } finally {
       cleanupLock.unlock();

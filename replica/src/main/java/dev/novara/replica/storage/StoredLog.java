@@ -10,12 +10,9 @@ import dev.novara.replica.storage.RecoveryReport.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only view of a directory's log that tolerates damage. It takes no lock. */
@@ -37,15 +34,18 @@ public final class StoredLog {
 
   /** Opens the log without its archive. */
   public StoredLog(Disk disk) {
-    this(disk, List::of, List.of());
+    this(disk, SegmentChain.read(disk), List::of, List.of());
   }
 
   private StoredLog(
-      Disk disk, Supplier<List<StoredFile>> archivedFiles, List<ArchivedRange> ranges) {
+      Disk disk,
+      SegmentChain chain,
+      Supplier<List<StoredFile>> archivedFiles,
+      List<ArchivedRange> ranges) {
     this.disk = disk;
     this.archivedFiles = archivedFiles;
     this.ranges = ranges;
-    chain = SegmentChain.read(disk);
+    this.chain = chain;
   }
 
   /**
@@ -54,13 +54,19 @@ public final class StoredLog {
    */
   public static StoredLog openWithArchive(Disk disk) {
     if (ReplicaMetadata.readCopies(disk) != null) {
-      return new StoredLog(disk, () -> StoredFile.listArchivedFiles(disk), List.of());
+      SegmentChain chain = FileNames.retryAfterRemoval(disk, () -> SegmentChain.read(disk));
+      return new StoredLog(
+          new ArchiveFallbackDisk(disk, chain.segments()),
+          chain,
+          () -> StoredFile.listArchivedFiles(disk),
+          List.of());
     }
     // A prune adds its range after its segments.
     List<ArchivedRange> ranges = ArchivedRange.listRanges(disk);
     var files = new ArrayList<>(StoredFile.listFiles(disk));
     files.addAll(StoredFile.listArchivedFiles(disk));
-    return new StoredLog(findNewestSegment(files, disk), () -> files, ranges);
+    Disk newest = findNewestSegment(files, disk);
+    return new StoredLog(newest, SegmentChain.read(newest), () -> files, ranges);
   }
 
   /**
@@ -154,15 +160,11 @@ public final class StoredLog {
 
   /** Describes what a copy of an archive lacks of the prunes that reached {@code minStep}. */
   List<String> listRangeDefects(long minStep) {
-    Set<String> names =
-        ranges.isEmpty()
-            ? Set.of()
-            : archivedFiles.get().stream().map(StoredFile::name).collect(Collectors.toSet());
-    return ranges.stream()
-        .filter(range -> range.lastStep() >= minStep)
-        .map(range -> range.findDefect(names))
-        .filter(Objects::nonNull)
-        .toList();
+    return ranges.isEmpty()
+        ? List.of()
+        : ArchivedRange.listDefects(
+            ranges.stream().filter(range -> range.lastStep() >= minStep).toList(),
+            archivedFiles.get());
   }
 
   /** Returns the last step that the log, a snapshot or a backup's manifest shows as final. */

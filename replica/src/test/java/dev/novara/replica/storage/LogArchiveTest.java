@@ -289,6 +289,28 @@ final class LogArchiveTest {
   }
 
   @Test
+  void inspectionOfAReplicaNamesAnyMissingArchivedFile() {
+    Disk archive = disk.openArchive();
+    for (StoredFile file : StoredFile.listArchivedFiles(disk)) {
+      archive.rename(file.name(), "moved");
+      assertThat(DirectoryInspection.inspect(disk).defects())
+          .anyMatch(text -> text.contains(file.name()));
+      archive.rename("moved", file.name());
+    }
+  }
+
+  @Test
+  void archiveOfAReplicaMayLackItsFirstNames() throws Exception {
+    extendArchive(directory.getLog().getFlushedPosition().lastStep());
+    appendFinalDay(directory, chain);
+    directory.archiveSegments(Long.MAX_VALUE);
+    for (String name : disk.listArchivedFiles().stream().sorted().toList()) {
+      disk.openArchive().delete(name);
+      assertThat(DirectoryInspection.inspect(disk).defects()).isEmpty();
+    }
+  }
+
+  @Test
   void copyOfAnArchiveMayLackItsFirstNames() {
     SortedMap<String, byte[]> files = StoredBytes.readFiles(disk.openArchive());
     while (listSegments(files).size() > 1) {
@@ -354,6 +376,39 @@ final class LogArchiveTest {
     assertThat(archive.tryCloseSegments(step)).isTrue();
     assertThat(archive.copySegments(step)).isPositive();
     assertThat(archive.copySegments(step)).isZero();
+  }
+
+  @Test
+  void pruneExtendsAnArchiveThatWasEmptied() {
+    long step = directory.getLog().getFlushedPosition().lastStep();
+    extendArchive(step);
+    emptyArchive();
+
+    directory.archiveSegments(0);
+    directory.getArchive().copySegments(step);
+
+    assertThat(readPositions(disk.openArchive()))
+        .isEqualTo(chain.getPositions().subList(countArchived(0), chain.getBlockCount()));
+  }
+
+  @Test
+  void peersSnapshotArchivesASegmentWhoseEarlierCopyWasRemoved() throws Exception {
+    List<LogPosition> expected =
+        List.copyOf(chain.getPositions().subList(countArchived(0), chain.getBlockCount()));
+    extendArchive(directory.getLog().getFlushedPosition().lastStep());
+    emptyArchive();
+
+    chain.addBlock();
+    LogPrefix installed = chain.getPrefix(chain.getBlockCount());
+    BlockChain.writeSnapshot(directory.getSnapshots(), installed);
+    directory.restartLogAfter(installed);
+    directory.getLog().getMaintenance().completeCleanup();
+
+    assertThat(readPositions(disk)).isEqualTo(expected);
+  }
+
+  private void emptyArchive() {
+    disk.listArchivedFiles().forEach(disk.openArchive()::delete);
   }
 
   @Test
@@ -483,6 +538,33 @@ final class LogArchiveTest {
       assertThat(DirectoryInspection.inspect(source).defects()).isEmpty();
     }
     assertThat(disk.listFiles()).doesNotContain(oldestName);
+  }
+
+  @Test
+  void readerOfTheFilesSurvivesAPruneAtAnyOperation() throws Exception {
+    appendFinalDay(directory, chain);
+    directory.close();
+    var image = disk.copyImage();
+    var remainingCount = new AtomicInteger(-1);
+    for (int openCount = 0; remainingCount.get() < 0; openCount++) {
+      var replica = new SimulatedDisk(1);
+      replica.restoreImage(image);
+      ReplicaDirectory running = BlockChain.openDirectory(replica);
+      remainingCount.set(openCount);
+      var source =
+          new ForwardingDisk(replica) {
+            @Override
+            public File open(String name, Mode mode) {
+              if (remainingCount.getAndDecrement() == 0) {
+                running.archiveSegments(Long.MAX_VALUE);
+              }
+              return super.open(name, mode);
+            }
+          };
+
+      assertThat(readPositions(source))
+          .isEqualTo(chain.getPositions().subList(countArchived(0), chain.getBlockCount()));
+    }
   }
 
   private int countArchived(int missingBlockCount) {
