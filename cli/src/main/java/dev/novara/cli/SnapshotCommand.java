@@ -35,18 +35,20 @@ final class SnapshotCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
-    long deadlineNanos = System.nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
     FeedAccess access =
         FeedAccess.load(configOption.readConfig(), Principal.OPERATOR, QUERY_TIMEOUT);
     try (FeedQueries queries = access.openQueries()) {
       Map<Integer, Long> awaitedBlocks = requestSnapshots(queries);
-      while (!awaitedBlocks.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      // A replica that does not answer delays each query, which must not count against the others.
+      long deadlineNanos = System.nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
+      for (boolean isLastPoll = false; !awaitedBlocks.isEmpty() && !isLastPoll; ) {
         Thread.sleep(POLL_INTERVAL);
+        isLastPoll = System.nanoTime() - deadlineNanos >= 0;
         queries.getStatuses().forEach(result -> removeIfEnded(awaitedBlocks, result));
       }
       for (int index : awaitedBlocks.keySet()) {
         reportFailure(
-            "replica%d has no snapshot after %d ms; its disk may be full"
+            "replica%d has no snapshot after %d ms; raise --timeout-ms, or see the cause in its log"
                 .formatted(index, timeoutMillis));
       }
     }

@@ -56,9 +56,11 @@ public final class ReplicaProcess implements AutoCloseable {
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     Credentials credentials = keys.loadCredentials(Principal.ofReplica(index));
     var identity = new ReplicaIdentity(keys.getClusterId(), index, config.venue());
-    Disk disk = diskDecorator.apply(new FileSystemDisk(config.replicas().get(index).directory()));
+    var fileSystemDisk = new FileSystemDisk(config.replicas().get(index).directory());
+    Disk disk = diskDecorator.apply(fileSystemDisk);
     ReplicaDirectory directory =
         resources.add(ReplicaDirectory.open(disk, identity, StorageSettings.DEFAULT, clock));
+    fileSystemDisk.createSpareArchive();
     Counters counters = Counters.create(config.getCountersPath("replica" + index));
     AsyncEventLog eventLog = resources.add(new AsyncEventLog(ReplicaProcess.class));
     Network network =

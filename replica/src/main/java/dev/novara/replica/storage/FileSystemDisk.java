@@ -13,11 +13,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,11 @@ public final class FileSystemDisk implements Disk {
   /** The lock file, which stays after the lock is released. */
   public static final String LOCK_NAME = "lock";
 
+  /** An empty subdirectory that becomes the archive, because a full disk can create none. */
+  private static final String SPARE_ARCHIVE_NAME = "archive.spare";
+
+  private static final Set<String> UNLISTED_NAMES =
+      Set.of(LOCK_NAME, ARCHIVE_NAME, SPARE_ARCHIVE_NAME);
   private static final OpenOption DIRECT = loadDirectOption();
 
   private final Path directory;
@@ -119,7 +126,7 @@ public final class FileSystemDisk implements Disk {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
           .map(path -> path.getFileName().toString())
-          .filter(name -> !name.equals(LOCK_NAME) && !name.equals(ARCHIVE_NAME))
+          .filter(name -> !UNLISTED_NAMES.contains(name))
           .sorted()
           .toList();
     } catch (IOException exception) {
@@ -162,6 +169,24 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
+  /**
+   * Lets the first archival succeed on a full disk. The name of the archive stays free, for an
+   * operator's link or copy.
+   */
+  public void createSpareArchive() {
+    try {
+      if (isArchiveAbsent()) {
+        createDirectoryDurably(directory.resolve(SPARE_ARCHIVE_NAME));
+      }
+    } catch (IOException _) {
+      // The replica needs no archive to run, and the first archival reports its own failure.
+    }
+  }
+
+  private boolean isArchiveAbsent() {
+    return Files.notExists(directory.resolve(ARCHIVE_NAME), LinkOption.NOFOLLOW_LINKS);
+  }
+
   @Override
   public void addToArchive(String name, String archivedName) {
     Path archive = directory.resolve(ARCHIVE_NAME);
@@ -169,6 +194,11 @@ public final class FileSystemDisk implements Disk {
       // Several replicas can share the archive, and have equal names and even equal files.
       Object inode = Files.getAttribute(directory.resolve(name), "unix:ino");
       Path temporary = archive.resolve(archivedName + "." + inode + FileNames.TEMPORARY_SUFFIX);
+      Path spare = directory.resolve(SPARE_ARCHIVE_NAME);
+      if (isArchiveAbsent() && Files.isDirectory(spare)) {
+        Files.move(spare, archive, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(directory);
+      }
       createDirectoryDurably(archive);
       Files.deleteIfExists(temporary);
       try {

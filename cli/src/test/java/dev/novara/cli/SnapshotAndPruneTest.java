@@ -1,0 +1,60 @@
+package dev.novara.cli;
+
+import static dev.novara.cli.CommandResult.runNovara;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotAndPruneTest {
+  @TempDir private Path directory;
+
+  /** The queries of the paused replica take longer than {@code --timeout-ms}. */
+  @Test
+  void pausedReplicaFailsNoSnapshotOfTheOthers() throws IOException {
+    Path file = StoredCluster.VERSION_3.unpackFiles(directory);
+    try (var cluster = LocalCluster.start(file, directory)) {
+      runNovara("snapshot", "-c", file).assertSuccess();
+      cluster.pause(Members.getMember(cluster.getConfig(), Role.REPLICA, 4));
+
+      assertThat(runNovara("snapshot", "--timeout-ms", 4000, "-c", file).assertSuccess())
+          .hasLineCount(4);
+    }
+  }
+
+  /** A full disk has no block for a new directory. */
+  @Test
+  void firstPruneCreatesNoDirectory() throws IOException {
+    Path file = StoredCluster.VERSION_3.unpackFiles(directory);
+    Path replica = directory.resolve("data/replica0");
+    try (var _ = LocalCluster.start(file, directory)) {
+      runNovara("snapshot", "-c", file).assertSuccess();
+      assertThat(replica.resolve("archive")).doesNotExist();
+      List<Object> expectedInodes = listSubdirectoryInodes(replica);
+
+      runNovara("prune", "-c", file).assertSuccess();
+
+      assertThat(replica.resolve("archive")).isNotEmptyDirectory();
+      assertThat(listSubdirectoryInodes(replica)).isEqualTo(expectedInodes);
+    }
+  }
+
+  private static List<Object> listSubdirectoryInodes(Path parent) throws IOException {
+    var inodes = new ArrayList<Object>();
+    try (Stream<Path> paths = Files.list(parent)) {
+      for (Path path : paths.filter(Files::isDirectory).toList()) {
+        inodes.add(Files.getAttribute(path, "unix:ino"));
+      }
+    }
+    return inodes;
+  }
+}
