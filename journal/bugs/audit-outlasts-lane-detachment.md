@@ -8,4 +8,4 @@
 - **Failed attempt:** e6dde51 stopped the audit's damage after 30 truncations. That made a fault test's workload smaller, and is reverted.
 - **Rejected:** A quiet time of at most 20 s. It would let a lane stall the rounds 73,000 times a day instead of 800.
 - **What remains:** The audit allows 90 s for the lane to return at its end. A sixth detachment by one process lasts longer; it needs a pause of 80 s in the damage, and no restart of that sequencer.
-- **Test:** `LaneFileRestorerTest`, seen to fail before the fix.
+- **Test:** `LaneFileRestorerTest`, seen to fail before the fix. The original audit passes that seed with `--duration-s 60`: 75 faults and 111 truncations. It had failed at its 44th fault.

@@ -88,14 +88,17 @@ final class KeyIssuer {
   /** {@code keyStep} was current when the command began. */
   void replaceGrantedKey(long keyStep) {
     long bound = findBound();
-    if (isUngranted(keyStep)
-        && keys.findKeyFileStep(holder).orElse(keyStep) < keyStep
-        && keyStep >= bound) {
+    boolean isOtherHostsKey = keys.findKeyFileStep(holder).orElse(keyStep) < keyStep;
+    if (isUngranted(keyStep) && isOtherHostsKey && keyStep >= bound) {
       System.out.printf("This host's key of %s is already revoked.%n", holder.getName());
       keys.recordRevocation(holder, keyStep);
       writeKeyFile(keyStep);
     } else {
       writeKeyFile(revokeKey(keyStep, bound, GRANT_END_BIT));
+      if (isOtherHostsKey) {
+        System.out.println(
+            "The revoked key was issued on another host. If the lane is to stay granted there, repeat 'novara lane grant' there.");
+      }
     }
   }
 

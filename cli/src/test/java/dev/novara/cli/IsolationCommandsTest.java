@@ -41,6 +41,7 @@ import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Lane 0 has the firms 0 and 2, and lane 1 the firms 1 and 3. */
@@ -137,13 +138,32 @@ class IsolationCommandsTest {
     // A copy from before the revocation must not spare the key of a later grant.
     grantLaneZero(cluster.getConfigFile());
     FeedAccess nextGrantedKey = loadKey(lane);
-    runNovara("lane", "revoke", "--lane=0", "-c", oldHost).assertSuccess();
+    assertThat(runNovara("lane", "revoke", "--lane=0", "-c", oldHost).assertSuccess())
+        .contains("repeat 'novara lane grant' there");
     assertKeyIsRevoked(nextGrantedKey, 0);
 
     Files.delete(config.keyDirectory().resolve("lane0.key"));
     grantLaneZero(cluster.getConfigFile());
     queryOrders(loadKey(lane), 0);
     runCommand("lane", "revoke", "--lane=0").assertSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a host cannot tell to which user another host has given the current key",
+      withExceptions = AssertionError.class)
+  void laneRevokeSparesTheKeyOfAnotherHostsNewUser() throws IOException {
+    Path otherHost = copyKeyDirectory("in-turn");
+    List.of(otherHost, cluster.getConfigFile()).forEach(IsolationCommandsTest::grantLaneZero);
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+    runCommand("lane", "grant", "--lane=0", "--user=root", "--firms=0,2,6").assertSuccess();
+    try {
+      runNovara("lane", "revoke", "--lane=0", "-c", otherHost).assertSuccess();
+
+      runCommand("book", "--lane=0").assertSuccess();
+    } finally {
+      runCommand("lane", "revoke", "--lane=0").assertSuccess();
+    }
   }
 
   @Test
