@@ -280,6 +280,9 @@ final class FixSession {
     callSession(
         () -> {
           session.next();
+          if (session.sentLogout() && timer.isLogoutTimedOut()) {
+            throw new IOException("the firm did not confirm the Logout");
+          }
           if (!session.isLoggedOn() || heldLogon != null) {
             return;
           }
@@ -388,6 +391,8 @@ final class FixSession {
     }
     if (!message.getHeader().getString(BeginString.FIELD).equals(FixVersions.BEGINSTRING_FIX44)) {
       session.next(message);
+      // QuickFIX/J counts it as the expected message, whatever its number.
+      store.setNextTargetMsgSeqNum(expectedNumber + (number == expectedNumber ? 1 : 0));
     } else if (type.equals(MsgType.LOGON)) {
       holdLogon(Logon.parse(message, clock.nanoTime()));
     } else if (type.equals(MsgType.LOGOUT) && number >= expectedNumber && !session.sentLogout()) {
@@ -488,8 +493,11 @@ final class FixSession {
       logon.getHeader().setInt(MsgSeqNum.FIELD, expectedNumber);
     }
     session.next(logon);
-    if (followsGap) {
+    if (number != expectedNumber) {
+      // QuickFIX/J has counted it, also if it is invalid and its number is too low.
       store.setNextTargetMsgSeqNum(expectedNumber);
+    }
+    if (followsGap) {
       gapBuffer.addMessage(number, null);
       if (firmExpectedNumber < 0 && session.isLoggedOn()) {
         requestResend(number);
@@ -729,6 +737,8 @@ final class FixSession {
       String type = message.getHeader().getOptionalString(MsgType.FIELD).orElse("");
       if (type.equals(MsgType.LOGON) && logonExpectedNumber != 0) {
         message.setInt(NextExpectedMsgSeqNum.FIELD, logonExpectedNumber);
+      } else if (type.equals(MsgType.LOGOUT) && !session.sentLogout()) {
+        timer.recordLogout();
       }
     }
 

@@ -8,11 +8,15 @@ final class HeartbeatTimer {
   private static final double TEST_REQUEST_INTERVAL_COUNT = 1.5;
   private static final double TIMEOUT_INTERVAL_COUNT = 2.4;
 
+  /** That of QuickFIX/J has this length too, but starts again with each message that is sent. */
+  private static final long LOGOUT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final NanoClock clock;
   private long intervalNanos;
   private long lastSendNanos;
   private long lastReceiveNanos;
   private long lastTestRequestNanos;
+  private long logoutNanos;
 
   HeartbeatTimer(NanoClock clock) {
     this.clock = clock;
@@ -34,6 +38,15 @@ final class HeartbeatTimer {
 
   void recordTestRequest() {
     lastTestRequestNanos = clock.nanoTime();
+  }
+
+  void recordLogout() {
+    logoutNanos = clock.nanoTime();
+  }
+
+  /** The result is valid only after {@link #recordLogout}. */
+  boolean isLogoutTimedOut() {
+    return clock.nanoTime() - logoutNanos >= LOGOUT_TIMEOUT_NANOS;
   }
 
   boolean isHeartbeatDue() {

@@ -6,11 +6,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quickfix.DataDictionary;
 import quickfix.InvalidMessage;
 import quickfix.Message;
+import quickfix.MessageUtils;
 
 /** Splits a stream into FIX messages of a bounded length. */
 final class MessageReader {
@@ -18,6 +20,7 @@ final class MessageReader {
 
   private static final DataDictionary DICTIONARY = Dictionaries.loadWithUserTags();
   private static final String PREFIX = "8=FIX";
+  private static final Pattern BEGIN_FIELD = Pattern.compile("8=FIXT?\\.[0-9]\\.[0-9]\u0001");
   private static final Pattern LENGTH_FIELD = Pattern.compile("9=[0-9]{1,9}\u0001");
   private static final int MAX_FIELD_BYTES = "9=123456789\u0001".length();
   private static final int TRAILER_BYTES = "10=000\u0001".length();
@@ -34,7 +37,7 @@ final class MessageReader {
     input.mark(PREFIX.length() + 2 * MAX_FIELD_BYTES);
     String beginString =
         readText(input, PREFIX.length()).equals(PREFIX) ? PREFIX + readField(input) : "";
-    String lengthField = beginString.endsWith("\u0001") ? readField(input) : "";
+    String lengthField = BEGIN_FIELD.matcher(beginString).matches() ? readField(input) : "";
     if (!LENGTH_FIELD.matcher(lengthField).matches()) {
       input.reset();
       input.skipNBytes(1);
@@ -51,11 +54,20 @@ final class MessageReader {
   static @Nullable Message parseMessage(String text) {
     try {
       boolean hasTrailer = text.startsWith("\u000110=", text.length() - TRAILER_BYTES - 1);
-      return hasTrailer ? new Message(text, DICTIONARY, true) : null;
+      if (!hasTrailer) {
+        return null;
+      }
+      var message = new Message(text, DICTIONARY, true);
+      // QuickFIX/J skips its check after an error of the structure, which gets a Reject.
+      return message.getException() == null || hasValidChecksum(text) ? message : null;
     } catch (InvalidMessage | RuntimeException _) {
       // The exception's text would quote the message, which can hold a password.
       return null;
     }
+  }
+
+  private static boolean hasValidChecksum(String text) {
+    return text.endsWith(String.format(Locale.ROOT, "10=%03d\u0001", MessageUtils.checksum(text)));
   }
 
   /** Reads up to and including the next delimiter, or else {@link #MAX_FIELD_BYTES}. */

@@ -149,6 +149,23 @@ final class SessionTimingTest {
   }
 
   @Test
+  void aFirmThatIgnoresALogoutIsDisconnected() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.receive("35=0 34=2 52=" + formatTime(-600), "35=3", "35=5");
+    subject.advanceClock(1900);
+    subject.receive("35=0 34=3 52=" + formatTime(-600), "35=3", "35=5");
+    assertThat(subject.connection.isDisconnected()).isFalse();
+    subject.advanceClock(100);
+    subject.receive(ORDER + "34=4 11=a");
+    assertThat(subject.requests).isEmpty();
+    assertThat(subject.connection.isDisconnected()).isTrue();
+
+    subject.logOn("34=4", "35=A");
+    subject.advanceClock(2000);
+    assertThat(subject.connection.isDisconnected()).isFalse();
+  }
+
+  @Test
   void aGapThatRemainsIsRequestedAgain() throws Exception {
     subject.logOn("34=1", "35=A");
     subject.receive("35=1 34=3 112=x", "35=2 7=2 16=0");
