@@ -80,9 +80,18 @@ final class CommandParser {
           UnderlyingSymbol.FIELD,
           UnderlyingSecurityID.FIELD);
 
-  /** They describe a named instrument. Without one, they select a class of instruments. */
-  private static final List<Integer> INSTRUMENT_CLASS_TAGS =
-      List.of(Product.FIELD, CFICode.FIELD, SecurityType.FIELD);
+  /** In a mass cancel that names no instrument, any other field selects a class of instruments. */
+  private static final List<Integer> UNRESTRICTED_MASS_CANCEL_TAGS =
+      List.of(
+          ClOrdID.FIELD,
+          SecondaryClOrdID.FIELD,
+          MassCancelRequestType.FIELD,
+          TransactTime.FIELD,
+          SecurityIDSource.FIELD,
+          Text.FIELD,
+          EncodedTextLen.FIELD,
+          EncodedText.FIELD,
+          Tags.SELF_TRADE_PREVENTION);
 
   /** Each of these fields may state the one value that the venue implements. */
   private static final Map<Integer, String> FIXED_VALUES_BY_TAG =
@@ -207,7 +216,12 @@ final class CommandParser {
             "unknown_symbol: MassCancelRequestType(530)=1 needs Symbol(55)",
             OrdRejReason.UNKNOWN_SYMBOL);
       }
-      rejectTags(INSTRUMENT_CLASS_TAGS);
+      for (var fields = message.iterator(); fields.hasNext(); ) {
+        int tag = fields.next().getTag();
+        if (!UNRESTRICTED_MASS_CANCEL_TAGS.contains(tag)) {
+          rejectAsUnsupported("tag " + tag);
+        }
+      }
     }
     rejectTags(UNSUPPORTED_MASS_CANCEL_TAGS);
   }

@@ -152,6 +152,15 @@ final class FirmTest {
     assertThat(subject.requests).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"207=XNYS", "106=Issuer", "470=US", "762=ADR", "167=CS"})
+  void aMassCancelThatSelectsInstrumentsByAnAttributeIsRejected(String field) throws Exception {
+    subject.exchange("35=q 11=a 530=7 " + field, "35=r 531=0 58=unsupported");
+    assertThat(subject.requests).isEmpty();
+    subject.exchange("35=q 11=b 530=7 526=x 58=note 354=1 355=x");
+    assertThat(subject.requests).hasSize(1);
+  }
+
   @Test
   void aReplacementForAnotherInstrumentIsRejectedButACancelIsNot() throws Exception {
     subject.exchange("35=D 11=a 54=1 44=90 38=1");
