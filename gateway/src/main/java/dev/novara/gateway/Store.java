@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,9 @@ final class Store implements AutoCloseable {
 
   /** About one request. Under such a load, waking the writer costs more than the overlap gains. */
   private static final int MAX_INLINE_CHANGE_COUNT = 16;
+
+  /** The log cleaner holds a record's lock while it reads the disk. Latches have this timeout. */
+  private static final long LOCK_TIMEOUT_MINUTES = 5;
 
   private static final byte[] DELETED = {};
   private static final long CACHE_BYTES = 128L << 20;
@@ -319,6 +323,7 @@ final class Store implements AutoCloseable {
 
   private void writeChanges(Map<Key, byte[]> encodedChanges) {
     Transaction transaction = environment.beginTransaction(null, null);
+    transaction.setLockTimeout(LOCK_TIMEOUT_MINUTES, TimeUnit.MINUTES);
     encodedChanges.forEach(
         (key, value) -> {
           if (value.length == 0) {

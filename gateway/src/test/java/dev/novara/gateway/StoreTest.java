@@ -8,6 +8,11 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sleepycat.je.DatabaseConfig;
+import com.sleepycat.je.DatabaseEntry;
+import com.sleepycat.je.Environment;
+import com.sleepycat.je.EnvironmentConfig;
+import com.sleepycat.je.Get;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ResultCode;
 import java.io.IOException;
@@ -17,6 +22,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +36,34 @@ final class StoreTest {
   private static final String LOG_FILE = "store/00000000.jdb";
 
   @TempDir private Path directory;
+
+  /** The cursor holds a record's read lock, as the log cleaner does while it waits for the disk. */
+  @Test
+  void aCommitOutlastsTheDefaultLockTimeout() throws Exception {
+    try (var subject = new InProcessFirm(directory, INSTRUMENT);
+        var executor = Executors.newSingleThreadExecutor();
+        var environment =
+            new Environment(
+                directory.resolve("store").toFile(),
+                new EnvironmentConfig().setTransactional(true));
+        var database =
+            environment.openDatabase(
+                null, "gateway", new DatabaseConfig().setTransactional(true))) {
+      subject.store.putValue(Table.LOG_MARKER, 0, 0L, 1L);
+      subject.store.commit(() -> {}).join();
+      subject.store.putValue(Table.LOG_MARKER, 0, 0L, 2L);
+      Future<?> commit;
+      try (var cursor = database.openCursor(null, null)) {
+        // Each commit changes the first record.
+        assertThat(cursor.get(new DatabaseEntry(), new DatabaseEntry(), Get.FIRST, null))
+            .isNotNull();
+        commit = executor.submit(() -> subject.store.commit(() -> {}).join());
+        assertThatThrownBy(() -> commit.get(2, TimeUnit.SECONDS))
+            .isInstanceOf(TimeoutException.class);
+      }
+      commit.get();
+    }
+  }
 
   /**
    * Release 0.2.0 wrote the fixture. It has sent seven reports and queued one. Its orders are for
