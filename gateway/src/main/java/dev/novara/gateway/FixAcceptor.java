@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +44,10 @@ final class FixAcceptor implements AutoCloseable {
 
   private static final long DISCARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(10);
+
+  /** It replaces {@link #LOGON_TIMEOUT} once the firm has authenticated, and the gateway works. */
+  private static final Duration LANE_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_WARNINGS_PER_SECOND = 20;
 
@@ -99,7 +105,8 @@ final class FixAcceptor implements AutoCloseable {
       try {
         Socket socket = serverSocket.accept();
         addUnauthenticatedSocket(socket);
-        Thread.startVirtualThread(() -> serveSocket(socket));
+        Future<?> logonTimeout = scheduleClose(socket, LOGON_TIMEOUT);
+        Thread.startVirtualThread(() -> serveSocket(socket, logonTimeout));
       } catch (IOException exception) {
         if (!serverSocket.isClosed()) {
           LOGGER.log(Level.WARNING, "cannot accept a connection: " + exception.getMessage());
@@ -114,9 +121,11 @@ final class FixAcceptor implements AutoCloseable {
       closeIfUnauthenticated(unauthenticatedSockets.getFirst());
     }
     unauthenticatedSockets.add(socket);
-    var unused =
-        timer.schedule(
-            () -> closeIfUnauthenticated(socket), LOGON_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private Future<?> scheduleClose(Socket socket, Duration timeout) {
+    return timer.schedule(
+        () -> closeIfUnauthenticated(socket), timeout.toSeconds(), TimeUnit.SECONDS);
   }
 
   private synchronized boolean removeUnauthenticatedSocket(Socket socket) {
@@ -171,7 +180,7 @@ final class FixAcceptor implements AutoCloseable {
     logons.put(connection, logon);
   }
 
-  private void serveSocket(Socket socket) {
+  private void serveSocket(Socket socket, Future<?> logonTimeout) {
     try (socket) {
       socket.setTcpNoDelay(true);
       var tlsSocket = (SSLSocket) tlsContext.getSocketFactory().createSocket(socket, null, true);
@@ -182,7 +191,9 @@ final class FixAcceptor implements AutoCloseable {
       }
       Logon logon = Logon.parse(message, System.nanoTime());
       checkPassword(logon);
-      if (!sessions.waitForLane(logon.firm(), LOGON_TIMEOUT)) {
+      logonTimeout.cancel(false);
+      var unused = scheduleClose(socket, LANE_TIMEOUT);
+      if (!sessions.waitForLane(logon.firm(), LANE_TIMEOUT)) {
         throw new ProtocolException("the lane of firm " + logon.firm() + " is not available");
       }
       var connection = new Connection(socket, tlsSocket);
@@ -194,7 +205,7 @@ final class FixAcceptor implements AutoCloseable {
     } catch (SSLException exception) {
       logWarning(
           "TLS failed with " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
-    } catch (IOException | InterruptedException exception) {
+    } catch (IOException | InterruptedException | RejectedExecutionException exception) {
       LOGGER.log(Level.DEBUG, "no logon from " + socket.getRemoteSocketAddress(), exception);
     } finally {
       removeUnauthenticatedSocket(socket);

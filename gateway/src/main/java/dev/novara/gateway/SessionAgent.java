@@ -52,6 +52,7 @@ final class SessionAgent implements Agent {
   private static final int MAX_LANE_BACKLOG = 1 << 20;
 
   private static final Duration QUERY_RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final long MAX_QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -213,7 +214,7 @@ final class SessionAgent implements Agent {
    */
   boolean waitForLane(int firm, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!tryQueryHistory(getLane(firm), timeout)) {
+    while (!tryQueryHistory(getLane(firm), deadlineNanos)) {
       Thread.sleep(QUERY_RETRY_INTERVAL);
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;
@@ -404,17 +405,21 @@ final class SessionAgent implements Agent {
   }
 
   /** A firm that had requests before this store held its lane has ClOrdIDs that the store lacks. */
-  private boolean tryQueryHistory(int lane, Duration timeout) {
+  private boolean tryQueryHistory(int lane, long deadlineNanos) {
     LaneState state = getLaneState(lane);
     synchronized (state) {
       if (state.isHistoryKnown) {
         return true;
       }
+      long timeoutNanos = Math.min(deadlineNanos - System.nanoTime(), MAX_QUERY_TIMEOUT_NANOS);
+      if (timeoutNanos <= 0) {
+        return false;
+      }
       try (var queries =
           FeedQueries.create(
               KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
               config.getFeedAddresses(),
-              timeout)) {
+              Duration.ofNanos(timeoutNanos))) {
         long step = queries.getFinalStep();
         for (int firm : queries.getFirms(step)) {
           if (queries.getFirstOrderStep(firm, step) <= step) {
