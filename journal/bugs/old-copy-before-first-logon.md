@@ -5,4 +5,4 @@
 - **Cause:** A store reads the markers only of the lanes that it has held, and those were idle.
 - **Fix:** A lane's first Logon logs a marker on every lane that the gateway already holds. A copy from before any Logon stays undetected: it has no position in the log,
   and acts as a lost `store` does. Exposing it needs a search of the whole log, which was not built.
-- **Test:** `GatewayRestartTest.theLogExposesACopyFromBeforeTheFirstLogonOfOneLane`. `aCopyFromBeforeAnyLogonDeniesNoRestingOrder` is expected to fail.
+- **Test:** `GatewayRestartTest.theLogExposesACopyFromBeforeTheFirstLogonOfOneLane`, on real processes. Without the fix it finds no marker. `aCopyFromBeforeAnyLogonDeniesNoRestingOrder` is expected to fail.

@@ -72,6 +72,10 @@ final class SessionAgent implements Agent {
   private final List<Runnable> committedActions = new ArrayList<>();
   private final Map<Integer, Firm> firms = new HashMap<>();
   private final Map<Integer, LaneState> laneStates = new HashMap<>();
+
+  /** The lanes whose missed steps may still expose the store as an old copy. */
+  private final Set<Integer> unverifiedLanes = new HashSet<>();
+
   private final ResultBacklog backlog = new ResultBacklog();
   private final Set<Connection> connections = new HashSet<>();
   private long nextTimerNanos = System.nanoTime();
@@ -168,6 +172,10 @@ final class SessionAgent implements Agent {
       var state = new LaneState();
       state.endPoint = point;
       state.isHistoryKnown = point != null;
+      if (point != null && store.mayBeOldCopy()) {
+        unverifiedLanes.add(lane);
+        store.setMemoryMarkerEnabled(false);
+      }
       if (store.mayBeOldCopy()) {
         // The markers since the release can be those of a later state of this store.
         store.deleteValue(Table.RELEASED_LANE, lane, 0L);
@@ -315,6 +323,8 @@ final class SessionAgent implements Agent {
         () -> {
           saveResumePoints();
 
+          unverifiedLanes.remove(lane);
+          store.setMemoryMarkerEnabled(unverifiedLanes.isEmpty());
           state.mayRepeatReports = false;
           state.isReturning = false;
           store.deleteValue(Table.RELEASED_LANE, lane, 0L);
@@ -502,6 +512,11 @@ final class SessionAgent implements Agent {
     LaneState state = getLaneState(lane);
     if (state.isRecovered
         && System.nanoTime() - state.markerNanos >= LogMarker.INTERVAL.toNanos()) {
+      if (!unverifiedLanes.isEmpty()) {
+        // The latest store would take the marker of an old copy for that of a later one.
+        state.hasUnmarkedEvents = true;
+        return;
+      }
       state.markerNanos = System.nanoTime();
       state.hasUnmarkedEvents = false;
       long timeMillis = Math.max(state.markerMillis + 1, System.currentTimeMillis());

@@ -87,7 +87,9 @@ final class Store implements AutoCloseable {
   private final ProcessLock lock;
   private final Environment environment;
   private final Database database;
+  private final CommitMarker diskMarker;
   private final List<CommitMarker> markers;
+  private boolean isMemoryMarkerEnabled = true;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fix-store").factory());
   private final boolean mayBeOldCopy;
@@ -170,7 +172,7 @@ final class Store implements AutoCloseable {
         environment.openDatabase(
             null, "gateway", new DatabaseConfig().setAllowCreate(true).setTransactional(true));
     var memoryMarker = new CommitMarker(memoryMarkerFile);
-    var diskMarker = new CommitMarker(diskMarkerFile);
+    diskMarker = new CommitMarker(diskMarkerFile);
     markers = List.of(memoryMarker, diskMarker);
     Identity stored =
         Objects.requireNonNullElse(
@@ -202,6 +204,11 @@ final class Store implements AutoCloseable {
   /** Returns true if nothing proved at the start that no later state of this store existed. */
   boolean mayBeOldCopy() {
     return mayBeOldCopy;
+  }
+
+  /** Disable it while the store may be an old copy, which that marker would declare the latest. */
+  void setMemoryMarkerEnabled(boolean isEnabled) {
+    isMemoryMarkerEnabled = isEnabled;
   }
 
   /** Returns true if the gateway had another store before this one. */
@@ -299,11 +306,12 @@ final class Store implements AutoCloseable {
     }
     changes = new HashMap<>();
     lastCommitChanges = encodedChanges;
+    List<CommitMarker> enabledMarkers = isMemoryMarkerEnabled ? markers : List.of(diskMarker);
     lastCommit =
         CompletableFuture.runAsync(
             () -> {
               writeChanges(encodedChanges);
-              markers.forEach(
+              enabledMarkers.forEach(
                   marker -> marker.setCommitCount(newIdentity.storeId, newIdentity.commitCount));
               release.run();
             },

@@ -272,6 +272,47 @@ final class GatewayRestartTest {
     }
   }
 
+  /** The missing key delays the lane that exposes the copy, as a slow replica does. */
+  @Test
+  void aRefusedOldCopyDoesNotBlockTheLatestStore() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1).logOn("");
+        var idleClient = venue.createClient(2).logOn("")) {
+      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      copyGatewayDirectory(venue);
+      long copyMillis = System.currentTimeMillis();
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      waitForMarker(venue, copyMillis);
+      venue.cluster.kill(GATEWAY);
+      copyDirectory(gatewayDirectory, directory.resolve("latest"));
+
+      restoreGatewayDirectory(venue);
+      Path keyFile = venue.config.keyDirectory().resolve("lane1.key");
+      Path movedFile = Files.move(keyFile, keyFile.resolveSibling("moved"));
+      for (int attempt = 0; attempt < 2; attempt++) {
+        venue.cluster.kill(GATEWAY);
+        venue.restartGateway();
+        sendUntilAccepted(idleClient.logOn(" 141=Y"), "35=D 54=2 44=100 38=5 11=" + attempt);
+        // The copy gets more commits than the latest store has.
+        for (int index = 0; index < 50; index++) {
+          idleClient.exchange("35=H 11=unknown 54=2", "150=I");
+        }
+        idleClient.logOut();
+      }
+      Files.move(movedFile, keyFile);
+      waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+      assertThat(venue.cluster.getProcess(GATEWAY).describeExit()).contains("is an old copy");
+
+      IoUtil.delete(gatewayDirectory.toFile(), false);
+      copyDirectory(directory.resolve("latest"), gatewayDirectory);
+      long startMillis = System.currentTimeMillis();
+      venue.restartGateway();
+      idleClient.logOn(" 141=Y");
+      client.logOn("").exchange("35=H 11=a 54=2", "150=I 39=0");
+      waitForMarker(venue, startMillis);
+    }
+  }
+
   private void copyGatewayDirectory(GatewayCluster venue) throws IOException {
     venue.cluster.pause(GATEWAY);
     copyDirectory(venue.config.gateways().getFirst().directory(), directory.resolve("copy"));
