@@ -3,6 +3,6 @@
 - **Found by:** an independent model tester of the FIX gateway's fixes.
 - **Symptom:** The firm had sent one request on another host. Its session ended, the lead returned, and it logged on within 3 s, under the old registration.
 - **Cause:** The [fix for takeovers](stale-disconnect-cancel.md) dropped the gateway's cancel at once, although the registration had not yet timed out.
-- **Fix:** Without a cancel of the venue, it is dropped only after two timeouts. They must be [without an outage](cancel-dropped-during-outage.md), and it is [withheld](returned-lead-cancels-taken-over-firm.md) until then.
-- **Test:** `RegistrationTrackerTest.aRequestOnAnotherHostTakesTheSessionsCancelOver` fails if the cancel is dropped at once. `RequestSchedulerTest` was not run without its part of the fix.
-- **Reproduction:** It passes.
+- **Fix:** Without a cancel of the venue, it was dropped only after two timeouts. That [failed during outages](cancel-dropped-during-outage.md), so a request alone no longer counts as a takeover.
+- **Test:** `RegistrationTrackerTest.aRequestOnAnotherHostLeavesTheCancelUntilTheVenueHasCanceled`.
+- **Reproduction:** It passed with the first fix.

@@ -8,6 +8,6 @@ then logs the end of the registration, and that client's orders rest for good.
 **Cause.** `LaneLink.hasNoOwnRegistration` is false in every local epoch, although `RegistrationTracker` has seen the other program's registration.
 
 **Fix.** The end of a registration waits for the lane's catch-up, and is not sent if the last one in the feed is of another host or has another timeout than the gateway's.
-The log names no sender, so one of exactly 3 s that a program made on the gateway's host counts as the gateway's.
+The log names no sender, so the gateway has [a timeout of its own](start-ends-equal-registration.md).
 
 **Test.** `GatewayRestartTest.aStartOnTheLeadingHostKeepsAnotherProgramsRegistration`, which failed before the fix.

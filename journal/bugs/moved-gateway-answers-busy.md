@@ -5,5 +5,5 @@
 - **Cause:** The gateway took the replicas' flushed steps for all steps of that sequencer, which can still send more.
 - **Fix:** It uses them only if a majority receives that sequencer's heartbeats, and otherwise waits. A sequencer whose encoder stalls sends heartbeats for the settle time,
   so the gateway also waits for that time and two election timeouts after its start. Cost: such an order has no answer until then, nor while no sequencer runs.
-- **Test:** `LeaderLocationTest.aRemoteSequencerThatIsSilentDecidesNoRequest`, which failed before the fix, and `heartbeatsDecideNoRequestWhileTheEncoderMayBeStalled`.
+- **Test:** `LeaderLocationTest.aRemoteSequencerThatIsSilentDecidesNoRequest` and `heartbeatsDecideNoRequestWhileTheEncoderMayBeStalled`. Each fails without its part of the fix.
 - **Reproduction:** There is none.

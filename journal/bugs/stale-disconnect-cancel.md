@@ -5,7 +5,6 @@
 - **Cause:** Nothing ended the waiting mass cancel.
 - **Fix:** The lane drops it if its feed shows the venue's cancel of that firm, and no order of the gateway follows that step or is still open. If the lane
   can send before its feed has that step, both cancels remain. The first attempt ignored a cancel of the venue during the session, and another tester
-  found that case: it counts too, unless this host leads and so renews the registration. So does a request of the firm on another host, whose program either takes the
-  registration over or lets it time out. That cancel is dropped [after 6 s](dropped-cancel-then-next-logon.md).
+  found that case: it counts too, unless this host leads and so renews the registration. So does [another program's change of the registration](cancel-dropped-during-outage.md).
 - **Test:** `GatewayRestartTest.anEndedSessionThatTheVenueHasCanceledRemovesNoLaterOrder` and `aSessionThatEndsAfterTheVenuesCancelHasNoSecondOne`. The first failed before the fix; the second was not run without its fix.
 - **Reproduction:** Both pass. That of the takeover was not rerun.

@@ -23,6 +23,10 @@ final class DisconnectState {
   /** Whether the log may hold a registration. */
   private final Counter registrationFlag;
 
+  // The firm's RegistrationTracker.Status after its last reported step.
+  private final Counter obsoleteCancelFlag;
+  private final Counter foreignRegistrationFlag;
+
   /** Whether the Logon that waits asks for it, or null if none waits. */
   private @Nullable Boolean isRequested;
 
@@ -36,6 +40,20 @@ final class DisconnectState {
     this.pendingRequests = pendingRequests;
     sessionFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
     registrationFlag = store.loadCounter(firm, "may_be_registered", sessionFlag.getValue());
+    obsoleteCancelFlag = store.loadCounter(firm, "is_cancel_obsolete", 0);
+    foreignRegistrationFlag = store.loadCounter(firm, "has_foreign_registration", 0);
+  }
+
+  RegistrationTracker.Status getStatus() {
+    return new RegistrationTracker.Status(
+        obsoleteCancelFlag.getValue() != 0, foreignRegistrationFlag.getValue() != 0);
+  }
+
+  void setStatus(RegistrationTracker.Status status) {
+    if (!status.equals(getStatus())) {
+      obsoleteCancelFlag.setValue(status.isCancelObsolete() ? 1 : 0);
+      foreignRegistrationFlag.setValue(status.hasForeignRegistration() ? 1 : 0);
+    }
   }
 
   void setRequested(@Nullable Boolean isRequested) {

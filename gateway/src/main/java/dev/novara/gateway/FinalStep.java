@@ -28,6 +28,9 @@ final class FinalStep {
   /** The timeout of cancel on disconnect that the step sets, 0 if it ends one, or else -1. */
   long disconnectTimeoutNanos = -1;
 
+  /** The firm's status after this step, or null if the lane has not tracked it. */
+  RegistrationTracker.@Nullable Status registrationStatus;
+
   /** The firm's request, if the step was one. */
   @Nullable Result result;
 

@@ -99,6 +99,10 @@ final class Firm implements FixSession.Listener {
     return disconnectState.mayBeRegistered();
   }
 
+  RegistrationTracker.Status getRegistrationStatus() {
+    return disconnectState.getStatus();
+  }
+
   void confirmRegistration(DisconnectState.Change change) {
     disconnectState.confirmChange(change);
   }
@@ -126,6 +130,9 @@ final class Firm implements FixSession.Listener {
     if (step.step > appliedStep.getValue()) {
       appliedStep.setValue(step.step);
       appliedPartCount.setValue(0);
+      if (step.registrationStatus != null) {
+        disconnectState.setStatus(step.registrationStatus);
+      }
     }
     if (notices.closeNextNotice(new ResultName(step.epoch, step.step), true)) {
       return false;

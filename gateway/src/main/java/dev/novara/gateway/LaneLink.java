@@ -53,8 +53,11 @@ import org.jspecify.annotations.Nullable;
  * whole final steps, together with the point from which the next client must resume.
  */
 final class LaneLink implements LaneListener, AutoCloseable {
-  /** How long the gateway may be stopped before the venue cancels on disconnect. */
-  static final Duration DISCONNECT_TIMEOUT = Duration.ofSeconds(3);
+  /**
+   * How long the gateway may be stopped before the venue cancels on disconnect. The log names no
+   * sender, so the nanosecond distinguishes the gateway's registrations from other programs'.
+   */
+  static final Duration DISCONNECT_TIMEOUT = Duration.ofSeconds(3).plusNanos(1);
 
   private static final System.Logger LOGGER = System.getLogger(LaneLink.class.getName());
   private static final long OPEN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
@@ -167,7 +170,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     this.sessions = sessions;
     isClaimed = resumePoint != null;
     leaders = new LeaderLocation(config, gateway);
-    registrations = new RegistrationTracker(leaders::isLocalEpoch, reportedStep);
+    registrations = new RegistrationTracker(leaders::isLocalEpoch, System.nanoTime());
     needsSequencer = leaders.areAllSequencersLocal();
     marker = new LogMarker(gateway.directory().resolve("store"), markerMillis);
     nextStep = resumePoint == null ? 0 : resumePoint.getStep();
@@ -203,7 +206,12 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   void submitRequest(LaneRequest request, long creationNanos) {
-    needsSequencer |= request.command().kind() != Command.Kind.DISCONNECT_CANCEL;
+    if (request.command().kind() != Command.Kind.DISCONNECT_CANCEL) {
+      needsSequencer = true;
+    } else if (mayRegistrationEndEarly(request.firm())) {
+      // Once the registration is released, neither the client nor the venue blocks them.
+      scheduler.expireOrders(request.firm(), System.nanoTime());
+    }
     scheduler.addRequest(request, creationNanos, System.nanoTime());
   }
 
@@ -215,6 +223,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** Records that an earlier process may have left {@code firm} registered. */
   void markRegistration(int firm) {
     registrations.addRegistration(firm);
+  }
+
+  void restoreRegistrationStatus(int firm, long reportedStep, RegistrationTracker.Status status) {
+    registrations.restoreStatus(firm, reportedStep, status);
   }
 
   void scheduleMarker(long timeMillis) {
@@ -253,9 +265,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
           exception);
     }
     updateFeedState();
-    registrations.trackLeader(
-        finalSteps.getLastEpoch(), feed != null && feed.isCurrent(), System.nanoTime());
-    registrations.dropCancels(this::isRegisteredAgain, this::tryDropDisconnectCancel);
+    registrations.recordPoll(System.nanoTime());
+    if (isCaughtUp) {
+      registrations.dropCancels(this::isRegisteredAgain, this::tryDropDisconnectCancel);
+    }
     workCount += scheduler.offerRequests(System.nanoTime());
     // An ended session's cancel that was not dropped blocks the firm's next session.
     needsSequencer |= hasHadLogon && isCaughtUp && scheduler.hasRequests();
@@ -434,15 +447,20 @@ final class LaneLink implements LaneListener, AutoCloseable {
     return isRegistered(firm) && leaders.isLocalEpoch(finalSteps.getLastEpoch());
   }
 
+  /** Returns whether it has ended, or could end before the last orders of an ended session do. */
+  private boolean mayRegistrationEndEarly(int firm) {
+    return client == null
+        || client.isCancelOnDisconnectPending(firm)
+        || registrations.isCancelObsolete(firm)
+        || registrations.hasRecentStall(System.nanoTime());
+  }
+
   /** A second cancel of the session could only remove orders that other programs entered since. */
-  private boolean tryDropDisconnectCancel(int firm, Duration delay) {
+  private boolean tryDropDisconnectCancel(int firm) {
     boolean hasOpenOrderRequest =
         openRequests.values().stream()
             .anyMatch(request -> request.firm() == firm && !request.isCancel());
-    LaneRequest cancel =
-        hasOpenOrderRequest
-            ? null
-            : scheduler.removeDisconnectCancel(firm, System.nanoTime() - delay.toNanos());
+    LaneRequest cancel = hasOpenOrderRequest ? null : scheduler.removeDisconnectCancel(firm);
     if (cancel != null) {
       sessions.postResult(
           firm,
@@ -651,6 +669,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
       for (FinalStep step : steps) {
         attachRequest(step);
         registrations.trackStep(step);
+        step.registrationStatus = registrations.getStatus(step.firm);
         if (markerFirm < 0 && step.request != null) {
           markerFirm = step.firm;
         }

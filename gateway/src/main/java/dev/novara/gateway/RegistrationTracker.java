@@ -4,9 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
 /**
@@ -14,14 +12,10 @@ import java.util.function.IntPredicate;
  * registration can wait long for this host to lead, and must not hit another program's then.
  */
 final class RegistrationTracker {
-  /** By then a released registration has had its timeout, unless a program has taken it over. */
-  static final Duration TAKEOVER_DELAY = LaneLink.DISCONNECT_TIMEOUT.multipliedBy(2);
-
-  /** A feed that is not current for longer than this indicates an outage of the venue. */
-  private static final long MAX_FEED_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+  /** With a longer gap between two polls, an ended session's orders can outlive its timeout. */
+  private static final long MAX_POLL_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final IntPredicate isLocalEpoch;
-  private final long reportedStep;
 
   /** The log may hold a registration that this gateway has made for them. */
   private final Set<Integer> registeredFirms = new HashSet<>();
@@ -30,21 +24,39 @@ final class RegistrationTracker {
   private final Set<Integer> foreignRegistrationFirms = new HashSet<>();
 
   /**
-   * How long a session's cancel must have waited to be dropped, for the firms that since their last
-   * order were canceled by the venue, or have sent on another host.
+   * Since the gateway's last order or registration for them, the venue has canceled, or another
+   * program has changed their registration.
    */
-  private final Map<Integer, Duration> dropDelaysByFirm = new HashMap<>();
+  private final Set<Integer> obsoleteCancelFirms = new HashSet<>();
 
-  private int leaderEpoch;
-  private long lastCurrentNanos;
+  /** Up to its step, the gateway's own requests for a firm may no longer be recognized. */
+  private final Map<Integer, Long> reportedStepsByFirm = new HashMap<>();
 
-  /** How long the sequencer of {@link #leaderEpoch} has led without an outage. */
-  private long leadNanos;
+  private long lastPollNanos;
+  private long stallEndNanos;
 
-  /** Up to {@code reportedStep}, the gateway's own requests may no longer be recognized. */
-  RegistrationTracker(IntPredicate isLocalEpoch, long reportedStep) {
+  /** What the steps up to one have shown of a firm. It is stored with the firm's position. */
+  record Status(boolean isCancelObsolete, boolean hasForeignRegistration) {}
+
+  RegistrationTracker(IntPredicate isLocalEpoch, long nowNanos) {
     this.isLocalEpoch = isLocalEpoch;
-    this.reportedStep = reportedStep;
+    lastPollNanos = nowNanos;
+    stallEndNanos = nowNanos;
+  }
+
+  /** Continues with the {@code status} that an earlier process had after {@code reportedStep}. */
+  void restoreStatus(int firm, long reportedStep, Status status) {
+    reportedStepsByFirm.put(firm, reportedStep);
+    if (status.isCancelObsolete) {
+      obsoleteCancelFirms.add(firm);
+    }
+    if (status.hasForeignRegistration) {
+      foreignRegistrationFirms.add(firm);
+    }
+  }
+
+  Status getStatus(int firm) {
+    return new Status(isCancelObsolete(firm), hasForeignRegistration(firm));
   }
 
   /** Records a registration whose step the feed may not show. */
@@ -62,65 +74,65 @@ final class RegistrationTracker {
 
   /** Returns whether {@link #dropCancels} will drop a session's cancel of {@code firm}. */
   boolean isCancelObsolete(int firm) {
-    return dropDelaysByFirm.containsKey(firm);
+    return obsoleteCancelFirms.contains(firm);
   }
 
-  /** Measures the time in which the venue can run a released registration into its timeout. */
-  void trackLeader(int epoch, boolean isFeedCurrent, long nowNanos) {
-    long gapNanos = nowNanos - lastCurrentNanos;
-    if (epoch != leaderEpoch || gapNanos > MAX_FEED_GAP_NANOS) {
-      leaderEpoch = epoch;
-      leadNanos = 0;
-    } else if (isFeedCurrent) {
-      leadNanos += gapNanos;
+  void recordPoll(long nowNanos) {
+    if (nowNanos - lastPollNanos > MAX_POLL_GAP_NANOS) {
+      stallEndNanos = nowNanos;
     }
-    if (isFeedCurrent || leadNanos == 0) {
-      lastCurrentNanos = nowNanos;
-    }
+    lastPollNanos = nowNanos;
+  }
+
+  /** Returns whether the venue may not have seen a heartbeat since a stall of the lane's polls. */
+  boolean hasRecentStall(long nowNanos) {
+    return nowNanos - lastPollNanos > MAX_POLL_GAP_NANOS
+        || nowNanos - stallEndNanos < MAX_POLL_GAP_NANOS;
   }
 
   /** Takes each step in order, after its request was attached. */
   void trackStep(FinalStep step) {
     boolean isLocal = isLocalEpoch.test(step.epoch);
     boolean isVenueCancel = step.cancelCause == CancelCause.CANCEL_ON_DISCONNECT;
+    boolean isOwnRegistration =
+        isLocal && step.disconnectTimeoutNanos == LaneLink.DISCONNECT_TIMEOUT.toNanos();
+    boolean isForeignRegistration = step.disconnectTimeoutNanos > 0 && !isOwnRegistration;
     if (step.disconnectTimeoutNanos > 0 && isLocal) {
       registeredFirms.add(step.firm);
     } else if (step.disconnectTimeoutNanos >= 0) {
       registeredFirms.remove(step.firm);
     }
-    if (step.disconnectTimeoutNanos > 0
-        && (!isLocal || step.disconnectTimeoutNanos != LaneLink.DISCONNECT_TIMEOUT.toNanos())) {
+    if (isForeignRegistration) {
       foreignRegistrationFirms.add(step.firm);
     } else if (step.disconnectTimeoutNanos >= 0 || isVenueCancel) {
       foreignRegistrationFirms.remove(step.firm);
     }
-    if (step.request != null) {
-      if (!step.request.isCancel()) {
-        dropDelaysByFirm.remove(step.firm);
-      }
-    } else if (step.step > reportedStep && isVenueCancel) {
-      dropDelaysByFirm.put(step.firm, Duration.ZERO);
-    } else if (step.step > reportedStep && step.result != null && !isLocal) {
-      dropDelaysByFirm.putIfAbsent(step.firm, TAKEOVER_DELAY);
+    if (step.step <= reportedStepsByFirm.getOrDefault(step.firm, 0L)) {
+      return;
+    }
+    if (isOwnRegistration || (step.request != null && !step.request.isCancel())) {
+      obsoleteCancelFirms.remove(step.firm);
+    } else if (isVenueCancel
+        || isForeignRegistration
+        || (step.disconnectTimeoutNanos == 0 && !isLocal)) {
+      obsoleteCancelFirms.add(step.firm);
     }
   }
 
   /**
    * Offers each firm whose session needs no cancel of the gateway to {@code dropCancel}, which
-   * returns whether it has dropped one that had waited for the given delay.
+   * returns whether it has dropped one.
    *
    * @param isRenewed whether a firm's session has its registration again
    */
-  void dropCancels(IntPredicate isRenewed, BiPredicate<Integer, Duration> dropCancel) {
+  void dropCancels(IntPredicate isRenewed, IntPredicate dropCancel) {
     foreignRegistrationFirms.removeIf(isRenewed::test);
-    for (var firms = dropDelaysByFirm.keySet().iterator(); firms.hasNext(); ) {
+    for (var firms = obsoleteCancelFirms.iterator(); firms.hasNext(); ) {
       int firm = firms.next();
-      Duration delay = Objects.requireNonNull(dropDelaysByFirm.get(firm));
-      boolean isDecided = hasForeignRegistration(firm) || leadNanos >= delay.toNanos();
       if (isRenewed.test(firm)) {
         registeredFirms.add(firm);
         firms.remove();
-      } else if (isDecided && dropCancel.test(firm, delay)) {
+      } else if (dropCancel.test(firm)) {
         registeredFirms.remove(firm);
         firms.remove();
       }

@@ -99,17 +99,21 @@ final class RequestScheduler {
     return !queuesByFirm.isEmpty();
   }
 
-  /**
-   * Removes and returns the next request of {@code firm} if it is a cancel on disconnect that was
-   * queued by {@code lastQueueNanos}.
-   */
-  @Nullable LaneRequest removeDisconnectCancel(int firm, long lastQueueNanos) {
+  /** Fails the orders of {@code firm} instead of offering them, or offering them again. */
+  void expireOrders(int firm, long nowNanos) {
+    FirmQueue queue = queuesByFirm.get(firm);
+    if (queue != null) {
+      queue.limitOrderDeadlines(nowNanos);
+    }
+  }
+
+  /** Removes and returns the next request of {@code firm} if it is a cancel on disconnect. */
+  @Nullable LaneRequest removeDisconnectCancel(int firm) {
     FirmQueue queue = queuesByFirm.get(firm);
     if (queue == null
         || queue.offeredRequest != null
         || queue.requests.isEmpty()
-        || queue.requests.getFirst().request.command().kind() != Command.Kind.DISCONNECT_CANCEL
-        || queue.requests.getFirst().deadlineNanos - getCancelTimeoutNanos() - lastQueueNanos > 0) {
+        || queue.requests.getFirst().request.command().kind() != Command.Kind.DISCONNECT_CANCEL) {
       return null;
     }
     queue.resetBackOff();

@@ -208,6 +208,7 @@ final class SessionAgent implements Agent {
         if (firm.mayBeRegistered()) {
           link.markRegistration(number);
         }
+        link.restoreRegistrationStatus(number, firm.getAppliedStep(), firm.getRegistrationStatus());
         firm.onLogout();
         if (firm.orders.hasUpgradedOrders()) {
           link.watchCloses();

@@ -560,6 +560,76 @@ final class GatewayRestartTest {
     }
   }
 
+  /** The program polls no more, but a start of the gateway can take longer than its timeout. */
+  @Test
+  void aStartKeepsALocalProgramsRegistrationOfThreeSeconds() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      venue.cluster.kill(GATEWAY);
+      waitUntil(() -> countLoggedSteps(venue, "disconnect_cancel") == 1);
+      var options =
+          new LaneClientOptions().setCancelOnDisconnect(Duration.ofSeconds(3), client.firm);
+      Path laneDirectory = venue.config.gateways().getFirst().laneDirectory();
+      try (var laneClient = LaneClient.open(laneDirectory, 1, IDLE_LISTENER, options)) {
+        waitUntil(
+            () -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending(client.firm));
+      }
+
+      // A sequencer does not count its own pause towards the timeout.
+      List<Member> sequencers = Members.listByRole(venue.config, Role.SEQUENCER);
+      sequencers.forEach(venue.cluster::pause);
+      venue.restartGateway();
+      client.logOn("");
+      sequencers.forEach(venue.cluster::resume);
+
+      waitUntil(() -> countLoggedSteps(venue, "disconnect_cancel") == 2);
+    }
+  }
+
+  @Test
+  void aLogonThatEndsTheSessionsRegistrationKeepsAnotherPrograms() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      takeOverFirm(venue, client.firm);
+      long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
+
+      client.exchangeRaw(client.getLogonFields() + " 34=1 141=Y", "35=A");
+      returnLead(venue);
+
+      CloseHelper.close(client);
+      waitUntil(() -> venue.readGatewayCounter("fix_sessions") == 0);
+      sendUntilAccepted(client.logOn(" 141=Y"), "35=D 11=b 54=2 44=100 38=5");
+      assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
+      assertThat(countLoggedSteps(venue, "mass_cancel")).isZero();
+    }
+  }
+
+  @Test
+  void aRestartDoesNotReviveTheCancelOfAFirmThatWasTakenOver() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      takeOverFirm(venue, client.firm);
+      long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
+      // This report shows that the gateway has stored its position after the takeover.
+      venue.runCommand("firm", "cancel-all", "--firm", client.firm);
+      client.expect("150=4");
+      client.expect("150=4 58=canceled_by_operator");
+
+      venue.cluster.kill(GATEWAY);
+      venue.restartGateway();
+      returnLead(venue);
+
+      client.logOn("");
+      sendUntilAccepted(client, "35=D 11=b 54=2 44=100 38=5");
+      assertThat(countLoggedSteps(venue, "mass_cancel")).isZero();
+      assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
+    }
+  }
+
   @Test
   void aReturnOfTheLeadKeepsTheOrdersOfAProgramThatTookTheFirmOver() throws Exception {
     try (var venue = startTwoHosts();

@@ -8,17 +8,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RegistrationTrackerTest {
   private static final int LOCAL_EPOCH = 1;
   private static final int REMOTE_EPOCH = 2;
   private static final int FIRM = 7;
+  private static final long OWN_TIMEOUT_NANOS = LaneLink.DISCONNECT_TIMEOUT.toNanos();
 
   private final RegistrationTracker tracker =
-      new RegistrationTracker(epoch -> epoch == LOCAL_EPOCH, 1);
+      new RegistrationTracker(epoch -> epoch == LOCAL_EPOCH, 0);
   private long lastStep = 1;
-  private long nowNanos;
-  private Duration cancelAge = Duration.ZERO;
 
   @Test
   void onlyARegistrationOfThisHostCanBeTheGateways() {
@@ -32,19 +33,26 @@ final class RegistrationTrackerTest {
   }
 
   @Test
-  void aRequestOnAnotherHostTakesTheSessionsCancelOver() {
-    trackRegistration(LOCAL_EPOCH, 3);
+  void aRequestOnAnotherHostLeavesTheCancelUntilTheVenueHasCanceled() {
+    trackRegistration(LOCAL_EPOCH, OWN_TIMEOUT_NANOS);
     tracker.trackStep(createOrderStep(LOCAL_EPOCH));
-    cancelAge = RegistrationTracker.TAKEOVER_DELAY;
-    assertThat(dropCancels(false)).isEmpty();
     tracker.trackStep(createOrderStep(REMOTE_EPOCH));
-    runLeader(REMOTE_EPOCH, true, 7);
-    // The next session must not start while the registration may still be the ended one's.
-    cancelAge = LaneLink.DISCONNECT_TIMEOUT;
+    assertThat(tracker.isCancelObsolete(FIRM)).isFalse();
     assertThat(dropCancels(false)).isEmpty();
-    cancelAge = RegistrationTracker.TAKEOVER_DELAY;
+    trackVenueCancel(++lastStep);
     assertThat(dropCancels(false)).containsExactly(FIRM);
     assertThat(tracker.mayBeRegistered(FIRM)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3000000000, true", "2, 3000000000, true", "2, 0, true", "1, 0, false"})
+  void anotherProgramsChangeOfTheRegistrationTakesTheCancelOver(
+      int epoch, long timeoutNanos, boolean isObsolete) {
+    trackRegistration(LOCAL_EPOCH, OWN_TIMEOUT_NANOS);
+    trackRegistration(epoch, timeoutNanos);
+    assertThat(tracker.isCancelObsolete(FIRM)).isEqualTo(isObsolete);
+    trackRegistration(LOCAL_EPOCH, OWN_TIMEOUT_NANOS);
+    assertThat(dropCancels(false)).isEmpty();
   }
 
   @Test
@@ -64,6 +72,7 @@ final class RegistrationTrackerTest {
 
   @Test
   void aCancelAmongTheReportedStepsMayPrecedeAnOrder() {
+    tracker.restoreStatus(FIRM, 1, new RegistrationTracker.Status(false, false));
     trackVenueCancel(1);
     assertThat(dropCancels(false)).isEmpty();
     trackVenueCancel(2);
@@ -71,31 +80,20 @@ final class RegistrationTrackerTest {
   }
 
   @Test
-  void anOutageOrANewLeaderRestartsTheDelayOfATakeover() {
-    tracker.trackStep(createOrderStep(REMOTE_EPOCH));
-    runLeader(REMOTE_EPOCH, true, 7);
-    runLeader(REMOTE_EPOCH, false, 7);
-    cancelAge = RegistrationTracker.TAKEOVER_DELAY;
-    assertThat(dropCancels(false)).isEmpty();
-    runLeader(REMOTE_EPOCH, true, 4);
-    assertThat(dropCancels(false)).isEmpty();
-    runLeader(LOCAL_EPOCH, true, 4);
-    assertThat(dropCancels(false)).isEmpty();
-    runLeader(LOCAL_EPOCH, true, 3);
-    assertThat(dropCancels(false)).containsExactly(FIRM);
-  }
-
-  private void runLeader(int epoch, boolean isFeedCurrent, int seconds) {
-    for (int index = 0; index < 10 * seconds; index++) {
-      nowNanos += Duration.ofMillis(100).toNanos();
-      tracker.trackLeader(epoch, isFeedCurrent, nowNanos);
-    }
+  void aStallIsRecentUntilASecondOfPollsFollowsIt() {
+    long halfSecondNanos = Duration.ofMillis(500).toNanos();
+    tracker.recordPoll(halfSecondNanos);
+    assertThat(tracker.hasRecentStall(2 * halfSecondNanos)).isFalse();
+    assertThat(tracker.hasRecentStall(4 * halfSecondNanos)).isTrue();
+    tracker.recordPoll(4 * halfSecondNanos);
+    tracker.recordPoll(5 * halfSecondNanos);
+    assertThat(tracker.hasRecentStall(5 * halfSecondNanos)).isTrue();
+    assertThat(tracker.hasRecentStall(6 * halfSecondNanos)).isFalse();
   }
 
   private List<Integer> dropCancels(boolean isRenewed) {
     List<Integer> firms = new ArrayList<>();
-    tracker.dropCancels(
-        _ -> isRenewed, (firm, delay) -> delay.compareTo(cancelAge) <= 0 && firms.add(firm));
+    tracker.dropCancels(_ -> isRenewed, firms::add);
     return firms;
   }
 

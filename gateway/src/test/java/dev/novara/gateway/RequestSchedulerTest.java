@@ -94,13 +94,13 @@ final class RequestSchedulerTest {
   }
 
   @Test
-  void aCancelOnDisconnectIsRemovedOnlyIfItWasQueuedEarlyEnough() {
+  void aQueuedCancelOnDisconnectCanBeRemoved() {
     var cancel =
         new LaneRequest(
             Command.DISCONNECT_CANCEL, 1, 1, 0, RequestType.MASS_CANCEL, 0, 0, 0, 0, null);
     scheduler.addRequest(cancel, 5, 5);
-    assertThat(scheduler.removeDisconnectCancel(1, 4)).isNull();
-    assertThat(scheduler.removeDisconnectCancel(1, 5)).isEqualTo(cancel);
+    assertThat(scheduler.removeDisconnectCancel(1)).isEqualTo(cancel);
+    assertThat(scheduler.removeDisconnectCancel(1)).isNull();
   }
 
   @Test
