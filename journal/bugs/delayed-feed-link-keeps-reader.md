@@ -8,3 +8,4 @@
 - **Rejected:** Leaving at once. If all links are delayed by over 0.5 s, no handshake ends within the timeout, so the reader would lose late service for none.
 - **Cost:** One handshake and 132 KiB of buffers after a late probe. Each poll has two more comparisons, and a second read while a probe is overdue. A program that polls fewer than three times a second cannot complete that handshake in time, and keeps its link.
 - **Test:** `DelayedLinkTest`. Both cases of `leavesADelayedLinkForTheFirstFasterOne` failed before the fix; the others show when a link is kept.
+- **Reproduction:** Behind a delay that grew to 3 s, a `DepthBook` was current in none of 602 polls. With the fix it changed its replica, and was current in 598 of 651, under load.

@@ -5,3 +5,4 @@
 - **Cause:** The state file and its lock are readable by their creator alone. [An earlier fix](root-client-creates-lane-lock.md) covered only the lane's lock.
 - **Fix:** Root gives each such file that it creates in the lane directory to that directory's owner, who can read every lane anyway. A state file elsewhere stays private.
 - **Test:** `LaneFilesTest.rootGivesItsFilesInTheLaneDirectoryToThatDirectorysOwner`, which needs root, and failed before the fix.
+- **Reproduction:** A client of another user, after one of root, got "permission denied" for the state file's lock. With the fix it opens the lane.

@@ -1,24 +1,23 @@
 package dev.novara.client.feed;
 
 /**
- * Decides whether a replica that holds final steps delivers none of them, or too few. Each expiry
- * doubles its time limit, so that a replay that is slow on every replica ends.
+ * Decides whether a replica that holds final steps delivers none of them, or too few. A change of
+ * replica discards a replay. So each expiry doubles the time limit until the backlog is delivered,
+ * and a replay that is slow on every replica ends.
  */
 final class DeliveryMonitor {
   private static final int INITIAL_TIMEOUT_COUNT = 10;
 
   private final long initialLimitNanos;
-  private long stallLimitNanos;
+  private long limitNanos;
   private long stallNanos;
-  private long intervalLimitNanos;
   private long intervalNanos;
   private long intervalStartStep;
   private long intervalTargetStep;
 
   DeliveryMonitor(long timeoutNanos) {
     initialLimitNanos = INITIAL_TIMEOUT_COUNT * timeoutNanos;
-    stallLimitNanos = initialLimitNanos;
-    intervalLimitNanos = initialLimitNanos;
+    limitNanos = initialLimitNanos;
   }
 
   /** Starts to measure another replica or position. */
@@ -28,17 +27,16 @@ final class DeliveryMonitor {
   }
 
   void recordDelivery() {
-    stallLimitNanos = initialLimitNanos;
     stallNanos = 0;
   }
 
   /** Adds {@code elapsedNanos}, and returns true if no records arrived within the limit. */
   boolean isStalled(long elapsedNanos, boolean isComplete) {
     stallNanos = isComplete ? 0 : stallNanos + elapsedNanos;
-    if (stallNanos <= stallLimitNanos) {
+    if (stallNanos <= limitNanos) {
       return false;
     }
-    stallLimitNanos *= 2;
+    limitNanos *= 2;
     return true;
   }
 
@@ -47,20 +45,21 @@ final class DeliveryMonitor {
    * delivered some, but less than half, of the steps that were outstanding at its start.
    */
   boolean isSlow(long elapsedNanos, long completeStep, long finalStep) {
-    intervalNanos += elapsedNanos;
+    // A replay delivers nothing while it starts, which only isStalled limits.
+    intervalNanos = elapsedNanos + (completeStep == intervalStartStep ? 0 : intervalNanos);
     if (completeStep - intervalStartStep >= intervalTargetStep - completeStep
         || intervalTargetStep == 0) {
       if (completeStep >= finalStep) {
-        intervalLimitNanos = initialLimitNanos;
+        limitNanos = initialLimitNanos;
       }
       intervalNanos = 0;
       intervalStartStep = completeStep;
       intervalTargetStep = finalStep;
     }
-    if (intervalNanos <= intervalLimitNanos || completeStep == intervalStartStep) {
+    if (intervalNanos <= limitNanos) {
       return false;
     }
-    intervalLimitNanos *= 2;
+    limitNanos *= 2;
     return true;
   }
 }
