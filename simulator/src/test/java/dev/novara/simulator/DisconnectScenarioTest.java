@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The rules of docs/cancel-on-disconnect.md on two hosts. Firm 0 starts unregistered and without
@@ -183,6 +184,54 @@ class DisconnectScenarioTest {
     client.disable();
 
     assertCancelFollowsTimeout();
+  }
+
+  @Test
+  void cancelThatIsDueDuringADiskStallFollowsItAlthoughTheClientHasResumed() {
+    stallClientsWhileDisksStall();
+
+    endDiskStall();
+
+    assertThat(countOrders()).isZero();
+    restOrder();
+    scenario.runMillis(2 * TIMEOUT_MILLIS);
+    assertThat(countOrders()).isOne();
+    scenario.checkPromises();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the active sequencer keeps a cancel for a firm that polls again",
+      withExceptions = AssertionError.class)
+  void cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed() {
+    stallClientsWhileDisksStall();
+
+    scenario.getActive().kill();
+    endDiskStall();
+
+    assertThat(countOrders()).isZero();
+  }
+
+  /** The cancel of firm 1 is due first, and so waits in the round thread. Both clients resume. */
+  private void stallClientsWhileDisksStall() {
+    ClientService otherClient = cluster.clients.get(1);
+    otherClient.restartWithOptions(
+        options -> options.setCancelOnDisconnect(Duration.ofMillis(TIMEOUT_MILLIS / 2), 1));
+    registerAndRestOrder();
+    scenario.waitForFinalResults();
+    scenario
+        .getReplicas(0, 1, 2)
+        .forEach(replica -> replica.setExtraFlushNanos(3L * TIMEOUT_MILLIS * Profile.MILLISECOND));
+    scenario.runMillis(TIMEOUT_MILLIS / 4);
+    List.of(client, otherClient).forEach(each -> each.setPolling(false));
+    scenario.runMillis(TIMEOUT_MILLIS + MAX_EXTRA_MILLIS);
+    List.of(client, otherClient).forEach(each -> each.setPolling(true));
+    scenario.runMillis(TIMEOUT_MILLIS / 4);
+  }
+
+  private void endDiskStall() {
+    cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(0));
+    scenario.runMillis(3 * TIMEOUT_MILLIS);
   }
 
   @Test

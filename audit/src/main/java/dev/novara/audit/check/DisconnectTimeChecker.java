@@ -6,7 +6,9 @@ import dev.novara.audit.record.Entry.Kind;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderType;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +38,11 @@ final class DisconnectTimeChecker {
     }
   }
 
-  /** A cancel that was applied after {@code minNanos}. */
+  /** A cancel whose silence must have lasted until {@code minNanos}. */
   private record Cancel(LogStep step, long timeoutNanos, long minNanos) {}
+
+  /** By {@code timeNanos}, the venue had applied requests for {@code servedNanos}. */
+  private record ServedTime(long timeNanos, long servedNanos) {}
 
   private final int laneCount;
   private final IntFunction<List<Entry>> entriesByLane;
@@ -47,6 +52,10 @@ final class DisconnectTimeChecker {
   private final Map<Integer, Registration> registrationsByFirm = new HashMap<>();
   private final List<Cancel> untimedCancels = new ArrayList<>();
   private final Map<List<Integer>, long[]> pollTimes = new HashMap<>();
+
+  /** Spans {@link #MARGIN_NANOS} of served time. No cancel can be logged in a stall. */
+  private final Deque<ServedTime> marginTimes = new ArrayDeque<>(List.of(new ServedTime(0, 0)));
+
   private long offerNanos;
   private int epoch;
 
@@ -82,7 +91,8 @@ final class DisconnectTimeChecker {
     } else if (step.request().type() == OrderType.DISCONNECT_CANCEL) {
       Registration registration = registrationsByFirm.get(firm);
       if (registration != null && firm % laneCount != history.uncheckedLane) {
-        untimedCancels.add(new Cancel(step, registration.timeoutNanos, offerNanos));
+        long minNanos = Math.min(offerNanos - MARGIN_NANOS, marginTimes.getFirst().timeNanos);
+        untimedCancels.add(new Cancel(step, registration.timeoutNanos, minNanos));
       }
     } else if (result != null && !result.isReplayed()) {
       untimedCancels.forEach(cancel -> checkIsNotEarly(cancel, result.response().timeNanos()));
@@ -102,8 +112,7 @@ final class DisconnectTimeChecker {
     for (int index = 0; index < times.length + 2; index++) {
       long startNanos = index < 2 ? Long.MIN_VALUE / 2 : times[index - 2];
       long endNanos = index < times.length ? Math.min(times[index], maxNanos) : maxNanos;
-      if (endNanos - startNanos >= cancel.timeoutNanos
-          && endNanos >= cancel.minNanos - MARGIN_NANOS) {
+      if (endNanos - startNanos >= cancel.timeoutNanos && endNanos >= cancel.minNanos) {
         return;
       }
     }
@@ -126,6 +135,12 @@ final class DisconnectTimeChecker {
     }
     long previousNanos = offerNanos;
     offerNanos = nowNanos;
+    long servedNanos =
+        marginTimes.getLast().servedNanos + Math.min(elapsedNanos, MAX_STEP_GAP_NANOS);
+    marginTimes.add(new ServedTime(nowNanos, servedNanos));
+    while (servedNanos - marginTimes.getFirst().servedNanos > MARGIN_NANOS) {
+      marginTimes.removeFirst();
+    }
     registrationsByFirm.forEach(
         (firm, registration) -> {
           boolean isSilent =

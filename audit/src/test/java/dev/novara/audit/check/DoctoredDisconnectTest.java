@@ -47,6 +47,24 @@ class DoctoredDisconnectTest extends CorrectHistory {
     assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
   }
 
+  /** No request is applied from 2,500 to 5,500 ms, and the firm is silent from 2,700 ms. */
+  @ParameterizedTest
+  @CsvSource({"3500, 5600, false", "3500, 6700, true", "3100, 5600, true"})
+  void acceptsACancelThatAStallOfTheVenueHasDelayed(
+      int gapEndMillis, int cancelMillis, boolean isEarly) {
+    for (int millis = 0; millis < 7_000; millis += 10) {
+      int hostIndex = millis > 2_700 && millis < gapEndMillis ? 1 : 0;
+      polls.add(Entry.createMarker(Kind.POLL, millis * MILLISECOND, 0, hostIndex));
+    }
+    timeChecker.checkStep(createRegistration(FIRM), null);
+    applyRequests(0, 2_500);
+    applyRequests(5_500, cancelMillis);
+    timeChecker.checkStep(new LogStep(1, 1, CANCEL, RESTS), null);
+    applyRequests(cancelMillis, cancelMillis + 100);
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
+  }
+
   @ParameterizedTest
   @CsvSource({"1400, false", "1600, true"})
   void rejectsARegistrationLongAfterItsClientStopped(int stopMillis, boolean isLate) {

@@ -48,6 +48,12 @@ final class DisconnectMonitor {
   /** By firm: whether it was found connected after the last scan had read the clock. */
   private final boolean[] wasJustConnected = new boolean[Limits.MAX_FIRMS];
 
+  /**
+   * The firms whose cancel this epoch has decided, and not yet committed. It can wait long for
+   * admission or for another step, and the firm's return does not withdraw it.
+   */
+  private final BitSet dueFirms = new BitSet(Limits.MAX_FIRMS);
+
   private boolean isIsolated;
   private long lastScanNanos;
 
@@ -129,6 +135,7 @@ final class DisconnectMonitor {
   /** Forgets the steps of an epoch that has ended. */
   void resetRegistrations() {
     openLanes = 0;
+    dueFirms.clear();
     for (LaneWatch watch : lanes) {
       watch.controlStep = 0;
       watch.confirmationStep = -1;
@@ -195,7 +202,10 @@ final class DisconnectMonitor {
       if (wasJustConnected[firm]) {
         silentNanos[firm] = Math.min(silentNanos[firm], 0);
       }
-      needsPass |= isDisconnected(firm) || (hasClient && differsFromLog(firm, requestedNanos));
+      if (epoch != 0) {
+        decideCancel(firm);
+      }
+      needsPass |= dueFirms.get(firm) || (hasClient && differsFromLog(firm, requestedNanos));
     }
     if (needsPass && epoch != 0 && (openLanes & 1L << lane) == 0) {
       openLanes |= 1L << lane;
@@ -216,7 +226,7 @@ final class DisconnectMonitor {
     LaneWatch watch = lanes[lane];
     for (int endFirm = getEndFirm(); watch.nextFirm < endFirm; watch.nextFirm += lanes.length) {
       int firm = watch.nextFirm;
-      if (isDisconnected(firm)) {
+      if (isCancelDue(firm)) {
         return tryCancel(watch, firm) ? 1 : 0;
       }
       long requestedNanos = readRequestedNanos(watch, firm);
@@ -259,11 +269,24 @@ final class DisconnectMonitor {
         && silentNanos[firm] - LOCAL_MARGIN_SCANS * scanIntervalNanos >= timeoutNanos;
   }
 
+  private void decideCancel(int firm) {
+    if (!isCancelDue(firm)) {
+      boolean isDue = isDisconnected(firm);
+      if (isDue) {
+        cancelCounter.incrementRelease();
+      }
+      dueFirms.set(firm, isDue);
+    }
+  }
+
+  private boolean isCancelDue(int firm) {
+    return dueFirms.get(firm) && controls.getDisconnectTimeoutNanos(firm) > 0;
+  }
+
   private boolean tryCancel(LaneWatch watch, int firm) {
     if (!submitter.trySubmitDisconnect(firm, watch)) {
       return false;
     }
-    cancelCounter.incrementRelease();
     watch.isPassComplete = false;
     watch.nextFirm += lanes.length;
     return true;
@@ -277,6 +300,7 @@ final class DisconnectMonitor {
     // The record may have changed since the scan, whose silence was of the previous timeout.
     silentNanos[firm] = Math.min(silentNanos[firm], 0);
     wasJustConnected[firm] = true;
+    dueFirms.clear(firm);
     watch.nextFirm += lanes.length;
     return true;
   }
