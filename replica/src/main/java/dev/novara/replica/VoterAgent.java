@@ -16,6 +16,9 @@ import org.agrona.concurrent.status.AtomicCounter;
 final class VoterAgent implements Agent, VoterView {
   private static final long PACING_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** The lag is checked after each poll, and its limit does not grow with the election timeout. */
+  private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final long pollNanos;
   private final Network network;
   private final VoterEndpoint endpoint;
@@ -42,7 +45,7 @@ final class VoterAgent implements Agent, VoterView {
     this.storage = storage;
     this.fetchServer = fetchServer;
     voter = endpoint.getVoter();
-    pollNanos = settings.getHeartbeatIntervalNanos();
+    pollNanos = Math.min(settings.getHeartbeatIntervalNanos(), MAX_POLL_NANOS);
     stateCounter = counters.getCounter("replica_state");
     epochCounter = counters.getCounter("epoch");
     flushedStepCounter = counters.getCounter("flushed_step");
