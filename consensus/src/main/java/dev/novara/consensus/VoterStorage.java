@@ -17,7 +17,7 @@ public interface VoterStorage {
 
   LogPosition getFlushedPosition();
 
-  /** Returns whether a snapshot from before this start has a block that {@code history} lacks. */
+  /** Returns whether a stored snapshot has a block that {@code history} lacks. */
   boolean hasSnapshotOutside(EpochHistory history);
 
   int getStoredPromise();

@@ -132,7 +132,11 @@ final class DiskVoterStorage implements VoterStorage {
 
   @Override
   public boolean hasSnapshotOutside(EpochHistory history) {
-    LogPrefix snapshot = directory.getRecoveredSnapshot();
+    return isOutside(directory.getRecoveredSnapshot(), history)
+        || isOutside(directory.getSnapshots().getNewestWrittenPrefix(), history);
+  }
+
+  private static boolean isOutside(LogPrefix snapshot, EpochHistory history) {
     long blockIndex = snapshot.position().blockIndex();
     return snapshot.history().findLastCommonBlock(blockIndex, history, Long.MAX_VALUE) < blockIndex;
   }

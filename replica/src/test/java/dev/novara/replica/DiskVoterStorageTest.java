@@ -20,6 +20,8 @@ import java.net.InetSocketAddress;
 import java.util.Collections;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskVoterStorageTest {
   private static final VenueSettings VENUE = new VenueSettings(1, 1, 10);
@@ -27,21 +29,25 @@ class DiskVoterStorageTest {
 
   private final SimulatedDisk disk = new SimulatedDisk(1);
 
-  @Test
-  void snapshotOfAnotherRestoresEpochStartIsOutsideTheHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void snapshotOfAnotherRestoresEpochStartIsOutsideTheHistory(boolean isRestarted) {
     var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(0)]);
     new BlockEncoder(1).encodeEpochStart(1, 7, VENUE, buffer, 0);
     BlockHeader block = new BlockHeader().wrap(buffer, 0);
     EpochHistory history = EpochHistory.EMPTY.withEntry(block.getEpochEntry());
-    try (ReplicaDirectory directory = openDirectory();
-        var writer =
-            directory.getSnapshots().beginSnapshot(new LogPrefix(block.getPosition(), history))) {
+    ReplicaDirectory first = openDirectory();
+    try (var writer =
+        first.getSnapshots().beginSnapshot(new LogPrefix(block.getPosition(), history))) {
       while (!writer.writeNextChunk()) {
         Thread.onSpinWait();
       }
     }
+    if (isRestarted) {
+      first.close();
+    }
 
-    try (ReplicaDirectory directory = openDirectory()) {
+    try (ReplicaDirectory directory = isRestarted ? openDirectory() : first) {
       DiskVoterStorage storage = createStorage(directory, createFlushAgent(directory));
 
       assertThat(storage.hasSnapshotOutside(history)).isFalse();

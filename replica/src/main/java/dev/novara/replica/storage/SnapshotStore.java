@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ public final class SnapshotStore {
   private final @Nullable Long clusterId;
   private final int chunkBytes;
   private final AtomicLong temporaryFileCount = new AtomicLong();
+  private final AtomicReference<LogPrefix> newestWrittenPrefix =
+      new AtomicReference<>(LogPrefix.EMPTY);
   private volatile LongSupplier firstBlockIndexSupplier = () -> 1;
 
   /** A store without {@code clusterId} reads any cluster's snapshots, and writes none. */
@@ -73,6 +76,16 @@ public final class SnapshotStore {
   /** Returns the prefix of the newest intact snapshot, or the empty prefix. */
   public LogPrefix findNewestPrefix() {
     return Objects.requireNonNullElse(listCandidates().findFirstPrefix(_ -> true), LogPrefix.EMPTY);
+  }
+
+  /** Returns the newest prefix that this store has written, or the empty one. It reads no file. */
+  public LogPrefix getNewestWrittenPrefix() {
+    return Objects.requireNonNull(newestWrittenPrefix.get());
+  }
+
+  void recordWrittenPrefix(LogPrefix prefix) {
+    newestWrittenPrefix.updateAndGet(
+        old -> prefix.position().blockIndex() >= old.position().blockIndex() ? prefix : old);
   }
 
   /** Returns the stored snapshots, newest first. */

@@ -83,6 +83,7 @@ public final class SnapshotWriter extends OutputStream {
     if (!isRenamed) {
       disk.rename(temporaryName, SnapshotStore.formatName(prefix.position().blockIndex()));
       isRenamed = true;
+      store.recordWrittenPrefix(prefix);
     }
     disk.syncDirectory();
     store.deleteRedundantSnapshots();
