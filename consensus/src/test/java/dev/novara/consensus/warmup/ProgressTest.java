@@ -382,7 +382,7 @@ class ProgressTest {
   void replicasWithAShorterElectionTimeoutKeepTheirSequencer() {
     cluster.killSequencer(0);
     cluster.runUntil(
-        cluster.startSequencer(0, new MemoryPipeline(), createSlowSettings()).getProposer()
+        cluster.startSequencer(0, new MemoryPipeline(), createSlowSettings(20)).getProposer()
             ::isServing);
 
     for (int count = 0; count < 20 * MemoryCluster.CYCLES_PER_TIMEOUT; count++) {
@@ -391,10 +391,12 @@ class ProgressTest {
     }
   }
 
-  @Test
-  void replicasWithALongerElectionTimeoutStayPresent() {
+  /** With the factor 200, a status interval exceeds the sequencer's own connection timeout. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 200})
+  void replicasWithALongerElectionTimeoutStayPresent(int timeoutFactor) {
     for (int index : List.of(0, 1, 2, 3, 4)) {
-      cluster.startReplica(index, cluster.killReplica(index), createSlowSettings());
+      cluster.startReplica(index, cluster.killReplica(index), createSlowSettings(timeoutFactor));
       cluster.runUntil(() -> cluster.isSynced(index));
     }
 
@@ -413,13 +415,13 @@ class ProgressTest {
     writer.sendTo(connection);
   }
 
-  private ConsensusSettings createSlowSettings() {
+  private ConsensusSettings createSlowSettings(int timeoutFactor) {
     ConsensusSettings old = cluster.settings;
     return new ConsensusSettings(
         old.venue(),
         old.replicaAddresses(),
         old.sequencerCount(),
-        20 * old.electionTimeoutNanos(),
+        timeoutFactor * old.electionTimeoutNanos(),
         old.startDelayNanos(),
         old.finalityBoundNanos(),
         old.sealNanos(),
