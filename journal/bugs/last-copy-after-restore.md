@@ -8,5 +8,6 @@
   The unused directory has lost its votes, so two replicas are empty, and the granters were never synced, so they are unverified. That election can give an epoch two winners.
   Also trusting the unused directory in the selector did not help, and made `fourFormattedDirectoriesWaitForTheFifthReplica` fail.
 - **Test:** `IncarnationTest.twoRollbacksToTheRestoredDiskDoNotDropTheLastCopy`. It fails with the fix reverted. `theOnlyCopyOfTheFirstStepsAfterARestoreIsAdopted` is expected to fail.
-- **Reproduction:** None on real processes. One of 20,000 seeds reached this wait, and ended with `NO_PROGRESS`, because the simulated operator knew only the remedy for an old disk.
-  It now applies the logged one for a last copy too, if two replicas have lost data. `RestoreScenarioTest.theLoggedRemedyKeepsTheOnlyCopyOfTheFirstStepsAfterARestore` shows that this loses no final step.
+- **Reproduction:** None on real processes. Seed 4304 of a run of 20,000 reached this wait, and ended with `NO_PROGRESS`, because the simulated operator knew only the remedy for an old disk.
+  It now applies the logged one for a last copy too, if two replicas have lost data and no other has the first epoch. `RestoreScenarioTest.theLoggedRemedyKeepsTheOnlyCopyOfTheFirstStepsAfterARestore` shows that this loses no final step.
+  The first form lacked that last condition. An independent review showed that it hid a planted bug, and in four seeds it took a disk that had just been emptied for the last copy.

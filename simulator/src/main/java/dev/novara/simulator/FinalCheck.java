@@ -1,6 +1,7 @@
 package dev.novara.simulator;
 
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.ReplicaState;
@@ -116,6 +117,7 @@ final class FinalCheck {
     if (leaderlessCount >= OLD_DISK_DELAY_CHECKS) {
       cluster.replicas.stream()
           .filter(ReplicaService::hasDiskOfEarlierRestore)
+          .filter(replica -> !hasSyncedQuorumWithout(replica))
           .filter(
               replica ->
                   cluster.sequencers.stream()
@@ -151,9 +153,21 @@ final class FinalCheck {
     }
   }
 
+  /** Three synced replicas must elect beside any disk. */
+  private boolean hasSyncedQuorumWithout(ReplicaService replica) {
+    return cluster.replicas.stream()
+            .filter(other -> other != replica && other.hasState(ReplicaState.SYNCED))
+            .count()
+        >= Limits.QUORUM_SIZE;
+  }
+
   /** Returns whether a sequencer disputes steps of this restore that two other replicas lost. */
   private boolean isDisputedLastCopy(ReplicaService replica) {
     return !replica.hasOldDisk()
+        && replica.hasStartedIncarnation()
+        && cluster.replicas.stream()
+            .filter(other -> other != replica && !other.hasOldDisk())
+            .allMatch(other -> other.isReady() && !other.hasStartedIncarnation())
         && cluster.replicas.stream().filter(ReplicaService::isSuspect).count() >= 2
         && cluster.sequencers.stream().anyMatch(sequencer -> sequencer.isDisputingStepsOf(replica));
   }
