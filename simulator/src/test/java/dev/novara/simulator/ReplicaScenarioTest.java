@@ -305,15 +305,15 @@ class ReplicaScenarioTest {
               trial % 2 == 0 ? Disk.PAGE_BYTES : 256,
               random);
         } else {
-          // Most pages hold only zeros, so all random bits can miss the blocks.
           flipBitInBlock(replica, votedIndex);
         }
         scenario.cluster.waitUntil("the replica has restarted", replica::isReady);
 
-        if (replica.hasState(ReplicaState.EMPTY)) {
+        boolean isEmpty = replica.hasState(ReplicaState.EMPTY);
+        if (trial < 16 && (isEmpty || replica.hasKnownDamage())) {
           detectedCount++;
-        } else {
-          detectedCount += replica.hasKnownDamage() ? 1 : 0;
+        }
+        if (!isEmpty) {
           assertThat(replica.getLog().getFlushedBlockIndex()).isEqualTo(votedIndex);
           assertThat(replica.getPromisedEpoch()).isEqualTo(promisedEpoch);
         }
@@ -431,7 +431,7 @@ class ReplicaScenarioTest {
     try (var scenario = new Scenario(seed, Scenario.TWO_HOSTS)) {
       scenario.getReplica(0).runUntilSuspended();
       scenario.cluster.hosts.forEach(scenario.cluster::cutPower);
-      scenario.getReplica(0).wipeDisk();
+      scenario.getReplica(1).wipeDisk();
       scenario.cluster.hosts.forEach(scenario.cluster::restorePower);
 
       scenario.checkPromises();
@@ -493,17 +493,25 @@ class ReplicaScenarioTest {
   /** Flips a bit in the first {@code rangeBytes} of a page, where the headers and blocks are. */
   private static void flipBit(
       ReplicaService replica, String suffix, int rangeBytes, SplittableRandom random) {
-    long pageCount = 0;
-    String name = "";
-    while (pageCount == 0) {
-      List<String> names = listFiles(replica, suffix);
-      name = names.get(random.nextInt(names.size()));
+    List<String> names = listFiles(replica, suffix);
+    var page = ByteBuffer.allocate(Disk.PAGE_BYTES);
+    while (true) {
+      String name = names.get(random.nextInt(names.size()));
+      long position;
       try (Disk.File file = replica.getDisk().open(name, Disk.Mode.READ)) {
-        pageCount = file.getSize() / Disk.PAGE_BYTES;
+        long pageCount = file.getSize() / Disk.PAGE_BYTES;
+        if (pageCount == 0) {
+          continue;
+        }
+        position = random.nextLong(pageCount) * Disk.PAGE_BYTES;
+        file.read(page.clear(), position);
+      }
+      // Most pages are gaps or the reserve, and hold only zeros.
+      if (page.getLong(0) != 0) {
+        replica.flipBit(name, 8 * position + random.nextInt(8 * rangeBytes));
+        return;
       }
     }
-    replica.flipBit(
-        name, 8 * random.nextLong(pageCount) * Disk.PAGE_BYTES + random.nextInt(8 * rangeBytes));
   }
 
   /** Flips a bit in the header of a block. */
