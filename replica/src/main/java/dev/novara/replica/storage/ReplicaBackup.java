@@ -109,7 +109,7 @@ public final class ReplicaBackup {
       StorageSettings settings,
       NanoClock clock) {
     checkIsComplete(backup);
-    MetadataRecord stored = readMetadata(backup);
+    MetadataRecord stored = readNewestMetadata(backup);
     for (Target target : targets) {
       if (stored.identity().clusterId() != target.identity.clusterId()
           || !stored.identity().venue().equals(target.identity.venue())) {
@@ -122,7 +122,7 @@ public final class ReplicaBackup {
         Incarnations.getInitialPromise(Incarnations.getGeneration(stored.promisedEpoch()) + 1);
     DirectoryInspection.Log verified =
         BackupVerifier.verifyFiles(backup, backup.getLocation()).log();
-    Contents contents = chooseContents(backup, verified, keptStep);
+    Contents contents = chooseContents(backup, verified, keptStep, stored.isEmpty());
     LogPosition end = new StoredLog(backup).findPosition(contents.finalBlockIndex);
     List<Target> remaining =
         targets.stream().filter(target -> !isRestored(target, promise, end)).toList();
@@ -204,11 +204,21 @@ public final class ReplicaBackup {
 
   /** One disk cannot show whether its last blocks reached a quorum, or were revoked. */
   private static Contents chooseContents(
-      Disk backup, DirectoryInspection.Log verified, OptionalLong keptStep) {
+      Disk backup, DirectoryInspection.Log verified, OptionalLong keptStep, boolean hasEmptyFlag) {
     BackupManifest manifest = BackupManifest.read(backup);
     OptionalLong decidedIndex =
         manifest == null ? OptionalLong.empty() : manifest.finalBlockIndex();
     Contents contents = readContents(backup, verified, decidedIndex.orElse(0));
+    if (hasEmptyFlag && contents.lastStep == 0) {
+      throw new NovaraException(describeEmptyFlag(backup));
+    }
+    // A start also stores the flag in a directory from before a restore, which can be the last
+    // copy.
+    if (hasEmptyFlag && keptStep.isEmpty()) {
+      throw new NovaraException(
+          "%s, so it may lack later final steps; if no other copy has more, choose with --keep-through-step, from %d to %d"
+              .formatted(describeEmptyFlag(backup), contents.finalStep, contents.lastStep));
+    }
     if (keptStep.isEmpty() && decidedIndex.isEmpty() && contents.lastStep > contents.finalStep) {
       throw new NovaraException(
           "%s; 'novara export %s --from %d' prints them; choose with --keep-through-step, from %d to %d"
@@ -367,7 +377,7 @@ public final class ReplicaBackup {
     for (long blockIndex : FileNames.listNumbers(source, FileNames.SNAPSHOT_SUFFIX).reversed()) {
       copyFileIfPresent(source, target, SnapshotStore.formatName(blockIndex), Long.MAX_VALUE);
     }
-    LogBounds bounds = readMetadata(source).bounds();
+    LogBounds bounds = readNewestMetadata(source).bounds();
     for (long sequence : FileNames.listNumbers(source, FileNames.SEGMENT_SUFFIX).reversed()) {
       // A running replica fills the reserve, so a copy of it could have zeros between two groups.
       boolean mayBeActive = bounds.hasReserve() && sequence >= bounds.lastSequence();
@@ -422,14 +432,22 @@ public final class ReplicaBackup {
   }
 
   private static MetadataRecord readMetadata(Disk disk) {
+    MetadataRecord stored = readNewestMetadata(disk);
+    if (stored.isEmpty()) {
+      throw new NovaraException(describeEmptyFlag(disk));
+    }
+    return stored;
+  }
+
+  private static MetadataRecord readNewestMetadata(Disk disk) {
     ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
     if (stored == null) {
       throw new NovaraException(disk.getLocation() + " has no valid metadata");
     }
-    if (stored.newest().isEmpty()) {
-      throw new NovaraException(
-          disk.getLocation() + " belongs to a replica that has not caught up");
-    }
     return stored.newest();
+  }
+
+  private static String describeEmptyFlag(Disk disk) {
+    return disk.getLocation() + " belongs to a replica that has not caught up";
   }
 }

@@ -198,6 +198,37 @@ class ReplicaBackupTest {
     assertThat(new StoredLog(target).findLastStep()).isEqualTo(block.getLastStep());
   }
 
+  /** A start after a restore stores that flag in a directory of the previous incarnation. */
+  @Test
+  void restoreOfAnIntactDirectoryWithTheEmptyFlagNeedsAChoice() {
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      directory.getLog().advanceFinalBlockIndex(chain.getBlockCount());
+      directory.getLog().sealTail();
+      directory.getMetadata().storeEmptyFlag(true);
+    }
+    long step = contents.lastStep();
+    assertThatThrownBy(() -> restoreBackup(source))
+        .hasMessageContainingAll("has not caught up", "--keep-through-step", "to " + step);
+    assertBackupIsRefused(createRunningFinality(0), "has not caught up");
+
+    restoreBackup(source, List.of(target), OptionalLong.of(step));
+
+    try (ReplicaDirectory directory = BlockChain.openDirectory(target)) {
+      assertThat(BlockChain.readPositions(directory.getLog().newReader()))
+          .isEqualTo(chain.getPositions());
+      assertThat(directory.getMetadata().isEmpty()).isFalse();
+    }
+  }
+
+  @Test
+  void restoreRefusesAWipedDirectory() {
+    var wiped = new SimulatedDisk(4);
+    BlockChain.openDirectory(wiped).close();
+
+    assertThatThrownBy(() -> restoreBackup(wiped, List.of(target), OptionalLong.of(0)))
+        .hasMessageContaining("has not caught up");
+  }
+
   @Test
   void acceptsADirectoryInWhichASpareCouldNotBeCreated() throws Exception {
     try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
