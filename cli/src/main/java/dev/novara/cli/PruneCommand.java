@@ -43,10 +43,7 @@ final class PruneCommand implements Callable<Integer> {
   public Integer call() {
     FeedAccess access =
         FeedAccess.load(configOption.readConfig(), Principal.OPERATOR, STATUS_TIMEOUT);
-    List<FeedQueries.StatusResult> results;
-    try (FeedQueries queries = access.openQueries()) {
-      results = queries.getStatuses();
-    }
+    List<FeedQueries.StatusResult> results = queryStatuses(access);
     ReplicaStatus limit = findQuorumSnapshot(results);
     System.out.printf(
         "a quorum has snapshots at or after step %d (block %d)%n",
@@ -54,7 +51,6 @@ final class PruneCommand implements Callable<Integer> {
     if (isDryRun) {
       return 0;
     }
-    long newestSnapshotStep = listSnapshotStatuses(results).getFirst().snapshotStep();
     var prunedIndexes = new ArrayList<Integer>();
     int completeCount = 0;
     try (FeedQueries queries = access.withTimeout(PRUNE_TIMEOUT).openQueries()) {
@@ -63,12 +59,22 @@ final class PruneCommand implements Callable<Integer> {
           prunedIndexes.add(result.replicaIndex());
         }
       }
+      // Snapshots that were taken meanwhile can have replaced those of the first statuses.
+      var allResults = new ArrayList<>(results);
+      allResults.addAll(queryStatuses(access));
+      long newestSnapshotStep = listSnapshotStatuses(allResults).getFirst().snapshotStep();
       // This closes a segment, which a full disk can do only after the step above.
       for (int index : prunedIndexes) {
         completeCount += extendArchive(queries, index, newestSnapshotStep) ? 1 : 0;
       }
     }
     return completeCount == results.size() ? 0 : EXIT_INCOMPLETE;
+  }
+
+  private static List<FeedQueries.StatusResult> queryStatuses(FeedAccess access) {
+    try (FeedQueries queries = access.openQueries()) {
+      return queries.getStatuses();
+    }
   }
 
   /** Returns the status of the synced replica with the third-newest snapshot. */

@@ -187,8 +187,12 @@ public final class LogArchive {
       Disk archive = disk.openArchive();
       // The operator may have moved the whole archive meanwhile.
       if (archive != null && !names.isEmpty() && firstStep <= lastStep) {
+        // A snapshot from before a peer's snapshot precedes the segments, and the range must sort
+        // first.
+        long minStep =
+            names.stream().mapToLong(StoredFile::parseFirstStep).reduce(firstStep, Math::min);
         ArchivedRange.createFile(
-            archive, firstStep, lastStep, names, log.getSegments().getLast().salt());
+            archive, minStep, lastStep, names, log.getSegments().getLast().salt());
       }
     } catch (DiskFailureException exception) {
       throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);

@@ -54,6 +54,11 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
             Locale.ROOT, "%019d-%d-%s%s", file.readFirstStep(), file.number, digest, file.suffix);
   }
 
+  /** Returns the {@code STEP} of a segment's or snapshot's archived name. */
+  static long parseFirstStep(String archivedName) {
+    return Long.parseLong(archivedName.substring(0, archivedName.indexOf('-')));
+  }
+
   boolean isSegment() {
     return suffix.equals(FileNames.SEGMENT_SUFFIX);
   }

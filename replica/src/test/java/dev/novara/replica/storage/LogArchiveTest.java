@@ -304,6 +304,11 @@ final class LogArchiveTest {
     extendArchive(directory.getLog().getFlushedPosition().lastStep());
     appendFinalDay(directory, chain);
     directory.archiveSegments(Long.MAX_VALUE);
+
+    assertFirstNamesMayBeDeleted();
+  }
+
+  private void assertFirstNamesMayBeDeleted() {
     for (String name : disk.listArchivedFiles().stream().sorted().toList()) {
       disk.openArchive().delete(name);
       assertThat(DirectoryInspection.inspect(disk).defects()).isEmpty();
@@ -317,6 +322,20 @@ final class LogArchiveTest {
       files.pollFirstEntry();
       assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isEmpty();
     }
+  }
+
+  @Test
+  void rangeSortsBeforeASnapshotThatPrecedesItsSegments() throws Exception {
+    for (int count = 0; count < 20; count++) {
+      chain.addBlock();
+    }
+    LogPrefix installed = chain.getPrefix(chain.getBlockCount());
+    BlockChain.writeSnapshot(directory.getSnapshots(), installed);
+    directory.restartLogAfter(installed);
+    appendFinalDay(directory, chain);
+    directory.archiveSegments(Long.MAX_VALUE);
+
+    assertFirstNamesMayBeDeleted();
   }
 
   @Test
