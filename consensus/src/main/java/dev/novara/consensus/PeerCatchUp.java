@@ -18,7 +18,10 @@ final class PeerCatchUp implements LogFetcher.Listener {
   /** A peer's rate is measured over this many progress timeouts. */
   private static final int RATE_INTERVAL_TIMEOUTS = 10;
 
-  /** A peer's offer defers newer ones until this many transfers of it have failed. */
+  /**
+   * A peer's offer defers newer ones until this many transfers of it have failed, and then ranks
+   * last.
+   */
   private static final int MAX_TRANSFER_COUNT = 3;
 
   private final ConsensusSettings settings;
@@ -156,17 +159,18 @@ final class PeerCatchUp implements LogFetcher.Listener {
   @Override
   public boolean onSnapshotOffered(long blockIndex) {
     offeredBlockIndexes[peerIndex] = blockIndex;
-    if (!isOfferRepeated || hasOlderOffer(blockIndex)) {
+    if (!isOfferRepeated || hasBetterOffer(blockIndex)) {
       return false;
     }
     transferCounts[peerIndex]++;
     return true;
   }
 
-  private boolean hasOlderOffer(long blockIndex) {
+  private boolean hasBetterOffer(long blockIndex) {
+    boolean isPeerFailing = transferCounts[peerIndex] >= MAX_TRANSFER_COUNT;
     for (int index = 0; index < offeredBlockIndexes.length; index++) {
       if (offeredBlockIndexes[index] > 0
-          && offeredBlockIndexes[index] < blockIndex
+          && (isPeerFailing || offeredBlockIndexes[index] < blockIndex)
           && transferCounts[index] < MAX_TRANSFER_COUNT) {
         return true;
       }

@@ -96,6 +96,8 @@ class SnapshotChoiceTest {
     lastChunkHook = replicaIndex -> replicaIndex > 1;
 
     assertThat(replaceReplica(firstIndex, secondIndex, 497, 496)).isEqualTo(496);
+    // Each timeout doubles the next, so a failing peer must get no fourth transfer.
+    assertThat(transferCount).isEqualTo(3 + 3 + 1);
   }
 
   /** Returns the last block of the snapshot that the replacement installs. */
