@@ -10,3 +10,5 @@
   A sequencer that closes the connection or stops its heartbeats is heard just as late.
 - **Test:** `DelayedLinkTest` of the consensus module, which failed before the fix.
 - **Reproduction:** On real processes, with a delay to one replica that grew by 0.3 s each second, a current `DepthBook` was 4.2 s behind after 18 s. With the fix it was at most 0.5 s behind, and moved.
+- **Correction:** An independent model tester of the fix paused the sequencer for 8 s with an election timeout of 60 s. A status that had waited in its socket then ended all feeds for 18 s.
+  Statuses and heartbeats are now sent at least every 100 ms. `ProgressTest.aLagThatAPauseCausesEndsWithThePauseAlthoughTheElectionTimeoutIsAMinute` failed before that.

@@ -5,6 +5,9 @@ final class LagMonitor {
   /** Feed readers take a position for current for 1 s, and a detection can take two timeouts. */
   private static final long MAX_TIMEOUT_NANOS = 500_000_000;
 
+  /** Statuses and heartbeats measure the round trip, so a late one must soon be replaced. */
+  private static final long MAX_SAMPLE_INTERVAL_NANOS = 100_000_000;
+
   private final long timeoutNanos;
   private long announcedBlockIndex;
   private long targetBlockIndex;
@@ -15,6 +18,10 @@ final class LagMonitor {
   LagMonitor(long timeoutNanos, long nowNanos) {
     targetNanos = nowNanos;
     this.timeoutNanos = Math.min(timeoutNanos, MAX_TIMEOUT_NANOS);
+  }
+
+  static long limitSampleInterval(long intervalNanos) {
+    return Math.min(intervalNanos, MAX_SAMPLE_INTERVAL_NANOS);
   }
 
   void onFinalBlockAnnounced(long blockIndex) {

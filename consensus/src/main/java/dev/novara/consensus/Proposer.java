@@ -218,7 +218,9 @@ public final class Proposer {
     if (replicator != null) {
       workCount += replicator.doWork(nowNanos);
     }
-    if (role != Role.STANDBY && nowNanos - heartbeatNanos >= settings.getHeartbeatIntervalNanos()) {
+    if (role != Role.STANDBY
+        && nowNanos - heartbeatNanos
+            >= LagMonitor.limitSampleInterval(settings.getHeartbeatIntervalNanos())) {
       sendHeartbeat();
     }
     reportPublisher.doWork(follower.getSource(), nowNanos);

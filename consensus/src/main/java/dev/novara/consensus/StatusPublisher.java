@@ -89,7 +89,8 @@ final class StatusPublisher {
         || voter.isPreVoteGiven() != sentPreVote
         || isBound != sentBound
         || finalEpoch != sentFinalEpoch
-        || nowNanos - sentNanos >= settings.getStatusIntervalNanos()) {
+        || nowNanos - sentNanos
+            >= LagMonitor.limitSampleInterval(settings.getStatusIntervalNanos())) {
       sentHistory = history;
       sentState = voter.getState();
       sentPromisedEpoch = voter.getPromisedEpoch();

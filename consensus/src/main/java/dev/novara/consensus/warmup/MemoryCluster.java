@@ -52,7 +52,7 @@ class MemoryCluster {
   final Map<InetSocketAddress, MemoryNetwork> listeners = new HashMap<>();
   final Map<Integer, HostRecord> hostRecords = new HashMap<>();
   private final EventLog eventLog;
-  private long nowNanos;
+  long nowNanos;
 
   MemoryCluster(EventLog eventLog) {
     this.eventLog = eventLog;

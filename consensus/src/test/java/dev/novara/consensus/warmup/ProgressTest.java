@@ -406,6 +406,40 @@ class ProgressTest {
     }
   }
 
+  @Test
+  void aLagThatAPauseCausesEndsWithThePauseAlthoughTheElectionTimeoutIsAMinute() {
+    ConsensusSettings settings = createSlowSettings(1_500_000);
+    cluster.killSequencer(0);
+    for (int index : List.of(0, 1, 2, 3, 4)) {
+      cluster.startReplica(index, cluster.killReplica(index), settings);
+    }
+    MemoryCluster.Sequencer sequencer = cluster.startSequencer(0, new MemoryPipeline(), settings);
+    runCoarseCycles(200_000);
+
+    for (int count = 0; count < 4; count++) {
+      cluster.sequencers.remove(0);
+      runCoarseCycles(8000);
+      cluster.sequencers.put(0, sequencer);
+      runCoarseCycles(20);
+      assertThat(cluster.getVoter(0).hasSequencer()).isTrue();
+      assertThat(cluster.getVoter(0).isLagging()).as("after the sequencer's pause").isFalse();
+
+      MemoryCluster.Replica replica = cluster.replicas.remove(0);
+      runCoarseCycles(7000);
+      cluster.replicas.put(0, replica);
+      runCoarseCycles(200);
+      assertThat(cluster.getVoter(0).isLagging()).as("after the replica's pause").isFalse();
+    }
+  }
+
+  /** Runs one cycle every 10 ms. */
+  private void runCoarseCycles(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis += 10) {
+      cluster.nowNanos += 10_000_000;
+      cluster.runCycle();
+    }
+  }
+
   private static void sendSnapshot(
       Connection connection, long requestId, LogPosition position, EpochHistory history) {
     byte[] prefix = BookSnapshot.encodePrefix(position, history);
