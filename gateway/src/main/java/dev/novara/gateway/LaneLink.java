@@ -111,7 +111,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** The first step that was not passed on, or 0 until the lane has a position. */
   private long nextStep;
 
-  private long feedOpenNanos;
+  private long nextFinalStepQueryNanos;
   private long nextOpenNanos = System.nanoTime();
   private long nextProgressNanos = System.nanoTime();
   private long nextFeedPollNanos = System.nanoTime();
@@ -122,6 +122,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   /** The venue's final step when this link first knew it; -1 until then. */
   private long catchUpStep = -1;
+
+  /** A step that was final at the lane's first Logon, or 0. This host may not know it yet. */
+  private long minCatchUpStep;
+
+  private @Nullable CompletableFuture<Long> finalStepQuery;
 
   /** Every result of an earlier client is at or before this step, or revoked; -1 if unknown. */
   private long recoveryEndStep = -1;
@@ -187,7 +192,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   /** Makes the gateway hold the lane from this Logon on. Until then, other programs can use it. */
-  void claimLane() {
+  void claimLane(long finalStep) {
+    minCatchUpStep = finalStep;
     hasHadLogon = true;
     isClaimed = true;
   }
@@ -403,6 +409,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     finalSteps.removeSteps(Long.MAX_VALUE);
     isCaughtUp = false;
     catchUpStep = -1;
+    finalStepQuery = null;
     sessions.postKeyRevocation(lane);
   }
 
@@ -553,7 +560,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
           Math.max(1, nextStep),
           nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter,
           FeedClient.ANY_INCARNATION);
-      feedOpenNanos = nowNanos;
+      nextFinalStepQueryNanos = nowNanos + LOCAL_SEQUENCER_TIMEOUT_NANOS;
     }
     findEndSteps(nowNanos);
     if (nextStep == 0 && catchUpStep >= 0) {
@@ -595,15 +602,28 @@ final class LaneLink implements LaneListener, AutoCloseable {
       ConnectionState state = client.getConnectionState();
       boolean isConnected = state == ConnectionState.CONNECTED;
       if (catchUpStep < 0 && (isConnected || state == ConnectionState.RECOVERING)) {
-        catchUpStep = client.getFinalStep();
+        catchUpStep = Math.max(minCatchUpStep, client.getFinalStep());
       }
       if (recoveryEndStep < 0 && isConnected) {
         recoveryEndStep = client.getFinalStep();
       }
     }
-    // One replica can be behind the venue, so its position is the second choice.
-    if (catchUpStep < 0 && nowNanos - feedOpenNanos >= LOCAL_SEQUENCER_TIMEOUT_NANOS) {
-      catchUpStep = history.getVerifiedStep();
+    if (catchUpStep < 0) {
+      pollFinalStepQuery(nowNanos);
+    }
+  }
+
+  /** The feed's replica can be cut off, so only a quorum can replace this host's sequencer. */
+  private void pollFinalStepQuery(long nowNanos) {
+    if (finalStepQuery == null && nowNanos - nextFinalStepQueryNanos >= 0) {
+      nextFinalStepQueryNanos = nowNanos + LOCAL_SEQUENCER_TIMEOUT_NANOS;
+      finalStepQuery =
+          CompletableFuture.supplyAsync(
+              () -> leaders.queryFinalStep(lane), Thread.ofPlatform().daemon()::start);
+    } else if (finalStepQuery != null && finalStepQuery.isDone()) {
+      long finalStep = finalStepQuery.join();
+      finalStepQuery = null;
+      catchUpStep = finalStep < 0 ? -1 : Math.max(minCatchUpStep, finalStep);
     }
   }
 

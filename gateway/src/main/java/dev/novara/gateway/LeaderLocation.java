@@ -4,6 +4,7 @@ import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.config.Members;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
@@ -12,6 +13,7 @@ import dev.novara.protocol.net.Principal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -65,18 +67,35 @@ final class LeaderLocation {
   /** Asks the replicas, and blocks for that. It is empty unless another host leads. */
   Optional<RemotePosition> queryRemotePosition(int lane) {
     long uptimeNanos = System.nanoTime() - startNanos;
+    return findRemotePosition(queryStatuses(lane), uptimeNanos);
+  }
+
+  /** Asks the replicas for {@link #findFinalStep}, and blocks for that. */
+  long queryFinalStep(int lane) {
+    return findFinalStep(queryStatuses(lane));
+  }
+
+  /** Returns -1 without a quorum of synced replicas, because fewer may all be cut off. */
+  static long findFinalStep(List<ReplicaStatus> statuses) {
+    LongSummaryStatistics finalSteps =
+        statuses.stream()
+            .filter(status -> status.state() == ReplicaState.SYNCED)
+            .mapToLong(ReplicaStatus::finalStep)
+            .summaryStatistics();
+    return finalSteps.getCount() < Limits.QUORUM_SIZE ? -1 : finalSteps.getMax();
+  }
+
+  private List<ReplicaStatus> queryStatuses(int lane) {
     try (var queries =
         FeedQueries.create(
             KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
             config.getFeedAddresses(),
             QUERY_TIMEOUT)) {
-      return findRemotePosition(
-          queries.getStatuses().stream()
-              .flatMap(result -> Stream.ofNullable(result.status()))
-              .toList(),
-          uptimeNanos);
+      return queries.getStatuses().stream()
+          .flatMap(result -> Stream.ofNullable(result.status()))
+          .toList();
     } catch (NovaraException _) {
-      return Optional.empty();
+      return List.of();
     }
   }
 

@@ -90,6 +90,9 @@ final class SessionAgent implements Agent {
     /** Whether the store has held the lane, or knows its firms' earlier requests. It is locked. */
     boolean isHistoryKnown;
 
+    /** The final step of the query that set {@link #isHistoryKnown}, or 0. */
+    volatile long historyStep;
+
     /** All steps before it are reported or in the backlog. */
     @Nullable ResumePoint endPoint;
 
@@ -229,7 +232,8 @@ final class SessionAgent implements Agent {
         return false;
       }
     }
-    lanes.postToLane(getLane(firm), LaneLink::claimLane);
+    long historyStep = getLaneState(getLane(firm)).historyStep;
+    lanes.postToLane(getLane(firm), link -> link.claimLane(historyStep));
     long remainingNanos = deadlineNanos - System.nanoTime();
     return getLaneState(getLane(firm)).catchUpLatch.await(remainingNanos, TimeUnit.NANOSECONDS);
   }
@@ -437,6 +441,7 @@ final class SessionAgent implements Agent {
             tasks.add(() -> getFirm(firm).orders.markForgottenIds());
           }
         }
+        state.historyStep = step;
         state.isHistoryKnown = true;
       } catch (NovaraException exception) {
         LOGGER.log(

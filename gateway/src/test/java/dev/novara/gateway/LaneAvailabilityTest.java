@@ -9,12 +9,17 @@ import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
+import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.cluster.launch.LocalCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import quickfix.Message;
 
 /** What happens to one lane of a gateway does not stop the others. */
@@ -71,10 +76,7 @@ final class LaneAvailabilityTest {
       client.exchange(ORDER + "11=a", "150=0");
       venue.cluster.kill(GATEWAY);
       venue.runCommand("firm", "reset-ids", "--firm", client.firm);
-      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
-      IoUtil.delete(gatewayDirectory.resolve("store").toFile(), false);
-      Files.delete(gatewayDirectory.resolve("commit-marker"));
-      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+      deleteStore(venue);
       venue.restartGateway();
 
       client.logOn(" 141=Y").exchange(ORDER + "11=a 97=Y", "35=j 58=forgotten_cl_ord_id");
@@ -140,6 +142,52 @@ final class LaneAvailabilityTest {
             return venue.readGatewayLog().contains("lane 1 changes its replica");
           });
     }
+  }
+
+  /** Lane 1 reads from replica 1 first, which the other host's sequencer does not reach. */
+  @Test
+  void aNewStoreRepeatsNoReportThatACutOffReplicaLacks(@TempDir Path directory) throws Exception {
+    Path file = GatewayCluster.writeTwoHosts(GatewayCluster.createOptions(), directory);
+    ClusterFormatter.formatCluster(ClusterFile.read(file));
+    var localSequencer = new Member(Role.SEQUENCER, 0);
+    var remoteSequencer = new Member(Role.SEQUENCER, 1);
+    try (var venue = new GatewayCluster(LocalCluster.start(file, directory));
+        var client = venue.createClient(1).logOn("")) {
+      venue.cluster.kill(remoteSequencer);
+      sendUntilAccepted(client, "a");
+      venue.cluster.kill(localSequencer);
+      String portLine = "\nport = " + venue.config.replicas().get(1).port() + "\n";
+      Files.writeString(file, Files.readString(file).replace(portLine, "\nport = 1\n"));
+      venue.cluster.restart(remoteSequencer);
+      waitUntil(() -> venue.cluster.findActiveSequencer().equals(OptionalInt.of(1)));
+      venue.runCommand("firm", "cancel-all", "--firm", client.firm);
+      client.expect("150=4 11=a");
+      client.logOut();
+
+      venue.cluster.kill(GATEWAY);
+      deleteStore(venue);
+      venue.restartGateway();
+      client.logOn(" 141=Y");
+      venue.cluster.restart(localSequencer);
+
+      sendUntilAccepted(client, "b");
+    }
+  }
+
+  /** Each report until then must be about this order. */
+  private static void sendUntilAccepted(FixClient client, String clOrdId) {
+    waitUntil(
+        () -> {
+          client.send(ORDER + "11=" + clOrdId);
+          return getValue(client.expect("11=" + clOrdId), 150).equals("0");
+        });
+  }
+
+  private static void deleteStore(GatewayCluster venue) throws IOException {
+    Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+    IoUtil.delete(gatewayDirectory.resolve("store").toFile(), false);
+    Files.delete(gatewayDirectory.resolve("commit-marker"));
+    Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
   }
 
   private static void restartGateway(GatewayCluster venue, String clusterText) throws Exception {

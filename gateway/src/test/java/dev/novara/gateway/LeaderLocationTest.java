@@ -57,6 +57,14 @@ final class LeaderLocationTest {
     assertThat(leaders.findRemotePosition(createStatuses(true, true, true), uptimeNanos)).isEmpty();
   }
 
+  @Test
+  void onlyAQuorumTellsTheFinalStep() {
+    var cutOff = new ReplicaStatus(ReplicaState.SYNCED, false, false, 1, 3, 3, 3, 1, 1, 0, 0);
+    ReplicaStatus current = createStatuses(true).getFirst();
+    assertThat(LeaderLocation.findFinalStep(List.of(cutOff, cutOff))).isEqualTo(-1);
+    assertThat(LeaderLocation.findFinalStep(List.of(cutOff, cutOff, current))).isEqualTo(8);
+  }
+
   private static List<ReplicaStatus> createStatuses(Boolean... sequencerFlags) {
     return Stream.of(sequencerFlags)
         .map(
