@@ -77,6 +77,15 @@ public final class StepRecords {
     putLong(record + ATTACHMENT, attachment);
   }
 
+  /** Gives the first {@code count} steps the timestamp of a round at {@code nanos}. */
+  public void replaceTimestamps(int count, long nanos) {
+    for (int index = 0; index < count; index++) {
+      long record = getRecord(index);
+      long requestBits = getHeader(record) & ((1L << StepBatch.TIMESTAMP_SHIFT) - 1);
+      putLong(record, requestBits | StepBatch.packTimestamp(nanos));
+    }
+  }
+
   /** Sets the inputs of the first {@code count} steps from {@link StepBatch} {@code words}. */
   public void copyFromWords(long[] words, int fromStep, int count) {
     long first = getRecordRange(0, count);

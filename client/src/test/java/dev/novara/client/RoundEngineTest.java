@@ -21,6 +21,8 @@ import dev.novara.sequencer.round.RoundCounters;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +64,41 @@ class RoundEngineTest {
         .containsExactly(
             new Answer(1, OrderType.LIMIT, ResultCode.RESTING, 1, 1, 0),
             new Answer(2, OrderType.IOC, ResultCode.FILLED, 1, 2, 3));
+  }
+
+  /** The round is preempted for 3 ms between its first reading of the clock and the tail word. */
+  @Test
+  void stepTimeDoesNotPrecedeARequestThatArrivedDuringAPreemption() {
+    var preemption = new AtomicReference<Runnable>(() -> {});
+    var tailAddress = new AtomicLong();
+    var memory =
+        new SharedMemory() {
+          @Override
+          public long getLong(long address) {
+            if (address == tailAddress.get()) {
+              preemption.getAndSet(() -> {}).run();
+            }
+            return super.getLong(address);
+          }
+        };
+    var slowLanes = new LaneFixture(memory, new LaneSettings(VENUE, 1, 20_000_000, 250_000_000));
+    LaneFixture.Sequencer slowSequencer = slowLanes.new Sequencer(0, book, 4096);
+    LaneFixture.Client sender = slowLanes.new Client(0, -1);
+    slowSequencer.engine.activate(1);
+    slowSequencer.runDutyCycles(1);
+    tailAddress.set(slowLanes.laneAddresses[0]);
+    preemption.set(
+        () -> {
+          slowLanes.clock.advance(3_000_000);
+          sender.sendOrders(1);
+        });
+
+    slowSequencer.runDutyCycles(1);
+
+    var steps = new StepBatch(1);
+    assertThat(slowSequencer.queue.drain(steps, new EventBatch(1))).isOne();
+    assertThat(steps.getWords()[0] & -(1L << StepBatch.TIMESTAMP_SHIFT))
+        .isEqualTo(StepBatch.packTimestamp(slowLanes.clock.nanoTime()));
   }
 
   @Test

@@ -36,6 +36,9 @@ public final class RoundEngine implements Agent {
 
   private static final int COUNTER_INTERVAL_NANOS = 200_000;
 
+  /** A round that takes longer to stage may have read requests that were sent after its start. */
+  private static final long MAX_TIMESTAMP_AGE_NANOS = 5000;
+
   private final OrderBook book;
   private final StepQueue queue;
   private final AdmissionGate gate;
@@ -205,6 +208,9 @@ public final class RoundEngine implements Agent {
     int selectedCount = isDryRun ? Math.min(maxCount, 1) : sweeper.selectRequests(maxCount);
     int stagedCount = stageRequests(lanesAddress, selectedCount, startNanos);
     long stagedNanos = clock.nanoTime();
+    if (stagedNanos - startNanos > MAX_TIMESTAMP_AGE_NANOS) {
+      book.getRecords().replaceTimestamps(stagedCount, stagedNanos);
+    }
     int stepCount = applyRequests(stagedCount, stagedNanos, deadlineNanos);
 
     int shedCount = sweeper.getLimitedCount() + stagedCount - stepCount;
