@@ -166,6 +166,28 @@ class IsolationCommandsTest {
     }
   }
 
+  /** The last command sees the same log and key directory as in the test above. */
+  @Test
+  void laneRevokeFromABackupRevokesAKeyThatWasIssuedForAnotherUser() throws IOException {
+    Path otherHost = copyKeyDirectory("shared-key");
+    List.of(otherHost, cluster.getConfigFile()).forEach(IsolationCommandsTest::grantLaneZero);
+    Path backup = copyKeyDirectory("shared-key-backup");
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+    runCommand("lane", "grant", "--lane=0", "--user=root", "--firms=0,2,6").assertSuccess();
+    try {
+      // This logs nothing, and gives the former user the current key.
+      grantLaneZero(otherHost);
+      runNovara("book", "--lane=0", "-c", otherHost).assertSuccess();
+      FeedAccess sharedKey = loadKey(Principal.ofLane(0));
+
+      runNovara("lane", "revoke", "--lane=0", "-c", backup).assertSuccess();
+
+      assertKeyIsRevoked(sharedKey, 0);
+    } finally {
+      runCommand("lane", "revoke", "--lane=0").assertSuccess();
+    }
+  }
+
   @Test
   void laneRevokeOnTwoHostsAtOnceLeavesBothTheCurrentKey() throws IOException {
     List<Path> hosts = List.of(copyKeyDirectory("parallel"), cluster.getConfigFile());
