@@ -18,6 +18,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -62,7 +63,7 @@ public final class LaneGrants {
         }
         OptionalInt userId = userIdFinder.apply(grant.userName());
         try {
-          restoreGrant(keyDirectory, laneDirectory, grant, userId);
+          restoreIfCurrent(keyDirectory, laneDirectory, grant, userId);
         } finally {
           if (userId.isEmpty()) {
             Thread.ofPlatform()
@@ -88,9 +89,7 @@ public final class LaneGrants {
       userId = userIdFinder.apply(grant.userName());
     }
     try {
-      // The grant can have ended during a slow lookup.
-      if (grant.equals(LaneGrant.read(keyDirectory, grant.lane()))) {
-        restoreGrant(keyDirectory, laneDirectory, grant, userId);
+      if (restoreIfCurrent(keyDirectory, laneDirectory, grant, userId)) {
         LOGGER.log(Level.INFO, "lane " + grant.lane() + " is open to " + grant.userName());
       }
     } catch (IOException | NovaraException exception) {
@@ -100,6 +99,26 @@ public final class LaneGrants {
 
   private static void logFailure(int lane, Exception cause) {
     LOGGER.log(Level.ERROR, "cannot restore the grant of lane " + lane + ": " + cause.getMessage());
+  }
+
+  /** Returns false if {@code grant} has ended or changed since it was read. */
+  private static boolean restoreIfCurrent(
+      Path keyDirectory, Path laneDirectory, LaneGrant grant, OptionalInt userId)
+      throws IOException {
+    try (var _ = lockGrant(laneDirectory, grant)) {
+      boolean isCurrent = grant.equals(LaneGrant.read(keyDirectory, grant.lane()));
+      if (isCurrent) {
+        restoreGrant(keyDirectory, laneDirectory, grant, userId);
+      }
+      return isCurrent;
+    }
+  }
+
+  /** Excludes a start from a revocation. The key directory can be read-only for a start. */
+  private static ProcessLock lockGrant(Path laneDirectory, LaneGrant grant) {
+    return ProcessLock.waitForLock(
+        LaneDirectory.getLanePath(laneDirectory, grant.lane(), "grant-lock"),
+        "the grant of lane " + grant.lane());
   }
 
   /** {@code userId} is the one that the grant's user has now. */
@@ -156,23 +175,43 @@ public final class LaneGrants {
             .mapToObj(lane -> LaneGrant.read(keyDirectory, lane))
             .filter(Objects::nonNull)
             .anyMatch(other -> other.userId() == grant.userId());
+    List<ProcessLock> locks = new ArrayList<>();
     try {
-      List<Path> directories =
-          laneDirectories.stream()
-              .filter(directory -> Files.exists(LaneDirectory.getControlPath(directory)))
-              .toList();
-      for (Path directory : directories) {
-        // A sequencer could not open the new files of another user.
-        PrivateDirectories.checkOwnership(directory);
-      }
-      setAccess(grant, false, hasOtherLane);
-      for (Path directory : directories) {
-        LaneFileReplacement.replaceFiles(directory, grant.lane());
-      }
+      List<Path> directories = listPreparedDirectories();
+      removeAccess(grant, directories, hasOtherLane, locks);
       grant.markEnded(keyDirectory);
+      // A start that has prepared its directory meanwhile can have read the grant before its end.
+      List<Path> newDirectories =
+          listPreparedDirectories().stream().filter(path -> !directories.contains(path)).toList();
+      if (!newDirectories.isEmpty()) {
+        removeAccess(grant, newDirectories, hasOtherLane, locks);
+      }
     } catch (IOException exception) {
       throw IoErrors.createException("cannot revoke lane " + grant.lane(), exception);
+    } finally {
+      CloseHelper.closeAll(locks);
     }
+  }
+
+  /** Adds the grant's lock in each of {@code directories} to {@code locks}. */
+  private void removeAccess(
+      LaneGrant grant, List<Path> directories, boolean hasOtherLane, List<ProcessLock> locks)
+      throws IOException {
+    for (Path directory : directories) {
+      // A sequencer could not open the new files of another user.
+      PrivateDirectories.checkOwnership(directory);
+      locks.add(lockGrant(directory, grant));
+    }
+    setAccess(grant, false, hasOtherLane);
+    for (Path directory : directories) {
+      LaneFileReplacement.replaceFiles(directory, grant.lane());
+    }
+  }
+
+  private List<Path> listPreparedDirectories() {
+    return laneDirectories.stream()
+        .filter(directory -> Files.exists(LaneDirectory.getControlPath(directory)))
+        .toList();
   }
 
   private static void setKeyAccess(Path keyDirectory, LaneGrant grant, int permissions)
@@ -188,10 +227,8 @@ public final class LaneGrants {
   private void setAccess(LaneGrant grant, boolean hasLane, boolean hasAnyLane) throws IOException {
     setKeyAccess(keyDirectory, grant, hasLane ? READ : NONE);
     setDirectoryAccess(keyDirectory, grant, hasAnyLane);
-    for (Path directory : laneDirectories) {
-      if (Files.exists(LaneDirectory.getControlPath(directory))) {
-        setLaneAccess(directory, grant, hasLane ? READ_WRITE : NONE, hasAnyLane);
-      }
+    for (Path directory : listPreparedDirectories()) {
+      setLaneAccess(directory, grant, hasLane ? READ_WRITE : NONE, hasAnyLane);
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.runtime.AccessControlLists;
+import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -109,6 +110,94 @@ class LaneFileReplacementTest {
 
     assertThat(getUserPermissions(directory.resolve("lane-1.requests"), grant.userId())).isZero();
     assertThat(getUserPermissions(root.resolve("keys/lane1.key"), grant.userId())).isZero();
+  }
+
+  @Test
+  void grantThatEndsDuringTheFirstLookupOfAStartStaysEnded() throws IOException {
+    LaneGrants.restoreGrants(
+        root.resolve("keys"),
+        directory,
+        2,
+        _ -> {
+          grants.removeGrant(grant);
+          return OptionalInt.of(grant.userId());
+        });
+
+    assertUserHasNoAccess(directory);
+  }
+
+  @Test
+  void startWaitsForARevocationThatHasOnlyRemovedTheAccess() throws Exception {
+    Path keys = root.resolve("keys");
+    Thread start;
+    try (var _ = acquireGrantLock()) {
+      setUserAccess(AccessControlLists.NONE);
+      start = runUntilBlocked(() -> LaneGrants.restoreGrants(keys, directory, 2));
+      grant.markEnded(keys);
+    }
+    start.join();
+
+    assertUserHasNoAccess(directory);
+  }
+
+  @Test
+  void revocationWaitsForAStartThatHasReadTheGrant() throws Exception {
+    Thread revocation;
+    try (var _ = acquireGrantLock()) {
+      revocation = runUntilBlocked(() -> grants.removeGrant(grant));
+      setUserAccess(AccessControlLists.READ_WRITE);
+    }
+    revocation.join();
+
+    assertUserHasNoAccess(directory);
+  }
+
+  @Test
+  void revocationCoversADirectoryThatAStartCreatesMeanwhile() throws Exception {
+    Path keys = root.resolve("keys");
+    Path newDirectory = root.resolve("new-lanes");
+    var hostGrants = new LaneGrants(keys, List.of(directory, newDirectory));
+    Thread revocation;
+    try (var _ = acquireGrantLock()) {
+      revocation = runUntilBlocked(() -> hostGrants.removeGrant(grant));
+      LaneDirectory.prepare(
+          newDirectory, new LaneSettings(new VenueSettings(2, 2, 100), 1, 5_000, 10_000_000));
+      replacement = new LaneFileReplacement(newDirectory, 1);
+      LaneGrants.restoreGrants(keys, newDirectory, 2);
+    }
+    revocation.join();
+
+    assertUserHasNoAccess(newDirectory);
+    assertThat(replacement.consumeReplacement()).isTrue();
+  }
+
+  private ProcessLock acquireGrantLock() {
+    return ProcessLock.acquire(directory.resolve("lane-1.grant-lock"), "the grant");
+  }
+
+  /** Returns the thread of {@code action} once it waits for a lock, or has ended. */
+  private static Thread runUntilBlocked(Runnable action) {
+    Thread thread = Thread.ofPlatform().start(action);
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+    return thread;
+  }
+
+  private List<Path> listGrantedFiles(Path laneDirectory) {
+    return List.of(laneDirectory.resolve("lane-1.requests"), root.resolve("keys/lane1.key"));
+  }
+
+  private void setUserAccess(int permissions) throws IOException {
+    for (Path path : listGrantedFiles(directory)) {
+      AccessControlLists.setUserPermissions(path, grant.userId(), permissions);
+    }
+  }
+
+  private void assertUserHasNoAccess(Path laneDirectory) throws IOException {
+    for (Path path : listGrantedFiles(laneDirectory)) {
+      assertThat(getUserPermissions(path, grant.userId())).as("access to %s", path).isZero();
+    }
   }
 
   /** The first two lookups fail. Returns when the thread of the third has ended. */
