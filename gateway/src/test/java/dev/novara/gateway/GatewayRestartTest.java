@@ -391,13 +391,7 @@ final class GatewayRestartTest {
           var unused = executor.submit(() -> buyUntilStopped(venue.config, isSending));
           var standby = new Member(Role.SEQUENCER, 0);
           venue.cluster.restart(standby);
-          waitUntil(
-              () ->
-                  venue
-                      .cluster
-                      .readCounters(standby)
-                      .map(counters -> counters.getValue(Counters.READY) == 1)
-                      .orElse(false));
+          waitUntilReady(venue, standby);
           venue.restartGateway();
           client.logOn(" 141=Y").exchange("35=H 11=a 54=1", "150=I 58=unknown_order");
         } finally {
@@ -521,6 +515,61 @@ final class GatewayRestartTest {
       sendUntilAccepted(client.logOn(" 141=Y"), "35=D 11=b 54=2 44=100 38=5");
       assertThat(venue.runCommand("tail", "--from", 1)).doesNotContain(",mass_cancel,");
     }
+  }
+
+  /** No other program follows, whose registration would also make the gateway drop its cancel. */
+  @Test
+  void aVenueCancelDuringTheSessionAloneDropsTheGatewaysCancel() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient().logOn(" 7001=Y")) {
+      logOutAfterVenueCancel(venue, client);
+
+      venue.cluster.restart(new Member(Role.GUARD, 0));
+      returnLead(venue);
+
+      sendUntilAccepted(client.logOn(" 141=Y"), "35=D 11=b 54=2 44=100 38=5");
+      assertThat(countLoggedSteps(venue, "mass_cancel")).isZero();
+    }
+  }
+
+  /** The guard reports each firm that the gateway names as polling. */
+  @Test
+  void anEndedSessionKeepsNoLaterRegistrationAlive() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient().logOn(" 7001=Y")) {
+      logOutAfterVenueCancel(venue, client);
+      var guard = new Member(Role.GUARD, 0);
+      venue.cluster.restart(guard);
+      waitUntilReady(venue, guard);
+
+      var options =
+          new LaneClientOptions().setCancelOnDisconnect(Duration.ofSeconds(3), client.firm);
+      Path otherLanes = venue.config.sequencers().getLast().laneDirectory();
+      try (var laneClient = LaneClient.open(otherLanes, client.firm, IDLE_LISTENER, options)) {
+        waitUntil(
+            () -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending(client.firm));
+      }
+
+      waitUntil(() -> countLoggedSteps(venue, "disconnect_cancel") == 2);
+    }
+  }
+
+  private static void logOutAfterVenueCancel(GatewayCluster venue, FixClient client)
+      throws Exception {
+    sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+    List.of(new Member(Role.SEQUENCER, 0), new Member(Role.GUARD, 0)).forEach(venue.cluster::kill);
+    client.expect("150=4 11=a 58=cancel_on_disconnect");
+    client.logOut();
+  }
+
+  private static void waitUntilReady(GatewayCluster venue, Member member) {
+    waitUntil(
+        () ->
+            venue
+                .cluster
+                .readCounters(member)
+                .map(counters -> counters.getValue(Counters.READY) == 1)
+                .orElse(false));
   }
 
   /** A lane whose tail word moves counts as a sender, and can take the lead from a real one. */
