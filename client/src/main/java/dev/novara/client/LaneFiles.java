@@ -51,7 +51,7 @@ final class LaneFiles implements AutoCloseable {
         MappedFile.create(statePath, stateBytes, _ -> {});
         assignToDirectoryOwner(statePath);
       }
-      ClientState.upgradeFile(statePath);
+      upgradeStateFile(statePath);
       MappedFile stateFile = register(MappedFile.open(statePath, true));
       AutoCloseable closeMark = () -> ClientState.markClosed(stateFile, control);
       resources.add(closeMark);
@@ -109,6 +109,19 @@ final class LaneFiles implements AutoCloseable {
       }
     } catch (IOException exception) {
       throw IoErrors.createException("cannot change the owner of " + newFile, exception);
+    }
+  }
+
+  /** An upgrade replaces the file, which root must not take from its owner. */
+  private static void upgradeStateFile(Path path) {
+    try {
+      Object ownerId = Files.getAttribute(path, "unix:uid");
+      ClientState.upgradeFile(path);
+      if (!ownerId.equals(0) && Files.getAttribute(path, "unix:uid").equals(0)) {
+        Files.setAttribute(path, "unix:uid", ownerId, NOFOLLOW_LINKS);
+      }
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot keep the owner of " + path, exception);
     }
   }
 

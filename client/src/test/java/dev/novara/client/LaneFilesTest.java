@@ -90,6 +90,20 @@ final class LaneFilesTest {
   }
 
   @Test
+  void rootKeepsTheOwnerOfAStateFileThatItUpgrades() throws IOException {
+    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change owners");
+    Path stateFile = root.resolve("state");
+    var options = new LaneClientOptions().setOpenCapacity(8).setStateFile(stateFile);
+    LaneClient.open(directory, 0, NO_LISTENER, options).close();
+    writeWord(stateFile, 8, 2);
+    Files.setAttribute(stateFile, "unix:uid", 54_321);
+
+    LaneClient.open(directory, 0, NO_LISTENER, options).close();
+
+    assertThat(Files.getAttribute(stateFile, "unix:uid")).isEqualTo(54_321);
+  }
+
+  @Test
   void refusesUseAfterClose() {
     LaneClient client = openLane(0);
     client.close();
