@@ -15,6 +15,9 @@ final class FeedStallDetector {
   /** The timeout doubles up to this one, because every replica needs time to apply a long step. */
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A handshake and the subscription take three round trips, which are added to each timeout. */
+  private static final int ROUND_TRIPS_PER_CHANGE = 3;
+
   private boolean wasBehind;
   private boolean hasChangedReplica;
   private long lastProgress;
@@ -27,8 +30,10 @@ final class FeedStallDetector {
    * @param isBehind whether the lane awaits a step that it knows to be final
    * @param hasBacklog whether the feed has announced a final step that it has not delivered
    * @param progress any number that changes whenever the feed has delivered something
+   * @param roundTripNanos that of the feed's link; the other links may be no faster
    */
-  boolean isStalled(boolean isBehind, boolean hasBacklog, long progress, long nowNanos) {
+  boolean isStalled(
+      boolean isBehind, boolean hasBacklog, long progress, long roundTripNanos, long nowNanos) {
     boolean hasProgress = progress != lastProgress;
     if (hasProgress && !hasBacklog) {
       hasChangedReplica = false;
@@ -36,7 +41,7 @@ final class FeedStallDetector {
     boolean isWaiting = isBehind && wasBehind && !hasProgress && !(hasBacklog && hasChangedReplica);
     wasBehind = isBehind;
     lastProgress = progress;
-    if (isWaiting && nowNanos - deadlineNanos < 0) {
+    if (isWaiting && nowNanos - deadlineNanos < ROUND_TRIPS_PER_CHANGE * roundTripNanos) {
       return false;
     }
     timeoutNanos = isWaiting ? Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS) : MIN_TIMEOUT_NANOS;

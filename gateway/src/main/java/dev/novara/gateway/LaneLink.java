@@ -587,7 +587,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
             && !sessions.isBacklogFull(lane);
     boolean hasBacklog = !isPassedOn(history.getVerifiedStep());
     long progress = nextStep + finalSteps.getEventCount();
-    if (feedStalls.isStalled(isBehind, hasBacklog, progress, nowNanos)) {
+    if (feedStalls.isStalled(isBehind, hasBacklog, progress, feed.getRoundTripNanos(), nowNanos)) {
       feed.leaveReplica();
       LOGGER.log(
           Level.INFO,

@@ -29,7 +29,7 @@ final class FeedStallDetectorTest {
     for (long millis = 0; millis < 20_000; millis++) {
       long replayMillis = millis - replayStartMillis;
       progress += replayMillis >= 3000 && replayMillis % 1000 < 800 ? 1 : 0;
-      if (detector.isStalled(true, true, progress, millis * 1_000_000)) {
+      if (detector.isStalled(true, true, progress, 0, millis * 1_000_000)) {
         changeCount++;
         replayStartMillis = millis;
       }
@@ -45,7 +45,11 @@ final class FeedStallDetectorTest {
             .filter(
                 millis ->
                     detector.isStalled(
-                        true, millis != 1000, Math.clamp(millis, 500, 1000), millis * 1_000_000));
+                        true,
+                        millis != 1000,
+                        Math.clamp(millis, 500, 1000),
+                        0,
+                        millis * 1_000_000));
 
     assertThat(stallMillis).containsExactly(100L, 1100L);
   }
@@ -54,9 +58,18 @@ final class FeedStallDetectorTest {
   void aBacklogThatTheNextReplicaAnnouncesCausesNoSecondChange() {
     LongStream stallMillis =
         LongStream.range(0, 2000)
-            .filter(millis -> detector.isStalled(true, millis > 110, 0, millis * 1_000_000));
+            .filter(millis -> detector.isStalled(true, millis > 110, 0, 0, millis * 1_000_000));
 
     assertThat(stallMillis).containsExactly(100L);
+  }
+
+  @Test
+  void eachTimeoutIncludesThreeRoundTrips() {
+    LongStream stallMillis =
+        LongStream.range(0, 2000)
+            .filter(millis -> detector.isStalled(true, false, 0, 200_000_000, millis * 1_000_000));
+
+    assertThat(stallMillis).containsExactly(700L, 1500L);
   }
 
   private long[] listStallMillis(long firstBehindMillis, LongUnaryOperator progressByMillis) {
@@ -67,6 +80,7 @@ final class FeedStallDetectorTest {
                     millis >= firstBehindMillis,
                     false,
                     progressByMillis.applyAsLong(millis),
+                    0,
                     millis * 1_000_000))
         .toArray();
   }

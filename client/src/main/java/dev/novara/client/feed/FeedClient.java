@@ -80,6 +80,11 @@ public final class FeedClient implements AutoCloseable {
   /** The {@link #replicaFinalStep} when the last probe was sent. */
   private long probeFinalStep;
 
+  private long roundTripNanos;
+
+  /** Whether this request has had a FINALITY. */
+  private boolean isRequestAnswered;
+
   /** The replica sent every unread message of this request after this time. */
   private long earliestSendNanos;
 
@@ -238,6 +243,13 @@ public final class FeedClient implements AutoCloseable {
         && clock.nanoTime() - confirmedNanos < timeoutNanos;
   }
 
+  /**
+   * Returns the latest round trip to any replica, with the wait for a poll, or 0 before the first.
+   */
+  public long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
   /** Returns the count of connections that failed since a replica last served this client. */
   public int getFailureCount() {
     return failures.getFailureCount();
@@ -377,6 +389,7 @@ public final class FeedClient implements AutoCloseable {
     monitor.startRequest();
     liveFinalStep = -1;
     replicaFinalStep = 0;
+    isRequestAnswered = false;
     monitoredNanos = clock.nanoTime();
     earliestSendNanos = monitoredNanos;
     probeNanos = monitoredNanos;
@@ -435,6 +448,7 @@ public final class FeedClient implements AutoCloseable {
       if (requestId == PROBE.requestId()) {
         delayMonitor.endProbe();
         earliestSendNanos = probeNanos;
+        roundTripNanos = clock.nanoTime() - probeNanos;
         return;
       }
       if (requestId != decoder.getRequestId()) {
@@ -504,6 +518,10 @@ public final class FeedClient implements AutoCloseable {
     boolean isComplete = decoder.isCompleteThrough(finalStep);
     long elapsedNanos = takeElapsedNanos();
     replicaFinalStep = finalStep;
+    if (!isRequestAnswered) {
+      isRequestAnswered = true;
+      roundTripNanos = monitoredNanos - earliestSendNanos;
+    }
     if (monitor.isStalled(elapsedNanos, isComplete)) {
       // This replica has not refused, and gets more time in the next round.
       failures.clearRefusals();

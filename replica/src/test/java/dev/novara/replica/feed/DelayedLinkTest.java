@@ -61,6 +61,19 @@ final class DelayedLinkTest extends FeedFixture {
   }
 
   @Test
+  void measuresTheRoundTripOfASubscriptionAndOfAProbe() {
+    long delayNanos = TIMEOUT_CYCLES / 10 * CYCLE_NANOS;
+    delayCyclesByReplica[0] = TIMEOUT_CYCLES / 10;
+    client.subscribe(log.getLastStep() + 1, ALL);
+    runClient(TIMEOUT_CYCLES / 5, 1);
+    assertThat(client.getRoundTripNanos()).isBetween(delayNanos, 2 * delayNanos);
+
+    delayCyclesByReplica[0] = 0;
+    runClient(TIMEOUT_CYCLES, 1);
+    assertThat(client.getRoundTripNanos()).isLessThan(delayNanos);
+  }
+
+  @Test
   void keepsItsLinkAfterOneLateResponse() {
     runClient(TIMEOUT_CYCLES / 5, 1);
     delayCyclesByReplica[0] = TIMEOUT_CYCLES * 6 / 10;
