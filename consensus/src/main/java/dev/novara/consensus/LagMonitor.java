@@ -3,7 +3,7 @@ package dev.novara.consensus;
 /** Detects a replica that takes longer than a timeout to learn of a final block, or to flush it. */
 final class LagMonitor {
   /** Feed readers take a position for current for 1 s, and a detection can take two timeouts. */
-  private static final long MAX_TIMEOUT_NANOS = 500_000_000;
+  static final long MAX_TIMEOUT_NANOS = 500_000_000;
 
   /** Statuses and heartbeats measure the round trip, so a late one must soon be replaced. */
   private static final long MAX_SAMPLE_INTERVAL_NANOS = 100_000_000;

@@ -522,6 +522,11 @@ public final class Voter {
     return phase == Phase.JOINED && !isSequencerSilent();
   }
 
+  /** As {@link #hasSequencer}, with a limit that does not grow with the election timeout. */
+  public boolean hasRecentHeartbeat() {
+    return hasSequencer() && silenceNanos <= LagMonitor.MAX_TIMEOUT_NANOS;
+  }
+
   /** Returns whether this replica stays far behind the final position, or learns of it late. */
   public boolean isLagging() {
     return lagMonitor.isLagging() && hasSequencer();

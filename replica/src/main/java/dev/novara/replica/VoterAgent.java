@@ -31,6 +31,7 @@ final class VoterAgent implements Agent, VoterView {
   private final AtomicCounter finalStepCounter;
   private final AtomicCounter diskFullCounter;
   private volatile boolean hasSequencer;
+  private volatile boolean hasRecentHeartbeat;
   private volatile boolean isLagging;
 
   VoterAgent(
@@ -73,6 +74,7 @@ final class VoterAgent implements Agent, VoterView {
     LogPosition flushed = storage.getFlushedPosition();
     // A late heartbeat sets both, and the feed reads them in the opposite order.
     isLagging = voter.isLagging();
+    hasRecentHeartbeat = voter.hasRecentHeartbeat();
     hasSequencer = voter.hasSequencer();
     epochCounter.setRelease(voter.getPromisedEpoch());
     flushedStepCounter.setRelease(flushed.lastStep());
@@ -96,6 +98,11 @@ final class VoterAgent implements Agent, VoterView {
   @Override
   public boolean hasSequencer() {
     return hasSequencer;
+  }
+
+  @Override
+  public boolean hasRecentHeartbeat() {
+    return hasRecentHeartbeat;
   }
 
   @Override

@@ -406,8 +406,7 @@ class ProgressTest {
     }
   }
 
-  @Test
-  void aLagThatAPauseCausesEndsWithThePauseAlthoughTheElectionTimeoutIsAMinute() {
+  private MemoryCluster.Sequencer restartWithATimeoutOfAMinute() {
     ConsensusSettings settings = createSlowSettings(1_500_000);
     cluster.killSequencer(0);
     for (int index : List.of(0, 1, 2, 3, 4)) {
@@ -415,6 +414,28 @@ class ProgressTest {
     }
     MemoryCluster.Sequencer sequencer = cluster.startSequencer(0, new MemoryPipeline(), settings);
     runCoarseCycles(200_000);
+    return sequencer;
+  }
+
+  @Test
+  void aCutOffReplicaConfirmsNoFeedPositionAlthoughTheElectionTimeoutIsAMinute() {
+    restartWithATimeoutOfAMinute();
+    assertThat(cluster.getVoter(0).hasRecentHeartbeat()).isTrue();
+
+    cluster.holdRequests(0, 0);
+    runCoarseCycles(600);
+
+    assertThat(cluster.getVoter(0).hasRecentHeartbeat()).isFalse();
+    assertThat(cluster.getVoter(0).hasSequencer()).isTrue();
+    assertThat(cluster.getVoter(1).hasRecentHeartbeat()).isTrue();
+    cluster.healLinks();
+    runCoarseCycles(10);
+    assertThat(cluster.getVoter(0).hasRecentHeartbeat()).isTrue();
+  }
+
+  @Test
+  void aLagThatAPauseCausesEndsWithThePauseAlthoughTheElectionTimeoutIsAMinute() {
+    MemoryCluster.Sequencer sequencer = restartWithATimeoutOfAMinute();
 
     for (int count = 0; count < 4; count++) {
       cluster.sequencers.remove(0);

@@ -270,7 +270,7 @@ final class FeedServer implements Agent, Network.Handler {
     if (isConsistent) {
       finalStep = Math.max(finalStep, history.entries().getLast().firstStep() - 1);
     }
-    boolean hasSequencer = voter.hasSequencer() && !voter.isLagging();
+    boolean hasSequencer = voter.hasRecentHeartbeat() && !voter.isLagging();
     int workCount = 0;
     for (int index = 0; index < subscriptions.size(); index++) {
       Subscription subscription = subscriptions.get(index);

@@ -6,8 +6,11 @@ import dev.novara.protocol.feed.ReplicaState;
 public interface VoterView {
   ReplicaState getState();
 
-  /** Returns whether a heartbeat arrived recently, so that the final position is current. */
+  /** Returns whether a heartbeat arrived within the election timeout. */
   boolean hasSequencer();
+
+  /** Returns whether it has a sequencer, whose last heartbeat is at most 0.5 s old. */
+  boolean hasRecentHeartbeat();
 
   /** Returns whether other replicas have long had final steps that this one has not flushed. */
   boolean isLagging();

@@ -148,6 +148,11 @@ final class ScriptedReplica implements VoterView {
   }
 
   @Override
+  public boolean hasRecentHeartbeat() {
+    return hasSequencer();
+  }
+
+  @Override
   public boolean hasSequencer() {
     return hasSequencer;
   }
