@@ -67,6 +67,10 @@ Spin stores about 170,000 states a second here, at 64 bytes each. Four epochs wi
 fault had used 6.7 GB after eight minutes, and was stopped. Three epochs with two blocks, one restart
 and one disk fault was not attempted. The bounds therefore trade blocks against epochs and faults.
 
+Two epochs with two blocks, five restarts and one disk fault never completed: it was stopped without a violation after 444M states and 32 GB.
+Three restarts take 91.5M states, and four take 267M, 17 GB and 53 minutes, so four is the bound. A search that does not count restarts
+would cover any number, and store each state once. It was stopped after 54M states, by an estimate that it would not fit in 20 GB.
+
 ## Wrong guesses
 
 - The first completeness assertion required every *later* epoch to hold every final block. It failed
