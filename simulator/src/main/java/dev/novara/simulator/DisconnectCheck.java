@@ -47,6 +47,9 @@ final class DisconnectCheck {
 
   private final Deque<Confirmation> uncheckedConfirmations = new ArrayDeque<>();
 
+  /** By epoch, the decisions that passed {@link #checkSilence} and have no final cancel yet. */
+  private final Map<Integer, Integer> decisionCountsByEpoch = new HashMap<>();
+
   /** The final step when the client was opened, or -1 once it was CONNECTED. */
   private long openStep = -1;
 
@@ -127,6 +130,10 @@ final class DisconnectCheck {
       } else if (needsRegistration(input) && !isRegistered) {
         throw new Violation(Kind.DISCONNECT, "no registration is in force at " + step);
       } else if (type == OrderType.DISCONNECT_CANCEL) {
+        if (checkedStep > log.getInheritedStep()
+            && decisionCountsByEpoch.merge(step.result().epoch(), -1, Integer::sum) < 0) {
+          throw new Violation(Kind.DISCONNECT, "no decision of its epoch precedes " + step);
+        }
         cancelCount++;
         environment.coverage().increment(Coverage.Event.DISCONNECT_CANCELS);
       }
@@ -185,6 +192,7 @@ final class DisconnectCheck {
                   sequencer.getHost().getElapsedNanos() - polls.pollNanos,
                   timeoutNanos));
     }
+    decisionCountsByEpoch.merge(sequencer.getEpoch(), 1, Integer::sum);
   }
 
   private PollHistory updateSilence(Host host) {

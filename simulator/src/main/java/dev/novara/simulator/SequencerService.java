@@ -209,7 +209,7 @@ final class SequencerService extends Service {
     stepNanos = durationNanos;
   }
 
-  /** {@code listener} gets the start of each duty cycle that requests a cancel on disconnect. */
+  /** {@code listener} gets the start of each duty cycle that decides a cancel on disconnect. */
   void setDisconnectListener(LongConsumer listener) {
     disconnectListener = listener;
   }

@@ -33,8 +33,12 @@ final class DisconnectTimeChecker {
     /** For how long this epoch has applied requests while the firm's client could not run. */
     long silentNanos;
 
-    Registration(long timeoutNanos) {
+    /** No earlier decision can be waiting: one ends with its registration and with its epoch. */
+    long startNanos;
+
+    Registration(long timeoutNanos, long startNanos) {
       this.timeoutNanos = timeoutNanos;
+      this.startNanos = startNanos;
     }
   }
 
@@ -77,21 +81,26 @@ final class DisconnectTimeChecker {
   void checkStep(LogStep step, @Nullable Result result) {
     if (step.epoch() != epoch) {
       epoch = step.epoch();
-      registrationsByFirm.values().forEach(registration -> registration.silentNanos = 0);
+      for (Registration registration : registrationsByFirm.values()) {
+        registration.silentNanos = 0;
+        registration.startNanos = Long.MAX_VALUE;
+      }
     }
     int firm = step.request().firm();
     if (step.request().type() == OrderType.CONTROL) {
       ControlStep control = ReferenceControls.decodeControl(step.request());
       if (control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
         registrationsByFirm.compute(
-            firm, (_, _) -> control.value() > 0 ? new Registration(control.value()) : null);
+            firm,
+            (_, _) -> control.value() > 0 ? new Registration(control.value(), offerNanos) : null);
       }
     } else if (epoch <= history.lastOldReleaseEpoch) {
       return;
     } else if (step.request().type() == OrderType.DISCONNECT_CANCEL) {
       Registration registration = registrationsByFirm.get(firm);
       if (registration != null && firm % laneCount != history.uncheckedLane) {
-        long minNanos = Math.min(offerNanos - MARGIN_NANOS, marginTimes.getFirst().timeNanos);
+        long decisionNanos = Math.max(registration.startNanos, marginTimes.getFirst().timeNanos);
+        long minNanos = Math.min(offerNanos - MARGIN_NANOS, decisionNanos);
         untimedCancels.add(new Cancel(step, registration.timeoutNanos, minNanos));
       }
     } else if (result != null && !result.isReplayed()) {
@@ -143,6 +152,7 @@ final class DisconnectTimeChecker {
     }
     registrationsByFirm.forEach(
         (firm, registration) -> {
+          registration.startNanos = Math.min(registration.startNanos, nowNanos);
           boolean isSilent =
               history.clientOutages.getOrDefault(firm % laneCount, List.of()).stream()
                   .anyMatch(outage -> outage.contains(previousNanos) && outage.contains(nowNanos));

@@ -65,6 +65,35 @@ class DoctoredDisconnectTest extends CorrectHistory {
     assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
   }
 
+  @Test
+  void rejectsASecondCancelForOneSilenceInAStall() {
+    addPollsWithGap(2_700, 3_500);
+    timeChecker.checkStep(createRegistration(FIRM), null);
+    applyRequests(0, 2_500);
+    applyRequests(5_500, 5_600);
+    timeChecker.checkStep(new LogStep(1, 1, CANCEL, RESTS), null);
+    timeChecker.checkStep(createRegistration(FIRM), null);
+    applyRequests(5_600, 6_000);
+    assertThat(findings.getBrokenPromises()).isEmpty();
+    timeChecker.checkStep(new LogStep(1, 1, CANCEL, RESTS), null);
+    applyRequests(6_000, 6_100);
+
+    assertThat(findings.getBrokenPromises()).containsExactly(Promise.DISCONNECT);
+  }
+
+  /** The firm polls on the new sequencer's host from 2,600 ms. It was never silent. */
+  @Test
+  void rejectsACancelOfAFirmThatMovedDuringAFailover() {
+    addPollsWithGap(-1, 2_600);
+    timeChecker.checkStep(createRegistration(FIRM), null);
+    applyRequests(0, 2_500);
+    applyRequests(2, 5_500, 6_000);
+    timeChecker.checkStep(new LogStep(1, 2, CANCEL, RESTS), null);
+    applyRequests(2, 6_000, 6_100);
+
+    assertThat(findings.getBrokenPromises()).containsExactly(Promise.DISCONNECT);
+  }
+
   @ParameterizedTest
   @CsvSource({"1400, false", "1600, true"})
   void rejectsARegistrationLongAfterItsClientStopped(int stopMillis, boolean isLate) {
@@ -187,10 +216,21 @@ class DoctoredDisconnectTest extends CorrectHistory {
   }
 
   /** Another firm has a result every 10 ms. */
+  private void addPollsWithGap(int gapStartMillis, int gapEndMillis) {
+    for (int millis = 0; millis < 7_000; millis += 10) {
+      int hostIndex = millis > gapStartMillis && millis < gapEndMillis ? 1 : 0;
+      polls.add(Entry.createMarker(Kind.POLL, millis * MILLISECOND, 0, hostIndex));
+    }
+  }
+
   private void applyRequests(int startMillis, int endMillis) {
+    applyRequests(1, startMillis, endMillis);
+  }
+
+  private void applyRequests(int epoch, int startMillis, int endMillis) {
     for (int millis = startMillis; millis < endMillis; millis += 10) {
       Entry offer = Entry.createOffer(millis * MILLISECOND, 0, SELL);
-      timeChecker.checkStep(new LogStep(1, 1, SELL, RESTS), new Result(offer, offer, false));
+      timeChecker.checkStep(new LogStep(1, epoch, SELL, RESTS), new Result(offer, offer, false));
     }
   }
 

@@ -74,6 +74,20 @@ class DamageTest {
     assertThat(recovered.getLog().getFlushedBlockIndex()).isEqualTo(1);
   }
 
+  /** The last two files are the active segment, whose loss is a rollback, and the spare. */
+  @Test
+  void missingClosedSegmentSetsEmptyFlagWithoutARecordedEnd() throws Exception {
+    chain.appendGroups(BlockChain.openDirectory(disk), 12);
+    SimulatedDisk.Image image = disk.copyImage();
+    List<String> names = listSegments();
+    assertThat(names).hasSizeGreaterThan(3);
+    for (String name : names.subList(0, names.size() - 2)) {
+      disk.restoreImage(image);
+      disk.delete(name);
+      assertThat(BlockChain.openDirectory(disk).getMetadata().isEmpty()).as(name).isTrue();
+    }
+  }
+
   @Test
   void missingSegmentSetsEmptyFlag() throws Exception {
     ReplicaDirectory directory = BlockChain.openDirectory(disk);
