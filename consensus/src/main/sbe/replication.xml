@@ -15,6 +15,7 @@
     </composite>
     <!-- Bit (firm mod 64) of word (firm / 64) -->
     <type name="firmMask" primitiveType="int64" length="64"/>
+    <type name="laneIntervals" primitiveType="uint16" length="64"/>
     <enum name="Flag" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
@@ -164,6 +165,7 @@
     <field name="laneDirectoryId" id="1" type="int64"/>
     <field name="firms" id="2" type="firmMask"/>
     <field name="intervalNanos" id="3" type="int32"/>
+    <field name="silentIntervals" id="4" type="laneIntervals"/>
   </sbe:message>
 
   <!-- Log transfer from a replica to a sequencer or a peer -->

@@ -3,6 +3,7 @@ package dev.novara.consensus;
 import dev.novara.consensus.codec.PollReportDecoder;
 import dev.novara.consensus.codec.PollReportEncoder;
 import dev.novara.protocol.Limits;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -10,13 +11,17 @@ import java.util.BitSet;
  * sender's previous report. The replicas relay it to the sequencers.
  */
 public final class PollReport {
+  private static final int MAX_SILENT_INTERVALS = 0xfffe;
+
   private final BitSet firms = new BitSet(Limits.MAX_FIRMS);
+  private final int[] silentIntervals = new int[Limits.MAX_LANES];
   private long laneDirectoryId;
   private int intervalNanos;
 
   /** Removes all firms, and sets the source and the time between its reports. */
   public void reset(long newLaneDirectoryId, int newIntervalNanos) {
     firms.clear();
+    Arrays.fill(silentIntervals, 0);
     laneDirectoryId = newLaneDirectoryId;
     intervalNanos = newIntervalNanos;
   }
@@ -34,8 +39,21 @@ public final class PollReport {
     return intervalNanos;
   }
 
+  /** Returns a lower bound of the time from the lane's last heartbeat to this report. */
+  public long getSilentNanos(int lane) {
+    return (long) silentIntervals[lane] * intervalNanos;
+  }
+
+  /** Rounds {@code silentNanos} down to whole intervals. A negative value counts as 0. */
+  public void setSilentNanos(int lane, long silentNanos) {
+    silentIntervals[lane] = Math.clamp(silentNanos / intervalNanos, 0, MAX_SILENT_INTERVALS);
+  }
+
   void read(PollReportDecoder decoder) {
     reset(decoder.laneDirectoryId(), decoder.intervalNanos());
+    for (int lane = 0; lane < silentIntervals.length; lane++) {
+      silentIntervals[lane] = decoder.silentIntervals(lane);
+    }
     for (int index = 0; index < PollReportDecoder.firmsLength(); index++) {
       for (long word = decoder.firms(index); word != 0; word &= word - 1) {
         firms.set(index * Long.SIZE + Long.numberOfTrailingZeros(word));
@@ -46,6 +64,9 @@ public final class PollReport {
   void write(MessageWriter writer) {
     PollReportEncoder encoder =
         writer.beginPollReport().laneDirectoryId(laneDirectoryId).intervalNanos(intervalNanos);
+    for (int lane = 0; lane < silentIntervals.length; lane++) {
+      encoder.silentIntervals(lane, silentIntervals[lane]);
+    }
     int firm = firms.nextSetBit(0);
     for (int index = 0; index < PollReportEncoder.firmsLength(); index++) {
       long word = 0;

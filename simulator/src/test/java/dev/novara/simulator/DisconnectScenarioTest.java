@@ -76,6 +76,26 @@ class DisconnectScenarioTest {
     assertCancelFollowsTimeout();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 20})
+  void standbyThatResumesNeitherRestartsNorShortensTheTimeout(int pollMillis) {
+    registerAndRestOrder();
+    moveLead(1);
+    scenario.runMillis(20);
+    SequencerService standby = cluster.sequencers.getFirst();
+    standby.setPaused(true);
+    scenario.runMillis(pollMillis);
+
+    client.disable();
+    scenario.runMillis(TIMEOUT_MILLIS * 3 / 4);
+    standby.setPaused(false);
+
+    scenario.runMillis(TIMEOUT_MILLIS / 4);
+    assertThat(countOrders()).as("orders within the timeout").isOne();
+    scenario.runMillis(MAX_EXTRA_MILLIS);
+    assertThat(countOrders()).as("orders after the timeout").isZero();
+  }
+
   @Test
   void silenceOnAHostThatTheClientLeftDoesNotCount() {
     registerAndRestOrder();

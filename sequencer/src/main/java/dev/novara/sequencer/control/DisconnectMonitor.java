@@ -152,7 +152,8 @@ final class DisconnectMonitor {
     long marginNanos = (long) REMOTE_MARGIN_INTERVALS * report.getIntervalNanos();
     BitSet firms = report.getFirms();
     for (int firm = firms.nextSetBit(0); firm >= 0; firm = firms.nextSetBit(firm + 1)) {
-      silentNanos[firm] = -marginNanos;
+      long reportedNanos = report.getSilentNanos(firm % lanes.length) - marginNanos;
+      silentNanos[firm] = Math.min(silentNanos[firm], reportedNanos);
       wasJustConnected[firm] = true;
     }
   }

@@ -18,6 +18,10 @@ public final class PollReporter {
   private final int intervalNanos;
   private final Consumer<PollReport> reportSink;
   private final long[] heartbeats;
+
+  /** By lane: whether its heartbeats are times on this process's clock, as a LaneClient's are. */
+  private final boolean[] hasSameClock;
+
   private final PollReport report = new PollReport();
   private long nextReportNanos;
 
@@ -34,6 +38,7 @@ public final class PollReporter {
     int boundNanos = settings.finalityBoundNanos();
     intervalNanos = Math.clamp(PREFERRED_INTERVAL_NANOS, boundNanos / 10, boundNanos);
     heartbeats = new long[settings.venue().laneCount()];
+    hasSameClock = new boolean[heartbeats.length];
     Arrays.setAll(heartbeats, lane -> recordReader.apply(lane).getHeartbeat());
     nextReportNanos = nowNanos;
   }
@@ -43,6 +48,7 @@ public final class PollReporter {
     if (nowNanos - nextReportNanos < 0) {
       return;
     }
+    long sampleAgeNanos = nowNanos - nextReportNanos + intervalNanos;
     nextReportNanos = nowNanos + intervalNanos;
     report.reset(laneDirectoryId, intervalNanos);
     for (int lane = 0; lane < heartbeats.length; lane++) {
@@ -51,11 +57,27 @@ public final class PollReporter {
       if (heartbeat != heartbeats[lane]) {
         heartbeats[lane] = heartbeat;
         addNamedFirms(record, lane);
+        report.setSilentNanos(lane, measureSilence(lane, nowNanos - heartbeat, sampleAgeNanos));
       }
     }
     if (!report.getFirms().isEmpty()) {
       reportSink.accept(report);
     }
+  }
+
+  /**
+   * Returns a lower bound of the time since a heartbeat that is new in this sample. The protocol
+   * allows any value, so it counts as a time only if an earlier one matched this process's clock
+   * within an interval, and it is not before the previous sample.
+   */
+  private long measureSilence(int lane, long heartbeatAgeNanos, long sampleAgeNanos) {
+    if (heartbeatAgeNanos < -intervalNanos || heartbeatAgeNanos > sampleAgeNanos + intervalNanos) {
+      hasSameClock[lane] = false;
+    } else if (heartbeatAgeNanos <= intervalNanos) {
+      hasSameClock[lane] = true;
+    }
+    // A clock that has matched is at most one interval behind.
+    return hasSameClock[lane] ? heartbeatAgeNanos - intervalNanos : 0;
   }
 
   private void addNamedFirms(SessionRecord record, int lane) {

@@ -3,6 +3,7 @@ package dev.novara.sequencer.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.novara.consensus.PollReport;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A reporter on the files of a lane directory, as in a guard. Lane 1 has the odd firms. */
 class PollReporterTest {
@@ -36,6 +39,7 @@ class PollReporterTest {
   private SessionRecord record;
   private PollReporter reporter;
   private long nowNanos;
+  private long reportedSilentNanos;
 
   @BeforeEach
   void nameFirms() {
@@ -48,9 +52,12 @@ class PollReporterTest {
     }
     record.publishHeartbeat(-1);
     reader = new SessionRecordReader(directory, 2);
-    reporter =
-        new PollReporter(
-            reader::readRecord, SETTINGS, 7, report -> reportedFirms.or(report.getFirms()), 0);
+    reporter = new PollReporter(reader::readRecord, SETTINGS, 7, this::recordReport, 0);
+  }
+
+  private void recordReport(PollReport report) {
+    reportedFirms.or(report.getFirms());
+    reportedSilentNanos = report.getSilentNanos(1);
   }
 
   @AfterEach
@@ -64,6 +71,31 @@ class PollReporterTest {
     record.publishHeartbeat(1);
     assertThat(collectReport().stream()).containsExactly(1, 4095);
     assertThat(collectReport().stream()).isEmpty();
+  }
+
+  /** The reporter pauses for 3,600 ms, and the client's last heartbeat is 200 ms into that. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 3390", // the same clock
+    "-9, -9, 3390", // an offset within the report interval
+    "-100, -100, 0", // another clock
+    "100, 100, 0",
+    "0, -1000, 0", // a new client with another clock
+    "0, 5000, 0"
+  })
+  void reportAfterAPauseNeverOverstatesTheSilence(
+      long firstOffsetMillis, long lastOffsetMillis, long expectedMillis) {
+    nowNanos = 10_000_000_000L;
+    collectReport();
+    record.publishHeartbeat(nowNanos + 10_000_000 + firstOffsetMillis * 1_000_000);
+    collectReport();
+    assertThat(reportedSilentNanos).isZero();
+
+    record.publishHeartbeat(nowNanos + (200 + lastOffsetMillis) * 1_000_000);
+    nowNanos += 3_590_000_000L;
+
+    assertThat(collectReport().stream()).containsExactly(1, 4095);
+    assertThat(reportedSilentNanos).isEqualTo(expectedMillis * 1_000_000);
   }
 
   @Test
