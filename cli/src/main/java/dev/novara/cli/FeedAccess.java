@@ -11,7 +11,10 @@ import dev.novara.protocol.Ranges;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.TcpNetwork;
+import dev.novara.protocol.net.TcpSettings;
 import java.time.Duration;
+import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -88,5 +91,16 @@ record FeedAccess(
 
   FeedClient openClient(FeedListener listener) {
     return FeedClient.create(credentials, config.getFeedAddresses(), listener);
+  }
+
+  /** Opens a client that tries {@code firstReplicaIndex} first, and uses {@link #timeout}. */
+  FeedClient openClient(int firstReplicaIndex, FeedListener listener) {
+    return new FeedClient(
+        new TcpNetwork(credentials, TcpSettings.FEED_CLIENT),
+        SystemNanoClock.INSTANCE,
+        config.getFeedAddresses(),
+        firstReplicaIndex,
+        timeout.toNanos(),
+        listener);
   }
 }

@@ -1,9 +1,9 @@
 package dev.novara.cli;
 
 import dev.novara.client.feed.FeedClient;
-import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
@@ -52,18 +52,30 @@ final class IncarnationQuery implements FeedListener {
         Objects.requireNonNull(query.finalHistory.findFirstEntry(generation)).firstStep());
   }
 
-  /** Returns the time of a final step, or nothing if no replica supplies it within the timeout. */
-  static OptionalLong findTimeMicros(FeedAccess access, long step, Duration timeout) {
-    var query = new IncarnationQuery(timeout);
-    try (FeedClient client = access.openClient(query)) {
-      client.subscribe(step, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
-      while (query.firstTimeMicros.isEmpty() && System.nanoTime() - query.deadlineNanos < 0) {
-        client.poll(POLL_NANOS);
+  /** Returns the indexes of a quorum or more of replicas that follow a sequencer. */
+  static List<Integer> findFollowerIndexes(FeedAccess access, Duration timeout) {
+    return new IncarnationQuery(timeout)
+        .waitForFollowers(access).stream().map(StatusResult::replicaIndex).toList();
+  }
+
+  /** Returns the time of a final step, or nothing if none of {@code replicaIndexes} supplies it. */
+  static OptionalLong findTimeMicros(FeedAccess access, List<Integer> replicaIndexes, long step) {
+    for (int replicaIndex : replicaIndexes) {
+      var query = new IncarnationQuery(access.timeout());
+      try (FeedClient client = access.openClient(replicaIndex, query)) {
+        client.subscribe(step, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
+        // After a failure, the client would continue on replicas that can be down.
+        while (query.firstTimeMicros.isEmpty()
+            && client.getFailureCount() == 0
+            && System.nanoTime() - query.deadlineNanos < 0) {
+          client.poll(POLL_NANOS);
+        }
       }
-    } catch (FeedException _) {
-      // The step is in no archive.
+      if (query.firstTimeMicros.isPresent()) {
+        return query.firstTimeMicros;
+      }
     }
-    return query.firstTimeMicros;
+    return OptionalLong.empty();
   }
 
   @Override
@@ -80,17 +92,22 @@ final class IncarnationQuery implements FeedListener {
 
   /** Returns the most advanced status of a quorum that follows a sequencer. */
   private ReplicaStatus waitForFollower(FeedAccess access) {
+    return waitForFollowers(access).stream()
+        .map(result -> Objects.requireNonNull(result.status()))
+        .sorted(Comparator.comparingInt(ReplicaStatus::promisedEpoch))
+        .toList()
+        .getLast();
+  }
+
+  private List<StatusResult> waitForFollowers(FeedAccess access) {
     try (FeedQueries queries = access.openQueries()) {
       while (true) {
-        List<ReplicaStatus> followers =
+        List<StatusResult> followers =
             queries.getStatuses().stream()
-                .map(FeedQueries.StatusResult::status)
-                .filter(Objects::nonNull)
-                .filter(ReplicaStatus::hasSequencer)
-                .sorted(Comparator.comparingInt(ReplicaStatus::promisedEpoch))
+                .filter(result -> result.status() != null && result.status().hasSequencer())
                 .toList();
         if (followers.size() >= Limits.QUORUM_SIZE) {
-          return followers.getLast();
+          return followers;
         }
         checkDeadline();
         LockSupport.parkNanos(POLL_NANOS);

@@ -12,11 +12,13 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.AccessControlLists;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
@@ -139,13 +141,18 @@ final class KeyIssuer {
 
   /** Logs a revocation that only this host knows of, and writes the current key. */
   void publishCurrentKey() {
+    publishRevocation();
+    updateKeyFile();
+  }
+
+  /** Logs the last revocation in this host's key directory, unless the replicas have it. */
+  void publishRevocation() {
     long keyStep = findRecordedKeyStep();
     try (FeedQueries queries = access.openQueries()) {
       if (queries.getKeyStep(holder) < keyStep) {
         queryKeyStepsAfter(control.submitControl(createRevocation(keyStep)));
       }
     }
-    updateKeyFile();
   }
 
   /**
@@ -164,18 +171,22 @@ final class KeyIssuer {
         submitNeutralStep();
       }
     }
-    OptionalLong micros = IncarnationQuery.findTimeMicros(access, firstStep, control.getTimeout());
+    FeedAccess probeAccess = access.withTimeout(CHECK_TIMEOUT);
+    // The old key is valid during the search, so no probe may wait for a replica that is down.
+    List<Integer> replicaIndexes =
+        IncarnationQuery.findFollowerIndexes(probeAccess, control.getTimeout());
+    OptionalLong micros = IncarnationQuery.findTimeMicros(probeAccess, replicaIndexes, firstStep);
     if (micros.isPresent()) {
       return micros.getAsLong();
     }
     long missingStep = firstStep;
     long keptStep = submitNeutralStep();
     long keptMicros =
-        IncarnationQuery.findTimeMicros(access, keptStep, control.getTimeout())
+        IncarnationQuery.findTimeMicros(probeAccess, replicaIndexes, keptStep)
             .orElseGet(KeyIssuer::readTimeMicros);
     while (keptStep - missingStep > 1) {
       long step = (missingStep + keptStep) >>> 1;
-      micros = IncarnationQuery.findTimeMicros(access, step, control.getTimeout());
+      micros = IncarnationQuery.findTimeMicros(probeAccess, replicaIndexes, step);
       if (micros.isPresent()) {
         keptStep = step;
         keptMicros = micros.getAsLong();
@@ -251,9 +262,23 @@ final class KeyIssuer {
         holder.role() == Principal.Role.LANE
             ? LaneGrant.read(config.keyDirectory(), holder.index())
             : null;
-    if (grant != null && grant.hasCurrentUserId()) {
-      LaneCommand.openGrants(config).addGrant(grant);
+    if (grant != null) {
+      grantKeyFile(grant);
     }
     System.out.println("The new key is " + keys.getKeyPath(holder) + ".");
+  }
+
+  /** Opens nothing if the key directory comes from a host on which the users have other ids. */
+  private void grantKeyFile(LaneGrant grant) {
+    OptionalInt userId = AccessControlLists.findUserId(grant.userName());
+    if (userId.isEmpty()) {
+      // An outage of the name service looks like a deleted user, whose id another can have.
+      throw new NovaraException(
+          "the key is replaced, but %s cannot read %s, because that user name is unknown; repeat 'novara lane grant' once the name service answers, or run 'novara lane revoke'"
+              .formatted(grant.userName(), keys.getKeyPath(holder)));
+    }
+    if (userId.getAsInt() == grant.userId()) {
+      LaneCommand.openGrants(config).addGrant(grant);
+    }
   }
 }

@@ -105,7 +105,10 @@ final class LaneCommand {
     String outcome = "the lane's key was not replaced";
     try {
       // A second replacement would revoke the key that the other hosts have written.
-      if (!grant.isKeyReplaced(config.keyDirectory())) {
+      if (grant.isKeyReplaced(config.keyDirectory())) {
+        // A restore can have lost its step since.
+        issuer.publishRevocation();
+      } else {
         issuer.replaceGrantedKey();
         grant.markKeyReplaced(config.keyDirectory());
       }

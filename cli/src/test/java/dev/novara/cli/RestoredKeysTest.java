@@ -2,15 +2,21 @@ package dev.novara.cli;
 
 import static dev.novara.cli.CommandResult.runNovara;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.AccessControlLists;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +24,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -178,6 +185,92 @@ class RestoredKeysTest {
 
   @Test
   void laneRevokeOnTwoHostsAtOnceWritesOneKeyWithoutTheArchives() throws IOException {
+    restoreAndDeleteArchives();
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      assertHostsChooseOneKeyStep();
+    }
+  }
+
+  @Test
+  void searchForTheOldestStepDoesNotRetryAStoppedReplica() throws IOException {
+    restoreAndDeleteArchives();
+    try (var cluster = LocalCluster.start(configFile, directory);
+        var feedPort = new ServerSocket()) {
+      cluster.kill(new Member(Role.REPLICA, 2));
+      feedPort.setReuseAddress(true);
+      feedPort.bind(cluster.getConfig().getFeedAddresses().get(2));
+      var connectionCount = new AtomicInteger();
+      Thread.ofPlatform().daemon().start(() -> countConnections(feedPort, connectionCount));
+
+      createIssuer(configFile, Principal.ofFirm(8)).skipLostKeys();
+
+      // Each query connects once. A subscription connects in each round of the replicas.
+      assertThat(connectionCount).hasValueBetween(1, 15);
+      assertThat(
+              KeyDirectory.open(directory.resolve("data/keys"))
+                  .findLastKeyStep(Principal.ofFirm(8)))
+          .isGreaterThan(ChronoUnit.MICROS.between(Instant.EPOCH, restoreTime));
+    }
+  }
+
+  private static void countConnections(ServerSocket server, AtomicInteger connectionCount) {
+    try {
+      while (true) {
+        server.accept().close();
+        connectionCount.incrementAndGet();
+      }
+    } catch (IOException _) {
+      // The test has closed the socket.
+    }
+  }
+
+  @Test
+  void repeatedLaneRevokeLogsTheRevocationThatARestoreHasLost() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    Path revokingHost = copyKeyDirectory();
+    Path revokingKeys = directory.resolve("other-keys");
+    Files.writeString(
+        revokingKeys.resolve("lane0.ended-grant"),
+        "version=1\nuser=nobody\nuser_id=65534\nfirms=0\n");
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      // The command ends before the sequencers have the lane's new files.
+      createIssuer(revokingHost, Principal.ofLane(0)).replaceGrantedKey();
+      requireNonNull(LaneGrant.readEnded(revokingKeys, 0)).markKeyReplaced(revokingKeys);
+    }
+    restoreBackup();
+
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInSameThread()
+          .untilAsserted(() -> runCommand("book --lane 0").assertSuccess());
+
+      runNovara("lane", "revoke", "--lane=0", "-c", revokingHost).assertSuccess();
+
+      runCommand("book --lane 0").assertUserError("revoked");
+      runNovara("book", "--lane=0", "-c", revokingHost).assertSuccess();
+    }
+  }
+
+  @Test
+  void keyReplaceFailsIfTheNameOfTheGrantsUserIsUnknown() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    Path oldKeyHost = copyKeyDirectory();
+    Path keys = directory.resolve("data/keys");
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      Files.writeString(
+          keys.resolve("lane0.grant"), "version=1\nuser=no-such-user\nuser_id=54321\nfirms=0\n");
+
+      runCommand("key replace --lane 0").assertUserError("no-such-user cannot read", "lane grant");
+
+      assertThat(AccessControlLists.getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
+      runNovara("book", "--lane=0", "-c", oldKeyHost).assertUserError("revoked");
+      runCommand("book --lane 0").assertSuccess();
+    }
+  }
+
+  private void restoreAndDeleteArchives() throws IOException {
     configFile = StoredCluster.VERSION_2.unpackFiles(directory);
     restoreBackup();
     try (var cluster = LocalCluster.start(configFile, directory)) {
@@ -186,9 +279,6 @@ class RestoredKeysTest {
     }
     for (int index = 0; index < 5; index++) {
       IoUtil.delete(directory.resolve("data/replica" + index + "/archive").toFile(), false);
-    }
-    try (var _ = LocalCluster.start(configFile, directory)) {
-      assertHostsChooseOneKeyStep();
     }
   }
 

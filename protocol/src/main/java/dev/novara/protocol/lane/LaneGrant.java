@@ -8,7 +8,6 @@ import static java.util.stream.Collectors.joining;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.UnsupportedVersionException;
-import dev.novara.protocol.runtime.AccessControlLists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,11 +133,6 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
       throw IoErrors.createException(
           "cannot delete " + getEndedPath(keyDirectory, lane), exception);
     }
-  }
-
-  /** Returns false if the key directory comes from a host on which the users have other ids. */
-  public boolean hasCurrentUserId() {
-    return AccessControlLists.findUserId(userName).equals(OptionalInt.of(userId));
   }
 
   /** Returns the error for another owner that would use this lane. */
