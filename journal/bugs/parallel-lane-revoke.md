@@ -12,8 +12,8 @@ Rounding the clock was rejected: it only narrows the race, and can leave a lost 
 The first version of this failed after two restores, as an independent model tester showed: its subscription named no incarnation, which the feed client had just begun to refuse.
 
 **Without that step.** Once it is in no replica's log or archive, each host used its clock. Any later step's time is as safe, so a binary search now finds the oldest one that a replica still has.
-The newest snapshot's step was rejected, because it changes while the venue runs. The search logs one step that changes nothing, and opens up to 40 subscriptions; while a replica is down, each that fails takes
-ten of the feed's timeouts. The hosts still differ if that oldest step is deleted, or its only replica stops, between their commands. Both then revoke every old key, and `lane grant` writes the current one.
+The newest snapshot's step was rejected, because it changes while the venue runs. The search logs one step that changes nothing, and probes up to 40 steps, on
+[the replicas that answer](lane-revoke-waits-for-stopped-replica.md). The hosts still differ if that oldest step is deleted, or its only replica stops, between their commands. Both then revoke every old key, and `lane grant` writes the current one.
 `RestoredKeysTest.laneRevokeOnTwoHostsAtOnceWritesOneKeyWithoutTheArchives` was an expected failure before.
 
 **Test.** `IsolationCommandsTest.laneRevokeOnTwoHostsAtOnceLeavesBothTheCurrentKey`, written with the fix, starts both at once but cannot force their order. It failed in the one run with each host's time as the key step. `RestoredKeysTest.laneRevokeOnTwoHostsAtOnceWritesOneKey` forces it after a restore, and failed before that part of the fix. The reproduction passes with the fix.
