@@ -147,6 +147,54 @@ class RestoreScenarioTest {
     }
   }
 
+  /** The epoch start has no step, and was final only in the earlier restore. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void epochStartOfAnEarlierRestoreIsNotFinalBeforeAQuorumHasIt() {
+    Environment environment;
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      backups.tryCreateBackup(scenario.getReplica(0));
+      scenario.checkPromises();
+      backups.retireCluster(scenario.cluster);
+      environment = scenario.cluster.environment;
+    }
+    SimulatedDisk.Image oldDisk;
+    try (Cluster first = restoreIdleCluster(environment)) {
+      first.runFor(100 * Profile.MILLISECOND);
+      oldDisk = first.replicas.getFirst().getDisk().copyImage();
+    }
+    try (Cluster second = restoreIdleCluster(environment)) {
+      long restoredIndex = second.finalLog.getLastBlockIndex();
+      ReplicaService replica = second.replicas.getFirst();
+      second
+          .environment
+          .scheduler()
+          .runUntil(
+              () -> second.replicas.stream().allMatch(each -> each.isReady() && !each.isUnused()),
+              100 * Profile.MILLISECOND);
+      second.sequencers.forEach(Service::kill);
+      replica.returnOldDisk(oldDisk, true);
+      second
+          .environment
+          .scheduler()
+          .runUntil(() -> !replica.hasOldDisk(), 100 * Profile.MILLISECOND);
+      second.sequencers.forEach(Service::disable);
+      second.runFor(10 * Profile.MILLISECOND);
+
+      assertThat(second.finalLog.getLastBlockIndex()).isEqualTo(restoredIndex);
+    }
+  }
+
+  private Cluster restoreIdleCluster(Environment previous) {
+    var cluster =
+        new Cluster(
+            new Environment(
+                new Scheduler(), previous.random(), previous.profile(), new Coverage(), null));
+    backups.restoreCluster(cluster);
+    cluster.clients.forEach(Service::disable);
+    return cluster;
+  }
+
   @Test
   void diskOfAnEarlierRestoreOfTheSameBackupIsRefused() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
