@@ -166,6 +166,8 @@
     <field name="firms" id="2" type="firmMask"/>
     <field name="intervalNanos" id="3" type="int32"/>
     <field name="silentIntervals" id="4" type="laneIntervals"/>
+    <field name="reporterId" id="5" type="int64"/>
+    <field name="sequence" id="6" type="int64"/>
   </sbe:message>
 
   <!-- Log transfer from a replica to a sequencer or a peer -->

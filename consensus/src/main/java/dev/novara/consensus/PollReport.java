@@ -17,6 +17,8 @@ public final class PollReport {
   private final int[] silentIntervals = new int[Limits.MAX_LANES];
   private long laneDirectoryId;
   private int intervalNanos;
+  private long reporterId;
+  private long sequence;
 
   /** Removes all firms, and sets the source and the time between its reports. */
   public void reset(long newLaneDirectoryId, int newIntervalNanos) {
@@ -49,8 +51,23 @@ public final class PollReport {
     silentIntervals[lane] = Math.clamp(silentNanos / intervalNanos, 0, MAX_SILENT_INTERVALS);
   }
 
+  /** {@code newSequence} rises by 1 with each report that the reporter sends. */
+  public void setIdentity(long newReporterId, long newSequence) {
+    reporterId = newReporterId;
+    sequence = newSequence;
+  }
+
+  public long getReporterId() {
+    return reporterId;
+  }
+
+  public long getSequence() {
+    return sequence;
+  }
+
   void read(PollReportDecoder decoder) {
     reset(decoder.laneDirectoryId(), decoder.intervalNanos());
+    setIdentity(decoder.reporterId(), decoder.sequence());
     for (int lane = 0; lane < silentIntervals.length; lane++) {
       silentIntervals[lane] = decoder.silentIntervals(lane);
     }
@@ -64,6 +81,7 @@ public final class PollReport {
   void write(MessageWriter writer) {
     PollReportEncoder encoder =
         writer.beginPollReport().laneDirectoryId(laneDirectoryId).intervalNanos(intervalNanos);
+    encoder.reporterId(reporterId).sequence(sequence);
     for (int lane = 0; lane < silentIntervals.length; lane++) {
       encoder.silentIntervals(lane, silentIntervals[lane]);
     }

@@ -72,6 +72,7 @@ class MessageTest {
     var sent = new PollReport();
     sent.reset(7, 10);
     List.of(0, 63, 64, 1000, 4095).forEach(sent.getFirms()::set);
+    sent.setIdentity(8, 9);
     sent.setSilentNanos(1, 25);
     sent.setSilentNanos(63, Long.MAX_VALUE);
     sent.write(writer);

@@ -97,6 +97,24 @@ class DisconnectScenarioTest {
   }
 
   @Test
+  void reportsThatAPausedReplicaRelaysLateDoNotRestartTheTimeout() {
+    registerAndRestOrder();
+    moveLead(1);
+    scenario.runMillis(20);
+    scenario.getReplica(4).setPaused(true);
+    scenario.runMillis(10);
+
+    client.disable();
+    scenario.runMillis(TIMEOUT_MILLIS * 3 / 4);
+    scenario.getReplica(4).setPaused(false);
+
+    scenario.runMillis(TIMEOUT_MILLIS / 4);
+    assertThat(countOrders()).as("orders within the timeout").isOne();
+    scenario.runMillis(MAX_EXTRA_MILLIS);
+    assertThat(countOrders()).as("orders after the timeout").isZero();
+  }
+
+  @Test
   void silenceOnAHostThatTheClientLeftDoesNotCount() {
     registerAndRestOrder();
     moveLead(1);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaBackupTest {
   private final BlockChain chain = new BlockChain(1);
@@ -217,6 +218,32 @@ class ReplicaBackupTest {
       assertThat(BlockChain.readPositions(directory.getLog().newReader()))
           .isEqualTo(chain.getPositions());
       assertThat(directory.getMetadata().isEmpty()).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restore refuses a log that a repair has cut before its newest snapshot",
+      withExceptions = NovaraException.class)
+  void restoreOfADirectoryUnderRepairKeepsTheStepsOfItsSnapshot() {
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    }
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      source.flipBit(FileNames.formatSegmentName(2), 8 * 100);
+      assertThatThrownBy(() -> BlockChain.readPositions(directory.getLog().newReader()))
+          .isInstanceOf(LogDamageException.class);
+      directory.permitRepair();
+      assertThat(directory.discardDamagedBlocks()).isTrue();
+    }
+    long loggedStep = new StoredLog(source).findLastStep();
+    assertThat(loggedStep).isBetween(1L, contents.lastStep() - 1);
+
+    // This is the only step that the refusal without a choice offers.
+    restoreBackup(source, List.of(target), OptionalLong.of(loggedStep));
+
+    try (ReplicaDirectory directory = BlockChain.openDirectory(target)) {
+      assertThat(directory.getLog().getFlushedBlockIndex()).isEqualTo(chain.getBlockCount());
     }
   }
 

@@ -23,6 +23,8 @@ public final class PollReporter {
   private final boolean[] hasSameClock;
 
   private final PollReport report = new PollReport();
+  private final long reporterId;
+  private long reportCount;
   private long nextReportNanos;
 
   /** {@code recordReader} returns a lane's current record, which is used until the next call. */
@@ -40,6 +42,8 @@ public final class PollReporter {
     heartbeats = new long[settings.venue().laneCount()];
     hasSameClock = new boolean[heartbeats.length];
     Arrays.setAll(heartbeats, lane -> recordReader.apply(lane).getHeartbeat());
+    // The start time distinguishes the reporters of one lane directory.
+    reporterId = nowNanos ^ Long.reverse(laneDirectoryId);
     nextReportNanos = nowNanos;
   }
 
@@ -61,6 +65,7 @@ public final class PollReporter {
       }
     }
     if (!report.getFirms().isEmpty()) {
+      report.setIdentity(reporterId, ++reportCount);
       reportSink.accept(report);
     }
   }

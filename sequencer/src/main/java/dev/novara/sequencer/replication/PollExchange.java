@@ -17,6 +17,7 @@ public final class PollExchange {
   private final VenueController controller;
   private final long laneDirectoryId;
   private final PollReporter reporter;
+  private final PollReportFilter filter = new PollReportFilter();
   private boolean hasOtherLanes;
 
   /** Becomes the endpoint's handler of reports. */
@@ -59,7 +60,8 @@ public final class PollExchange {
   }
 
   private void onPollReport(PollReport report) {
-    if (report.getLaneDirectoryId() != laneDirectoryId) {
+    if (report.getLaneDirectoryId() != laneDirectoryId
+        && filter.recordArrival(report.getReporterId(), report.getSequence())) {
       hasOtherLanes = true;
       controller.onPollReport(report);
     }
