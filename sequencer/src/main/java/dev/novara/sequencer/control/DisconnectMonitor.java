@@ -54,6 +54,10 @@ final class DisconnectMonitor {
    */
   private final BitSet dueFirms = new BitSet(Limits.MAX_FIRMS);
 
+  /** By firm: whether it was registered at the last scan that was not during a rebuild. */
+  private final boolean[] wasRegistered = new boolean[Limits.MAX_FIRMS];
+
+  private boolean isRebuilding;
   private boolean isIsolated;
   private long lastScanNanos;
 
@@ -142,6 +146,11 @@ final class DisconnectMonitor {
     }
   }
 
+  /** A book that is being rebuilt shows earlier registrations, which must reset no silence. */
+  void setRebuilding(boolean isRebuilding) {
+    this.isRebuilding = isRebuilding;
+  }
+
   /** No silence counts while the reports of other lane directories cannot arrive. */
   void setIsolated(boolean isIsolated) {
     this.isIsolated = isIsolated;
@@ -198,8 +207,10 @@ final class DisconnectMonitor {
       if (!isIsolated) {
         silentNanos[firm] += wasJustConnected[firm] ? firstSilentNanos : elapsedNanos;
       }
-      wasJustConnected[firm] =
-          controls.getDisconnectTimeoutNanos(firm) == 0 || (hasClient && requestedNanos != 0);
+      if (!isRebuilding) {
+        wasRegistered[firm] = controls.getDisconnectTimeoutNanos(firm) != 0;
+      }
+      wasJustConnected[firm] = !wasRegistered[firm] || (hasClient && requestedNanos != 0);
       if (wasJustConnected[firm]) {
         silentNanos[firm] = Math.min(silentNanos[firm], 0);
       }
@@ -308,6 +319,8 @@ final class DisconnectMonitor {
 
   /** Returns a bound of the numbers of all firms. */
   private int getEndFirm() {
-    return controls.getFirmCount() == initialFirmCount ? initialFirmCount : Limits.MAX_FIRMS;
+    return controls.getFirmCount() == initialFirmCount && !isRebuilding
+        ? initialFirmCount
+        : Limits.MAX_FIRMS;
   }
 }

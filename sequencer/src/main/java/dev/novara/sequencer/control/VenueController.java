@@ -66,6 +66,11 @@ public final class VenueController implements ControlHandler {
     disconnectMonitor.onPollReport(report);
   }
 
+  /** Sets whether the book is before a final step that it had already applied. */
+  public void setRebuilding(boolean isRebuilding) {
+    disconnectMonitor.setRebuilding(isRebuilding);
+  }
+
   /** Sets whether other lane directories exist whose reports cannot reach this sequencer. */
   public void setIsolated(boolean isIsolated) {
     disconnectMonitor.setIsolated(isIsolated);

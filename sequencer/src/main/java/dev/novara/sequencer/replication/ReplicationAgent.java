@@ -60,6 +60,7 @@ public final class ReplicationAgent implements Agent {
   /** The epoch whose sequencer the detector reports as failed, or 0. */
   private int failedEpoch;
 
+  private long highestAppliedStep;
   private long finalBlockIndex;
   private long nextGateNanos;
   private long nextSampleNanos;
@@ -152,6 +153,7 @@ public final class ReplicationAgent implements Agent {
     pollExchange.accept(nowNanos);
     int activeEpoch = (int) queues.getWord(Word.ACTIVE_EPOCH);
     int finalEpoch = log.getFinalHistory().getLastEpoch();
+    controller.setRebuilding(detectRebuild(activeEpoch != 0));
     workCount +=
         controller.poll(nowNanos, activeEpoch == finalEpoch ? activeEpoch : 0, log.getFinalStep());
     if (isSampleDue) {
@@ -163,6 +165,13 @@ public final class ReplicationAgent implements Agent {
           nowNanos);
     }
     return workCount;
+  }
+
+  /** The applied step is 0 from before the round thread replaces the book until it has done so. */
+  private boolean detectRebuild(boolean isActive) {
+    long appliedStep = isActive ? log.getTail().getLastStep() : queues.getAppliedStep();
+    highestAppliedStep = Math.max(highestAppliedStep, appliedStep);
+    return !isActive && appliedStep < Math.min(highestAppliedStep, log.getFinalStep());
   }
 
   private void observeLanes(long nowNanos) {
