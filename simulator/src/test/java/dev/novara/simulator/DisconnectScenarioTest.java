@@ -409,9 +409,14 @@ class DisconnectScenarioTest {
     restOrder();
   }
 
+  /** The other firms' drawn orders can fill the book, so BOOK_FULL is retried like BUSY. */
   private void restOrder() {
     int orderCount = countOrders();
-    assertThat(scenario.applyRequest(createOrder())).isEqualTo(ResultCode.RESTING);
+    int code = scenario.applyRequest(createOrder());
+    for (int retryCount = 0; code == ResultCode.BOOK_FULL && retryCount < 100; retryCount++) {
+      code = scenario.applyRequest(createOrder());
+    }
+    assertThat(code).isEqualTo(ResultCode.RESTING);
     cluster.waitUntil("the order is final", () -> countOrders() == orderCount + 1);
     scenario.runMillis(2);
   }
