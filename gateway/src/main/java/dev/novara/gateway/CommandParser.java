@@ -69,7 +69,12 @@ final class CommandParser {
 
   /** They select one contract among those of a symbol, which the gateway cannot verify. */
   private static final List<Integer> CONTRACT_TAGS =
-      List.of(MaturityMonthYear.FIELD, MaturityDate.FIELD, PutOrCall.FIELD, StrikePrice.FIELD);
+      List.of(
+          MaturityMonthYear.FIELD,
+          MaturityDate.FIELD,
+          PutOrCall.FIELD,
+          StrikePrice.FIELD,
+          ContractSettlMonth.FIELD);
 
   /** Fields that would limit a mass cancel to some orders. */
   private static final List<Integer> UNSUPPORTED_MASS_CANCEL_TAGS =
@@ -80,18 +85,12 @@ final class CommandParser {
           UnderlyingSymbol.FIELD,
           UnderlyingSecurityID.FIELD);
 
-  /** In a mass cancel that names no instrument, any other field selects a class of instruments. */
-  private static final List<Integer> UNRESTRICTED_MASS_CANCEL_TAGS =
-      List.of(
-          ClOrdID.FIELD,
-          SecondaryClOrdID.FIELD,
-          MassCancelRequestType.FIELD,
-          TransactTime.FIELD,
-          SecurityIDSource.FIELD,
-          Text.FIELD,
-          EncodedTextLen.FIELD,
-          EncodedText.FIELD,
-          Tags.SELF_TRADE_PREVENTION);
+  /**
+   * The criteria of MassCancelRequestType 3 to 5, unless they describe a named instrument. FIX 4.4
+   * selects orders by no other attribute of an instrument.
+   */
+  private static final List<Integer> INSTRUMENT_CLASS_TAGS =
+      List.of(Product.FIELD, CFICode.FIELD, SecurityType.FIELD);
 
   /** Each of these fields may state the one value that the venue implements. */
   private static final Map<Integer, String> FIXED_VALUES_BY_TAG =
@@ -154,6 +153,9 @@ final class CommandParser {
     if (hasTerms || kind == Kind.MASS_CANCEL) {
       checkInstrumentName(SecurityID.FIELD, "SecurityID");
       rejectTags(CONTRACT_TAGS);
+      if (getText(SymbolSfx.FIELD, "").equals("WI")) {
+        rejectAsUnsupported("SymbolSfx(65)=WI names a security without regular settlement");
+      }
     }
     char side = kind == Kind.MASS_CANCEL ? Side.BUY : message.getChar(Side.FIELD);
     if (side != Side.BUY && side != Side.SELL) {
@@ -216,11 +218,11 @@ final class CommandParser {
             "unknown_symbol: MassCancelRequestType(530)=1 needs Symbol(55)",
             OrdRejReason.UNKNOWN_SYMBOL);
       }
-      for (var fields = message.iterator(); fields.hasNext(); ) {
-        int tag = fields.next().getTag();
-        if (!UNRESTRICTED_MASS_CANCEL_TAGS.contains(tag)) {
-          rejectAsUnsupported("tag " + tag);
-        }
+      rejectTags(INSTRUMENT_CLASS_TAGS);
+      if (message.hasGroup(NoSecurityAltID.FIELD)
+          || message.hasGroup(NoUnderlyingSecurityAltID.FIELD)) {
+        rejectAsUnsupported(
+            "SecurityAltID(455) or UnderlyingSecurityAltID(458) without Symbol(55)");
       }
     }
     rejectTags(UNSUPPORTED_MASS_CANCEL_TAGS);

@@ -111,6 +111,8 @@ final class FirmTest {
         "854=1",
         "200=202812",
         "202=5",
+        "667=202812",
+        "65=WI",
         "114=Y",
         "121=Y",
         "64=20281201",
@@ -129,6 +131,7 @@ final class FirmTest {
         "40=1 44=0.00",
         "40=1 44=90",
         "167=CS 461=ESXXXX 460=5 65=A 106=Issuer",
+        "167=OPT",
         "207=XNOV 100=XNOV",
         "75=20270108 12=1 13=3 120=EUR 81=1 70=allocation"
       })
@@ -153,12 +156,30 @@ final class FirmTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"207=XNYS", "106=Issuer", "470=US", "762=ADR", "167=CS"})
-  void aMassCancelThatSelectsInstrumentsByAnAttributeIsRejected(String field) throws Exception {
-    subject.exchange("35=q 11=a 530=7 " + field, "35=r 531=0 58=unsupported");
-    assertThat(subject.requests).isEmpty();
-    subject.exchange("35=q 11=b 530=7 526=x 58=note 354=1 355=x");
+  @ValueSource(
+      strings = {
+        "526=x 58=note 354=1 355=x",
+        "207=XNOV",
+        "107=Shares",
+        "106=Issuer 470=US 762=ADR",
+        "231=1 228=1",
+        "454=0 457=0 864=0",
+        "22=8 305=8 318=EUR"
+      })
+  void aCancelOfAllOrdersIgnoresFieldsThatAreNoCriteria(String fields) throws Exception {
+    subject.exchange("35=q 11=a 530=7 " + fields);
     assertThat(subject.requests).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"460=5", "461=ESXXXX", "167=CS", "454=1 455=X 456=4", "457=1 458=X 459=4"})
+  void aMassCancelWithACriterionThatTheGatewayCannotEvaluateIsRejected(String fields)
+      throws Exception {
+    Message request = createReceivedMessage("35=q 11=a 530=7 " + fields);
+    subject.firm.onCommand(CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO);
+    subject.expectReports("35=r 531=0 58=unsupported");
+    assertThat(subject.requests).isEmpty();
   }
 
   @Test
