@@ -23,6 +23,12 @@ final class DisconnectState {
   /** Whether the log may hold a registration. */
   private final Counter registrationFlag;
 
+  /**
+   * Whether the log's registration is, or has replaced, another program's, and no session has had
+   * it. The gateway does not end it, because that program's orders would never be canceled.
+   */
+  private final Counter inheritedFlag;
+
   // The firm's RegistrationTracker.Status after its last reported step.
   private final Counter obsoleteCancelFlag;
   private final Counter foreignRegistrationFlag;
@@ -40,6 +46,7 @@ final class DisconnectState {
     this.pendingRequests = pendingRequests;
     sessionFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
     registrationFlag = store.loadCounter(firm, "may_be_registered", sessionFlag.getValue());
+    inheritedFlag = store.loadCounter(firm, "is_registration_inherited", 0);
     obsoleteCancelFlag = store.loadCounter(firm, "is_cancel_obsolete", 0);
     foreignRegistrationFlag = store.loadCounter(firm, "has_foreign_registration", 0);
   }
@@ -53,16 +60,27 @@ final class DisconnectState {
     if (!status.equals(getStatus())) {
       obsoleteCancelFlag.setValue(status.isCancelObsolete() ? 1 : 0);
       foreignRegistrationFlag.setValue(status.hasForeignRegistration() ? 1 : 0);
+      checkForeignRegistration();
+    }
+  }
+
+  void setInherited(boolean isInherited) {
+    if (isInherited != (inheritedFlag.getValue() != 0)) {
+      inheritedFlag.setValue(isInherited ? 1 : 0);
     }
   }
 
   void setRequested(@Nullable Boolean isRequested) {
     this.isRequested = isRequested;
+    checkForeignRegistration();
   }
 
   void startSession(boolean cancelsOnDisconnect) {
     sessionFlag.setValue(cancelsOnDisconnect ? 1 : 0);
     isRequested = null;
+    if (cancelsOnDisconnect) {
+      setInherited(false);
+    }
   }
 
   /** Returns true if the caller must submit the session's mass cancel. */
@@ -109,6 +127,15 @@ final class DisconnectState {
         : sessionFlag.getValue() != 0 && registrationFlag.getValue() != 0;
   }
 
+  /** Records whether the waiting Logon replaces another program's registration. */
+  private void checkForeignRegistration() {
+    if (Boolean.TRUE.equals(isRequested)
+        && sessionFlag.getValue() == 0
+        && foreignRegistrationFlag.getValue() != 0) {
+      setInherited(true);
+    }
+  }
+
   private Mode selectMode() {
     if (pendingRequests.hasDisconnectCancel()) {
       // The venue cancels by itself if the gateway cannot.
@@ -117,6 +144,8 @@ final class DisconnectState {
     if (isRequested == null ? sessionFlag.getValue() != 0 : isRequested) {
       return Mode.REGISTERED;
     }
-    return registrationFlag.getValue() == 0 ? Mode.RELEASED : Mode.DISABLED;
+    return registrationFlag.getValue() == 0 || inheritedFlag.getValue() != 0
+        ? Mode.RELEASED
+        : Mode.DISABLED;
   }
 }

@@ -103,6 +103,11 @@ final class Firm implements FixSession.Listener {
     return disconnectState.getStatus();
   }
 
+  /** Records that the firm was registered before this store held its lane. */
+  void markInheritedRegistration() {
+    disconnectState.setInherited(true);
+  }
+
   void confirmRegistration(DisconnectState.Change change) {
     disconnectState.confirmChange(change);
   }
@@ -132,6 +137,10 @@ final class Firm implements FixSession.Listener {
       appliedPartCount.setValue(0);
       if (step.registrationStatus != null) {
         disconnectState.setStatus(step.registrationStatus);
+      }
+      if (step.disconnectTimeoutNanos == 0
+          || step.cancelCause == CancelCause.CANCEL_ON_DISCONNECT) {
+        disconnectState.setInherited(false);
       }
     }
     if (notices.closeNextNotice(new ResultName(step.epoch, step.step), true)) {

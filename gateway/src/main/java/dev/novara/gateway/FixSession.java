@@ -439,7 +439,11 @@ final class FixSession {
     boolean isAbandoned = source.isAborted() || (endOfInputReason != null && input.isEmpty());
     boolean isTimedOut = clock.nanoTime() - logonNanos >= LOGON_TIMEOUT_NANOS;
     String refusal = isTimedOut ? listener.findLogonRefusal() : null;
-    if (!isAbandoned && refusal == null && !listener.isLogonReady()) {
+    // An invalid Logon does not wait, and so changes no registration.
+    if (!isAbandoned
+        && refusal == null
+        && !hasInvalidNumbers(logon.message())
+        && !listener.isLogonReady()) {
       return false;
     }
     callSession(
@@ -466,23 +470,41 @@ final class FixSession {
     }
   }
 
+  /** Returns whether {@link #receiveLogon} would now refuse {@code logon} for its numbers. */
+  private boolean hasInvalidNumbers(Message logon) {
+    return findLogonError(logon) != null
+        || (!isSet(logon, ResetSeqNumFlag.FIELD)
+            && !isSet(logon.getHeader(), PossDupFlag.FIELD)
+            && parseNumber(logon.getHeader(), MsgSeqNum.FIELD) < store.getNextTargetMsgSeqNum());
+  }
+
+  private @Nullable String findLogonError(Message logon) {
+    boolean isReset = isSet(logon, ResetSeqNumFlag.FIELD);
+    int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
+    int heartbeatSeconds = parseNumber(logon, HeartBtInt.FIELD);
+    if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
+      return "HeartBtInt(108) must be from 1 to " + MAX_HEARTBEAT_SECONDS;
+    } else if (isReset && parseNumber(logon.getHeader(), MsgSeqNum.FIELD) != 1) {
+      return "a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1";
+    } else if (parseNumber(logon, NextExpectedMsgSeqNum.FIELD) > replyNumber) {
+      return "NextExpectedMsgSeqNum(789) must be at most " + replyNumber;
+    }
+    return null;
+  }
+
   private void receiveLogon(Message logon) throws Exception {
     int number = parseNumber(logon.getHeader(), MsgSeqNum.FIELD);
     boolean isReset = isSet(logon, ResetSeqNumFlag.FIELD);
     int expectedNumber = isReset ? 1 : store.getNextTargetMsgSeqNum();
     int replyNumber = isReset ? 1 : store.getNextSenderMsgSeqNum();
     int firmExpectedNumber = parseNumber(logon, NextExpectedMsgSeqNum.FIELD);
-    int heartbeatSeconds = parseNumber(logon, HeartBtInt.FIELD);
-    if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
-      refuseSession("HeartBtInt(108) must be from 1 to " + MAX_HEARTBEAT_SECONDS);
-    } else if (isReset && number != 1) {
-      refuseSession("a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1");
-    } else if (firmExpectedNumber > replyNumber) {
-      refuseSession("NextExpectedMsgSeqNum(789) must be at most " + replyNumber);
+    String error = findLogonError(logon);
+    if (error != null) {
+      refuseSession(error);
     } else if (!isReset && firmExpectedNumber > 0) {
       checkRetention(firmExpectedNumber);
     }
-    timer.start(heartbeatSeconds);
+    timer.start(parseNumber(logon, HeartBtInt.FIELD));
     if (isReset) {
       clearRecoveryState();
     }

@@ -449,9 +449,16 @@ final class LaneLink implements LaneListener, AutoCloseable {
     scheduler.dropOfferedRequests();
   }
 
-  /** The client renews the registration of a running session, but only while this host leads. */
+  /**
+   * The client renews the registration of a running session, but only while this host leads. After
+   * a stall, the renewal is pending only from the client's next poll on.
+   */
   private boolean isRegisteredAgain(int firm) {
-    return isRegistered(firm) && leaders.isLocalEpoch(finalSteps.getLastEpoch());
+    return isRegistered(firm)
+        && leaders.isLocalEpoch(finalSteps.getLastEpoch())
+        && client != null
+        && !client.isCancelOnDisconnectPending(firm)
+        && !registrations.hasRecentStall(System.nanoTime());
   }
 
   /** Returns whether it has ended, or could end before the last orders of an ended session do. */

@@ -6,6 +6,7 @@ import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.Counters;
@@ -436,7 +437,11 @@ final class SessionAgent implements Agent {
               config.getFeedAddresses(),
               Duration.ofNanos(timeoutNanos))) {
         long step = queries.getFinalStep();
-        for (int firm : queries.getFirms(step)) {
+        for (ControlState.Firm controls : queries.getControlState(step).firms()) {
+          int firm = controls.firm();
+          if (controls.disconnectTimeoutNanos() > 0) {
+            tasks.add(() -> getFirm(firm).markInheritedRegistration());
+          }
           if (queries.getFirstOrderStep(firm, step) <= step) {
             tasks.add(() -> getFirm(firm).orders.markForgottenIds());
           }

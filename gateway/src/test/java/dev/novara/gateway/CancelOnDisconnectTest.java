@@ -5,12 +5,15 @@ import static dev.novara.protocol.ResultCode.ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.RequestType;
+import dev.novara.gateway.DisconnectState.Change;
 import dev.novara.gateway.DisconnectState.Mode;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gateway's part of cancel on disconnect. The test plays the lane. */
 final class CancelOnDisconnectTest {
@@ -90,6 +93,59 @@ final class CancelOnDisconnectTest {
     assertThat(subject.requests)
         .extracting(LaneRequest::type)
         .containsExactly(RequestType.MASS_CANCEL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"34=1", "34=2 141=Y", "34=2 108=0", "34=2 789=9"})
+  void anInvalidLogonChangesNoRegistration(String fields) throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.disconnect();
+    subject.logOn(fields + " 7001=Y", "35=5");
+    assertThat(subject.options.registration()).isEqualTo(new Change(Mode.RELEASED, 0));
+  }
+
+  @Test
+  void aDroppedLogonDoesNotEndTheRegistrationThatItTookFromAnotherProgram() throws Exception {
+    applyRegistration(1, 15_000_000_000L, true);
+    subject.logOn("34=1 7001=Y");
+    applyRegistration(2, LaneLink.DISCONNECT_TIMEOUT.toNanos(), false);
+    subject.advanceClock(5000, "35=5");
+    expectMode(Mode.RELEASED);
+
+    subject.close();
+    subject = new InProcessFirm(directory, INSTRUMENT);
+    subject.logOn("34=1 141=Y 7001=Y");
+    subject.advanceClock(5000, "35=5");
+    expectMode(Mode.RELEASED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"session", "disable", "timeout"})
+  void theGatewayEndsItsRegistrationAfterAnotherProgramsHasEnded(String cause) throws Exception {
+    applyRegistration(1, 15_000_000_000L, true);
+    subject.logOn("34=1 7001=Y");
+    applyRegistration(2, LaneLink.DISCONNECT_TIMEOUT.toNanos(), false);
+    if (cause.equals("session")) {
+      confirmMode("35=A");
+      subject.receive("35=A 98=0 108=30 34=1 141=Y");
+    } else {
+      var step = new FinalStep(InProcessFirm.NUMBER, 1, 3, 1);
+      if (cause.equals("disable")) {
+        step.disconnectTimeoutNanos = 0;
+      } else {
+        step.cancelCause = CancelCause.CANCEL_ON_DISCONNECT;
+      }
+      subject.applyStep(step);
+      subject.advanceClock(5000, "35=5");
+    }
+    expectMode(Mode.DISABLED);
+  }
+
+  private void applyRegistration(long stepNumber, long timeoutNanos, boolean isForeign) {
+    var step = new FinalStep(InProcessFirm.NUMBER, 1, stepNumber, 1);
+    step.disconnectTimeoutNanos = timeoutNanos;
+    step.registrationStatus = new RegistrationTracker.Status(isForeign, isForeign);
+    subject.applyStep(step);
   }
 
   private void expectMode(Mode mode) {
