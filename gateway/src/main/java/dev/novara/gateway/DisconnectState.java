@@ -29,6 +29,9 @@ final class DisconnectState {
    */
   private final Counter inheritedFlag;
 
+  /** Whether the gateway has requested no end of the registration since a session got it. */
+  private final Counter noEndRequestFlag;
+
   // The firm's RegistrationTracker.Status after its last reported step.
   private final Counter obsoleteCancelFlag;
   private final Counter foreignRegistrationFlag;
@@ -47,6 +50,7 @@ final class DisconnectState {
     sessionFlag = store.loadCounter(firm, "cancel_on_disconnect", 0);
     registrationFlag = store.loadCounter(firm, "may_be_registered", sessionFlag.getValue());
     inheritedFlag = store.loadCounter(firm, "is_registration_inherited", 0);
+    noEndRequestFlag = store.loadCounter(firm, "has_no_end_request", 0);
     obsoleteCancelFlag = store.loadCounter(firm, "is_cancel_obsolete", 0);
     foreignRegistrationFlag = store.loadCounter(firm, "has_foreign_registration", 0);
   }
@@ -80,6 +84,7 @@ final class DisconnectState {
     isRequested = null;
     if (cancelsOnDisconnect) {
       setInherited(false);
+      noEndRequestFlag.setValue(1);
     }
   }
 
@@ -98,6 +103,8 @@ final class DisconnectState {
       isConfirmed = false;
       if (mode == Mode.REGISTERED) {
         registrationFlag.setValue(1);
+      } else if (mode == Mode.DISABLED) {
+        noEndRequestFlag.setValue(0);
       }
     }
     return change;
@@ -111,6 +118,10 @@ final class DisconnectState {
         registrationFlag.setValue(0);
       }
     }
+  }
+
+  boolean hasNoEndRequest() {
+    return noEndRequestFlag.getValue() != 0;
   }
 
   boolean mayBeRegistered() {

@@ -95,6 +95,11 @@ final class Firm implements FixSession.Listener {
     }
   }
 
+  /** Returns true if only another program can have ended the last session's registration. */
+  boolean hasNoEndRequest() {
+    return disconnectState.hasNoEndRequest();
+  }
+
   boolean mayBeRegistered() {
     return disconnectState.mayBeRegistered();
   }

@@ -231,6 +231,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
     registrations.addRegistration(firm);
   }
 
+  /** Records that no earlier process has asked to end the last registration of {@code firm}. */
+  void markNoEndRequest(int firm) {
+    registrations.markNoEndRequest(firm);
+  }
+
   void restoreRegistrationStatus(int firm, long reportedStep, RegistrationTracker.Status status) {
     registrations.restoreStatus(firm, reportedStep, status);
   }
@@ -770,6 +775,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
           return;
         }
         needsSequencer = true;
+        registrations.recordEndRequest(firm);
         client.disableCancelOnDisconnect(firm);
       }
     }

@@ -29,6 +29,9 @@ final class RegistrationTracker {
    */
   private final Set<Integer> obsoleteCancelFirms = new HashSet<>();
 
+  /** The gateway has not asked to end their registration, so a logged end is another program's. */
+  private final Set<Integer> firmsWithoutEndRequest = new HashSet<>();
+
   /** Up to its step, the gateway's own requests for a firm may no longer be recognized. */
   private final Map<Integer, Long> reportedStepsByFirm = new HashMap<>();
 
@@ -62,6 +65,14 @@ final class RegistrationTracker {
   /** Records a registration whose step the feed may not show. */
   void addRegistration(int firm) {
     registeredFirms.add(firm);
+  }
+
+  void markNoEndRequest(int firm) {
+    firmsWithoutEndRequest.add(firm);
+  }
+
+  void recordEndRequest(int firm) {
+    firmsWithoutEndRequest.remove(firm);
   }
 
   boolean mayBeRegistered(int firm) {
@@ -114,7 +125,8 @@ final class RegistrationTracker {
       obsoleteCancelFirms.remove(step.firm);
     } else if (isVenueCancel
         || isForeignRegistration
-        || (step.disconnectTimeoutNanos == 0 && !isLocal)) {
+        || (step.disconnectTimeoutNanos == 0
+            && (!isLocal || firmsWithoutEndRequest.contains(step.firm)))) {
       obsoleteCancelFirms.add(step.firm);
     }
   }

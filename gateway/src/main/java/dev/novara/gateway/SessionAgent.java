@@ -212,6 +212,9 @@ final class SessionAgent implements Agent {
         if (firm.mayBeRegistered()) {
           link.markRegistration(number);
         }
+        if (firm.hasNoEndRequest()) {
+          link.markNoEndRequest(number);
+        }
         link.restoreRegistrationStatus(number, firm.getAppliedStep(), firm.getRegistrationStatus());
         firm.onLogout();
         if (firm.orders.hasUpgradedOrders()) {

@@ -95,6 +95,17 @@ final class CancelOnDisconnectTest {
         .containsExactly(RequestType.MASS_CANCEL);
   }
 
+  @Test
+  void aRequestToEndTheRegistrationIsStoredBeforeItIsConfirmed() throws Exception {
+    subject.logOn("34=1 7001=Y");
+    confirmMode("35=A");
+    assertThat(subject.firm.hasNoEndRequest()).isTrue();
+    subject.receive("35=A 98=0 108=30 34=1 141=Y");
+    subject.close();
+    subject = new InProcessFirm(directory, INSTRUMENT);
+    assertThat(subject.firm.hasNoEndRequest()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"34=1", "34=2 141=Y", "34=2 108=0", "34=2 789=9"})
   void anInvalidLogonChangesNoRegistration(String fields) throws Exception {

@@ -18,9 +18,17 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A registration that the gateway requests, but that no session gets. */
+/** Changes of a registration that no session of the gateway has had confirmed. */
 final class RegistrationChangeTest {
   private static final String ORDER = "35=D 54=2 44=100 38=5 ";
+  private static final LaneListener IDLE_LISTENER =
+      new LaneListener() {
+        @Override
+        public void onResponse(Response response) {}
+
+        @Override
+        public void onEventGap(long firstStep, long lastStep) {}
+      };
 
   @Test
   void anUnconfirmedRenewalDoesNotReviveTheSessionsCancel() throws Exception {
@@ -37,11 +45,7 @@ final class RegistrationChangeTest {
       client.logOn("");
 
       sequencers.forEach(venue.cluster::restart);
-      waitUntil(
-          () -> {
-            client.send(ORDER + "11=b");
-            return getValue(client.receive(), 150).equals("0");
-          });
+      enterOrder(client);
       assertThat(venue.runCommand("tail", "--from", 1)).doesNotContain(",mass_cancel,");
     }
   }
@@ -53,15 +57,7 @@ final class RegistrationChangeTest {
         var client = venue.createClient(1)) {
       var options = new LaneClientOptions().setCancelOnDisconnect(Duration.ofHours(1), client.firm);
       Path laneDirectory = venue.config.gateways().getFirst().laneDirectory();
-      var listener =
-          new LaneListener() {
-            @Override
-            public void onResponse(Response response) {}
-
-            @Override
-            public void onEventGap(long firstStep, long lastStep) {}
-          };
-      try (var laneClient = LaneClient.open(laneDirectory, 1, listener, options)) {
+      try (var laneClient = LaneClient.open(laneDirectory, 1, IDLE_LISTENER, options)) {
         waitUntil(() -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending());
       }
 
@@ -70,5 +66,36 @@ final class RegistrationChangeTest {
 
       waitUntil(() -> venue.runCommand("tail", "--from", 1).contains(",disconnect_cancel,"));
     }
+  }
+
+  @Test
+  void aStartKeepsTheOrdersOfALocalProgramThatHasEndedTheRegistration() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      client.exchange(ORDER + "11=a", "150=0");
+      // A sequencer does not count its own pause towards the timeout.
+      List<Member> sequencers = Members.listByRole(venue.config, Role.SEQUENCER);
+      sequencers.forEach(venue.cluster::pause);
+      venue.cluster.kill(GATEWAY);
+      var options = new LaneClientOptions().disableCancelOnDisconnect(client.firm);
+      Path laneDirectory = venue.config.gateways().getFirst().laneDirectory();
+      try (var laneClient = LaneClient.open(laneDirectory, 1, IDLE_LISTENER, options)) {
+        sequencers.forEach(venue.cluster::resume);
+        waitUntil(() -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending());
+      }
+
+      venue.restartGateway();
+
+      enterOrder(client.logOn(""));
+      assertThat(venue.countRestingOrders(client.firm)).isEqualTo(2);
+    }
+  }
+
+  private static void enterOrder(FixClient client) {
+    waitUntil(
+        () -> {
+          client.send(ORDER + "11=b");
+          return getValue(client.receive(), 150).equals("0");
+        });
   }
 }

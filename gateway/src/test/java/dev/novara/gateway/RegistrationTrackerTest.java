@@ -56,6 +56,17 @@ final class RegistrationTrackerTest {
   }
 
   @Test
+  void aLocalEndOfTheRegistrationIsATakeoverUnlessTheGatewayRequestedOne() {
+    tracker.markNoEndRequest(FIRM);
+    trackRegistration(LOCAL_EPOCH, 0);
+    assertThat(tracker.isCancelObsolete(FIRM)).isTrue();
+    trackRegistration(LOCAL_EPOCH, OWN_TIMEOUT_NANOS);
+    tracker.recordEndRequest(FIRM);
+    trackRegistration(LOCAL_EPOCH, 0);
+    assertThat(tracker.isCancelObsolete(FIRM)).isFalse();
+  }
+
+  @Test
   void aLaterOrderOrRegistrationOfTheGatewayNeedsItsOwnCancel() throws Exception {
     trackVenueCancel(++lastStep);
     FinalStep step = createOrderStep(LOCAL_EPOCH);
