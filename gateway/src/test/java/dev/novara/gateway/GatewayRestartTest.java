@@ -367,10 +367,10 @@ final class GatewayRestartTest {
     }
   }
 
-  /** A wait of 2 s for each lane's registrations would exceed the 30 s that a Logon may take. */
+  /** A wait of 1 s for each lane's registrations would exceed the 30 s that a Logon may take. */
   @Test
   void aRestartAwayFromTheLeaderWaitsForNoRegistration() throws Exception {
-    int laneCount = 22;
+    int laneCount = 36;
     var options =
         new LocalClusterOptions(
                 new VenueSettings(laneCount, laneCount, 1000), CpuLayout.createSleeping())
