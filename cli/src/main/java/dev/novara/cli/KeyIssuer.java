@@ -278,7 +278,7 @@ final class KeyIssuer {
               .formatted(grant.userName(), keys.getKeyPath(holder)));
     }
     if (userId.getAsInt() == grant.userId()) {
-      LaneCommand.openGrants(config).addGrant(grant);
+      LaneCommand.openGrants(config).reapplyGrant(grant);
     }
   }
 }

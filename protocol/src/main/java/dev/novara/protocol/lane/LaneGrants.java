@@ -154,11 +154,21 @@ public final class LaneGrants {
     }
   }
 
+  /** Opens a new key file to the user of {@code grant}, unless the grant has ended meanwhile. */
+  public void reapplyGrant(LaneGrant grant) {
+    try (var _ = lockAllGrants()) {
+      if (grant.equals(LaneGrant.read(keyDirectory, grant.lane()))) {
+        setAccess(grant, true, true);
+      }
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot grant lane " + grant.lane(), exception);
+    }
+  }
+
   /** Stores and applies {@code grant}, which may replace one of the same user. */
   public void addGrant(LaneGrant grant) {
-    checkNoOtherUser(grant);
-    try {
-      PrivateDirectories.checkOwnership(keyDirectory);
+    try (var _ = lockAllGrants()) {
+      checkNoOtherUser(grant);
       // Stored first, so that no access exists that a revocation would not find.
       grant.write(keyDirectory);
       setAccess(grant, true, true);
@@ -169,14 +179,15 @@ public final class LaneGrants {
 
   /** Ends {@code grant}, and replaces the files that its user's processes may have open. */
   public void removeGrant(LaneGrant grant) {
-    boolean hasOtherLane =
-        IntStream.range(0, Limits.MAX_LANES)
-            .filter(lane -> lane != grant.lane())
-            .mapToObj(lane -> LaneGrant.read(keyDirectory, lane))
-            .filter(Objects::nonNull)
-            .anyMatch(other -> other.userId() == grant.userId());
     List<ProcessLock> locks = new ArrayList<>();
     try {
+      locks.add(lockAllGrants());
+      boolean hasOtherLane =
+          IntStream.range(0, Limits.MAX_LANES)
+              .filter(lane -> lane != grant.lane())
+              .mapToObj(lane -> LaneGrant.read(keyDirectory, lane))
+              .filter(Objects::nonNull)
+              .anyMatch(other -> other.userId() == grant.userId());
       List<Path> directories = listPreparedDirectories();
       removeAccess(grant, directories, hasOtherLane, locks);
       grant.markEnded(keyDirectory);
@@ -191,6 +202,12 @@ public final class LaneGrants {
     } finally {
       CloseHelper.closeAll(locks);
     }
+  }
+
+  /** Excludes other commands, also for other lanes: all grants edit the shared files' lists. */
+  private ProcessLock lockAllGrants() throws IOException {
+    PrivateDirectories.checkOwnership(keyDirectory);
+    return ProcessLock.waitForLock(keyDirectory.resolve(".grants.lock"), "the list of lane grants");
   }
 
   /** Adds the grant's lock in each of {@code directories} to {@code locks}. */

@@ -171,6 +171,37 @@ class LaneFileReplacementTest {
     assertThat(replacement.consumeReplacement()).isTrue();
   }
 
+  @Test
+  void keyReplacementThatReadTheGrantBeforeItsEndDoesNotRestoreIt() throws IOException {
+    grants.removeGrant(grant);
+
+    grants.reapplyGrant(grant);
+
+    assertThat(LaneGrant.read(root.resolve("keys"), 1)).isNull();
+    assertUserHasNoAccess(directory);
+  }
+
+  @Test
+  void commandsWaitForARevocationThatHasNotEndedTheGrant() throws Exception {
+    var otherGrant = new LaneGrant(0, grant.userName(), grant.userId(), List.of(0));
+    List<Thread> commands;
+    try (var _ = acquireGrantLock()) {
+      commands =
+          List.of(
+              runUntilBlocked(() -> grants.removeGrant(grant)),
+              runUntilBlocked(() -> grants.reapplyGrant(grant)),
+              runUntilBlocked(() -> grants.addGrant(otherGrant)));
+    }
+    for (Thread command : commands) {
+      command.join();
+    }
+
+    assertUserHasNoAccess(directory);
+    assertThat(getUserPermissions(directory.resolve("control"), grant.userId()))
+        .as("the access that the user's other lane needs")
+        .isPositive();
+  }
+
   private ProcessLock acquireGrantLock() {
     return ProcessLock.acquire(directory.resolve("lane-1.grant-lock"), "the grant");
   }
