@@ -8,12 +8,14 @@ import dev.novara.client.RequestType;
 import dev.novara.gateway.DisconnectState.Change;
 import dev.novara.gateway.DisconnectState.Mode;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gateway's part of cancel on disconnect. The test plays the lane. */
 final class CancelOnDisconnectTest {
@@ -161,6 +163,39 @@ final class CancelOnDisconnectTest {
 
   private void expectMode(Mode mode) {
     assertThat(subject.options.registration().mode()).isEqualTo(mode);
+  }
+
+  /** The lane client renews at its first poll after a stall, before the session's end is known. */
+  @Test
+  @ExpectedToFail(
+      value = "the renewal's step hides that the registration is inherited",
+      withExceptions = AssertionError.class)
+  void aRenewalForAnEndedSessionDoesNotEndAnotherProgramsRegistration() throws Exception {
+    var tracker = new RegistrationTracker(epoch -> epoch != 2, 0);
+    subject.logOn("34=1 7001=Y");
+    confirmMode("35=A");
+    subject.disconnect();
+    LaneRequest cancel = subject.requests.removeFirst();
+
+    applyRegistrationStep(tracker, 2, Duration.ofSeconds(4));
+    tracker.dropCancels(
+        _ -> false,
+        _ -> {
+          subject.firm.pendingRequests.removeRequest(cancel);
+          return true;
+        });
+    applyRegistrationStep(tracker, 3, LaneLink.DISCONNECT_TIMEOUT);
+
+    subject.firm.publishOptions();
+    assertThat(subject.options.registration().mode()).isEqualTo(Mode.RELEASED);
+  }
+
+  private void applyRegistrationStep(RegistrationTracker tracker, int epoch, Duration timeout) {
+    var step = new FinalStep(InProcessFirm.NUMBER, epoch, subject.firm.getAppliedStep() + 1, 1);
+    step.disconnectTimeoutNanos = timeout.toNanos();
+    tracker.trackStep(step);
+    step.registrationStatus = tracker.getStatus(step.firm);
+    subject.applyStep(step);
   }
 
   private void confirmMode(String... expectedMessages) throws Exception {

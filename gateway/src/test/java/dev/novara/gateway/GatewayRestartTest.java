@@ -22,6 +22,8 @@ import dev.novara.cluster.launch.ClusterFormatter;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.gateway.DisconnectState.Change;
+import dev.novara.gateway.DisconnectState.Mode;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
@@ -695,6 +697,52 @@ final class GatewayRestartTest {
       sendUntilAccepted(client.logOn(""), "35=D 11=b 54=2 44=100 38=5");
       assertThat(countLoggedSteps(venue, "mass_cancel")).isZero();
       assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
+    }
+  }
+
+  /** The test polls the link in place of the lane thread, and omits the polls during the stall. */
+  @Test
+  @ExpectedToFail(
+      value = "the cancel is offered before the feed has shown the takeover",
+      withExceptions = AssertionError.class)
+  void aSessionsCancelWaitsForTheFeedAfterAStall() throws Exception {
+    try (var venue = startTwoHosts();
+        var subject = new InProcessFirm(directory.resolve("firm"), InProcessFirm.INSTRUMENT)) {
+      venue.cluster.kill(GATEWAY);
+      int firm = InProcessFirm.NUMBER;
+      ClusterConfig.Gateway gateway = venue.config.gateways().getFirst();
+      var sessions =
+          new SessionAgent(
+              venue.config, gateway, subject.store, new LaneAgent(), Counters.createInMemory());
+      try (var link = new LaneLink(venue.config, gateway, 1, null, 0, 0, sessions)) {
+        link.claimLane(0);
+        link.setOptions(firm, new Firm.Options(new Change(Mode.REGISTERED, 1), false));
+        subject.exchange("35=D 11=a 54=2 44=100 38=5");
+        waitUntil(
+            () -> {
+              link.submitRequest(subject.requests.getFirst(), System.nanoTime());
+              link.poll();
+              return venue.countRestingOrders(firm) == 1;
+            });
+
+        waitUntil(() -> venue.countRestingOrders(firm) == 0);
+        venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+        takeOverFirm(venue, firm);
+        returnLead(venue);
+        // A full backlog keeps the link's feed behind, as a change of its replica does.
+        while (!sessions.isBacklogFull(1)) {
+          sessions.postResult(firm, _ -> true);
+        }
+
+        subject.firm.onCommand(Command.DISCONNECT_CANCEL, Duration.ZERO);
+        link.setOptions(firm, new Firm.Options(new Change(Mode.RELEASED, 2), false));
+        link.submitRequest(subject.requests.getLast(), System.nanoTime());
+        for (int pollCount = 0; pollCount < 1000; pollCount++) {
+          Thread.sleep(10);
+          link.poll();
+          assertThat(countLoggedSteps(venue, "mass_cancel")).as("mass_cancel steps").isZero();
+        }
+      }
     }
   }
 

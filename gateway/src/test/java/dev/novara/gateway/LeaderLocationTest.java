@@ -10,10 +10,13 @@ import dev.novara.protocol.ClusterConfig.Sequencer;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LeaderLocationTest {
   private static final Path LANES = Path.of("/lanes");
@@ -63,6 +66,23 @@ final class LeaderLocationTest {
     ReplicaStatus current = createStatuses(true).getFirst();
     assertThat(LeaderLocation.findFinalStep(List.of(cutOff, cutOff))).isEqualTo(-1);
     assertThat(LeaderLocation.findFinalStep(List.of(cutOff, cutOff, current))).isEqualTo(8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each attempt has 1 s for the connection, the handshake and the query",
+      withExceptions = AssertionError.class)
+  void aQuorumTellsTheFinalStepOverSlowLinks() throws Exception {
+    try (var venue = new GatewayCluster();
+        var proxy = new FeedProxy(venue)) {
+      var leaders = new LeaderLocation(proxy.config, proxy.config.gateways().getFirst());
+      GatewayCluster.waitUntil(() -> leaders.queryFinalStep(1) >= 0);
+
+      proxy.setRoundTripTime(Duration.ofMillis(700));
+
+      assertThat(LongStream.generate(() -> leaders.queryFinalStep(1)).limit(4).max().orElseThrow())
+          .isNotNegative();
+    }
   }
 
   private static List<ReplicaStatus> createStatuses(Boolean... sequencerFlags) {

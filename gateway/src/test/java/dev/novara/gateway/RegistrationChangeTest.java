@@ -16,7 +16,10 @@ import dev.novara.cluster.config.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of a registration that no session of the gateway has had confirmed. */
 final class RegistrationChangeTest {
@@ -88,6 +91,43 @@ final class RegistrationChangeTest {
 
       enterOrder(client.logOn(""));
       assertThat(venue.countRestingOrders(client.firm)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the gateway misses the end of a registration before its lane opens",
+      withExceptions = AssertionError.class)
+  void aRefusedLogonCancelsNoOrderAfterAHandoverFromALaneClient() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1);
+        var executor = Executors.newSingleThreadExecutor()) {
+      var options = new LaneClientOptions().setCancelOnDisconnect(Duration.ofHours(1), client.firm);
+      Path laneDirectory = venue.config.gateways().getFirst().laneDirectory();
+      Future<FixClient> logon;
+      try (var laneClient = LaneClient.open(laneDirectory, 1, IDLE_LISTENER, options)) {
+        waitUntil(() -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending());
+        logon = executor.submit(() -> client.logOn(""));
+        waitUntil(() -> venue.readGatewayLog().contains("waiting for lane 1"));
+        laneClient.disableCancelOnDisconnect(client.firm);
+        waitUntil(() -> laneClient.poll() >= 0 && !laneClient.isCancelOnDisconnectPending());
+      }
+      enterOrder(logon.get());
+      client.logOut();
+
+      String fields = client.getLogonFields() + " 34=1 141=Y 7001=Y 52=" + formatTime(-600);
+      client.connect().exchangeRaw(fields, "35=5");
+
+      // The fourth step ends the refused Logon's registration: by the gateway, or by the timeout.
+      waitUntil(
+          () ->
+              venue
+                      .runCommand("tail", "--from", 1)
+                      .lines()
+                      .filter(line -> line.contains("disconnect"))
+                      .count()
+                  >= 4);
+      assertThat(venue.runCommand("tail", "--from", 1)).doesNotContain(",disconnect_cancel,");
     }
   }
 
