@@ -7,4 +7,5 @@
   That find was wrong: in FIX 4.4, tag 530 states the criterion, and none is an exchange, an issuer or a country. The gateway also cannot tell its own exchange from another.
 - **Fix:** It rejects only the fields by which FIX 4.4 selects orders: a side, a trading session, an underlying, a contract, and without the Symbol an alternative id, Product, CFICode or SecurityType.
   0.4.0 ignored the last five. With type 7 they contradict the request, which the firm repeats without them.
+- **Second find:** An independent model tester of that fix found that an empty group was still rejected, because QuickFIX/J's `hasGroup` is true for one that it has validated. The test now validates its messages too.
 - **Test:** `FirmTest.aCancelOfAllOrdersIgnoresFieldsThatAreNoCriteria`, which failed before the fix, and `aMassCancelWithACriterionThatTheGatewayCannotEvaluateIsRejected`.

@@ -219,8 +219,8 @@ final class CommandParser {
             OrdRejReason.UNKNOWN_SYMBOL);
       }
       rejectTags(INSTRUMENT_CLASS_TAGS);
-      if (message.hasGroup(NoSecurityAltID.FIELD)
-          || message.hasGroup(NoUnderlyingSecurityAltID.FIELD)) {
+      if (message.getGroupCount(NoSecurityAltID.FIELD) > 0
+          || message.getGroupCount(NoUnderlyingSecurityAltID.FIELD) > 0) {
         rejectAsUnsupported(
             "SecurityAltID(455) or UnderlyingSecurityAltID(458) without Symbol(55)");
       }

@@ -160,6 +160,7 @@ final class FirmTest {
       strings = {
         "526=x 58=note 354=1 355=x",
         "207=XNOV",
+        "207=XNYS",
         "107=Shares",
         "106=Issuer 470=US 762=ADR",
         "231=1 228=1",
@@ -167,7 +168,11 @@ final class FirmTest {
         "22=8 305=8 318=EUR"
       })
   void aCancelOfAllOrdersIgnoresFieldsThatAreNoCriteria(String fields) throws Exception {
-    subject.exchange("35=q 11=a 530=7 " + fields);
+    Message request = createReceivedMessage("35=q 11=a 530=7 " + fields);
+    // As in a session, the validation creates an empty list for each group with a count of 0.
+    FixMessages.DICTIONARY.validate(request, true);
+    subject.firm.onCommand(CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO);
+    subject.expectReports();
     assertThat(subject.requests).hasSize(1);
   }
 
@@ -180,6 +185,8 @@ final class FirmTest {
     subject.firm.onCommand(CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO);
     subject.expectReports("35=r 531=0 58=unsupported");
     assertThat(subject.requests).isEmpty();
+    subject.exchange("35=q 11=b 530=7");
+    assertThat(subject.requests).hasSize(1);
   }
 
   @Test
