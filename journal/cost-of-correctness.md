@@ -57,6 +57,28 @@ Flushes now fill a hole at the end of the segment. The host was contended: the r
 | 4 | 2.25M/s, 90.2%, 1,769, 307 µs, 2,924,196 | 5.56M/s, 85.4%, 506, 197 µs, 96,908 |
 | 5 | 7.67M/s, 80.4%, 1,035, 45 µs, 2,081 | 9.04M/s, 76.9%, 1,612, 46 µs, 786 |
 
+## Step times, segment names and heartbeats
+
+These added a comparison to the round, a flush of the metadata before a segment's first vote, a heartbeat for each replica, and a check for stalls to the client's poll. BUSY is without refusals.
+The runs waited 0.2 to 98 s for their virtual CPUs; those over 10 s have a *. The medians are 5.6 and 6.8M/s in the first series, and 6.9M/s for both in the second. The pairs resolve no cost.
+
+| Pair | 4f839d1: goodput, BUSY, late, maximum, late notices | d95417b |
+|---|---|---|
+| Warm-up | 7.02M/s, 82.0%, 1,273, 9,327 µs, 3,253 | 6.04M/s, 84.4%, 1,237, 50 µs, 1,087 |
+| 1 | 7.89M/s, 79.8%, 2,939, 17 µs, 0 | 8.07M/s, 79.5%, 624, 34 µs, 3,730 |
+| 2 | 7.57M/s, 80.7%, 738, 43 µs, 0 | 7.63M/s, 80.1%, 1,585, 77 µs, 258,806 |
+| 3 | *0.14M/s, 96.8%, 3,413, 5,351 µs, 1,843,486 | *0.001M/s, 99.4%, 4,719, 123 µs, 43,655 |
+| 4 | *2.91M/s, 89.5%, 219, 70 µs, 2,155,189 | *2.24M/s, 91.3%, 1,540, 50 µs, 2,027,282 |
+| 5 | *5.55M/s, 84.6%, 336, 1,052 µs, 805,154 | 6.84M/s, 82.4%, 2,143, 48 µs, 51,036 |
+
+| Pair | 4f839d1 | 0243361 |
+|---|---|---|
+| 1 | *6.40M/s, 83.3%, 2,035, 186 µs, 182,523 | *1.87M/s, 92.1%, 12,109, 760 µs, 2,087,289 |
+| 2 | 6.30M/s, 83.5%, 1,988, 6,032 µs, 174,670 | 6.53M/s, 83.2%, 2,881, 62 µs, 2,317 |
+| 3 | 9.21M/s, 76.3%, 1,191, 54 µs, 0 | 8.10M/s, 79.2%, 1,712, 46 µs, 1,407 |
+| 4 | 6.87M/s, 82.3%, 458, 219 µs, 15,948 | 6.86M/s, 82.4%, 1,106, 57 µs, 0 |
+| 5 | 10.3M/s, 73.7%, 585, 59 µs, 0 | 7.38M/s, 81.1%, 1,270, 79 µs, 38,687 |
+
 ## The open of 0.4.0
 
 The flow of `open.toml`, with a burst of 4 s, of which the generator offered 38.8-39.9M/s. A step takes about 3.0 bytes. Commit `cfd1069`.

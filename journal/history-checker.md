@@ -15,3 +15,6 @@ Ten runs of 40 s with the adapted rules had no violation. All used sleeping thre
 the others had kills, reboots, pauses and interrupted elections. The checker reported all 13 planted errors in one run. In another it reported 12, because that run had too few revocations to plant the last in.
 
 An earlier run found a [step time before its request](bugs/step-time-precedes-its-request.md). The first eight runs preceded that fix and counted such times separately; they had none.
+
+An independent model reviewer found two of the adapted rules weaker than they need to be. A permitted skip of sequence numbers never expires, so an illegal one later in the run passes. And any cut that overlaps
+an interval without a step excuses all of it, which can hide a missing cancel on disconnect. The runs above were not repeated with stricter rules.

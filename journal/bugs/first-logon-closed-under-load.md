@@ -6,5 +6,5 @@
   A second fault was found by reading: each retry of that query had the whole timeout again, also after its Logon had expired. The connection still ended on time, but later Logons waited for those queries.
 - **Fix:** The 10 s end with the check of the password. The lane then has 30 s, and a query starts with at most the remaining time.
   Cost: a Logon for an unavailable lane is closed after 30 s instead of 10 s. A firm's next Logon continues the work, as before.
-- **Test:** `FirstLogonTest`, which failed before the fix. `GatewayRestartTest.aRestartAwayFromTheLeaderWaitsForNoRegistration` has 22 lanes instead of 12, so that 2 s for each still exceeds the limit by 14 s.
+- **Test:** `FirstLogonTest`, which failed before the fix. `GatewayRestartTest.aRestartAwayFromTheLeaderWaitsForNoRegistration` has 36 lanes instead of 12, which keeps its ratio to the limit.
 - **Reproduction:** With 120 busy loops the first Logon was now confirmed, after 43 s. A higher load can still exceed the limits.
