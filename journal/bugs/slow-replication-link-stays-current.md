@@ -5,7 +5,7 @@
 - **Cause:** `LagMonitor` read the final position from the same delayed stream. The replica received heartbeats, and flushed each block that it knew of in time.
 - **Fix:** A status carries the replica's monotonic clock. Each heartbeat returns that value, plus the time for which the sequencer held it, so the replica measures the round trip.
   Above the lag timeout it ends its subscriptions, and readers of every release move. Elections and votes do not use the value.
-- **Cost:** The replication messages are version 7, with 8 more bytes in each status and heartbeat. While the round trip to all five replicas exceeds 0.5 s, no replica serves a subscription.
+- **Cost:** The replication messages are version 7, with 8 more bytes in each status and heartbeat. While the round trip to all five replicas exceeds 0.5 s [and the finality bound](no-feed-within-finality-bound.md), no replica serves a subscription.
 - **Rejected:** The sequencer's clock in its reports needs no new field, but shows only a growth of the delay, and a suspension of its host would look like a lasting one.
   A sequencer that closes the connection or stops its heartbeats is heard just as late.
 - **Test:** `DelayedLinkTest` of the consensus module, which failed before the fix.

@@ -9,15 +9,18 @@ final class LagMonitor {
   private static final long MAX_SAMPLE_INTERVAL_NANOS = 100_000_000;
 
   private final long timeoutNanos;
+  private final long maxRoundTripNanos;
   private long announcedBlockIndex;
   private long targetBlockIndex;
   private long targetNanos;
   private boolean isLagging;
   private boolean isStreamDelayed;
 
-  LagMonitor(long timeoutNanos, long nowNanos) {
+  LagMonitor(long timeoutNanos, long finalityBoundNanos, long nowNanos) {
     targetNanos = nowNanos;
     this.timeoutNanos = Math.min(timeoutNanos, MAX_TIMEOUT_NANOS);
+    // All links of a healthy venue may take up to its finality bound.
+    maxRoundTripNanos = Math.max(this.timeoutNanos, finalityBoundNanos);
   }
 
   static long limitSampleInterval(long intervalNanos) {
@@ -31,7 +34,7 @@ final class LagMonitor {
 
   /** The announcements travel with the heartbeats, so they cannot show their own delay. */
   void onRoundTripMeasured(long roundTripNanos) {
-    isStreamDelayed = roundTripNanos > timeoutNanos;
+    isStreamDelayed = roundTripNanos > maxRoundTripNanos;
   }
 
   /** A lagging replica recovers when it reaches a target within the timeout, or has every block. */

@@ -85,7 +85,8 @@ public final class Voter {
     this.writer = writer;
     this.eventLog = eventLog;
     tail = storage.getTail();
-    lagMonitor = new LagMonitor(settings.getProgressTimeoutNanos(), nowNanos);
+    lagMonitor =
+        new LagMonitor(settings.getProgressTimeoutNanos(), settings.finalityBoundNanos(), nowNanos);
     tickNanos = nowNanos;
     silenceLimitNanos = settings.electionTimeoutNanos();
     state = getBootState();
