@@ -22,7 +22,6 @@ import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,39 +65,63 @@ class RoundEngineTest {
             new Answer(2, OrderType.IOC, ResultCode.FILLED, 1, 2, 3));
   }
 
-  /** The round is preempted for 3 ms between its first reading of the clock and the tail word. */
   @Test
   void stepTimeDoesNotPrecedeARequestThatArrivedDuringAPreemption() {
-    var preemption = new AtomicReference<Runnable>(() -> {});
-    var tailAddress = new AtomicLong();
-    var memory =
+    var round = new PreemptedRound();
+
+    round.runRound();
+
+    var steps = new StepBatch(1);
+    assertThat(round.slowSequencer.queue.drain(steps, new EventBatch(1))).isOne();
+    assertThat(steps.getWords()[0] & -(1L << StepBatch.TIMESTAMP_SHIFT))
+        .isEqualTo(StepBatch.packTimestamp(round.slowLanes.clock.nanoTime()));
+  }
+
+  @Test
+  void onlyARequestWhoseSlackEndsDuringAPreemptionIsBusy() {
+    var round = new PreemptedRound();
+    round.slowLanes.clock.advance(1000);
+    round.sender.send(OrderType.IOC, 0, 100, 1, 2_200_000);
+    round.sender.send(OrderType.IOC, 0, 100, 1, 4_000_000);
+
+    round.runRound();
+    round.slowLanes.expireBound();
+
+    assertThat(round.sender.poll()).map(Answer::isBusy).containsExactly(true, false, false);
+    assertThat(book.getLastStep()).isEqualTo(2);
+  }
+
+  /**
+   * A round that is preempted for 3 ms between its first reading of the clock and the tail word.
+   * One order arrives at the end of that time.
+   */
+  private final class PreemptedRound {
+    private final AtomicLong tailAddress = new AtomicLong();
+    private final SharedMemory memory =
         new SharedMemory() {
           @Override
           public long getLong(long address) {
-            if (address == tailAddress.get()) {
-              preemption.getAndSet(() -> {}).run();
+            if (tailAddress.compareAndSet(address, 0)) {
+              slowLanes.clock.advance(3_000_000);
+              sender.sendOrders(1);
             }
             return super.getLong(address);
           }
         };
-    var slowLanes = new LaneFixture(memory, new LaneSettings(VENUE, 1, 20_000_000, 250_000_000));
-    LaneFixture.Sequencer slowSequencer = slowLanes.new Sequencer(0, book, 4096);
-    LaneFixture.Client sender = slowLanes.new Client(0, -1);
-    slowSequencer.engine.activate(1);
-    slowSequencer.runDutyCycles(1);
-    tailAddress.set(slowLanes.laneAddresses[0]);
-    preemption.set(
-        () -> {
-          slowLanes.clock.advance(3_000_000);
-          sender.sendOrders(1);
-        });
+    final LaneFixture slowLanes =
+        new LaneFixture(memory, new LaneSettings(VENUE, 1, 20_000_000, 250_000_000));
+    final LaneFixture.Sequencer slowSequencer = slowLanes.new Sequencer(0, book, 4096);
+    final LaneFixture.Client sender = slowLanes.new Client(0, -1);
 
-    slowSequencer.runDutyCycles(1);
+    PreemptedRound() {
+      slowSequencer.engine.activate(1);
+      slowSequencer.runDutyCycles(1);
+    }
 
-    var steps = new StepBatch(1);
-    assertThat(slowSequencer.queue.drain(steps, new EventBatch(1))).isOne();
-    assertThat(steps.getWords()[0] & -(1L << StepBatch.TIMESTAMP_SHIFT))
-        .isEqualTo(StepBatch.packTimestamp(slowLanes.clock.nanoTime()));
+    void runRound() {
+      tailAddress.set(slowLanes.laneAddresses[0]);
+      slowSequencer.runDutyCycles(1);
+    }
   }
 
   @Test

@@ -35,6 +35,7 @@ final class RoundBuffer {
   private final long[] appliedCounts = new long[Limits.MAX_LANES];
 
   private long lanesAddress;
+  private long slackEndNanos = Long.MAX_VALUE;
 
   // The ends of the records that have a request, and of those that have a response too.
   private long admittedEnd;
@@ -64,6 +65,7 @@ final class RoundBuffer {
    */
   int admitRequests(long address, int count, long cutoffNanos, long nowNanos, long commitNanos) {
     lanesAddress = address;
+    slackEndNanos = Long.MAX_VALUE;
     long timeBits = StepBatch.packTimestamp(nowNanos);
     for (int index = 0;
         (index = copyRequests(index, count, cutoffNanos, timeBits)) != count;
@@ -71,6 +73,11 @@ final class RoundBuffer {
       checkRequest(requests[index], cutoffNanos, nowNanos, commitNanos);
     }
     return (int) (admittedEnd - firstRecord) >> StepRecords.RECORD_SHIFT;
+  }
+
+  /** Returns the earliest time at which the slack of an admitted request ends. */
+  long getSlackEndNanos() {
+    return slackEndNanos;
   }
 
   /** Answers the first {@code count} admitted requests, the steps from {@code firstStep} on. */
@@ -191,6 +198,9 @@ final class RoundBuffer {
     }
     if (code != FirmGate.PERMITTED) {
       StepRecords.setAttachment(record, request | RequestWord.NO_PERMIT);
+    }
+    if (slackNanos != 0) {
+      slackEndNanos = Math.min(slackEndNanos, Math.min(timestamp, commitNanos) + slackNanos);
     }
     admittedEnd += RECORD_BYTES;
   }

@@ -209,6 +209,10 @@ public final class RoundEngine implements Agent {
     int stagedCount = stageRequests(lanesAddress, selectedCount, startNanos);
     long stagedNanos = clock.nanoTime();
     if (stagedNanos - startNanos > MAX_TIMESTAMP_AGE_NANOS) {
+      if (stagedNanos > buffer.getSlackEndNanos()) {
+        buffer.endRound();
+        stagedCount = stageRequests(lanesAddress, selectedCount, stagedNanos);
+      }
       book.getRecords().replaceTimestamps(stagedCount, stagedNanos);
     }
     int stepCount = applyRequests(stagedCount, stagedNanos, deadlineNanos);
