@@ -8,6 +8,7 @@ import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.runtime.ProcessLock;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,12 +46,15 @@ final class FirmCommand {
   void addFirm(@Mixin FirmOptions options) {
     ClusterConfig config = options.control.readConfig();
     int firm = options.getFirm();
-    LaneCommand.checkNewFirm(config, firm);
+    int lane = config.venue().getLane(firm);
     Principal holder = Principal.ofFirm(firm);
-    var issuer = new KeyIssuer(options.control, holder);
-    issuer.skipLostKeys();
-    options.submitControl(ControlKind.ADD_FIRM, "exists on lane " + config.venue().getLane(firm));
-    issuer.publishCurrentKey();
+    try (var _ = LaneCommand.lockLane(config, lane, ProcessLock::waitForSharedLock)) {
+      LaneCommand.checkNewFirm(config, firm);
+      var issuer = new KeyIssuer(options.control, holder);
+      issuer.skipLostKeys();
+      options.submitControl(ControlKind.ADD_FIRM, "exists on lane " + lane);
+      issuer.publishCurrentKey();
+    }
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     System.out.println("Its key is " + keys.getKeyPath(holder) + ".");
   }

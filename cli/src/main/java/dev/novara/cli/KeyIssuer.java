@@ -226,7 +226,7 @@ final class KeyIssuer {
           "%s does not exist; copy it from another host, or run 'novara key replace --lane %d'"
               .formatted(keys.getKeyPath(holder), holder.index()));
     }
-    keys.issueKeys(List.of(holder), keyStep);
+    keys.updateKey(holder, keyStep);
   }
 
   private long findCurrentKeyStep() {
@@ -257,7 +257,7 @@ final class KeyIssuer {
   }
 
   private void writeKeyFile(long keyStep) {
-    keys.issueKeys(List.of(holder), keyStep);
+    keys.updateKey(holder, keyStep);
     LaneGrant grant =
         holder.role() == Principal.Role.LANE
             ? LaneGrant.read(config.keyDirectory(), holder.index())

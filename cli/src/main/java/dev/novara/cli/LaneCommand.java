@@ -11,15 +11,18 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.lane.LaneGrants;
+import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.AccessControlLists;
 import dev.novara.protocol.runtime.Counters;
+import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -76,12 +79,14 @@ final class LaneCommand {
               + options.lane
               + " belongs to a gateway; remove it from that table's lanes first");
     }
-    checkNoRevocationIsPending(config, options.lane);
     var grant = new LaneGrant(options.lane, userName, userId, firms);
-    openGrants(config).checkNoOtherUser(grant);
-    checkFirms(config, grant);
-    new KeyIssuer(options.control, Principal.ofLane(grant.lane())).prepareGrantedKey();
-    openGrants(config).addGrant(grant);
+    try (var _ = lockLane(config, options.lane, ProcessLock::waitForLock)) {
+      checkNoRevocationIsPending(config, options.lane);
+      openGrants(config).checkNoOtherUser(grant);
+      checkFirms(config, grant);
+      new KeyIssuer(options.control, Principal.ofLane(grant.lane())).prepareGrantedKey();
+      openGrants(config).addGrant(grant);
+    }
     System.out.printf(
         "Lane %d is granted to %s for firms %s.%n", grant.lane(), userName, grant.formatFirms());
   }
@@ -91,6 +96,23 @@ final class LaneCommand {
       description = "Ends the grant, also for a running process, and replaces the lane's key.")
   void revokeLane(@Mixin LaneOptions options) {
     ClusterConfig config = options.readConfig();
+    try (var _ = lockLane(config, options.lane, ProcessLock::waitForLock)) {
+      endGrant(config, options);
+    }
+  }
+
+  /**
+   * Keeps the lane's owner and firms unchanged between a command's checks and its changes. No start
+   * and no key command waits for this lock.
+   */
+  static ProcessLock lockLane(
+      ClusterConfig config, int lane, BiFunction<Path, String, ProcessLock> lockFunction) {
+    KeyDirectory.open(config.keyDirectory()).checkOwnership();
+    return lockFunction.apply(
+        config.keyDirectory().resolve(".lane" + lane + ".lock"), "the grant of lane " + lane);
+  }
+
+  private static void endGrant(ClusterConfig config, LaneOptions options) {
     LaneGrant current = LaneGrant.read(config.keyDirectory(), options.lane);
     LaneGrant grant =
         current != null ? current : LaneGrant.readEnded(config.keyDirectory(), options.lane);

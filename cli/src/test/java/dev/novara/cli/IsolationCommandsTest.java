@@ -24,6 +24,7 @@ import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.AccessControlLists;
 import dev.novara.protocol.runtime.MappedFile;
+import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -340,6 +341,28 @@ class IsolationCommandsTest {
 
     runNovara("book", "--lane=0", "-c", otherHost).assertSuccess();
     runCommand("book", "--lane=0").assertSuccess();
+  }
+
+  @Test
+  void pausedFirmAddExcludesAGrantOfItsLaneButNoKeyCommandOrOtherFirmAdd() {
+    try (var _ = LaneCommand.lockLane(config, 0, ProcessLock::waitForSharedLock)) {
+      runCommand("lane", "grant", "--lane=0", "--user=nobody", "--firms=0,2,6")
+          .assertUserError("the grant of lane 0 is in use");
+      runCommand("firm", "add", "--firm=2").assertSuccess();
+      runCommand("key", "replace", "--lane=0").assertSuccess();
+    }
+  }
+
+  @Test
+  void pausedLaneCommandExcludesAFirmAddAndARevocationOfItsLane() {
+    try (var _ = LaneCommand.lockLane(config, 0, ProcessLock::waitForLock)) {
+      var revocation =
+          CompletableFuture.supplyAsync(
+              () -> runCommand("lane", "revoke", "--lane=0"),
+              task -> Thread.ofPlatform().start(task));
+      runCommand("firm", "add", "--firm=2").assertUserError("the grant of lane 0 is in use");
+      revocation.join().assertUserError("the grant of lane 0 is in use");
+    }
   }
 
   private static KeyIssuer createLaneKeyIssuer(Path configFile) {

@@ -18,10 +18,13 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -31,6 +34,13 @@ import org.agrona.CloseHelper;
 public final class LaneGrants {
   private static final long RETRY_INTERVAL_NANOS = 2_000_000_000;
   private static final System.Logger LOGGER = System.getLogger(LaneGrants.class.getName());
+
+  /** The total for all lanes. The start then continues, and so do the threads of its grants. */
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+
+  private interface LockStrategy {
+    ProcessLock acquireLock(Path path, String resourceName);
+  }
 
   private final Path keyDirectory;
   private final List<Path> laneDirectories;
@@ -44,7 +54,8 @@ public final class LaneGrants {
   /**
    * Applies the stored grants to a prepared lane directory. A grant that fails is logged and leaves
    * its lane closed, so that it cannot stop the venue. That of an unknown user is applied once the
-   * name is known, because an outage of the name service looks like a deleted user.
+   * name is known, because an outage of the name service looks like a deleted user. One that a
+   * paused process delays is applied once that process continues or ends.
    */
   public static void restoreGrants(Path keyDirectory, Path laneDirectory, int laneCount) {
     restoreGrants(keyDirectory, laneDirectory, laneCount, AccessControlLists::findUserId);
@@ -55,27 +66,58 @@ public final class LaneGrants {
       Path laneDirectory,
       int laneCount,
       Function<String, OptionalInt> userIdFinder) {
+    restoreGrants(keyDirectory, laneDirectory, laneCount, userIdFinder, START_TIMEOUT);
+  }
+
+  static void restoreGrants(
+      Path keyDirectory,
+      Path laneDirectory,
+      int laneCount,
+      Function<String, OptionalInt> userIdFinder,
+      Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     for (int lane = 0; lane < laneCount; lane++) {
       try {
         LaneGrant grant = LaneGrant.read(keyDirectory, lane);
-        if (grant == null) {
-          continue;
+        if (grant != null
+            && !startRestoration(keyDirectory, laneDirectory, grant, userIdFinder)
+                .await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+          LOGGER.log(
+              Level.WARNING,
+              "the grant of lane "
+                  + lane
+                  + " waits for another process's lock or the name service");
         }
-        OptionalInt userId = userIdFinder.apply(grant.userName());
-        try {
-          restoreIfCurrent(keyDirectory, laneDirectory, grant, userId);
-        } finally {
-          if (userId.isEmpty()) {
-            Thread.ofPlatform()
-                .name("grant-retry")
-                .daemon()
-                .start(() -> retryGrant(keyDirectory, laneDirectory, grant, userIdFinder));
-          }
-        }
-      } catch (IOException | NovaraException exception) {
+      } catch (NovaraException exception) {
         logFailure(lane, exception);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
       }
     }
+  }
+
+  /** Returns a latch that is released at the end of the first attempt. */
+  private static CountDownLatch startRestoration(
+      Path keyDirectory,
+      Path laneDirectory,
+      LaneGrant grant,
+      Function<String, OptionalInt> userIdFinder) {
+    var firstAttempt = new CountDownLatch(1);
+    Runnable restoration =
+        () -> {
+          OptionalInt userId = userIdFinder.apply(grant.userName());
+          try {
+            restoreIfCurrent(keyDirectory, laneDirectory, grant, userId);
+          } catch (IOException | NovaraException exception) {
+            logFailure(grant.lane(), exception);
+          }
+          firstAttempt.countDown();
+          if (userId.isEmpty()) {
+            retryGrant(keyDirectory, laneDirectory, grant, userIdFinder);
+          }
+        };
+    Thread.ofPlatform().name("grant-restorer").daemon().start(restoration);
+    return firstAttempt;
   }
 
   private static void retryGrant(
@@ -105,7 +147,7 @@ public final class LaneGrants {
   private static boolean restoreIfCurrent(
       Path keyDirectory, Path laneDirectory, LaneGrant grant, OptionalInt userId)
       throws IOException {
-    try (var _ = lockGrant(laneDirectory, grant)) {
+    try (var _ = lockGrant(laneDirectory, grant, LaneGrants::acquireStartLock)) {
       boolean isCurrent = grant.equals(LaneGrant.read(keyDirectory, grant.lane()));
       if (isCurrent) {
         restoreGrant(keyDirectory, laneDirectory, grant, userId);
@@ -114,9 +156,15 @@ public final class LaneGrants {
     }
   }
 
+  /** Unlike a command, a start cannot be asked to repeat its change. */
+  private static ProcessLock acquireStartLock(Path path, String unusedResourceName) {
+    return ProcessLock.waitForLockWithoutTimeout(path);
+  }
+
   /** Excludes a start from a revocation. The key directory can be read-only for a start. */
-  private static ProcessLock lockGrant(Path laneDirectory, LaneGrant grant) {
-    return ProcessLock.waitForLock(
+  private static ProcessLock lockGrant(
+      Path laneDirectory, LaneGrant grant, LockStrategy lockStrategy) {
+    return lockStrategy.acquireLock(
         LaneDirectory.getLanePath(laneDirectory, grant.lane(), "grant-lock"),
         "the grant of lane " + grant.lane());
   }
@@ -126,7 +174,7 @@ public final class LaneGrants {
       Path keyDirectory, Path laneDirectory, LaneGrant grant, OptionalInt userId)
       throws IOException {
     if (userId.equals(OptionalInt.of(grant.userId()))) {
-      setLaneAccess(laneDirectory, grant, READ_WRITE, true);
+      setLaneAccess(laneDirectory, grant, READ_WRITE, true, LaneGrants::acquireStartLock);
       setKeyAccess(keyDirectory, grant, READ);
       return;
     }
@@ -204,7 +252,7 @@ public final class LaneGrants {
     }
   }
 
-  /** Excludes other commands, also for other lanes: all grants edit the shared files' lists. */
+  /** Excludes other commands, also for other lanes: a user's grants share list entries. */
   private ProcessLock lockAllGrants() throws IOException {
     PrivateDirectories.checkOwnership(keyDirectory);
     return ProcessLock.waitForLock(keyDirectory.resolve(".grants.lock"), "the list of lane grants");
@@ -217,7 +265,7 @@ public final class LaneGrants {
     for (Path directory : directories) {
       // A sequencer could not open the new files of another user.
       PrivateDirectories.checkOwnership(directory);
-      locks.add(lockGrant(directory, grant));
+      locks.add(lockGrant(directory, grant, ProcessLock::waitForLock));
     }
     setAccess(grant, false, hasOtherLane);
     for (Path directory : directories) {
@@ -236,16 +284,17 @@ public final class LaneGrants {
     Path keyFile = KeyDirectory.open(keyDirectory).getKeyPath(Principal.ofLane(grant.lane()));
     // A sequencer's key directory can be read-only.
     if (Files.exists(keyFile)
-        && AccessControlLists.getUserPermissions(keyFile, grant.userId()) != permissions) {
+        && !AccessControlLists.hasUserPermissions(keyFile, grant.userId(), permissions)) {
       AccessControlLists.setUserPermissions(keyFile, grant.userId(), permissions);
     }
   }
 
   private void setAccess(LaneGrant grant, boolean hasLane, boolean hasAnyLane) throws IOException {
     setKeyAccess(keyDirectory, grant, hasLane ? READ : NONE);
-    setDirectoryAccess(keyDirectory, grant, hasAnyLane);
+    setDirectoryAccess(keyDirectory, grant, hasAnyLane, ProcessLock::waitForLock);
     for (Path directory : listPreparedDirectories()) {
-      setLaneAccess(directory, grant, hasLane ? READ_WRITE : NONE, hasAnyLane);
+      setLaneAccess(
+          directory, grant, hasLane ? READ_WRITE : NONE, hasAnyLane, ProcessLock::waitForLock);
     }
   }
 
@@ -263,22 +312,45 @@ public final class LaneGrants {
   }
 
   private static void setLaneAccess(
-      Path directory, LaneGrant grant, int lanePermissions, boolean hasAnyLane) throws IOException {
+      Path directory,
+      LaneGrant grant,
+      int lanePermissions,
+      boolean hasAnyLane,
+      LockStrategy lockStrategy)
+      throws IOException {
     setLaneFileAccess(directory, grant, lanePermissions);
     for (Path path :
         List.of(EventFiles.getFinalityPath(directory), LaneDirectory.getControlPath(directory))) {
-      AccessControlLists.setUserPermissions(path, grant.userId(), hasAnyLane ? READ : NONE);
+      setSharedAccess(path, directory, grant, hasAnyLane ? READ : NONE, lockStrategy);
     }
-    setDirectoryAccess(directory, grant, hasAnyLane);
+    setDirectoryAccess(directory, grant, hasAnyLane, lockStrategy);
   }
 
   /** Includes the parent, which is private too if the same process created it. */
-  private static void setDirectoryAccess(Path directory, LaneGrant grant, boolean isSearchable)
+  private static void setDirectoryAccess(
+      Path directory, LaneGrant grant, boolean isSearchable, LockStrategy lockStrategy)
       throws IOException {
     for (Path path : List.of(directory, directory.resolve(".."))) {
       if (!Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_EXECUTE)) {
-        AccessControlLists.setUserPermissions(path, grant.userId(), isSearchable ? SEARCH : NONE);
+        Path lockDirectory = Files.isWritable(path) ? path : directory;
+        setSharedAccess(path, lockDirectory, grant, isSearchable ? SEARCH : NONE, lockStrategy);
       }
+    }
+  }
+
+  /**
+   * Changes a list that has entries of several grants. The lock of a directory's list is in that
+   * directory, because key and lane directories can have a common parent.
+   */
+  private static void setSharedAccess(
+      Path path, Path lockDirectory, LaneGrant grant, int permissions, LockStrategy lockStrategy)
+      throws IOException {
+    if (AccessControlLists.hasUserPermissions(path, grant.userId(), permissions)) {
+      return;
+    }
+    Path lockPath = lockDirectory.toRealPath().resolve(".access.lock");
+    try (var _ = lockStrategy.acquireLock(lockPath, "the access control list of " + path)) {
+      AccessControlLists.setUserPermissions(path, grant.userId(), permissions);
     }
   }
 }

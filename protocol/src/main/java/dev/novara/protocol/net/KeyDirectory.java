@@ -167,6 +167,25 @@ public final class KeyDirectory {
     }
   }
 
+  /**
+   * As {@link #issueKeys}, but keeps a later key that a concurrent command has written.
+   *
+   * @throws NovaraException if such a command has revoked the key, and has written no replacement
+   */
+  public void updateKey(Principal holder, long keyStep) {
+    try (var _ = lockKeyFiles()) {
+      long fileKeyStep = findKeyFileStep(holder).orElse(-1);
+      if (Math.max(keyStep, fileKeyStep) < open(directory).findLastKeyStep(holder)) {
+        throw new NovaraException(
+            "%s is unchanged, because another command has already revoked the key of key step %d; repeat this one if %s needs a key"
+                .formatted(getKeyPath(holder), keyStep, holder.getName()));
+      }
+      if (keyStep > fileKeyStep) {
+        issueKeys(List.of(holder), keyStep);
+      }
+    }
+  }
+
   /** Refuses a directory of another user, who could not use the files that this process writes. */
   public void checkOwnership() {
     try {
@@ -237,13 +256,18 @@ public final class KeyDirectory {
 
   private void updatePublicFile(Consumer<KeyFile> update) {
     Path path = directory.resolve(PUBLIC_FILE_NAME);
-    try (var _ = ProcessLock.waitForLock(directory.resolve(LOCK_FILE_NAME), path.toString())) {
+    try (var _ = lockKeyFiles()) {
       KeyFile file = KeyFile.read(path);
       update.accept(file);
       file.replaceDurably(PUBLIC_PERMISSIONS);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot record the revocation in " + path, exception);
     }
+  }
+
+  private ProcessLock lockKeyFiles() {
+    return ProcessLock.waitForLock(
+        directory.resolve(LOCK_FILE_NAME), directory.resolve(PUBLIC_FILE_NAME).toString());
   }
 
   private static List<Principal> listHolders() {

@@ -93,13 +93,28 @@ public final class AccessControlLists {
 
   /** Returns the permissions in the entry of {@code userId}, or {@link #NONE}. */
   public static int getUserPermissions(Path path, int userId) throws IOException {
-    return readEntries(path).stream()
-        .filter(entry -> entry.tag == USER && entry.id == userId)
+    return getPermissions(readEntries(path), USER, userId);
+  }
+
+  /** Also checks that the mask, which {@code chmod} sets, permits {@code permissions}. */
+  public static boolean hasUserPermissions(Path path, int userId, int permissions)
+      throws IOException {
+    List<Entry> entries = readEntries(path);
+    return getPermissions(entries, USER, userId) == permissions
+        && (getPermissions(entries, MASK, UNDEFINED_ID) & permissions) == permissions;
+  }
+
+  private static int getPermissions(List<Entry> entries, int tag, int id) {
+    return entries.stream()
+        .filter(entry -> entry.tag == tag && entry.id == id)
         .mapToInt(Entry::permissions)
         .sum();
   }
 
-  /** Replaces the entry of {@code userId}, or removes it for {@link #NONE}. Others stay. */
+  /**
+   * Replaces the entry of {@code userId}, or removes it for {@link #NONE}. It writes the other
+   * entries back, so the caller must exclude concurrent changes to them.
+   */
   public static void setUserPermissions(Path path, int userId, int permissions) throws IOException {
     List<Entry> entries = readEntries(path);
     entries.removeIf(entry -> entry.tag == MASK || (entry.tag == USER && entry.id == userId));

@@ -1,6 +1,7 @@
 package dev.novara.protocol.runtime;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.protocol.IoErrors;
@@ -15,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** An exclusive file lock. A paused process keeps it, and the kernel releases it on a crash. */
+/** A file lock. A paused process keeps it, and the kernel releases it on a crash. */
 public final class ProcessLock implements AutoCloseable {
   // Closing any descriptor of a file releases the process's POSIX locks on it, so a second attempt
   // in this process must fail before it opens the file.
@@ -23,6 +24,7 @@ public final class ProcessLock implements AutoCloseable {
 
   private static final long RETRY_NANOS = 5_000_000;
   private static final int RETRY_COUNT = 2000;
+  private static final long MAX_RETRY_NANOS = 2_000_000_000;
 
   private final Path path;
   private final FileChannel channel;
@@ -32,29 +34,52 @@ public final class ProcessLock implements AutoCloseable {
     this.channel = channel;
   }
 
-  /** Locks {@code path}, or fails with a message that names {@code resourceName}. */
+  /** Locks {@code path} exclusively, or fails with a message that names {@code resourceName}. */
   public static ProcessLock acquire(Path path, String resourceName) {
-    ProcessLock lock = tryAcquire(path);
-    if (lock == null) {
-      throw new NovaraException(resourceName + " is in use: a running process holds " + path);
-    }
-    return lock;
+    return acquireLock(path, resourceName, false, 0);
   }
 
   /** As {@link #acquire}, but first waits up to 10 s for a holder to release the lock. */
   public static ProcessLock waitForLock(Path path, String resourceName) {
-    for (int attempt = 0; attempt < RETRY_COUNT; attempt++) {
+    return acquireLock(path, resourceName, false, RETRY_COUNT);
+  }
+
+  /** As {@link #waitForLock}, but several processes can hold this kind of lock at once. */
+  public static ProcessLock waitForSharedLock(Path path, String resourceName) {
+    return acquireLock(path, resourceName, true, RETRY_COUNT);
+  }
+
+  /** Each attempt allocates, so their interval grows to 2 s. */
+  public static ProcessLock waitForLockWithoutTimeout(Path path) {
+    for (long nanos = RETRY_NANOS; ; nanos = Math.min(2 * nanos, MAX_RETRY_NANOS)) {
       ProcessLock lock = tryAcquire(path);
       if (lock != null) {
         return lock;
       }
+      LockSupport.parkNanos(nanos);
+    }
+  }
+
+  private static ProcessLock acquireLock(
+      Path path, String resourceName, boolean isShared, int retryCount) {
+    for (int attempt = 0; ; attempt++) {
+      ProcessLock lock = tryAcquire(path, isShared);
+      if (lock != null) {
+        return lock;
+      }
+      if (attempt == retryCount) {
+        throw new NovaraException(resourceName + " is in use: a running process holds " + path);
+      }
       LockSupport.parkNanos(RETRY_NANOS);
     }
-    return acquire(path, resourceName);
   }
 
   /** Returns null if the lock is held. */
   public static @Nullable ProcessLock tryAcquire(Path path) {
+    return tryAcquire(path, false);
+  }
+
+  private static @Nullable ProcessLock tryAcquire(Path path, boolean isShared) {
     Path absolutePath = path.toAbsolutePath().normalize();
     if (!HELD_PATHS.add(absolutePath)) {
       return null;
@@ -62,9 +87,9 @@ public final class ProcessLock implements AutoCloseable {
     try {
       var permissions =
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-      var lock =
-          new ProcessLock(absolutePath, FileChannel.open(path, Set.of(CREATE, WRITE), permissions));
-      if (lock.channel.tryLock() != null) {
+      var options = isShared ? Set.of(CREATE, WRITE, READ) : Set.of(CREATE, WRITE);
+      var lock = new ProcessLock(absolutePath, FileChannel.open(path, options, permissions));
+      if (lock.channel.tryLock(0, Long.MAX_VALUE, isShared) != null) {
         return lock;
       }
       lock.close();

@@ -13,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LaneFileReplacementTest {
   private final LaneGrant grant =
@@ -200,6 +204,89 @@ class LaneFileReplacementTest {
     assertThat(getUserPermissions(directory.resolve("control"), grant.userId()))
         .as("the access that the user's other lane needs")
         .isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lanes/control", "lanes/finality", "lanes", "."})
+  void pausedEditOfASharedListUndoesNoStartGrantOrRevocation(String name) throws Exception {
+    Path path = root.resolve(name);
+    AccessControlLists.setUserPermissions(path, grant.userId(), AccessControlLists.NONE);
+
+    runDuringEdit(path, () -> LaneGrants.restoreGrants(root.resolve("keys"), directory, 2));
+    assertThat(getUserPermissions(path, grant.userId())).as("after the start").isPositive();
+
+    runDuringEdit(path, () -> grants.removeGrant(grant));
+    assertThat(getUserPermissions(path, grant.userId())).as("after the revocation").isZero();
+
+    runDuringEdit(path, () -> grants.addGrant(grant));
+    assertThat(getUserPermissions(path, grant.userId())).as("after the grant").isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lanes/control", "keys/lane1.key"})
+  void repeatedGrantRepairsAMaskThatChmodHasCleared(String name) throws IOException {
+    Path path = root.resolve(name);
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
+
+    grants.addGrant(grant);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+        .as("the mode, whose group bits are the mask")
+        .isEqualTo("rw-r-----");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lane-1.grant-lock", ".access.lock"})
+  void startPassesAPausedLockHolderAndOpensTheLaneAfterItsEnd(String lockName) throws Exception {
+    Path control = directory.resolve("control");
+    AccessControlLists.setUserPermissions(control, grant.userId(), AccessControlLists.NONE);
+    var grantThread = new CompletableFuture<Thread>();
+    try (var _ = ProcessLock.acquire(directory.resolve(lockName), "the lock")) {
+      LaneGrants.restoreGrants(
+          root.resolve("keys"),
+          directory,
+          2,
+          _ -> {
+            grantThread.complete(Thread.currentThread());
+            return OptionalInt.of(grant.userId());
+          },
+          Duration.ZERO);
+      waitUntilLockIsContended(grantThread.get());
+      assertThat(getUserPermissions(control, grant.userId())).isZero();
+    }
+    grantThread.get().join();
+
+    assertThat(getUserPermissions(control, grant.userId())).isPositive();
+    assertThat(Files.getPosixFilePermissions(directory.resolve(lockName)))
+        .as("the mode of the lock, which no lane's user may open")
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  /** Runs {@code action} between another process's read and write of the list of {@code path}. */
+  private void runDuringEdit(Path path, Runnable action) throws Exception {
+    Path lockPath =
+        Files.isDirectory(path) ? path.resolve(".access.lock") : directory.resolve(".access.lock");
+    Thread thread;
+    try (var _ = ProcessLock.acquire(lockPath, "the list")) {
+      int permissions = getUserPermissions(path, grant.userId());
+      thread = Thread.ofPlatform().start(action);
+      waitUntilLockIsContended(thread);
+      AccessControlLists.setUserPermissions(path, grant.userId(), permissions);
+    }
+    thread.join();
+  }
+
+  /** Also returns if {@code thread} has ended. It may delegate the wait to another thread. */
+  private static void waitUntilLockIsContended(Thread thread) {
+    while (thread.isAlive() && !isAnyThreadWaitingForLock()) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private static boolean isAnyThreadWaitingForLock() {
+    return Thread.getAllStackTraces().values().stream()
+        .map(Arrays::toString)
+        .anyMatch(stack -> stack.contains("parkNanos") && stack.contains("ProcessLock.waitFor"));
   }
 
   private ProcessLock acquireGrantLock() {

@@ -102,6 +102,27 @@ class KeyDirectoryTest {
   }
 
   @Test
+  void pausedReplacementKeepsTheKeyOfALaterOne() {
+    keys.recordRevocation(LANE, 7);
+    KeyDirectory otherCommandKeys = KeyDirectory.open(directory);
+    otherCommandKeys.recordRevocation(LANE, 9);
+    otherCommandKeys.updateKey(LANE, 9);
+
+    keys.updateKey(LANE, 7);
+
+    assertThat(keys.loadCredentials(LANE).getKeyStep()).isEqualTo(9);
+  }
+
+  @Test
+  void pausedReplacementFailsIfALaterCommandHasOnlyRevokedItsKey() {
+    keys.recordRevocation(LANE, 7);
+    KeyDirectory.open(directory).recordRevocation(LANE, 9);
+
+    assertThatThrownBy(() -> keys.updateKey(LANE, 7)).hasMessageContaining("already revoked");
+    assertThat(keys.findKeyFileStep(LANE)).hasValue(0);
+  }
+
+  @Test
   void refusesIssuedKeyOfAnotherClusterOrFirm() throws IOException {
     Principal firm = Principal.ofFirm(1);
     KeyDirectory otherKeys = KeyDirectory.create(root.resolve("other"), 1, 2);
