@@ -15,11 +15,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Tells which epochs are led from a gateway's lane directory. */
 final class LeaderLocation {
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
+  /**
+   * Those of a query's attempts. A silent replica costs a whole timeout, so the first is short. An
+   * attempt takes three round trips, and the feed works with round trips of up to 1 s.
+   */
+  private static final List<Duration> QUERY_TIMEOUTS =
+      List.of(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofSeconds(5));
 
   private final ClusterConfig config;
   private final List<Boolean> localFlagsBySequencer;
@@ -67,12 +73,16 @@ final class LeaderLocation {
   /** Asks the replicas, and blocks for that. It is empty unless another host leads. */
   Optional<RemotePosition> queryRemotePosition(int lane) {
     long uptimeNanos = System.nanoTime() - startNanos;
-    return findRemotePosition(queryStatuses(lane), uptimeNanos);
+    return isSettled(uptimeNanos)
+        ? queryStatuses(lane, statuses -> findRemotePosition(statuses, uptimeNanos))
+        : Optional.empty();
   }
 
   /** Asks the replicas for {@link #findFinalStep}, and blocks for that. */
   long queryFinalStep(int lane) {
-    return findFinalStep(queryStatuses(lane));
+    return queryStatuses(
+            lane, statuses -> Optional.of(findFinalStep(statuses)).filter(step -> step >= 0))
+        .orElse(-1L);
   }
 
   /** Returns -1 without a quorum of synced replicas, because fewer may all be cut off. */
@@ -85,12 +95,25 @@ final class LeaderLocation {
     return finalSteps.getCount() < Limits.QUORUM_SIZE ? -1 : finalSteps.getMax();
   }
 
-  private List<ReplicaStatus> queryStatuses(int lane) {
+  /** Repeats with a longer timeout while one expires and {@code resultFinder} returns empty. */
+  private <T> Optional<T> queryStatuses(
+      int lane, Function<List<ReplicaStatus>, Optional<T>> resultFinder) {
+    for (Duration timeout : QUERY_TIMEOUTS) {
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      Optional<T> result = resultFinder.apply(queryStatusesOnce(lane, timeout));
+      if (result.isPresent() || System.nanoTime() - deadlineNanos < 0) {
+        return result;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<ReplicaStatus> queryStatusesOnce(int lane, Duration timeout) {
     try (var queries =
         FeedQueries.create(
             KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
             config.getFeedAddresses(),
-            QUERY_TIMEOUT)) {
+            timeout)) {
       return queries.getStatuses().stream()
           .flatMap(result -> Stream.ofNullable(result.status()))
           .toList();
@@ -99,11 +122,15 @@ final class LeaderLocation {
     }
   }
 
+  /** Until then, the replicas may follow a sequencer whose encoder stalled before this start. */
+  private boolean isSettled(long uptimeNanos) {
+    return uptimeNanos
+        >= ConsensusSettings.from(config).getSettleNanos() + 2 * config.electionTimeoutNanos();
+  }
+
   /** A majority has promised every epoch that was led, so none is above its highest promise. */
   Optional<RemotePosition> findRemotePosition(List<ReplicaStatus> statuses, long uptimeNanos) {
-    // Until then, the replicas may follow a sequencer whose encoder stalled before this start.
-    if (uptimeNanos
-        < ConsensusSettings.from(config).getSettleNanos() + 2 * config.electionTimeoutNanos()) {
+    if (!isSettled(uptimeNanos)) {
       return Optional.empty();
     }
     int epoch =

@@ -16,7 +16,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LeaderLocationTest {
   private static final Path LANES = Path.of("/lanes");
@@ -69,9 +68,6 @@ final class LeaderLocationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each attempt has 1 s for the connection, the handshake and the query",
-      withExceptions = AssertionError.class)
   void aQuorumTellsTheFinalStepOverSlowLinks() throws Exception {
     try (var venue = new GatewayCluster();
         var proxy = new FeedProxy(venue)) {

@@ -68,6 +68,10 @@ public final class FeedClient implements AutoCloseable {
 
   private volatile boolean isConnectCanceled;
   private @Nullable Connection connection;
+
+  /** The previous attempt, whose handshake exceeded the timeout. It is used if it ends first. */
+  private @Nullable Connection overdueConnection;
+
   private boolean isConnected;
   private boolean isSubscribed;
   private boolean isClosed;
@@ -213,6 +217,7 @@ public final class FeedClient implements AutoCloseable {
     endConnectTask();
     isSubscribed = false;
     disconnect();
+    closeOverdueConnection();
   }
 
   /** Continues on the next replica at once, for a caller that knows this one to be behind. */
@@ -321,6 +326,7 @@ public final class FeedClient implements AutoCloseable {
   /** Starts a new attempt, because the replica may have timed out the one that the pause cut. */
   private void waitForConnection() {
     disconnect();
+    closeOverdueConnection();
     pollNetwork(0);
     long endNanos = clock.nanoTime() + timeoutNanos;
     boolean isLast = false;
@@ -354,6 +360,12 @@ public final class FeedClient implements AutoCloseable {
     workCount += checkLinkDelay(startNanos);
     // The time from before the callbacks, because their duration is not the replica's silence.
     if (connection != null && startNanos - deadlineNanos >= 0) {
+      if (!isConnected) {
+        // A handshake takes two round trips, and the next replica's link may be no faster.
+        closeOverdueConnection();
+        overdueConnection = connection;
+        connection = null;
+      }
       switchReplica(
           hasHeartbeat ? "the replica has no sequencer" : "no response within the timeout", false);
     }
@@ -426,6 +438,13 @@ public final class FeedClient implements AutoCloseable {
     isConnected = false;
     delayMonitor.resetProbes();
     liveFinalStep = -1;
+  }
+
+  private void closeOverdueConnection() {
+    if (overdueConnection != null) {
+      overdueConnection.close();
+    }
+    overdueConnection = null;
   }
 
   private void switchReplica(String reason, boolean isPermanent) {
@@ -551,7 +570,14 @@ public final class FeedClient implements AutoCloseable {
   private final class ConnectionHandler implements Network.Handler {
     @Override
     public void onConnected(Connection source) {
+      if (source.equals(overdueConnection)) {
+        disconnect();
+        overdueConnection = null;
+        connection = source;
+        replicaIndex = source.getPeer().index();
+      }
       if (source.equals(connection)) {
+        closeOverdueConnection();
         isConnected = true;
         sendRequest();
       } else {

@@ -11,6 +11,7 @@ import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -58,6 +59,21 @@ final class DelayedLinkTest extends FeedFixture {
 
     assertThat(client.getLastFailure()).isEmpty();
     assertThat(subscriber.rows).isEqualTo(log.rows);
+  }
+
+  @Test
+  void connectsIfEveryHandshakeExceedsTheTimeout() {
+    client.unsubscribe();
+    Arrays.fill(delayCyclesByReplica, TIMEOUT_CYCLES * 7 / 10);
+    client.subscribe(log.getLastStep() + 1, ALL);
+    log.addRandomBlocks(1);
+    finalizeLog();
+
+    runClient(3 * TIMEOUT_CYCLES, 1);
+
+    assertThat(subscriber.rows).isEqualTo(log.rows);
+    client.leaveReplica();
+    assertThat(client.getLastFailure()).isEqualTo("replica0: the replica is behind");
   }
 
   @Test
