@@ -79,6 +79,15 @@ The runs waited 0.2 to 98 s for their virtual CPUs; those over 10 s have a *. Th
 | 4 | 6.87M/s, 82.3%, 458, 219 µs, 15,948 | 6.86M/s, 82.4%, 1,106, 57 µs, 0 |
 | 5 | 10.3M/s, 73.7%, 585, 59 µs, 0 | 7.38M/s, 81.1%, 1,270, 79 µs, 38,687 |
 
+| Pair | 4f839d1 | ca1ad2e, with the [second check of the slack](bugs/slack-ends-during-preemption.md) |
+|---|---|---|
+| Warm-up | 7.84M/s, 79.9%, 1,227, 21 µs, 999 | 6.43M/s, 83.4%, 935, 120 µs, 15,514 |
+| 1 | 5.35M/s, 85.4%, 1,189, 94 µs, 549,057 | 6.12M/s, 84.1%, 625, 78 µs, 94,836 |
+| 2 | 6.75M/s, 82.6%, 862, 621 µs, 0 | 6.71M/s, 82.8%, 1,513, 89 µs, 22,179 |
+| 3 | 6.89M/s, 82.1%, 2,054, 134 µs, 147,000 | 6.82M/s, 82.4%, 1,530, 51 µs, 32,196 |
+| 4 | 7.56M/s, 80.6%, 1,117, 116 µs, 1,972 | 7.30M/s, 81.2%, 1,661, 60 µs, 27,134 |
+| 5 | 8.17M/s, 79.1%, 2,699, 54 µs, 1,056 | 9.88M/s, 74.9%, 1,242, 41 µs, 2,224 |
+
 ## The open of 0.4.0
 
 The flow of `open.toml`, with a burst of 4 s, of which the generator offered 38.8-39.9M/s. A step takes about 3.0 bytes. Commit `cfd1069`.

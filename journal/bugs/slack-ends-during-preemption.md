@@ -5,5 +5,5 @@
 - **Cause:** A round compares each slack with the clock reading that precedes the lanes. If it is preempted after that reading, the next one shows it, but only [corrected the step times](step-time-precedes-its-request.md).
 - **Fix:** If an admitted request's slack has ended at that second reading, the round admits its requests again. A preemption while the steps are applied can still delay the commit, within the venue's bound.
 - **Rejected:** Ending the round at the expired request would let one firm's slack shed other firms' requests.
-- **Cost:** One store in each round, and two comparisons for a request with a slack.
+- **Cost:** One store in each round, and two comparisons for a request with a slack. [Five pairs](../cost-of-correctness.md) had a median of 6.8M/s, against 6.9M/s for 0.4.0.
 - **Test:** `RoundEngineTest.onlyARequestWhoseSlackEndsDuringAPreemptionIsBusy`, which fails without the fix. The reproduction passed with it, which proves little at that rate.
