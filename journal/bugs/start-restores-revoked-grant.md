@@ -6,5 +6,5 @@
 - **Fix:** Both hold `lane-N.grant-lock` in the lane directory, because a start may be unable to write the key directory. A start takes it after the lookup, and reads the grant again.
   After the grant's end, the command also closes a lane directory that a start has created meanwhile.
 - **Cost:** Each waits up to 10 s for a paused holder. The command then fails and can be repeated; a start logs the error and does not open that lane.
-- **What remains:** The command can be killed between the grant's end and its pass over such a new directory. Its repetition does not make up for that.
+- **Later:** [A repeated command](repeated-lane-revoke-leaves-access.md) makes up for one that was killed before its pass over such a new directory.
 - **Test:** Four in `LaneFileReplacementTest`, from `grantThatEndsDuringTheFirstLookupOfAStartStaysEnded` on. All failed before the fix.

@@ -120,7 +120,8 @@ final class LaneCommand {
       throw new NovaraException("lane " + options.lane + " is not granted on this host");
     }
     var issuer = new KeyIssuer(options.control, Principal.ofLane(grant.lane()));
-    if (current != null) {
+    // An interrupted command can have ended the grant before it closed every lane directory.
+    if (current != null || !grant.isKeyReplaced(config.keyDirectory())) {
       openGrants(config).removeGrant(grant);
     }
     System.out.printf("%s can no longer open lane %d.%n", grant.userName(), grant.lane());

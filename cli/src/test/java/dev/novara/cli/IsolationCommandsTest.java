@@ -233,6 +233,18 @@ class IsolationCommandsTest {
     runCommand("lane", "revoke", "--lane=0").assertUserError("not granted");
   }
 
+  /** A start has opened a new lane directory, and the command was killed before it closed that. */
+  @Test
+  void repeatedLaneRevokeRemovesAccessThatOutlivedTheGrant() throws IOException {
+    grantLaneZero(cluster.getConfigFile());
+    Path keys = config.keyDirectory();
+    Files.move(keys.resolve("lane0.grant"), keys.resolve("lane0.ended-grant"));
+
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+
+    assertThat(getPermissions(config.sequencers().getFirst().laneDirectory())).isEmpty();
+  }
+
   @Test
   void keyReplaceOpensNothingToAnIdThatTheGrantsUserNoLongerHas() throws IOException {
     Path file = copyKeyDirectory("other-ids");

@@ -238,7 +238,9 @@ public final class LaneGrants {
               .anyMatch(other -> other.userId() == grant.userId());
       List<Path> directories = listPreparedDirectories();
       removeAccess(grant, directories, hasOtherLane, locks);
-      grant.markEnded(keyDirectory);
+      if (grant.hasFile(keyDirectory)) {
+        grant.markEnded(keyDirectory);
+      }
       // A start that has prepared its directory meanwhile can have read the grant before its end.
       List<Path> newDirectories =
           listPreparedDirectories().stream().filter(path -> !directories.contains(path)).toList();
