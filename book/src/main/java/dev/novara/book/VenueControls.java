@@ -58,6 +58,7 @@ public final class VenueControls {
 
   private final VenueSettings settings;
   private final AtomicLongArray words = new AtomicLongArray(LAST_KEY_STEP + 1);
+  private final AtomicLongArray registrationSteps = new AtomicLongArray(Limits.MAX_FIRMS);
 
   private final int[] undoIndexes = new int[MAX_CHANGES_PER_CONTROL];
   private final long[] undoValues = new long[MAX_CHANGES_PER_CONTROL];
@@ -147,6 +148,14 @@ public final class VenueControls {
   /** Returns 0 unless the firm is registered for cancel on disconnect. */
   public long getDisconnectTimeoutNanos(int firm) {
     return words.get(firm * FIRM_WORDS + DISCONNECT_TIMEOUT);
+  }
+
+  /**
+   * Returns the last step by which this instance registered the firm, or 0. Snapshots do not store
+   * it, and neither a rollback nor a reset reverts it.
+   */
+  public long getRegistrationStep(int firm) {
+    return registrationSteps.get(firm);
   }
 
   /**
@@ -343,8 +352,7 @@ public final class VenueControls {
       case RESET_IDS -> setWord(FIRM_ORIGINS + firm, words.get(FIRM_ORIGINS + firm) | RESET_FLAG);
       case SET_FIRM_LIMIT -> setLimit(firmIndex, operand, value);
       case SET_VENUE_LIMIT -> setLimit(VENUE, operand, value);
-      case SET_CANCEL_ON_DISCONNECT ->
-          value < 0 ? ResultCode.INVALID_QUANTITY : setWord(firmIndex + DISCONNECT_TIMEOUT, value);
+      case SET_CANCEL_ON_DISCONNECT -> setDisconnectTimeout(firm, value, step);
       case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, Math.max(step, value));
       case REVOKE_LANE_KEY ->
           operand < 0 || operand >= settings.laneCount()
@@ -361,6 +369,16 @@ public final class VenueControls {
     setWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
     setWord(FIRM_ORIGINS + firm, step << 1);
     return setWord(firm * FIRM_WORDS + ADDED, 1);
+  }
+
+  private int setDisconnectTimeout(int firm, long timeoutNanos, long step) {
+    if (timeoutNanos < 0) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    if (timeoutNanos > 0) {
+      registrationSteps.setRelease(firm, step);
+    }
+    return setWord(firm * FIRM_WORDS + DISCONNECT_TIMEOUT, timeoutNanos);
   }
 
   private int setLimit(int firstIndex, int limitCode, long value) {

@@ -75,9 +75,11 @@ final class DisconnectRegistration {
     releaseFirms(pendingFirms.stream().toArray());
   }
 
+  /** No heartbeat may follow. */
   void releaseAllFirms() {
     releasePendingFirms();
-    releaseFirms(enabledFirms.stream().toArray());
+    enabledFirms.stream().forEach(record::markFirmClosed);
+    enabledFirms.clear();
   }
 
   /** Publishes a heartbeat. After a stall it asks for the registrations again. */

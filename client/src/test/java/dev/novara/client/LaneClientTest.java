@@ -432,6 +432,23 @@ final class LaneClientTest extends MakerTakerFixture {
   }
 
   @Test
+  void timeoutCountsFromAPollThatDirectlyPrecedesClose() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(4L * FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    send(maker, createOrder(1, SELL));
+    runTicks(3 * BOUND_TICKS);
+
+    client.poll();
+    client.close();
+
+    runTicks(4 * BOUND_TICKS);
+    assertThat(venue.log.getRestingOrderCount()).as("orders within the timeout").isOne();
+    runTicks(BOUND_TICKS);
+    assertThat(venue.log.getRestingOrderCount()).as("orders after the timeout").isZero();
+  }
+
+  @Test
   void stalledClientSendsNoOrderUntilItIsRegisteredAgain() {
     LaneClient client = maker.getClient();
     client.setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);

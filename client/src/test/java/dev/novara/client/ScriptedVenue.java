@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.book.OrderBook;
+import dev.novara.consensus.QuorumBarrier;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
@@ -154,12 +155,26 @@ final class ScriptedVenue implements AutoCloseable {
             book.getControls(),
             engine::requestVenueStep,
             engine.getRegistrationGate(),
+            new OpenBarrier(),
             (_, _, _, _) -> {},
             target.files,
             SETTINGS,
             counters);
     controller.getInitialLimits().requestMissingLimit(epoch);
     engine.activate(epoch);
+  }
+
+  /** This venue has no blocks, and never runs a sequencer that was replaced. */
+  private static final class OpenBarrier implements QuorumBarrier {
+    @Override
+    public long requestBlock() {
+      return 0;
+    }
+
+    @Override
+    public boolean isBlockFinal(long blockIndex) {
+      return true;
+    }
   }
 
   /**

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The roles of one sequencer, and the transitions between them. */
-public final class Proposer {
+public final class Proposer implements QuorumBarrier {
   /** A sequencer passes through these in order, and can return to the first from any. */
   public enum Role {
     /** Applies final blocks to its book. */
@@ -79,6 +79,7 @@ public final class Proposer {
 
   private long heartbeatNanos;
   private long requestedBlockIndex;
+  private long barrierBlockIndex;
   private long electionCount;
 
   Proposer(
@@ -378,7 +379,8 @@ public final class Proposer {
       pipeline.requestStop();
       sealedNanos = cycleNanos;
       changeRole(Role.STOPPING, reason);
-    } else if (current.isBlockRequired() && requestedBlockIndex != tail.getLastBlockIndex() + 1) {
+    } else if ((current.isBlockRequired() || barrierBlockIndex > tail.getLastBlockIndex())
+        && requestedBlockIndex != tail.getLastBlockIndex() + 1) {
       requestedBlockIndex = tail.getLastBlockIndex() + 1;
       pipeline.requestBlock();
     }
@@ -487,6 +489,7 @@ public final class Proposer {
     replicator = null;
     isHandingOver = false;
     requestedBlockIndex = 0;
+    barrierBlockIndex = 0;
     if (forcedSelector != null) {
       forcedSelector.cancel(cycleNanos);
     }
@@ -555,6 +558,18 @@ public final class Proposer {
     return isServing()
         || (monitor.getFollowingCount() >= Limits.QUORUM_SIZE
             && log.getFinalHistory().getLastEpoch() == getHighestEpoch());
+  }
+
+  @Override
+  public long requestBlock() {
+    barrierBlockIndex = tail.getLastBlockIndex() + 1;
+    return barrierBlockIndex;
+  }
+
+  @Override
+  public boolean isBlockFinal(long blockIndex) {
+    // The log's final position can also come from another epoch's blocks.
+    return replicator != null && replicator.getFinalBlockIndex() >= blockIndex;
   }
 
   LogFetcher getFetcher() {

@@ -80,6 +80,7 @@ public final class SequencerNode {
             book.getControls(),
             engine::requestVenueStep,
             engine.getRegistrationGate(),
+            proposer,
             endpoint::sendControlResponse,
             lanes.eventFiles(),
             lanes.control().getSettings(),

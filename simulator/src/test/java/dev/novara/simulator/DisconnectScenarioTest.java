@@ -158,6 +158,48 @@ class DisconnectScenarioTest {
   }
 
   @Test
+  void standbyThatMissedASessionCountsFromIt() {
+    registerAndRestOrder();
+    client.disable();
+    scenario.runMillis(TIMEOUT_MILLIS * 3 / 4);
+    List<Host> standbySide = List.of(cluster.laneHosts.get(1).getHost());
+    cluster.setPartitioned(standbySide, true);
+    client.enable();
+    scenario.runMillis(1);
+    cluster.waitUntil("the client is connected", client::isConnected);
+    client.disable();
+    scenario.runMillis(10);
+    scenario.reconnect(standbySide);
+    scenario.runMillis(10);
+
+    cluster.cutPower(client.getHost());
+    moveOtherClients(1);
+
+    scenario.runMillis(TIMEOUT_MILLIS - 20);
+    assertThat(scenario.getActive()).isSameAs(cluster.sequencers.get(1));
+    assertThat(countOrders()).as("orders within the timeout").isOne();
+    cluster.waitUntil("the order is canceled", () -> countOrders() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cutOffSequencerConfirmsNoRequestThatEqualsItsOwnLog(boolean isEnabled) {
+    restOrderOnHost(0, isEnabled);
+    scenario.waitForFinalResults();
+    List<Host> clientSide = List.of(client.getHost());
+    cluster.setPartitioned(clientSide, true);
+
+    client.restartWithOptions(isEnabled ? this::enableCancel : this::disableCancel);
+
+    for (int millis = 0; millis < TIMEOUT_MILLIS / 2; millis++) {
+      scenario.runMillis(1);
+      assertThat(client.isConnected()).as("connected after %d ms", millis).isFalse();
+    }
+    scenario.reconnect(clientSide);
+    cluster.waitUntil("the client is connected", client::isConnected);
+  }
+
+  @Test
   void abandonedRegistrationOnAStandbysHostIsNeverLogged() {
     abandonRequestOnSecondHost(this::enableCancel);
     client.restartWithOptions(this::disableCancel);

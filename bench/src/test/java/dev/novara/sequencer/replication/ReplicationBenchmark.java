@@ -169,6 +169,7 @@ final class ReplicationBenchmark {
             1,
             ClusterConfig.DEFAULT_BOUND_NANOS,
             ClusterConfig.DEFAULT_FINALITY_BOUND_NANOS);
+    var endpoint = new ProposerEndpoint(settings, 0, CLOCK, network, queues, EventLog.DISABLED);
     return List.of(
         new EncoderAgent(
             settings,
@@ -183,7 +184,7 @@ final class ReplicationBenchmark {
             settings,
             CLOCK,
             network,
-            new ProposerEndpoint(settings, 0, CLOCK, network, queues, EventLog.DISABLED),
+            endpoint,
             queues,
             gate,
             new FinalityPublisher(files, 0),
@@ -192,6 +193,7 @@ final class ReplicationBenchmark {
                 new VenueControls(VENUE),
                 _ -> true,
                 new RegistrationGate(),
+                endpoint.getProposer(),
                 (_, _, _, _) -> {},
                 files,
                 laneSettings,

@@ -12,7 +12,8 @@ import dev.novara.protocol.Limits;
  * offset 16   the first step whose events the client has not consumed, or 0
  * offset 24   request id, which the client increases after it has named firms
  * offset 32   the request id whose registrations are final; the active sequencer writes it
- * offset 128  two bits per firm: 0 not named, 1 cancel on disconnect, 2 end its registration
+ * offset 128  two bits per firm: 0 not named, 1 cancel on disconnect, 2 end its registration,
+ *             3 named until the client closed
  * </pre>
  */
 public final class SessionRecord {
@@ -29,6 +30,7 @@ public final class SessionRecord {
   private static final long FIRM_MASK = 3;
   private static final long ENABLED = 1;
   private static final long DISABLED = 2;
+  private static final long CLOSED = 3;
   static final int SIZE_BYTES = FIRMS_OFFSET + Limits.MAX_FIRMS * FIRM_BITS / Byte.SIZE;
 
   private final SharedMemory memory;
@@ -59,6 +61,11 @@ public final class SessionRecord {
     long timeoutNanos = memory.getLongAcquire(address + TIMEOUT_OFFSET);
     // A new client clears the bits of other firms before it writes its timeout.
     return getFirmState(firm) == ENABLED ? timeoutNanos : 0;
+  }
+
+  /** Returns whether the last heartbeat counts for {@code firm}, even if its client has closed. */
+  public boolean isHeartbeatForFirm(int firm) {
+    return getDisconnectTimeoutNanos(firm) != 0 || getFirmState(firm) == CLOSED;
   }
 
   public boolean isRequestPending() {
@@ -105,6 +112,11 @@ public final class SessionRecord {
   /** Names {@code firm}, to register it or to end its registration. */
   public void setCancelOnDisconnect(int firm, boolean isEnabled) {
     setFirmState(firm, isEnabled ? ENABLED : DISABLED);
+  }
+
+  /** Stops naming {@code firm}, for a client that publishes no further heartbeat. */
+  public void markFirmClosed(int firm) {
+    setFirmState(firm, CLOSED);
   }
 
   /** Stops naming {@code firm}. */

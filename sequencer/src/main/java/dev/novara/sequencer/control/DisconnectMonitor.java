@@ -2,6 +2,7 @@ package dev.novara.sequencer.control;
 
 import dev.novara.book.VenueControls;
 import dev.novara.consensus.PollReport;
+import dev.novara.consensus.QuorumBarrier;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
@@ -34,6 +35,7 @@ final class DisconnectMonitor {
   private final VenueControls controls;
   private final RegistrationGate gate;
   private final ControlSubmitter submitter;
+  private final QuorumBarrier barrier;
   private final int initialFirmCount;
   private final long scanIntervalNanos;
   private final int boundNanos;
@@ -56,6 +58,15 @@ final class DisconnectMonitor {
 
   /** By firm: whether it was registered at the last scan that was not during a rebuild. */
   private final boolean[] wasRegistered = new boolean[Limits.MAX_FIRMS];
+
+  /**
+   * The firms that a request has named after a silence. Their registration is logged again, because
+   * a standby can miss all polls of a short session.
+   */
+  private final BitSet returningFirms = new BitSet(Limits.MAX_FIRMS);
+
+  /** By firm: the last step that a scan has seen register it. */
+  private final long[] registrationSteps = new long[Limits.MAX_FIRMS];
 
   private boolean isRebuilding;
   private boolean isIsolated;
@@ -96,6 +107,9 @@ final class DisconnectMonitor {
     /** Is -1 if no confirmation waits. */
     long confirmationStep = -1;
 
+    /** This block must be final too: a replaced sequencer compares with an outdated book. */
+    long confirmationBlockIndex;
+
     LaneWatch(SessionRecord record, AtomicCounter lagCounter) {
       this.record = record;
       this.lagCounter = lagCounter;
@@ -107,8 +121,10 @@ final class DisconnectMonitor {
       controlStep = step;
     }
 
-    void publishFinalConfirmation(long finalStep) {
-      if (confirmationStep >= 0 && confirmationStep <= finalStep) {
+    void publishFinalConfirmation(long finalStep, QuorumBarrier barrier) {
+      if (confirmationStep >= 0
+          && confirmationStep <= finalStep
+          && barrier.isBlockFinal(confirmationBlockIndex)) {
         confirmationStep = -1;
         record.publishConfirmedRequestId(confirmationId);
       }
@@ -121,10 +137,12 @@ final class DisconnectMonitor {
       VenueControls controls,
       RegistrationGate gate,
       ControlSubmitter submitter,
+      QuorumBarrier barrier,
       Counters counters) {
     this.controls = controls;
     this.gate = gate;
     this.submitter = submitter;
+    this.barrier = barrier;
     initialFirmCount = settings.venue().firmCount();
     scanIntervalNanos = settings.finalityBoundNanos() / 10;
     boundNanos = settings.boundNanos();
@@ -189,7 +207,7 @@ final class DisconnectMonitor {
 
   private void scanLane(int lane, long elapsedNanos, int epoch, long finalStep) {
     LaneWatch watch = lanes[lane];
-    watch.publishFinalConfirmation(finalStep);
+    watch.publishFinalConfirmation(finalStep, barrier);
     long heartbeat = watch.record.getHeartbeat();
     boolean hasClient = heartbeat != watch.heartbeat;
     watch.heartbeat = heartbeat;
@@ -199,7 +217,8 @@ final class DisconnectMonitor {
     watch.heartbeatAgeNanos += watch.heartbeatAgeNanos == 0 ? firstSilentNanos : elapsedNanos;
     watch.heartbeatAgeNanos = hasClient ? 0 : watch.heartbeatAgeNanos;
     // The gate must know a request for a firm before the operator adds that firm.
-    int endFirm = requestId == watch.scannedRequestId ? getEndFirm() : Limits.MAX_FIRMS;
+    boolean isNewRequest = requestId != watch.scannedRequestId;
+    int endFirm = isNewRequest ? Limits.MAX_FIRMS : getEndFirm();
     watch.scannedRequestId = requestId;
     boolean needsPass = watch.record.isRequestPending() && watch.confirmationStep < 0;
     for (int firm = lane; firm < endFirm; firm += lanes.length) {
@@ -210,7 +229,17 @@ final class DisconnectMonitor {
       if (!isRebuilding) {
         wasRegistered[firm] = controls.getDisconnectTimeoutNanos(firm) != 0;
       }
-      wasJustConnected[firm] = !wasRegistered[firm] || (hasClient && requestedNanos != 0);
+      if (requestedNanos <= 0 || epoch == 0) {
+        returningFirms.clear(firm);
+      } else if (isNewRequest && silentNanos[firm] > LOCAL_MARGIN_SCANS * scanIntervalNanos) {
+        returningFirms.set(firm);
+      }
+      // The active sequencer has seen the poll itself, and its step can follow a long stall.
+      boolean isPollLogged = pollRegistrationStep(firm) && epoch == 0;
+      wasJustConnected[firm] =
+          !wasRegistered[firm]
+              || isPollLogged
+              || (hasClient && watch.record.isHeartbeatForFirm(firm));
       if (wasJustConnected[firm]) {
         silentNanos[firm] = Math.min(silentNanos[firm], 0);
       }
@@ -250,10 +279,13 @@ final class DisconnectMonitor {
       }
     }
     // An earlier confirmation is kept, so that a series of changes cannot postpone all of them.
-    if (watch.isPassComplete && watch.confirmationStep < 0) {
+    if (watch.isPassComplete
+        && watch.confirmationStep < 0
+        && watch.passRequestId != watch.record.getConfirmedRequestId()) {
       watch.confirmationId = watch.passRequestId;
       watch.confirmationStep = watch.controlStep;
-      watch.publishFinalConfirmation(finalStep);
+      watch.confirmationBlockIndex = barrier.requestBlock();
+      watch.publishFinalConfirmation(finalStep, barrier);
     }
     openLanes &= ~(1L << lane);
     return 0;
@@ -269,9 +301,18 @@ final class DisconnectMonitor {
     return requestedNanos;
   }
 
+  /** Returns whether the book has applied a registration of {@code firm} since the last call. */
+  private boolean pollRegistrationStep(int firm) {
+    long step = controls.getRegistrationStep(firm);
+    boolean isNew = step > registrationSteps[firm];
+    registrationSteps[firm] = Math.max(registrationSteps[firm], step);
+    return isNew;
+  }
+
   private boolean differsFromLog(int firm, long requestedNanos) {
     return requestedNanos != 0
-        && Math.max(requestedNanos, 0) != controls.getDisconnectTimeoutNanos(firm)
+        && (Math.max(requestedNanos, 0) != controls.getDisconnectTimeoutNanos(firm)
+            || returningFirms.get(firm))
         && controls.hasFirm(firm);
   }
 
@@ -313,6 +354,7 @@ final class DisconnectMonitor {
     silentNanos[firm] = Math.min(silentNanos[firm], 0);
     wasJustConnected[firm] = true;
     dueFirms.clear(firm);
+    returningFirms.clear(firm);
     watch.nextFirm += lanes.length;
     return true;
   }

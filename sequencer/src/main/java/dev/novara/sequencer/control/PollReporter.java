@@ -87,7 +87,7 @@ public final class PollReporter {
 
   private void addNamedFirms(SessionRecord record, int lane) {
     for (int firm = lane; firm < Limits.MAX_FIRMS; firm += heartbeats.length) {
-      if (record.getDisconnectTimeoutNanos(firm) != 0) {
+      if (record.isHeartbeatForFirm(firm)) {
         report.getFirms().set(firm);
       }
     }

@@ -3,6 +3,7 @@ package dev.novara.sequencer.control;
 import dev.novara.book.VenueControls;
 import dev.novara.consensus.ControlHandler;
 import dev.novara.consensus.PollReport;
+import dev.novara.consensus.QuorumBarrier;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.lane.EventFiles;
@@ -36,6 +37,7 @@ public final class VenueController implements ControlHandler {
       VenueControls controls,
       VenueStepSink stepSink,
       RegistrationGate registrationGate,
+      QuorumBarrier barrier,
       ResponseSink responseSink,
       EventFiles files,
       LaneSettings settings,
@@ -45,7 +47,8 @@ public final class VenueController implements ControlHandler {
     submitter = new ControlSubmitter(controls, stepSink);
     operatorRequests = new OperatorRequests(submitter, responseSink);
     disconnectMonitor =
-        new DisconnectMonitor(files, settings, controls, registrationGate, submitter, counters);
+        new DisconnectMonitor(
+            files, settings, controls, registrationGate, submitter, barrier, counters);
     haltedCounter = counters.getCounter("trading_halted");
   }
 
