@@ -1,10 +1,13 @@
-# A replica reports an earlier restore's epoch start as final (open)
+# A replica reported an earlier restore's epoch start as final
 
 - **Finder:** the simulator, with seed 15136 of b5d03ea, as `FINAL_CHANGED`.
 - **Case:** A backup is restored twice. The second restore's first election is interrupted, and one disk of the first returns, with only its final epoch start after the restored blocks.
   The next winner adopts that block and ends before any vote, and that replica's disk is then rolled back. A later epoch puts its own start at the same index.
-- **Effect:** For that time one replica showed a block as final that this cluster never finalized. The block has no step. With the check suspended for that replica until it is synced, the seed passes, so it loses or changes no step.
-  What a feed client that saw the epoch would report was not examined.
-- **Cause:** The disk keeps the final position of the earlier restore, and equals one of this restore whose two other copies were lost.
-- **State:** No fix was attempted. The check was left as it is, because an exemption needs an independent review.
-- **Test:** `RestoreScenarioTest.epochStartOfAnEarlierRestoreIsNotFinalBeforeAQuorumHasIt` is expected to fail.
+- **Effect:** That replica's feed announced the epoch, and so an incarnation, which one rollback could replace. No step was affected.
+- **Cause:** A start took the stored final position for one of this cluster.
+- **Fix:** `BlockLog.loadFinalBlockIndex` withholds the blocks of an incarnation without steps from readers, until a sequencer reports them as final. That also holds for a peer's snapshot.
+  They are still never truncated, and elections see the same values as before.
+  **Cost:** After a restart, such a replica announces its incarnation only with the sequencer's next final position.
+- **Unchanged:** The election adopts the block: the disk equals one of this restore whose two other copies were lost, and that one must keep it. The second restore then has the first one's incarnation id, so by reading, a `key confirm` of the first holds for it.
+- **Test:** `RestoreScenarioTest.epochStartOfAnEarlierRestoreIsNotFinalBeforeAQuorumHasIt` and `FeedReaderTest.restartedReplicaAnnouncesAnIncarnationWithoutStepsOnlyAfterItsSequencer`. Both failed before the fix, and the seed passes.
+- **Reproduction:** On real processes, with the writes of the other four logs blocked, `key confirm` confirmed the incarnation that only one disk had. It now waits for a quorum.

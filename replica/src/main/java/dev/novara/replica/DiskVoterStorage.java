@@ -153,7 +153,7 @@ final class DiskVoterStorage implements VoterStorage {
 
   @Override
   public long getFinalBlockIndex() {
-    return Math.max(log.getFinalBlockIndex(), log.getFirstBlockIndex() - 1);
+    return Math.max(log.getStoredFinalBlockIndex(), log.getFirstBlockIndex() - 1);
   }
 
   @Override

@@ -149,7 +149,6 @@ class RestoreScenarioTest {
 
   /** The epoch start has no step, and was final only in the earlier restore. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void epochStartOfAnEarlierRestoreIsNotFinalBeforeAQuorumHasIt() {
     Environment environment;
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {

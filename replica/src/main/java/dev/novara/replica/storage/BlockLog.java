@@ -1,6 +1,7 @@
 package dev.novara.replica.storage;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
@@ -45,6 +46,9 @@ public final class BlockLog {
   private boolean isDiscardUnreported;
 
   private volatile boolean isRollRequested;
+
+  /** The highest argument of {@link #loadFinalBlockIndex}, as far as the log still reaches it. */
+  private volatile long loadedFinalBlockIndex;
 
   /** Continues after the recovered prefix in a new segment, which the first flush writes. */
   BlockLog(Disk disk, LogRecovery recovery, StorageSettings settings, NanoClock clock) {
@@ -185,7 +189,7 @@ public final class BlockLog {
     runWithAppendSuspended(
         () -> {
           LogState state = view.getState();
-          long lowestIndex = Math.max(getFinalBlockIndex(), state.getFirstBlockIndex() - 1);
+          long lowestIndex = Math.max(getStoredFinalBlockIndex(), state.getFirstBlockIndex() - 1);
           if (lastBlockIndex < lowestIndex) {
             throw new IllegalArgumentException(
                 "cannot truncate to block "
@@ -208,7 +212,8 @@ public final class BlockLog {
         () -> {
           scheduleRestart(prefix, 0, true);
           writeSealedGroup();
-          view.getFinalBlockIndex().set(prefix.position().blockIndex());
+          lowerFinalBlockIndex(prefix.position().blockIndex());
+          loadFinalBlockIndex(prefix.position().blockIndex());
           view.clearDamage();
         });
   }
@@ -235,6 +240,11 @@ public final class BlockLog {
     return view.getFinalBlockIndex().get();
   }
 
+  /** Returns the last block that may never be truncated. Readers may not see it as final yet. */
+  public long getStoredFinalBlockIndex() {
+    return Math.max(getFinalBlockIndex(), loadedFinalBlockIndex);
+  }
+
   /** Returns the bytes that this process has flushed, with headers and padding. */
   public long getWrittenBytes() {
     return cache.getEndAddress();
@@ -251,6 +261,27 @@ public final class BlockLog {
             .accumulateAndGet(Math.min(blockIndex, getFlushedBlockIndex()), Math::max);
       }
     }
+  }
+
+  /**
+   * Raises the final index to one that a segment or a snapshot records. The blocks of an
+   * incarnation without steps wait for {@link #advanceFinalBlockIndex}: they can be of an earlier
+   * restore of the same backup, and an election adopts them before a quorum of this cluster has
+   * them.
+   */
+  void loadFinalBlockIndex(long blockIndex) {
+    LogPosition end = getFlushedPosition();
+    long finalIndex = Math.min(blockIndex, end.blockIndex());
+    loadedFinalBlockIndex = Math.max(loadedFinalBlockIndex, finalIndex);
+    for (EpochHistory.Entry entry : history.entries().reversed()) {
+      if (entry.firstStep() <= end.lastStep()) {
+        break;
+      }
+      if (entry.equals(history.findFirstEntry(Incarnations.getGeneration(entry.epoch())))) {
+        finalIndex = Math.min(finalIndex, entry.firstBlockIndex() - 1);
+      }
+    }
+    view.getFinalBlockIndex().accumulateAndGet(finalIndex, Math::max);
   }
 
   /** Returns a reader at the first block. */
@@ -394,10 +425,15 @@ public final class BlockLog {
   private void discardBlocksAfter(
       LogPrefix prefix, @Nullable Segment lastKept, boolean isArchiving) {
     LogPosition end = prefix.position();
-    view.getFinalBlockIndex().accumulateAndGet(end.blockIndex(), Math::min);
+    lowerFinalBlockIndex(end.blockIndex());
     view.updateState(state -> new LogState(state.segments(), end, state.endPosition()));
     scheduleRestart(prefix, lastKept == null ? 0 : lastKept.sequence(), isArchiving);
     writeSealedGroup();
+  }
+
+  private void lowerFinalBlockIndex(long blockIndex) {
+    loadedFinalBlockIndex = Math.min(loadedFinalBlockIndex, blockIndex);
+    view.getFinalBlockIndex().accumulateAndGet(blockIndex, Math::min);
   }
 
   private void scheduleRestart(LogPrefix prefix, long previousSequence, boolean isArchiving) {

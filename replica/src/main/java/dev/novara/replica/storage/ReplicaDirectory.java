@@ -135,8 +135,8 @@ public final class ReplicaDirectory implements AutoCloseable {
         // The snapshot may be the last copy of its steps, and elections compare only logs.
         log.restartAfter(snapshot);
       }
-      log.advanceFinalBlockIndex(recordedFinalIndex);
-      log.advanceFinalBlockIndex(
+      log.loadFinalBlockIndex(recordedFinalIndex);
+      log.loadFinalBlockIndex(
           log.getEpochHistory()
               .findLastCommonBlock(
                   log.getFlushedBlockIndex(), snapshot.history(), snapshotBlockIndex));
@@ -251,7 +251,7 @@ public final class ReplicaDirectory implements AutoCloseable {
           blockIndex > snapshots.findNewestPrefix().position().blockIndex()
               && log.selectDamagedBlock(blockIndex);
     }
-    isDiscardDue |= log.getDamagedBlockIndex() > log.getFinalBlockIndex();
+    isDiscardDue |= log.getDamagedBlockIndex() > log.getStoredFinalBlockIndex();
     if (!isDiscardDue && !isRepairPermitted) {
       return false;
     }

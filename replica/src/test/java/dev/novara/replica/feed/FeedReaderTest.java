@@ -259,6 +259,41 @@ final class FeedReaderTest extends FeedFixture {
     assertThat(subscriber.rows).isEqualTo(log.rows);
   }
 
+  /** The directory can be of an earlier restore of the same backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartedReplicaAnnouncesAnIncarnationWithoutStepsOnlyAfterItsSequencer(boolean isPruned) {
+    ScriptedReplica replica = replicas.getFirst();
+    log.addRestingOrders(1, 2);
+    applyLog();
+    EpochHistory restoredHistory = replica.directory.getLog().getEpochHistory();
+    log.startIncarnation();
+    log.startEpoch();
+    applyLog();
+    replica.directory.getLog().sealTail();
+    if (isPruned) {
+      Applier applier = replica.feed.getApplier();
+      applier.requestSnapshot();
+      runUntil(() -> applier.getSnapshotPosition().blockIndex() == log.blocks.size());
+      assertThat(replica.directory.archiveSegments(Long.MAX_VALUE)).isPositive();
+    }
+    replica.stop();
+    replica.start();
+
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntil(() -> !subscriber.history.entries().isEmpty());
+    assertThat(subscriber.history).isEqualTo(restoredHistory);
+    assertThatThrownBy(() -> replica.directory.getLog().truncate(log.blocks.size() - 1))
+        .hasMessageContaining("is final");
+
+    finalizeLog();
+    runUntil(() -> subscriber.history.equals(replica.directory.getLog().getEpochHistory()));
+    log.addRestingOrders(1, 2);
+    finalizeLog();
+    runUntilComplete(subscriber);
+    assertThat(subscriber.rows).isEqualTo(log.getRows(1));
+  }
+
   @Test
   void announcesAnEpochBeforeItsFirstRecord() {
     FeedClient client =
