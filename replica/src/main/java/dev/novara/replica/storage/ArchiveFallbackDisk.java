@@ -1,15 +1,49 @@
 package dev.novara.replica.storage;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's directory for a reader of {@code segments}, which a prune may move meanwhile. */
+/**
+ * A replica's directory for a reader of its current segments and snapshots, which a prune may move
+ * meanwhile.
+ */
 final class ArchiveFallbackDisk extends ForwardingDisk {
-  private final List<Segment> segments;
+  private final Map<String, LogPrefix> snapshotsByName = new HashMap<>();
+  private final SegmentChain chain;
 
-  ArchiveFallbackDisk(Disk directory, List<Segment> segments) {
+  ArchiveFallbackDisk(Disk directory) {
     super(directory);
-    this.segments = segments;
+    for (StoredFile file : StoredFile.listFiles(directory)) {
+      LogPrefix prefix = file.isSnapshot() ? tryReadPrefix(file) : null;
+      if (prefix != null) {
+        snapshotsByName.put(file.name(), prefix);
+      }
+    }
+    chain = SegmentChain.read(directory);
+  }
+
+  SegmentChain getChain() {
+    return chain;
+  }
+
+  /** The chain of a running replica reaches only these snapshots, which were listed before it. */
+  List<LogPrefix> getSnapshotPrefixes() {
+    return List.copyOf(snapshotsByName.values());
+  }
+
+  /** Includes the snapshots that have moved to the archive. */
+  @Override
+  public List<String> listFiles() {
+    var names = new TreeSet<>(super.listFiles());
+    for (String name : snapshotsByName.keySet()) {
+      if (!names.contains(name) && findArchivedCopy(name) != null) {
+        names.add(name);
+      }
+    }
+    return List.copyOf(names);
   }
 
   @Override
@@ -17,7 +51,7 @@ final class ArchiveFallbackDisk extends ForwardingDisk {
     try {
       return super.open(name, mode);
     } catch (DiskFailureException exception) {
-      StoredFile copy = listFiles().contains(name) ? null : findArchivedCopy(name);
+      StoredFile copy = super.listFiles().contains(name) ? null : findArchivedCopy(name);
       if (copy == null) {
         throw exception;
       }
@@ -25,20 +59,35 @@ final class ArchiveFallbackDisk extends ForwardingDisk {
     }
   }
 
+  /** The reader may not need an unreadable snapshot. A removed one makes the listing obsolete. */
+  private static @Nullable LogPrefix tryReadPrefix(StoredFile snapshot) {
+    try {
+      return snapshot.readSnapshotPrefix();
+    } catch (DiskFailureException exception) {
+      if (snapshot.exists()) {
+        return null;
+      }
+      throw exception;
+    }
+  }
+
   private @Nullable StoredFile findArchivedCopy(String name) {
-    return segments.stream()
-        .filter(segment -> segment.getFileName().equals(name))
-        .flatMap(
-            segment ->
-                StoredFile.listArchivedFiles(this).stream().filter(file -> isCopyOf(file, segment)))
+    return StoredFile.listArchivedFiles(this).stream()
+        .filter(file -> FileNames.formatName(file.number(), file.suffix()).equals(name))
+        .filter(file -> file.isSegment() ? isSegmentCopy(file) : isSnapshotCopy(file, name))
         .findFirst()
         .orElse(null);
   }
 
   /** Other replicas' segments have the same sequence numbers, but other salts. */
-  private static boolean isCopyOf(StoredFile file, Segment segment) {
-    SegmentReader.Head head =
-        file.isSegment() && file.number() == segment.sequence() ? file.readSegmentHead() : null;
-    return head != null && head.segment().equals(segment);
+  private boolean isSegmentCopy(StoredFile file) {
+    SegmentReader.Head head = file.readSegmentHead();
+    return head != null && chain.segments().contains(head.segment());
+  }
+
+  /** A history that a restore replaced has the same block indexes. */
+  private boolean isSnapshotCopy(StoredFile file, String name) {
+    LogPrefix prefix = snapshotsByName.get(name);
+    return prefix != null && prefix.equals(file.readSnapshotPrefix());
   }
 }

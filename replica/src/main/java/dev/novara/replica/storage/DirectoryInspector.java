@@ -101,10 +101,14 @@ final class DirectoryInspector implements StoredLog.Visitor {
               + ", and no intact snapshot covers that block");
     }
     if (stored != null
-        && !stored.newest().isEmpty()
         && earlierSnapshots.stream().anyMatch(index -> index > cursor.getBlockIndex())) {
-      defects.add(
-          "its log ends at block " + cursor.getBlockIndex() + ", before its newest snapshot");
+      String finding =
+          "its log ends at block " + cursor.getBlockIndex() + ", before its newest snapshot";
+      if (stored.newest().isEmpty()) {
+        notes.add(finding + "; its peers supply the rest, and a restore starts at that snapshot");
+      } else {
+        defects.add(finding);
+      }
     }
     return new DirectoryInspection(
         inspectMetadata(stored),

@@ -120,18 +120,31 @@ public final class ReplicaBackup {
     }
     int promise =
         Incarnations.getInitialPromise(Incarnations.getGeneration(stored.promisedEpoch()) + 1);
-    DirectoryInspection.Log verified =
-        BackupVerifier.verifyFiles(backup, backup.getLocation()).log();
-    Contents contents = chooseContents(backup, verified, keptStep, stored.isEmpty());
-    LogPosition end = new StoredLog(backup).findPosition(contents.finalBlockIndex);
+    DirectoryInspection verified = BackupVerifier.verifyFiles(backup, backup.getLocation());
+    LogPrefix snapshot = findSnapshotAfterLog(backup, verified);
+    LogContinuation continuation =
+        stored.isEmpty()
+            ? LogContinuation.findAfter(
+                backup,
+                snapshot == null ? findIntactLog(backup).end() : snapshot,
+                stored.promisedEpoch())
+            : LogContinuation.NONE;
+    LogPosition recoveredEnd = continuation.readBlocks(_ -> {});
+    Contents contents =
+        chooseContents(backup, verified.log(), recoveredEnd, keptStep, stored.isEmpty());
+    LogPosition end =
+        contents.finalBlockIndex == recoveredEnd.blockIndex()
+            ? recoveredEnd
+            : new StoredLog(backup).findPosition(contents.finalBlockIndex);
     List<Target> remaining =
         targets.stream().filter(target -> !isRestored(target, promise, end)).toList();
     return writeDirectories(
         remaining.stream().map(Target::disk).toList(),
         () -> {
           for (Target target : remaining) {
-            copyFiles(backup, target.disk);
-            truncateLog(target.disk, contents.finalBlockIndex, settings, clock);
+            LogRecovery copiedLog = copyLog(backup, target.disk, snapshot);
+            completeLog(
+                target.disk, copiedLog, continuation, contents.finalBlockIndex, settings, clock);
             createMetadata(target.disk, target.identity, promise, true);
             String location = "the copy of " + backup.getLocation();
             DirectoryInspection.Log log = BackupVerifier.verifyFiles(target.disk, location).log();
@@ -149,6 +162,30 @@ public final class ReplicaBackup {
           }
           return contents;
         });
+  }
+
+  /** A repair truncates the log before a damaged block, and keeps the later snapshots. */
+  private static @Nullable LogPrefix findSnapshotAfterLog(Disk disk, DirectoryInspection verified) {
+    long blockIndex =
+        verified.snapshots().isEmpty() ? 0 : verified.snapshots().getLast().blockIndex();
+    if (blockIndex <= verified.log().lastBlockIndex()) {
+      return null;
+    }
+    LogPrefix snapshot = new StoredLog(disk).openSnapshots().findNewestPrefix();
+    checkReadsAgree(disk, "newest snapshot", blockIndex, snapshot.position().blockIndex());
+    return snapshot;
+  }
+
+  /** With a {@code snapshotAfterLog}, no segment is copied, and the log continues after it. */
+  private static LogRecovery copyLog(
+      Disk source, Disk target, @Nullable LogPrefix snapshotAfterLog) {
+    if (snapshotAfterLog == null) {
+      copyFiles(source, target);
+      return findIntactLog(target);
+    }
+    copySnapshots(source, target);
+    target.syncDirectory();
+    return new LogRecovery(SegmentChain.read(target), 0, snapshotAfterLog, RecoveryReport.INTACT);
   }
 
   /** A restore that was killed while it deleted its markers has completed some directories. */
@@ -204,11 +241,19 @@ public final class ReplicaBackup {
 
   /** One disk cannot show whether its last blocks reached a quorum, or were revoked. */
   private static Contents chooseContents(
-      Disk backup, DirectoryInspection.Log verified, OptionalLong keptStep, boolean hasEmptyFlag) {
+      Disk backup,
+      DirectoryInspection.Log verified,
+      LogPosition recoveredEnd,
+      OptionalLong keptStep,
+      boolean hasEmptyFlag) {
     BackupManifest manifest = BackupManifest.read(backup);
     OptionalLong decidedIndex =
         manifest == null ? OptionalLong.empty() : manifest.finalBlockIndex();
-    Contents contents = readContents(backup, verified, decidedIndex.orElse(0));
+    Contents contents =
+        recoveredEnd.blockIndex() > verified.lastBlockIndex()
+            ? new Contents(
+                recoveredEnd.blockIndex(), recoveredEnd.lastStep(), recoveredEnd.lastStep())
+            : readContents(backup, verified, decidedIndex.orElse(0));
     if (hasEmptyFlag && contents.lastStep == 0) {
       throw new NovaraException(describeEmptyFlag(backup));
     }
@@ -332,11 +377,7 @@ public final class ReplicaBackup {
       Disk disk, DirectoryInspection.Log verified, long confirmedIndex) {
     var log = new StoredLog(disk);
     LogPosition end = findIntactLog(disk).end().position();
-    if (end.blockIndex() != verified.lastBlockIndex()) {
-      throw new NovaraException(
-          "two reads of %s differ: its log ended at block %d, and then at block %d; check its disk"
-              .formatted(disk.getLocation(), verified.lastBlockIndex(), end.blockIndex()));
-    }
+    checkReadsAgree(disk, "log", verified.lastBlockIndex(), end.blockIndex());
     long finalBlockIndex =
         Math.clamp(
             Math.max(log.findKnownFinalBlockIndex(), confirmedIndex),
@@ -345,16 +386,31 @@ public final class ReplicaBackup {
     return new Contents(finalBlockIndex, log.findLastStepOfBlock(finalBlockIndex), end.lastStep());
   }
 
+  private static void checkReadsAgree(
+      Disk disk, String subject, long firstIndex, long secondIndex) {
+    if (firstIndex != secondIndex) {
+      throw new NovaraException(
+          "two reads of %s differ: its %s ended at block %d, and then at block %d; check its disk"
+              .formatted(disk.getLocation(), subject, firstIndex, secondIndex));
+    }
+  }
+
   /** Reads only the last segment: the caller has verified the others. */
   private static LogRecovery findIntactLog(Disk disk) {
     return LogRecovery.findIntactPrefix(disk, Long.MAX_VALUE, 0);
   }
 
   /** Ends the log with {@code finalBlockIndex}, and records that block as final. */
-  private static void truncateLog(
-      Disk disk, long finalBlockIndex, StorageSettings settings, NanoClock clock) {
-    var log = new BlockLog(disk, findIntactLog(disk), settings, clock);
+  private static void completeLog(
+      Disk disk,
+      LogRecovery copiedLog,
+      LogContinuation continuation,
+      long finalBlockIndex,
+      StorageSettings settings,
+      NanoClock clock) {
+    var log = new BlockLog(disk, copiedLog, settings, clock);
     try {
+      continuation.readBlocks(block -> appendBlock(log, block));
       boolean hasOmittedBlocks = log.getFlushedBlockIndex() > finalBlockIndex;
       log.truncate(finalBlockIndex);
       log.advanceFinalBlockIndex(finalBlockIndex);
@@ -369,14 +425,18 @@ public final class ReplicaBackup {
     }
   }
 
+  private static void appendBlock(BlockLog log, BlockHeader block) {
+    while (!log.append(block.getBuffer(), block.getOffset(), block.getLength())) {
+      log.flush();
+    }
+  }
+
   /**
    * The order keeps the copy of a running replica consistent: the log reaches each snapshot, and a
    * segment is complete if its successor is not empty.
    */
   private static void copyFiles(Disk source, Disk target) {
-    for (long blockIndex : FileNames.listNumbers(source, FileNames.SNAPSHOT_SUFFIX).reversed()) {
-      copyFileIfPresent(source, target, SnapshotStore.formatName(blockIndex), Long.MAX_VALUE);
-    }
+    copySnapshots(source, target);
     LogBounds bounds = readNewestMetadata(source).bounds();
     for (long sequence : FileNames.listNumbers(source, FileNames.SEGMENT_SUFFIX).reversed()) {
       // A running replica fills the reserve, so a copy of it could have zeros between two groups.
@@ -385,6 +445,12 @@ public final class ReplicaBackup {
       copyFileIfPresent(source, target, FileNames.formatSegmentName(sequence), maxBytes);
     }
     target.syncDirectory();
+  }
+
+  private static void copySnapshots(Disk source, Disk target) {
+    for (long blockIndex : FileNames.listNumbers(source, FileNames.SNAPSHOT_SUFFIX).reversed()) {
+      copyFileIfPresent(source, target, SnapshotStore.formatName(blockIndex), Long.MAX_VALUE);
+    }
   }
 
   private static long findEndOfGroups(Disk disk, long sequence) {

@@ -111,6 +111,15 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
     }
   }
 
+  /** Returns null if the snapshot's header is invalid. It does not verify the checksum. */
+  @Nullable LogPrefix readSnapshotPrefix() {
+    try (SnapshotFile snapshot = openSnapshot(null)) {
+      return snapshot.getPrefix();
+    } catch (MalformedDataException _) {
+      return null;
+    }
+  }
+
   /** Verifies only the header. A null {@code clusterId} accepts any cluster. */
   SnapshotFile openSnapshot(@Nullable Long clusterId) {
     return new SnapshotFile(disk, disk.open(name, Disk.Mode.READ), clusterId, number);
@@ -134,11 +143,8 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
       SegmentReader.Head head = readSegmentHead();
       return head == null ? 0 : head.segment().base().lastStep() + 1;
     }
-    try (SnapshotFile snapshot = openSnapshot(null)) {
-      return snapshot.getPrefix().position().lastStep() + 1;
-    } catch (MalformedDataException _) {
-      return 0;
-    }
+    LogPrefix prefix = readSnapshotPrefix();
+    return prefix == null ? 0 : prefix.position().lastStep() + 1;
   }
 
   static String computeDigest(Disk disk, String name) {

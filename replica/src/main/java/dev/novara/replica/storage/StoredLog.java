@@ -32,19 +32,24 @@ public final class StoredLog {
   /** Is empty unless the directory is a copy of an archive. */
   private final List<ArchivedRange> ranges;
 
+  /** The snapshots that {@code chain} must reach. Only {@link #openWithArchive} lists them. */
+  private final List<LogPrefix> earlierSnapshots;
+
   /** Opens the log without its archive. */
   public StoredLog(Disk disk) {
-    this(disk, SegmentChain.read(disk), List::of, List.of());
+    this(disk, SegmentChain.read(disk), List::of, List.of(), List.of());
   }
 
   private StoredLog(
       Disk disk,
       SegmentChain chain,
       Supplier<List<StoredFile>> archivedFiles,
-      List<ArchivedRange> ranges) {
+      List<ArchivedRange> ranges,
+      List<LogPrefix> earlierSnapshots) {
     this.disk = disk;
     this.archivedFiles = archivedFiles;
     this.ranges = ranges;
+    this.earlierSnapshots = earlierSnapshots;
     this.chain = chain;
   }
 
@@ -54,19 +59,21 @@ public final class StoredLog {
    */
   public static StoredLog openWithArchive(Disk disk) {
     if (ReplicaMetadata.readCopies(disk) != null) {
-      SegmentChain chain = FileNames.retryAfterRemoval(disk, () -> SegmentChain.read(disk));
+      ArchiveFallbackDisk directory =
+          FileNames.retryAfterRemoval(disk, () -> new ArchiveFallbackDisk(disk));
       return new StoredLog(
-          new ArchiveFallbackDisk(disk, chain.segments()),
-          chain,
+          directory,
+          directory.getChain(),
           () -> StoredFile.listArchivedFiles(disk),
-          List.of());
+          List.of(),
+          directory.getSnapshotPrefixes());
     }
     // A prune adds its range after its segments.
     List<ArchivedRange> ranges = ArchivedRange.listRanges(disk);
     var files = new ArrayList<>(StoredFile.listFiles(disk));
     files.addAll(StoredFile.listArchivedFiles(disk));
     Disk newest = findNewestSegment(files, disk);
-    return new StoredLog(newest, SegmentChain.read(newest), () -> files, ranges);
+    return new StoredLog(newest, SegmentChain.read(newest), () -> files, ranges, List.of());
   }
 
   /**
@@ -153,9 +160,27 @@ public final class StoredLog {
     }
     LogPosition end = findEnd();
     List<String> rangeDefects = listRangeDefects(end.lastStep() + 1);
-    return rangeDefects.isEmpty()
-        ? BackupVerifier.findDefect(disk, chain.segments(), end.blockIndex())
-        : rangeDefects.getFirst();
+    String defect =
+        rangeDefects.isEmpty()
+            ? BackupVerifier.findDefect(disk, chain.segments(), end.blockIndex())
+            : rangeDefects.getFirst();
+    return defect == null ? findSnapshotGapDefect(end.lastStep()) : defect;
+  }
+
+  /** A repair truncates the log before a damaged block, and keeps the later snapshots. */
+  private @Nullable String findSnapshotGapDefect(long lastStep) {
+    List<LogPrefix> unreached =
+        earlierSnapshots.stream()
+            .filter(prefix -> prefix.position().lastStep() > lastStep)
+            .toList();
+    LogPrefix snapshot =
+        unreached.isEmpty()
+            ? null
+            : openSnapshots().listCandidates().findFirstPrefix(unreached::contains);
+    return snapshot == null
+        ? null
+        : "the log lacks the final steps %d to %d, which its newest snapshot covers"
+            .formatted(lastStep + 1, snapshot.position().lastStep());
   }
 
   /** Describes what a copy of an archive lacks of the prunes that reached {@code minStep}. */

@@ -7,9 +7,14 @@ import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.replica.feed.GeneratedLog.Row;
 import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.Disk;
+import dev.novara.replica.storage.ForwardingDisk;
 import dev.novara.replica.storage.StoredLog;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredFeedTest extends FeedFixture {
   @Test
@@ -79,6 +84,68 @@ class StoredFeedTest extends FeedFixture {
     assertThat(readRows(StoredLog.openWithArchive(archive), firstStep, log.getLastStep()))
         .isNotEmpty()
         .isEqualTo(log.getRows(firstStep));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readerSurvivesAPruneOfItsFirstSnapshotAtAnyOperation(boolean isSnapshotAtLogStart) {
+    ScriptedReplica replica = replicas.getFirst();
+    long firstStep = appendStepsAndSnapshot(replica) + 1;
+    replica.directory.archiveSegments(Long.MAX_VALUE);
+    Disk archive = replica.disk.openArchive();
+    archive.listFiles().forEach(archive::delete);
+    if (!isSnapshotAtLogStart) {
+      List<String> names = replica.disk.listFiles();
+      firstStep = appendStepsAndSnapshot(replica) + 1;
+      names.stream().filter(name -> name.endsWith(".snapshot")).forEach(replica.disk::delete);
+    }
+    long lastStep = appendStepsAndSnapshot(replica);
+    replica.stop();
+    var image = replica.disk.copyImage();
+    var remainingCount = new AtomicInteger(-1);
+    var source =
+        new ForwardingDisk(replica.disk) {
+          @Override
+          public File open(String name, Mode mode) {
+            pruneIfDue();
+            return super.open(name, mode);
+          }
+
+          @Override
+          public List<String> listFiles() {
+            pruneIfDue();
+            return super.listFiles();
+          }
+
+          private void pruneIfDue() {
+            if (remainingCount.getAndDecrement() == 0) {
+              assertThat(replica.directory.archiveSegments(Long.MAX_VALUE)).isPositive();
+            }
+          }
+        };
+    for (int operationCount = 0; remainingCount.get() < 0; operationCount++) {
+      replica.disk.restoreImage(image);
+      replica.start();
+      remainingCount.set(operationCount);
+
+      StoredLog storedLog = StoredLog.openWithArchive(source);
+
+      assertThat(storedLog.findFirstReplayableStep()).hasValue(firstStep);
+      assertThat(storedLog.findLossDefect()).isNull();
+      assertThat(storedLog.recordsFinality()).isTrue();
+      assertThat(storedLog.findFinalStep()).isEqualTo(lastStep);
+      assertThat(readRows(storedLog, firstStep, lastStep)).isEqualTo(log.getRows(firstStep));
+      replica.stop();
+    }
+  }
+
+  /** Returns the snapshot's last step. */
+  private long appendStepsAndSnapshot(ScriptedReplica replica) {
+    log.addRestingOrders(1, 3);
+    applyLog();
+    replica.feed.getApplier().requestSnapshot();
+    runUntil(() -> replica.feed.getApplier().getSnapshotPosition().lastStep() == log.getLastStep());
+    return log.getLastStep();
   }
 
   private static List<Row> readRows(StoredLog storedLog, long firstStep, long lastStep) {

@@ -17,8 +17,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaBackupTest {
   private final BlockChain chain = new BlockChain(1);
@@ -221,30 +221,98 @@ class ReplicaBackupTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "restore refuses a log that a repair has cut before its newest snapshot",
-      withExceptions = NovaraException.class)
-  void restoreOfADirectoryUnderRepairKeepsTheStepsOfItsSnapshot() {
-    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
-      BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
-    }
-    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
-      source.flipBit(FileNames.formatSegmentName(2), 8 * 100);
-      assertThatThrownBy(() -> BlockChain.readPositions(directory.getLog().newReader()))
-          .isInstanceOf(LogDamageException.class);
-      directory.permitRepair();
-      assertThat(directory.discardDamagedBlocks()).isTrue();
-    }
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void restoreOfADirectoryUnderRepairKeepsTheStepsOfItsSnapshot(int damagedSequence) {
+    beginRepair(damagedSequence, chain.getBlockCount());
     long loggedStep = new StoredLog(source).findLastStep();
-    assertThat(loggedStep).isBetween(1L, contents.lastStep() - 1);
+    long step = contents.lastStep();
+    assertThat(loggedStep).isLessThan(step);
+    DirectoryInspection inspection = DirectoryInspection.inspect(source);
+    assertThat(inspection.defects()).isEmpty();
+    assertThatThrownBy(() -> restoreBackup(source))
+        .hasMessageContainingAll("has not caught up", "from %d to %d".formatted(step, step));
+    assertThatThrownBy(() -> restoreBackup(source, List.of(target), OptionalLong.of(loggedStep)))
+        .hasMessageContaining("--keep-through-step must be from " + step);
 
-    // This is the only step that the refusal without a choice offers.
-    restoreBackup(source, List.of(target), OptionalLong.of(loggedStep));
+    restoreBackup(source, List.of(target), OptionalLong.of(step));
 
+    assertThat(inspection.notes()).anyMatch(note -> note.contains("before its newest snapshot"));
+    assertThat(DirectoryInspection.inspect(target).defects()).isEmpty();
     try (ReplicaDirectory directory = BlockChain.openDirectory(target)) {
-      assertThat(directory.getLog().getFlushedBlockIndex()).isEqualTo(chain.getBlockCount());
+      assertThat(directory.getLog().getFlushedPosition()).isEqualTo(chain.getPositions().getLast());
+      assertThat(directory.getLog().getFinalBlockIndex()).isEqualTo(chain.getBlockCount());
+      assertThat(directory.getMetadata().isEmpty()).isFalse();
+      assertThat(directory.getDamagedBlockIndex()).isZero();
     }
+  }
+
+  @Test
+  void restoreOfADirectoryUnderRepairThatFailedAtAnyOperationIsWholeOrCanBeRepeated()
+      throws Exception {
+    int snapshotIndex = chain.getBlockCount();
+    int lastFinalIndex = appendFinalAndUndecidedBlocks();
+    beginRepair(2, snapshotIndex);
+    long step = chain.getBlock(lastFinalIndex).getLastStep();
+    contents = new ReplicaBackup.Contents(lastFinalIndex, step, step);
+
+    checkEachFailure(disks -> restoreBackup(source, disks, OptionalLong.of(step)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void restoreOfADirectoryUnderRepairKeepsTheDiscardedFinalStepsAfterItsSnapshot(
+      boolean isArchived, boolean hasRefetchedSnapshotBlocks) throws Exception {
+    int snapshotIndex = chain.getBlockCount();
+    int lastFinalIndex = appendFinalAndUndecidedBlocks();
+    beginRepair(2, snapshotIndex);
+    if (isArchived) {
+      try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+        BlockLog log = directory.getLog();
+        log.getMaintenance().completeCleanup();
+        while (hasRefetchedSnapshotBlocks && log.getFlushedBlockIndex() <= snapshotIndex) {
+          BlockChain.appendBlock(log, chain.getBlock(log.getFlushedBlockIndex() + 1));
+          log.flush();
+        }
+      }
+    }
+    long step = chain.getBlock(lastFinalIndex).getLastStep();
+    assertThatThrownBy(() -> restoreBackup(source))
+        .hasMessageContaining("from %d to %d".formatted(step, step));
+
+    contents = restoreBackup(source, List.of(target), OptionalLong.of(step));
+
+    assertThat(restoreBackup(source, List.of(target), OptionalLong.of(step))).isEqualTo(contents);
+    assertThat(new StoredLog(target).findFinalStep()).isEqualTo(step);
+    assertThat(BlockChain.readPositions(ReplicaDirectory.readLog(target)))
+        .isEqualTo(
+            chain
+                .getPositions()
+                .subList(hasRefetchedSnapshotBlocks ? 0 : snapshotIndex, lastFinalIndex));
+  }
+
+  /** The archive continues the snapshot, but with the steps that an earlier restore gave up. */
+  @Test
+  void restoreOfADirectoryWithTheEmptyFlagIgnoresAReplacedHistory() throws Exception {
+    int snapshotIndex = chain.getBlockCount();
+    appendFinalAndUndecidedBlocks();
+    beginRepair(2, snapshotIndex);
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      directory.getLog().getMaintenance().completeCleanup();
+      directory.getMetadata().storePromise(Incarnations.getInitialPromise(1) + 1, 0);
+    }
+
+    assertThatThrownBy(() -> restoreBackup(source))
+        .hasMessageEndingWith("from %d to %d".formatted(contents.lastStep(), contents.lastStep()));
+  }
+
+  @Test
+  void readerOfADirectoryUnderRepairReportsTheMissingFinalSteps() {
+    beginRepair(2, chain.getBlockCount());
+    StoredLog log = StoredLog.openWithArchive(source);
+
+    assertThat(log.findLossDefect())
+        .contains("steps %d to %d".formatted(log.findLastStep() + 1, contents.lastStep()));
   }
 
   @Test
@@ -343,6 +411,31 @@ class ReplicaBackupTest {
             () -> restoreBackup(backup, List.of(target), OptionalLong.of(contents.lastStep())))
         .hasMessageContaining("already holds");
     assertThat(StoredBytes.readFiles(target)).usingRecursiveComparison().isEqualTo(files);
+  }
+
+  /** Returns the last final block. */
+  private int appendFinalAndUndecidedBlocks() throws Exception {
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      chain.appendGroups(directory, 20);
+      int lastFinalIndex = chain.getBlockCount();
+      directory.getLog().advanceFinalBlockIndex(lastFinalIndex);
+      chain.appendGroups(directory, 3);
+      return lastFinalIndex;
+    }
+  }
+
+  /** Stores a snapshot, and then truncates the log before a damaged segment. */
+  private void beginRepair(int damagedSequence, long snapshotIndex) {
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(snapshotIndex));
+    }
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      source.flipBit(FileNames.formatSegmentName(damagedSequence), 8 * 100);
+      assertThatThrownBy(() -> BlockChain.readPositions(directory.getLog().newReader()))
+          .isInstanceOf(LogDamageException.class);
+      directory.permitRepair();
+      assertThat(directory.discardDamagedBlocks()).isTrue();
+    }
   }
 
   /** The second of two disks loses its power, or is full. */
