@@ -87,9 +87,7 @@ final class CommandHandler {
         switch (command.kind()) {
           case NEW, STATUS -> reports.createOrderReject(command, order, rejection, stamp);
           case CANCEL, REPLACE -> {
-            if (order != null
-                && !order.isDone()
-                && pendingRequests.findRequest(command.clOrdId()) == null) {
+            if (order != null && pendingRequests.findRequest(command.clOrdId()) == null) {
               orders.addRejectedId(command.clOrdId(), order);
             }
             yield reports.createCancelReject(command, order, rejection, stamp);
@@ -175,6 +173,9 @@ final class CommandHandler {
       return orders.findOrder(clOrdId);
     }
     Order order = orders.findOpenOrder(request);
+    if (order == null) {
+      order = orders.findCompletedOrder(request.orderId());
+    }
     return order == null ? orders.findOrder(request.command().origClOrdId()) : order;
   }
 

@@ -19,7 +19,10 @@ final class OrderTable {
   /** That count before store version 5. The ids that such a store had retained stay for ever. */
   private static final int OLD_RETAINED_ID_COUNT = 100_000;
 
-  /** With an OrderID, it is the key of a completed order that has aliases. No ClOrdID has it. */
+  /**
+   * With an OrderID, it is the key of an order that completed with aliases or pending requests. No
+   * ClOrdID has it.
+   */
   private static final String ORDER_ID_PREFIX = "\u0001";
 
   private final Store store;
@@ -83,7 +86,12 @@ final class OrderTable {
       return retiredId.order;
     }
     order = ordersById.get(retiredId.orderId);
-    return order == null ? findOrder(ORDER_ID_PREFIX + retiredId.orderId) : order;
+    return order == null ? findCompletedOrder(retiredId.orderId) : order;
+  }
+
+  /** Returns null unless the order had aliases or pending requests when it completed. */
+  @Nullable Order findCompletedOrder(long orderId) {
+    return findOrder(ORDER_ID_PREFIX + orderId);
   }
 
   /** Returns whether an order or an executed request has {@code clOrdId}. */
@@ -144,7 +152,7 @@ final class OrderTable {
     if (order.isDone()) {
       removeOrder(order);
       retireId(order.clOrdId, order);
-      if (order.hasAliases) {
+      if (order.hasAliases || order.hasPendingCancel || order.replacementBookOrderId != 0) {
         retireId(ORDER_ID_PREFIX + order.orderId, order);
       }
     } else {
@@ -167,11 +175,14 @@ final class OrderTable {
     addRetiredId(clOrdId, order, false);
   }
 
-  /** Lets the ClOrdID of a rejected request name its open order, since a firm may chain on it. */
+  /** Lets the ClOrdID of a rejected request name its order, since a firm may chain on it. */
   void addRejectedId(String clOrdId, Order order) {
     if (!isIdUsed(clOrdId, false)) {
       addRetiredId(clOrdId, order, true);
-      saveOrder(order);
+      // A completed order's own ClOrdID may have been released or used again.
+      if (!order.isDone()) {
+        saveOrder(order);
+      }
     }
   }
 

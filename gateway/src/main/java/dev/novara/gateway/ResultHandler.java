@@ -184,7 +184,8 @@ final class ResultHandler {
     } else if (command.kind() == Kind.DAY_FLAG) {
       upgradedOrders.handleDayFlagResult(request, rejection);
     } else if (order == null) {
-      Order target = commands.findTarget(command);
+      Order completedOrder = orders.findCompletedOrder(request.orderId());
+      Order target = completedOrder == null ? commands.findTarget(command) : completedOrder;
       Rejection reason = rejection;
       if (rejection.equals(Rejection.TOO_LATE) && (target == null || !target.isDone())) {
         // Its order got busy. The firm may have sent that again, under the same ClOrdID.

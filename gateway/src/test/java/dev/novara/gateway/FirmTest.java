@@ -4,6 +4,7 @@ import static dev.novara.gateway.FixMessages.createReceivedMessage;
 import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static dev.novara.protocol.ResultCode.ACCEPTED;
 import static dev.novara.protocol.ResultCode.RESTING;
+import static dev.novara.protocol.ResultCode.UNKNOWN_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.EventKind;
@@ -50,6 +51,36 @@ final class FirmTest {
     subject.exchange("35=F 11=e 41=a 54=1", "35=9 39=6 102=3");
     subject.completeRequest(RESTING, "150=5 11=b");
     subject.completeRequest(ACCEPTED, "150=4 11=d 41=b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelBehindALateReplacementHasTheFilledOrdersStatus(boolean areRequestsPending)
+      throws Exception {
+    subject.exchange("35=D 11=a 54=1 44=90 38=10");
+    long orderId = subject.requests.getFirst().id();
+    subject.completeRequest(RESTING, "150=0");
+    String replacement = "35=G 11=b 41=a 54=1 44=91 38=10";
+    String cancel = "35=F 11=c 41=b 54=1";
+    String rejection = "35=9 39=2 58=too_late 37=" + orderId;
+    if (areRequestsPending) {
+      subject.exchange(replacement);
+      subject.exchange(cancel);
+      subject.fillOrder(orderId, Side.BUY, 10, "150=F 39=2");
+      subject.exchange("35=H 11=c 54=1", "150=I 39=2");
+      subject.completeRequest(UNKNOWN_ORDER, rejection + " 11=b");
+      subject.completeRequest(UNKNOWN_ORDER, rejection + " 11=c");
+    } else {
+      subject.fillOrder(orderId, Side.BUY, 10, "150=F 39=2");
+      subject.exchange(replacement, rejection + " 11=b");
+      subject.exchange(cancel, rejection + " 11=c");
+    }
+    subject.exchange("35=H 11=c 54=1", "150=I 39=2");
+
+    // The ClOrdID of a rejected request can be used again.
+    subject.exchange("35=D 11=b 54=1 44=90 38=1");
+    subject.completeRequest(RESTING, "150=0 11=b");
+    subject.exchange("35=H 11=b 54=1", "150=I 39=0");
   }
 
   /** Release 0.4.0 reported a result ahead of its events, and can have been killed between them. */
