@@ -1,10 +1,15 @@
 # A gateway that resumes after a stall ends another program's registration
 
-- **Status:** Open; no attempt yet.
 - **Found by:** an independent model tester of the FIX gateway, on real processes, in 4 of 5 runs.
 - **Symptom:** The gateway was paused during a session with 7001=Y. The firm closed its connection, and continued with a registered lane client on another host. The lead returned.
   The resumed gateway registered the firm and then ended the registration, so that client's order was not canceled when it died. In two runs, a `mass_cancel` removed the order instead.
 - **Cause:** The gateway's lane client renews the registration at its first poll, before the session thread has read the end of the input. The session's cancel is dropped,
   but the renewal's step clears `foreignRegistrationFirms`, so the gateway ends the registration as its own. If that step is tracked before the drop, the cancel is sent.
-- **Possible fix:** Set `inheritedFlag` if a cancel is dropped while the firm has a foreign registration. Renew only after the feed has [reached the current epoch](session-cancel-overtakes-feed.md).
-- **Test:** `CancelOnDisconnectTest.aRenewalForAnEndedSessionDoesNotEndAnotherProgramsRegistration` is expected to fail. It supplies the steps and the drop in place of `LaneLink`, and omits the variant with `mass_cancel`.
+- **Fix:** After a stall of 1 s, the lane stops naming its firms before its next heartbeat. It names them again at the [fence](session-cancel-overtakes-feed.md), which is in the same duty cycle if the epoch
+  is unchanged. If a new epoch's feed shows a cancel or a takeover, it also gives the session thread 1 s to read the end of the input. Either wait ends 0.5 s before a running timeout would.
+  A renewal that is logged all the same ends no takeover, unless its session outlives that second. A registration of another program is inherited whenever the firm has no session and no pending cancel.
+- **Cost:** After a stall with a failover and a cancel by the venue, a surviving session's first order was accepted after 1.07 s instead of 0.06 s. By reading, an ended session's renewal still changes another
+  program's timeout to 3 s if the takeover and the lead's return both fit into a stall of under 3 s.
+- **Test:** `CancelOnDisconnectTest.aRenewalForAnEndedSessionDoesNotEndAnotherProgramsRegistration` and `GatewayRestartTest.aResumedGatewayRenewsNoRegistrationOfAnEndedSession`, which failed before the fix,
+  and `RegistrationTrackerTest.anUnverifiedRenewalEndsATakeoverOnlyIfItsSessionStillRuns`.
+- **Reproduction:** Rebuilt on real processes. Its one run on 0a17f885 showed the renewal, but neither the end of the registration nor the cancel. With the fix the gateway logs no step for the ended session.

@@ -113,6 +113,16 @@ final class FinalityView {
     return lastEpoch;
   }
 
+  /** Returns {@link #getLastEpoch}, or 0 if no seat is current, or one has an unread epoch. */
+  int getCurrentEpoch(long nowNanos, long timeoutNanos) {
+    // A seat publishes its epochs before the time at which they are current.
+    boolean isKnown = hasCurrentSeat(nowNanos, timeoutNanos);
+    for (FinalityRecord record : records) {
+      isKnown &= record.getEpochCount() <= epochs.size();
+    }
+    return isKnown ? lastEpoch : 0;
+  }
+
   /** Returns the id of the incarnation of {@code epoch}, whose own start need not be final. */
   long getIncarnation(int epoch) {
     long incarnation = incarnationsByGeneration.get(Incarnations.getGeneration(epoch));

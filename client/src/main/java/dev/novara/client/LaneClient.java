@@ -380,6 +380,17 @@ public final class LaneClient implements AutoCloseable {
   }
 
   /**
+   * Returns the epoch of the active sequencer, or 0 if no sequencer of this host has confirmed it
+   * within ten finality bounds, or a poll has yet to read it. {@link #getFinalStep} includes all
+   * steps of earlier epochs.
+   */
+  public int getCurrentEpoch() {
+    return isClosed
+        ? 0
+        : finality.getCurrentEpoch(clock.nanoTime(), session.getStaleFinalityNanos());
+  }
+
+  /**
    * Returns the id of the incarnation in which a response, event or replayed step of {@code epoch}
    * was made. It is 0 until the venue's first restore or forced election, and each of those starts
    * another. The id and a step number together never name two final steps.

@@ -92,6 +92,23 @@ final class LaneClientTest extends MakerTakerFixture {
   }
 
   @Test
+  void currentEpochIsUnknownUntilAPollHasReadItAndWithoutASequencer() {
+    tradeOnce();
+    LaneClient client = maker.getClient();
+    int epoch = client.getCurrentEpoch();
+    assertThat(epoch).isPositive();
+    venue.failOver(0, 1, 1);
+    venue.publishFinality();
+    assertThat(client.getCurrentEpoch()).isZero();
+    runTicks(2, maker);
+    assertThat(client.getCurrentEpoch()).isGreaterThan(epoch);
+    venue.setHostRunning(0, false);
+    runTicks(11 * BOUND_TICKS, maker);
+    venue.publishCutOffHeartbeat(0);
+    assertThat(client.getCurrentEpoch()).isZero();
+  }
+
+  @Test
   void reportsADelayOnceAndThenTheOutcome() {
     tradeOnce();
     taker.takeLines();

@@ -62,9 +62,9 @@ final class DisconnectState {
 
   void setStatus(RegistrationTracker.Status status) {
     if (!status.equals(getStatus())) {
+      checkForeignRegistration();
       obsoleteCancelFlag.setValue(status.isCancelObsolete() ? 1 : 0);
       foreignRegistrationFlag.setValue(status.hasForeignRegistration() ? 1 : 0);
-      checkForeignRegistration();
     }
   }
 
@@ -76,7 +76,6 @@ final class DisconnectState {
 
   void setRequested(@Nullable Boolean isRequested) {
     this.isRequested = isRequested;
-    checkForeignRegistration();
   }
 
   void startSession(boolean cancelsOnDisconnect) {
@@ -97,6 +96,7 @@ final class DisconnectState {
 
   /** Returns the last change of the mode, which it first brings up to date. */
   Change updateMode() {
+    checkForeignRegistration();
     Mode mode = selectMode();
     if (mode != change.mode) {
       change = new Change(mode, change.index + 1);
@@ -138,11 +138,11 @@ final class DisconnectState {
         : sessionFlag.getValue() != 0 && registrationFlag.getValue() != 0;
   }
 
-  /** Records whether the waiting Logon replaces another program's registration. */
+  /** Records another program's registration, unless a session or its cancel may still end it. */
   private void checkForeignRegistration() {
-    if (Boolean.TRUE.equals(isRequested)
+    if (foreignRegistrationFlag.getValue() != 0
         && sessionFlag.getValue() == 0
-        && foreignRegistrationFlag.getValue() != 0) {
+        && !pendingRequests.hasDisconnectCancel()) {
       setInherited(true);
     }
   }

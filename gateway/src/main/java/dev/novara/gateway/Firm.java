@@ -108,9 +108,9 @@ final class Firm implements FixSession.Listener {
     return disconnectState.getStatus();
   }
 
-  /** Records that the firm was registered before this store held its lane. */
-  void markInheritedRegistration() {
-    disconnectState.setInherited(true);
+  /** Records whether the firm was registered before this store held its lane. */
+  void setInheritedRegistration(boolean isInherited) {
+    disconnectState.setInherited(isInherited);
   }
 
   void confirmRegistration(DisconnectState.Change change) {

@@ -37,12 +37,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
@@ -70,6 +72,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private static final long LOCAL_SEQUENCER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long KEY_LOAD_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long PROBE_CLIENT_ORDER_ID = 0;
   private static final int OPEN_CAPACITY = 1 << 13;
   private static final int BUSY_TIMEOUT_FINALITY_BOUNDS = 10;
 
@@ -88,11 +92,16 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private final OrderRequest orderRequest = new OrderRequest();
   private final Map<Integer, Firm.Options> optionsByFirm = new HashMap<>();
   private final Map<Integer, Change> unconfirmedChangesByFirm = new HashMap<>();
+  private final Map<Integer, DeferredRegistration> deferralsByFirm = new HashMap<>();
+
+  /** The firms for which the client requests {@link #DISCONNECT_TIMEOUT}. */
+  private final Set<Integer> enabledFirms = new HashSet<>();
 
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
 
   private final RegistrationTracker registrations;
+  private final FeedFence fence;
   private final UnappliedIds unappliedIds = new UnappliedIds();
 
   /** Final rejections that await the feed's earlier steps. */
@@ -115,6 +124,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private long nextOpenNanos = System.nanoTime();
   private long nextProgressNanos = System.nanoTime();
   private long nextFeedPollNanos = System.nanoTime();
+  private long nextProbeNanos = System.nanoTime();
+  private long nextRegistrationQueryNanos = System.nanoTime();
   private long postedEndStep;
   private long lastAwaitedStep;
   private long lastResponseStep;
@@ -127,6 +138,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private long minCatchUpStep;
 
   private @Nullable CompletableFuture<Long> finalStepQuery;
+  private @Nullable CompletableFuture<Boolean> registrationQuery;
 
   /** Every result of an earlier client is at or before this step, or revoked; -1 if unknown. */
   private long recoveryEndStep = -1;
@@ -176,6 +188,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     isClaimed = resumePoint != null;
     leaders = new LeaderLocation(config, gateway);
     registrations = new RegistrationTracker(leaders::isLocalEpoch, System.nanoTime());
+    fence = new FeedFence(leaders::isLocalEpoch, System.nanoTime());
     needsSequencer = leaders.areAllSequencersLocal();
     marker = new LogMarker(gateway.directory().resolve("store"), markerMillis);
     nextStep = resumePoint == null ? 0 : resumePoint.getStep();
@@ -247,15 +260,20 @@ final class LaneLink implements LaneListener, AutoCloseable {
   void setOptions(int firm, Firm.Options options) {
     Firm.Options oldOptions = optionsByFirm.put(firm, options);
     needsSequencer |= options.registration().mode() == Mode.REGISTERED;
-    if (client != null
-        && (oldOptions == null || !oldOptions.registration().equals(options.registration()))) {
-      applyRegistration(client, firm, options.registration());
+    if (oldOptions == null || !oldOptions.registration().equals(options.registration())) {
+      if (isRegistered(firm)) {
+        registrations.clearUnverifiedRenewal(firm);
+      }
+      if (client != null) {
+        deferRegistration(client, firm, registrations.getLastPollNanos());
+      }
     }
   }
 
   /** Does one duty cycle, and returns a work count. */
   int poll() {
     int workCount = 0;
+    checkStall();
     try {
       Credentials key = isClaimed ? loadCredentials() : null;
       if (key != null) {
@@ -276,7 +294,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
           exception);
     }
     updateFeedState();
-    registrations.recordPoll(System.nanoTime());
+    applyDeferredRegistrations();
     if (isCaughtUp) {
       registrations.dropCancels(this::isRegisteredAgain, this::tryDropDisconnectCancel);
     }
@@ -288,6 +306,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   @Override
   public void onResponse(Response response) {
+    if (response.getClientOrderId() == PROBE_CLIENT_ORDER_ID) {
+      return;
+    }
     if (response.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
       if (response.isBusy() || ResultCode.isLoggedWithoutFirm(response.getResultCode())) {
         marker.handleFailure();
@@ -415,6 +436,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     isCaughtUp = false;
     catchUpStep = -1;
     finalStepQuery = null;
+    registrationQuery = null;
     sessions.postKeyRevocation(lane);
   }
 
@@ -434,6 +456,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
       return 0;
     }
     int workCount = client.poll();
+    checkStall();
+    updateFence(client);
     confirmRegistrations(client);
     // While another host leads, a marker would only count towards a move of the lead.
     if (isRecovered
@@ -445,9 +469,35 @@ final class LaneLink implements LaneListener, AutoCloseable {
     return workCount;
   }
 
+  private void updateFence(LaneClient client) {
+    fence.recordPosition(client.getCurrentEpoch(), client.getFinalStep(), System.nanoTime());
+  }
+
+  /** Withdraws the client's requests after a stall, before its next heartbeat can repeat them. */
+  private void checkStall() {
+    long heartbeatNanos = registrations.getLastPollNanos();
+    if (registrations.recordPoll(System.nanoTime()) && client != null) {
+      for (int firm : optionsByFirm.keySet()) {
+        if (isNamed(client, firm)) {
+          // A waiting Logon is confirmed only after the stall, so its registration is no renewal.
+          if (!unconfirmedChangesByFirm.containsKey(firm)) {
+            registrations.markUnverifiedRenewal(firm);
+          }
+          deferRegistration(client, firm, heartbeatNanos);
+        }
+      }
+    }
+  }
+
+  /** The precondition of each change of a registration, and of a session's cancel. */
+  private boolean isFeedCurrent() {
+    return isCaughtUp && isPassedOn(fence.getRequiredStep());
+  }
+
   private void closeClient() {
     CloseHelper.close(client);
     client = null;
+    deferralsByFirm.clear();
     isRecovered = false;
     recoveryEndStep = -1;
     remotePositionQuery = null;
@@ -460,6 +510,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
    */
   private boolean isRegisteredAgain(int firm) {
     return isRegistered(firm)
+        && enabledFirms.contains(firm)
+        && isFeedCurrent()
         && leaders.isLocalEpoch(finalSteps.getLastEpoch())
         && client != null
         && !client.isCancelOnDisconnectPending(firm)
@@ -469,6 +521,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** Returns whether it has ended, or could end before the last orders of an ended session do. */
   private boolean mayRegistrationEndEarly(int firm) {
     return client == null
+        || deferralsByFirm.containsKey(firm)
         || client.isCancelOnDisconnectPending(firm)
         || registrations.isCancelObsolete(firm)
         || registrations.hasRecentStall(System.nanoTime());
@@ -511,9 +564,21 @@ final class LaneLink implements LaneListener, AutoCloseable {
     if (!isRecovered || client == null) {
       return false;
     }
-    if (request.command().kind() == Command.Kind.DISCONNECT_CANCEL
-        && registrations.isCancelObsolete(request.firm())) {
+    if (!request.isCancel() && deferralsByFirm.containsKey(request.firm())) {
       return false;
+    }
+    if (request.command().kind() == Command.Kind.DISCONNECT_CANCEL) {
+      if (!isFeedCurrent() || registrations.isCancelObsolete(request.firm())) {
+        return false;
+      }
+      // A sequencer admits requests before its epoch is known here, and so before the fence moves.
+      int epoch = client.getCurrentEpoch();
+      if (!fence.coversLocalEpoch(epoch)) {
+        if (epoch != 0) {
+          offerProbe(client, request.firm());
+        }
+        return false;
+      }
     }
     long targetId = request.selectTargetId(id -> unappliedIds.containsId(request.firm(), id));
     boolean isEnqueued =
@@ -522,6 +587,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
       addOpenRequest(request);
     }
     return isEnqueued;
+  }
+
+  /** Offers a cancel that the venue rejects, so that the lane counts towards the lead's return. */
+  private void offerProbe(LaneClient client, int firm) {
+    if (System.nanoTime() - nextProbeNanos >= 0 && client.getUnansweredCount() == 0) {
+      nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+      var unused = client.offer(orderRequest.setCancel(firm, PROBE_CLIENT_ORDER_ID, 0));
+    }
   }
 
   private void openClient(Credentials key) {
@@ -548,8 +621,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
       // With firms in its options, the call would block until the venue has confirmed them.
       LaneClient newClient = LaneClient.open(gateway.laneDirectory(), lane, this, options);
       client = newClient;
-      optionsByFirm.forEach(
-          (firm, firmOptions) -> applyRegistration(newClient, firm, firmOptions.registration()));
+      updateFence(newClient);
+      enabledFirms.removeIf(firm -> !isRegistered(firm));
+      optionsByFirm.keySet().forEach(firm -> deferRegistration(newClient, firm, System.nanoTime()));
     } catch (HistoryDivergedException exception) {
       throw exception;
     } catch (NovaraException exception) {
@@ -575,13 +649,13 @@ final class LaneLink implements LaneListener, AutoCloseable {
       nextFinalStepQueryNanos = nowNanos + LOCAL_SEQUENCER_TIMEOUT_NANOS;
     }
     findEndSteps(nowNanos);
-    if (nextStep == 0 && catchUpStep >= 0) {
+    if (nextStep == 0 && catchUpStep >= 0 && pollRegistrationQuery(nowNanos)) {
       nextStep = catchUpStep + 1;
       feed.subscribe(nextStep, feedFilter, FeedClient.ANY_INCARNATION);
     }
     int workCount = 0;
     boolean isAwaited =
-        !isCaughtUp
+        !isFeedCurrent()
             || !isPassedOn(Math.max(recoveryEndStep, Math.max(lastAwaitedStep, lastResponseStep)));
     if ((isAwaited || nowNanos - nextFeedPollNanos >= 0) && !sessions.isBacklogFull(lane)) {
       workCount = feed.poll(0);
@@ -639,6 +713,25 @@ final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether the registrations at {@link #catchUpStep}, where the feed starts, are known.
+   */
+  private boolean pollRegistrationQuery(long nowNanos) {
+    long step = catchUpStep;
+    if (step == minCatchUpStep || (registrationQuery != null && registrationQuery.getNow(false))) {
+      return true;
+    }
+    if ((registrationQuery == null || registrationQuery.isDone())
+        && nowNanos - nextRegistrationQueryNanos >= 0) {
+      nextRegistrationQueryNanos = nowNanos + LOCAL_SEQUENCER_TIMEOUT_NANOS;
+      registrationQuery =
+          CompletableFuture.supplyAsync(
+              () -> sessions.tryQueryRegistrations(lane, step),
+              Thread.ofPlatform().daemon()::start);
+    }
+    return false;
+  }
+
   /** Passes on the steps before {@code endStep}, which the feed has completed and verified. */
   private void passOnFinalSteps(long endStep, long nowNanos) {
     while (!anonymousRejections.isEmpty() && anonymousRejections.element().name.step() <= endStep) {
@@ -651,7 +744,6 @@ final class LaneLink implements LaneListener, AutoCloseable {
     nextStep = endStep;
     if (isCatchUpEnd) {
       isCaughtUp = true;
-      applyDeferredRegistrations();
       sessions.postCatchUp(lane);
     }
     if (isCaughtUp && !isRecovered && recoveryEndStep >= 0 && endStep > recoveryEndStep) {
@@ -760,39 +852,94 @@ final class LaneLink implements LaneListener, AutoCloseable {
     sessions.postResult(number, firm -> !firm.notices.closeNextNotice(name, false));
   }
 
-  private void applyRegistration(LaneClient client, int firm, Change change) {
+  /** Stops naming {@code firm} until {@link #tryApplyRegistration} has applied its mode. */
+  private void deferRegistration(LaneClient client, int firm, long heartbeatNanos) {
+    boolean wasNamed = isNamed(client, firm);
+    releaseFirm(client, firm);
     unconfirmedChangesByFirm.remove(firm);
-    switch (change.mode()) {
-      case RELEASED -> client.releaseCancelOnDisconnect(firm);
-      case REGISTERED -> client.setCancelOnDisconnect(DISCONNECT_TIMEOUT, listRegisteredFirms());
-      case DISABLED -> {
-        if (!isCaughtUp) {
-          return;
-        }
-        if (hasNoOwnRegistration(firm)) {
-          client.releaseCancelOnDisconnect(firm);
-          sessions.postRegistration(firm, change);
-          return;
-        }
-        needsSequencer = true;
-        registrations.recordEndRequest(firm);
-        client.disableCancelOnDisconnect(firm);
-      }
+    if (getChange(firm).mode() == Mode.RELEASED) {
+      deferralsByFirm.remove(firm);
+    } else if (wasNamed || !deferralsByFirm.containsKey(firm)) {
+      // A request that has only waited for the lead has no registration that could time out.
+      boolean mayBeRegistered =
+          registrations.mayBeRegistered(firm) || fence.coversLocalEpoch(fence.getEpoch());
+      deferralsByFirm.put(
+          firm,
+          new DeferredRegistration(fence.getEpoch(), heartbeatNanos, wasNamed && mayBeRegistered));
     }
-    unconfirmedChangesByFirm.put(firm, change);
   }
 
-  /** The end of a registration waits for the missed steps, which can show another program's. */
   private void applyDeferredRegistrations() {
-    optionsByFirm.forEach(
-        (firm, options) -> {
-          if (client != null && options.registration().mode() == Mode.DISABLED) {
-            applyRegistration(client, firm, options.registration());
-          }
-        });
+    LaneClient openClient = client;
+    if (openClient != null && !deferralsByFirm.isEmpty()) {
+      deferralsByFirm
+          .entrySet()
+          .removeIf(entry -> tryApplyRegistration(openClient, entry.getKey(), entry.getValue()));
+    }
+  }
+
+  private boolean tryApplyRegistration(LaneClient client, int firm, DeferredRegistration deferral) {
+    long nowNanos = System.nanoTime();
+    Change change = getChange(firm);
+    boolean hasRecentStall = registrations.hasRecentStall(nowNanos);
+    // After a takeover during a stall, the session thread must first read the end of the session.
+    boolean mayHaveTakeover =
+        hasRecentStall
+            && deferral.epoch() != fence.getEpoch()
+            && registrations.isCancelObsolete(firm);
+    if (!isFeedCurrent() || (isRegistered(firm) && mayHaveTakeover)) {
+      if (deferral.isHeartbeatDue(nowNanos)) {
+        if (!isRegistered(firm)) {
+          registrations.markUnverifiedRenewal(firm);
+        }
+        enableFirm(client, firm);
+      }
+      if (!isRegistered(firm) || !enabledFirms.contains(firm)) {
+        return false;
+      }
+    } else if (isRegistered(firm)) {
+      if (!hasRecentStall) {
+        registrations.clearUnverifiedRenewal(firm);
+      }
+      enableFirm(client, firm);
+    } else if (hasNoOwnRegistration(firm)) {
+      releaseFirm(client, firm);
+      sessions.postRegistration(firm, change);
+      return true;
+    } else {
+      needsSequencer = true;
+      registrations.recordEndRequest(firm);
+      enabledFirms.remove(firm);
+      client.disableCancelOnDisconnect(firm);
+    }
+    unconfirmedChangesByFirm.put(firm, change);
+    return true;
+  }
+
+  private void enableFirm(LaneClient client, int firm) {
+    if (enabledFirms.add(firm)) {
+      client.setCancelOnDisconnect(
+          DISCONNECT_TIMEOUT, enabledFirms.stream().mapToInt(Integer::intValue).toArray());
+    }
+  }
+
+  private void releaseFirm(LaneClient client, int firm) {
+    enabledFirms.remove(firm);
+    client.releaseCancelOnDisconnect(firm);
+  }
+
+  private boolean isNamed(LaneClient client, int firm) {
+    return enabledFirms.contains(firm) || client.isCancelOnDisconnectPending(firm);
   }
 
   private void confirmRegistrations(LaneClient client) {
+    if (!isFeedCurrent()) {
+      for (int firm : List.copyOf(unconfirmedChangesByFirm.keySet())) {
+        if (!isRegistered(firm) && client.isCancelOnDisconnectPending(firm)) {
+          deferRegistration(client, firm, registrations.getLastPollNanos());
+        }
+      }
+    }
     for (var entries = unconfirmedChangesByFirm.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       boolean isNeedless =
@@ -816,16 +963,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private boolean hasNoOwnRegistration(int firm) {
     int epoch = finalSteps.getLastEpoch();
     return epoch != 0
+        && isFeedCurrent()
         && isPassedOn(finalSteps.getLastEpochFirstStep() - 1)
         && (registrations.hasForeignRegistration(firm)
             || (!leaders.isLocalEpoch(epoch) && !registrations.mayBeRegistered(firm)));
   }
 
-  private int[] listRegisteredFirms() {
-    return optionsByFirm.keySet().stream()
-        .mapToInt(Integer::intValue)
-        .filter(this::isRegistered)
-        .toArray();
+  private Change getChange(int firm) {
+    return Objects.requireNonNull(optionsByFirm.get(firm)).registration();
   }
 
   private boolean isRegistered(int firm) {

@@ -32,6 +32,9 @@ final class RegistrationTracker {
   /** The gateway has not asked to end their registration, so a logged end is another program's. */
   private final Set<Integer> firmsWithoutEndRequest = new HashSet<>();
 
+  /** Their session may have ended before its renewal, which therefore changes no {@link Status}. */
+  private final Set<Integer> unverifiedRenewalFirms = new HashSet<>();
+
   /** Up to its step, the gateway's own requests for a firm may no longer be recognized. */
   private final Map<Integer, Long> reportedStepsByFirm = new HashMap<>();
 
@@ -88,11 +91,27 @@ final class RegistrationTracker {
     return obsoleteCancelFirms.contains(firm);
   }
 
-  void recordPoll(long nowNanos) {
-    if (nowNanos - lastPollNanos > MAX_POLL_GAP_NANOS) {
+  /** Marks the renewals of {@code firm} that follow a stall or precede the {@link FeedFence}. */
+  void markUnverifiedRenewal(int firm) {
+    unverifiedRenewalFirms.add(firm);
+  }
+
+  void clearUnverifiedRenewal(int firm) {
+    unverifiedRenewalFirms.remove(firm);
+  }
+
+  long getLastPollNanos() {
+    return lastPollNanos;
+  }
+
+  /** Returns whether this poll ends a stall. */
+  boolean recordPoll(long nowNanos) {
+    boolean isStallEnd = nowNanos - lastPollNanos > MAX_POLL_GAP_NANOS;
+    if (isStallEnd) {
       stallEndNanos = nowNanos;
     }
     lastPollNanos = nowNanos;
+    return isStallEnd;
   }
 
   /** Returns whether the venue may not have seen a heartbeat since a stall of the lane's polls. */
@@ -112,6 +131,9 @@ final class RegistrationTracker {
       registeredFirms.add(step.firm);
     } else if (step.disconnectTimeoutNanos >= 0) {
       registeredFirms.remove(step.firm);
+    }
+    if (isOwnRegistration && unverifiedRenewalFirms.contains(step.firm)) {
+      return;
     }
     if (isForeignRegistration) {
       foreignRegistrationFirms.add(step.firm);
@@ -138,6 +160,7 @@ final class RegistrationTracker {
    * @param isRenewed whether a firm's session has its registration again
    */
   void dropCancels(IntPredicate isRenewed, IntPredicate dropCancel) {
+    unverifiedRenewalFirms.removeIf(isRenewed::test);
     foreignRegistrationFirms.removeIf(isRenewed::test);
     for (var firms = obsoleteCancelFirms.iterator(); firms.hasNext(); ) {
       int firm = firms.next();

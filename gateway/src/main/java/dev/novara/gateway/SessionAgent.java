@@ -242,6 +242,20 @@ final class SessionAgent implements Agent {
     return getLaneState(getLane(firm)).catchUpLatch.await(remainingNanos, TimeUnit.NANOSECONDS);
   }
 
+  /**
+   * Queries which firms of {@code lane} are registered at {@code minStep} or later, and blocks for
+   * that. Returns false if the query fails.
+   */
+  boolean tryQueryRegistrations(int lane, long minStep) {
+    try (var queries = createQueries(lane, MAX_QUERY_TIMEOUT_NANOS)) {
+      queries.getControlState(minStep).firms().forEach(this::postInheritedRegistration);
+      return true;
+    } catch (NovaraException exception) {
+      logQueryFailure(lane, exception);
+      return false;
+    }
+  }
+
   boolean isServed(int firm) {
     return firm < Limits.MAX_FIRMS && laneStates.containsKey(getLane(firm));
   }
@@ -434,17 +448,11 @@ final class SessionAgent implements Agent {
       if (timeoutNanos <= 0) {
         return false;
       }
-      try (var queries =
-          FeedQueries.create(
-              KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
-              config.getFeedAddresses(),
-              Duration.ofNanos(timeoutNanos))) {
+      try (var queries = createQueries(lane, timeoutNanos)) {
         long step = queries.getFinalStep();
         for (ControlState.Firm controls : queries.getControlState(step).firms()) {
           int firm = controls.firm();
-          if (controls.disconnectTimeoutNanos() > 0) {
-            tasks.add(() -> getFirm(firm).markInheritedRegistration());
-          }
+          postInheritedRegistration(controls);
           if (queries.getFirstOrderStep(firm, step) <= step) {
             tasks.add(() -> getFirm(firm).orders.markForgottenIds());
           }
@@ -452,12 +460,32 @@ final class SessionAgent implements Agent {
         state.historyStep = step;
         state.isHistoryKnown = true;
       } catch (NovaraException exception) {
-        LOGGER.log(
-            Level.WARNING,
-            "cannot query the firms of lane " + lane + ": " + exception.getMessage());
+        logQueryFailure(lane, exception);
       }
       return state.isHistoryKnown;
     }
+  }
+
+  private FeedQueries createQueries(int lane, long timeoutNanos) {
+    return FeedQueries.create(
+        KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
+        config.getFeedAddresses(),
+        Duration.ofNanos(timeoutNanos));
+  }
+
+  private static void logQueryFailure(int lane, NovaraException exception) {
+    LOGGER.log(
+        Level.WARNING, "cannot query the firms of lane " + lane + ": " + exception.getMessage());
+  }
+
+  private void postInheritedRegistration(ControlState.Firm controls) {
+    boolean isRegistered = controls.disconnectTimeoutNanos() > 0;
+    tasks.add(
+        () -> {
+          if (isRegistered || firms.containsKey(controls.firm())) {
+            getFirm(controls.firm()).setInheritedRegistration(isRegistered);
+          }
+        });
   }
 
   private void startCommit() throws IOException {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The gateway's part of cancel on disconnect. The test plays the lane. */
 final class CancelOnDisconnectTest {
@@ -167,9 +166,6 @@ final class CancelOnDisconnectTest {
 
   /** The lane client renews at its first poll after a stall, before the session's end is known. */
   @Test
-  @ExpectedToFail(
-      value = "the renewal's step hides that the registration is inherited",
-      withExceptions = AssertionError.class)
   void aRenewalForAnEndedSessionDoesNotEndAnotherProgramsRegistration() throws Exception {
     var tracker = new RegistrationTracker(epoch -> epoch != 2, 0);
     subject.logOn("34=1 7001=Y");

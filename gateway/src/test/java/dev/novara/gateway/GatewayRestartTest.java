@@ -702,9 +702,6 @@ final class GatewayRestartTest {
 
   /** The test polls the link in place of the lane thread, and omits the polls during the stall. */
   @Test
-  @ExpectedToFail(
-      value = "the cancel is offered before the feed has shown the takeover",
-      withExceptions = AssertionError.class)
   void aSessionsCancelWaitsForTheFeedAfterAStall() throws Exception {
     try (var venue = startTwoHosts();
         var subject = new InProcessFirm(directory.resolve("firm"), InProcessFirm.INSTRUMENT)) {
@@ -740,9 +737,30 @@ final class GatewayRestartTest {
         for (int pollCount = 0; pollCount < 1000; pollCount++) {
           Thread.sleep(10);
           link.poll();
-          assertThat(countLoggedSteps(venue, "mass_cancel")).as("mass_cancel steps").isZero();
         }
+        assertThat(countLoggedSteps(venue, "mass_cancel")).as("mass_cancel steps").isZero();
       }
+    }
+  }
+
+  @Test
+  void aResumedGatewayRenewsNoRegistrationOfAnEndedSession() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+      venue.cluster.pause(GATEWAY);
+      CloseHelper.close(client);
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      takeOverFirm(venue, client.firm);
+      returnLead(venue);
+      long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
+
+      venue.cluster.resume(GATEWAY);
+
+      sendUntilAccepted(client.logOn(""), "35=D 11=b 54=2 44=100 38=5");
+      assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
+      assertThat(venue.countRestingOrders(client.firm)).isEqualTo(2);
     }
   }
 

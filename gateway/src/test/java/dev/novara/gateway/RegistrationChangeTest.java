@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of a registration that no session of the gateway has had confirmed. */
 final class RegistrationChangeTest {
@@ -95,9 +94,6 @@ final class RegistrationChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the gateway misses the end of a registration before its lane opens",
-      withExceptions = AssertionError.class)
   void aRefusedLogonCancelsNoOrderAfterAHandoverFromALaneClient() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient(1);

@@ -102,6 +102,16 @@ final class RegistrationTrackerTest {
     assertThat(tracker.hasRecentStall(6 * halfSecondNanos)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void anUnverifiedRenewalEndsATakeoverOnlyIfItsSessionStillRuns(boolean isRunning) {
+    tracker.markUnverifiedRenewal(FIRM);
+    trackRegistration(REMOTE_EPOCH, 5);
+    trackRegistration(LOCAL_EPOCH, OWN_TIMEOUT_NANOS);
+    assertThat(dropCancels(isRunning)).hasSize(isRunning ? 0 : 1);
+    assertThat(tracker.hasForeignRegistration(FIRM)).isEqualTo(!isRunning);
+  }
+
   private List<Integer> dropCancels(boolean isRenewed) {
     List<Integer> firms = new ArrayList<>();
     tracker.dropCancels(_ -> isRenewed, firms::add);
