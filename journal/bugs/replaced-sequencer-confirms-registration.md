@@ -7,4 +7,4 @@
 - **Fix:** Each confirmation waits for the finality of a block that follows the request. The sequencer seals an empty one if it has no step.
 - **Rejected:** The count of synced replicas is up to two election timeouts old.
 - **Cost:** A request that changes nothing takes a flush and a scan longer, as every other request does.
-- **Test:** `DisconnectScenarioTest.cutOffSequencerConfirmsNoRequestThatEqualsItsOwnLog`, which fails without the fix.
+- **Test:** `DisconnectScenarioTest.cutOffSequencerConfirmsNoRequestThatEqualsItsOwnLog`, which fails without the fix. The tester's script passes with it.

@@ -6,4 +6,4 @@
 - **Fix:** A request that follows a silence of over two scans logs the registration again, and a standby restarts the silence when it applies one. A standby that gets that step only within a snapshot does not see it.
 - **Rejected:** A mark in the session record reaches no other host, and the lane's next client clears it. A later confirmation does not help a paused standby.
 - **Cost:** One control step for each firm that returns within its timeout.
-- **Test:** `DisconnectScenarioTest.standbyThatMissedASessionCountsFromIt`, which fails without the fix.
+- **Test:** `DisconnectScenarioTest.standbyThatMissedASessionCountsFromIt`, which fails without the fix. The tester's script passes with it.

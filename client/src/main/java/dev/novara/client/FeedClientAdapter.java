@@ -52,6 +52,11 @@ final class FeedClientAdapter implements ReplicaFeed, FeedListener {
   }
 
   @Override
+  public boolean isCurrent() {
+    return client.isCurrent();
+  }
+
+  @Override
   public void close() {
     client.close();
   }

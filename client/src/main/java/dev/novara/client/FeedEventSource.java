@@ -90,6 +90,9 @@ final class FeedEventSource implements EventSource, ReplicaFeed.Handler {
     }
     try {
       feed.poll();
+      if (!finality.isCurrent() && feed.isCurrent()) {
+        finality.acceptCurrentPosition();
+      }
     } catch (RuntimeException exception) {
       // The failed poll may have dropped records, so the next one subscribes again.
       unsubscribe();

@@ -32,6 +32,7 @@ final class FinalityView {
   private long lastIncarnation;
   private EpochHistory feedHistory = EpochHistory.EMPTY;
   private boolean isCurrent;
+  private boolean wasSeatCurrent;
   private int lastEpoch;
   private long finalStep;
 
@@ -75,17 +76,30 @@ final class FinalityView {
 
   /** Reads the records until a seat has confirmed its own within the last {@code timeoutNanos}. */
   void updateIsCurrent(long nowNanos, long timeoutNanos) {
-    for (int seat = 0; seat < records.length && !isCurrent; seat++) {
+    for (int seat = 0; seat < records.length && !wasSeatCurrent; seat++) {
       boolean isSeatCurrent = isRecent(records[seat].getCurrentNanos(), nowNanos, timeoutNanos);
       readRecords();
-      if (isSeatCurrent) {
-        knownHistory.verifyCurrentEpochCount(epochs.size());
-      }
-      if (isSeatCurrent && epochs.size() >= Math.max(1, knownHistory.getEpochCount())) {
-        resumeCheck.verifyLastIncarnation(lastIncarnation);
-        isCurrent = true;
-      }
+      wasSeatCurrent = isSeatCurrent && acceptCurrentPosition();
     }
+  }
+
+  /**
+   * Takes this view's position for the running venue's, as a seat or a replica has confirmed.
+   * Returns false if an earlier client knew a later epoch.
+   */
+  boolean acceptCurrentPosition() {
+    knownHistory.verifyCurrentEpochCount(epochs.size());
+    if (epochs.size() < Math.max(1, knownHistory.getEpochCount())) {
+      return false;
+    }
+    resumeCheck.verifyLastIncarnation(lastIncarnation);
+    isCurrent = true;
+    return true;
+  }
+
+  /** Returns true once a seat, and not only the feed, has made this view current. */
+  boolean wasSeatCurrent() {
+    return wasSeatCurrent;
   }
 
   /**

@@ -82,7 +82,7 @@ final class LaneSession {
     record.publishEventStep(eventStep);
     registration.checkConfirmation();
 
-    if (finality.isCurrent() && finality.hasHeartbeat(nowNanos, getHeartbeatTimeoutNanos())) {
+    if (finality.wasSeatCurrent() && finality.hasHeartbeat(nowNanos, getHeartbeatTimeoutNanos())) {
       connectionState = ConnectionState.CONNECTED;
     } else if (connectionState != ConnectionState.DIRECTORY_REPLACED) {
       connectionState = ConnectionState.DISCONNECTED;

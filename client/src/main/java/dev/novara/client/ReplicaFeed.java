@@ -49,6 +49,11 @@ public interface ReplicaFeed extends AutoCloseable {
   /** Delivers a bounded amount of what has arrived, in step order and without repeats. */
   void poll();
 
+  /** Returns true if the last final position that it delivered is the running venue's. */
+  default boolean isCurrent() {
+    return false;
+  }
+
   /** Releases the connection and its resources. A later subscription acquires them again. */
   @Override
   void close();

@@ -74,6 +74,22 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
+  void resumeOnAHostWithoutASequencerGetsRevocationsAndFillsFromTheFeed() {
+    ResumePoint point = leaveStepsOpen();
+    venue.setHostRunning(0, false);
+    venue.failOver(1, 0, 3);
+    venue.clock.advance(101L * ScriptedVenue.FINALITY_BOUND_NANOS);
+
+    client = openClient(createOptions().setFeed(createFeed()).setResumePoint(point));
+    settle();
+
+    assertThat(lines).containsExactly("REVOKED FILL at 5", "REVOKED 4", "REPLAYED 2", "FILL at 3");
+    venue.publishCutOffHeartbeat(0);
+    settle();
+    assertThat(client.getConnectionState()).isEqualTo(ConnectionState.DISCONNECTED);
+  }
+
+  @Test
   void newClientIsToldOfTheGapOnlyIfItsLaneMayHaveHadEvents() {
     restOrder();
     venue.failOver(0, 1, 1);

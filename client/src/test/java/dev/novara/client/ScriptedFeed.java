@@ -23,6 +23,7 @@ final class ScriptedFeed implements ReplicaFeed {
   private int refillCount;
   private boolean includesRejections;
   private boolean isReachable = true;
+  private boolean isCurrent;
 
   /** {@code recordLimits} gives the most records of each poll. */
   ScriptedFeed(ScriptedVenue venue, int lane, IntSupplier recordLimits) {
@@ -76,9 +77,15 @@ final class ScriptedFeed implements ReplicaFeed {
       deliverRecord();
     }
     // Finality trails the records on some polls, as it may on a real connection.
-    if (limit % 2 == 1) {
+    isCurrent = limit % 2 == 1;
+    if (isCurrent) {
       handler.onFinality(venue.getFinalStep(), venue.getHistory());
     }
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return isCurrent;
   }
 
   @Override
