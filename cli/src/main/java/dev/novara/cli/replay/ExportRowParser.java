@@ -48,7 +48,7 @@ final class ExportRowParser {
 
   ExportRowParser(OrderCells cells) {
     this.cells = cells;
-    requests = new OrderRowParser(cells);
+    requests = new OrderRowParser(cells, true);
   }
 
   void addStep(StepBatch steps) {
@@ -72,7 +72,14 @@ final class ExportRowParser {
       }
       case "disconnect_cancel" ->
           addControl(ControlStep.create(ControlKind.CANCEL_ALL, firm), steps);
-      case "control" -> addControl(parseControl(firm), steps);
+      case "control" -> {
+        // The substitute for a control without an effect is never rejected.
+        if (cells.getCell(RESULT).equals("invalid_quantity")) {
+          addRejection(firm, ResultCode.INVALID_QUANTITY, steps);
+        } else {
+          addControl(parseControl(firm), steps);
+        }
+      }
       default -> requests.addStep(steps);
     }
   }
@@ -86,8 +93,8 @@ final class ExportRowParser {
   private ControlStep parseControl(int firm) {
     long kindCode = cells.parseBoundedInteger(PRICE, 1, ControlKind.values().length);
     ControlKind kind = Objects.requireNonNull(ControlKind.findByCode((int) kindCode));
-    int operand = (int) cells.parseBoundedInteger(QUANTITY, 0, Integer.MAX_VALUE);
-    long value = cells.parseBoundedInteger(TARGET_ORDER_ID, VenueLimit.UNSET, Long.MAX_VALUE);
+    int operand = (int) cells.parseBoundedInteger(QUANTITY, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    long value = cells.parseInteger(TARGET_ORDER_ID);
     boolean hasEffect =
         switch (kind) {
           case SET_CANCEL_ON_DISCONNECT, REVOKE_FIRM_KEY, REVOKE_LANE_KEY -> false;

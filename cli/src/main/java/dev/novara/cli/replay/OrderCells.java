@@ -91,7 +91,7 @@ final class OrderCells {
   }
 
   /** Returns {@link Long#MIN_VALUE} for an integer that does not fit in a long. */
-  private long parseInteger(OrderColumn column) {
+  long parseInteger(OrderColumn column) {
     int index = header.getIndex(column);
     long value = row.parseDigits(index);
     if (value < 0) {

@@ -70,7 +70,7 @@ final class OrderFile {
     Consumer<StepBatch> parser =
         header.isExport()
             ? new ExportRowParser(cells)::addStep
-            : new OrderRowParser(cells)::addStep;
+            : new OrderRowParser(cells, false)::addStep;
     var page = new StepBatch(StepFile.PAGE_STEP_COUNT);
     for (; parseNextRow(parser, page); rowNumber++) {
       if (!header.isExport()) {

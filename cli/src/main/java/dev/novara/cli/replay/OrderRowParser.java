@@ -29,6 +29,7 @@ final class OrderRowParser {
                   type -> OrderHeader.normalizeName(type.name()), RequestType::getCode));
 
   private final OrderCells cells;
+  private final boolean isExport;
   private final KeywordColumn types;
   private final KeywordColumn sides;
   private final KeywordColumn selfTradePrevention;
@@ -36,8 +37,10 @@ final class OrderRowParser {
   private final KeywordColumn keepQuantity;
   private final KeywordColumn day;
 
-  OrderRowParser(OrderCells cells) {
+  /** An export can have requests that are errors in an order file. */
+  OrderRowParser(OrderCells cells, boolean isExport) {
     this.cells = cells;
+    this.isExport = isExport;
     types =
         new KeywordColumn(
             cells,
@@ -72,8 +75,7 @@ final class OrderRowParser {
             POST_ONLY, "false or empty unless type is replace or post_only");
       }
       if (mayBeSet(keepQuantity, canTrade)) {
-        if (type != OrderType.REDUCE
-            || cells.parsePositiveOrZero(QUANTITY, Integer.MAX_VALUE) != 0) {
+        if (type != OrderType.REDUCE || (!isExport && cells.parseInteger(QUANTITY) != 0)) {
           throw cells.createValueException(
               KEEP_QUANTITY, "false or empty unless type is replace, or reduce with quantity 0");
         }
@@ -88,8 +90,16 @@ final class OrderRowParser {
         flags,
         orderId,
         hasPrice ? (int) cells.parsePositiveOrZero(PRICE, Integer.MAX_VALUE) : 0,
-        hasQuantity ? (int) cells.parsePositiveOrZero(QUANTITY, Integer.MAX_VALUE) : 0,
+        hasQuantity ? parseQuantity(type, flags) : 0,
         hasTarget ? cells.parsePositiveOrZero(TARGET_ORDER_ID, Long.MAX_VALUE) : 0);
+  }
+
+  /** A request that sets the day flag is valid with 0, so 0 cannot replace its invalid values. */
+  private int parseQuantity(int type, int flags) {
+    return (int)
+        (OrderFlags.setsDayFlag(type, flags)
+            ? cells.parseBoundedInteger(QUANTITY, Integer.MIN_VALUE, Integer.MAX_VALUE)
+            : cells.parsePositiveOrZero(QUANTITY, Integer.MAX_VALUE));
   }
 
   /** Unknown text may mean true, which matters only in a row that can trade. */

@@ -272,6 +272,8 @@ class OrderFileTest {
           1,limit,2,sell,5,5,,,true     | keep_quantity
           1,post_only,2,sell,5,5,,,true | keep_quantity
           1,reduce,2,,,1,1,,true        | keep_quantity
+          1,reduce,2,,,-1,1,,true       | keep_quantity
+          1,reduce,2,,,4294967296,1,,true | keep_quantity
           """)
   void anOptionThatTheTypeDoesNotTakeIsRefused(String row, String column) {
     String orders =
