@@ -34,18 +34,12 @@ final class LaneFiles implements AutoCloseable {
       ControlBlock control = laneDirectory.getControl();
       generation = control.getGeneration();
       long laneAddress = laneDirectory.mapLane(lane);
-      Path lockPath = LaneDirectory.getLanePath(directory, lane, "lock");
-      register(ProcessLock.acquire(lockPath, "lane " + lane));
+      acquireLock(LaneDirectory.getLanePath(directory, lane, "lock"), "lane " + lane);
       EventFiles eventFiles = register(EventFiles.openLane(directory, lane));
       Path statePath =
           Objects.requireNonNullElse(
               options.stateFile, LaneDirectory.getLanePath(directory, lane, "state"));
-      Path stateLockPath = Path.of(statePath + ".lock");
-      boolean isLockNew = !Files.exists(stateLockPath);
-      register(ProcessLock.acquire(stateLockPath, "the state file " + statePath));
-      if (isLockNew) {
-        assignToDirectoryOwner(stateLockPath);
-      }
+      acquireLock(Path.of(statePath + ".lock"), "the state file " + statePath);
       if (!Files.exists(statePath)) {
         long stateBytes = LaneMemory.getStateBytes(control.getSettings(), options);
         MappedFile.create(statePath, stateBytes, _ -> {});
@@ -97,6 +91,14 @@ final class LaneFiles implements AutoCloseable {
   public void close() {
     CloseHelper.closeAll(resources.reversed());
     resources.clear();
+  }
+
+  private void acquireLock(Path path, String resourceName) {
+    boolean isNew = !Files.exists(path);
+    register(ProcessLock.acquire(path, resourceName));
+    if (isNew) {
+      assignToDirectoryOwner(path);
+    }
   }
 
   /** A new file of root in the lane directory would be closed to the clients of its owner. */

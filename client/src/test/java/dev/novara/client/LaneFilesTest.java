@@ -103,6 +103,20 @@ final class LaneFilesTest {
     assertThat(Files.getAttribute(stateFile, "unix:uid")).isEqualTo(54_321);
   }
 
+  /** A lane directory of an earlier release can lack the lock file. */
+  @Test
+  void rootGivesANewLaneLockToTheDirectorysOwner() throws IOException {
+    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change owners");
+    int ownerId = 54_321;
+    Files.setAttribute(directory, "unix:uid", ownerId);
+    Path lockPath = LaneDirectory.getLanePath(directory, 0, "lock");
+    Files.delete(lockPath);
+
+    openLane(0).close();
+
+    assertThat(Files.getAttribute(lockPath, "unix:uid")).isEqualTo(ownerId);
+  }
+
   @Test
   void refusesUseAfterClose() {
     LaneClient client = openLane(0);

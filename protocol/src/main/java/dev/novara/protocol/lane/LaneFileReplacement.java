@@ -45,7 +45,7 @@ public final class LaneFileReplacement {
     replaceFile(
         LaneDirectory.getLanePath(directory, lane, "events"),
         EventFiles.readLaneFileBytes(directory));
-    Files.deleteIfExists(LaneDirectory.getLanePath(directory, lane, "lock"));
+    replaceFile(LaneDirectory.getLanePath(directory, lane, "lock"), 0);
     Path counterPath = getCounterPath(directory, lane);
     replaceFile(counterPath, counterPath.toFile().length() + 1);
   }

@@ -63,6 +63,18 @@ class LaneFileReplacementTest {
   }
 
   @Test
+  void revocationCreatesANewPrivateLockFile() throws IOException {
+    Path lockPath = directory.resolve("lane-1.lock");
+    Path oldLockPath = Files.createLink(root.resolve("old.lock"), lockPath);
+
+    grants.removeGrant(grant);
+
+    assertThat(lockPath).exists();
+    assertThat(Files.isSameFile(lockPath, oldLockPath)).isFalse();
+    assertThat(getUserPermissions(lockPath, grant.userId())).isZero();
+  }
+
+  @Test
   void anotherUserWithTheIdOfTheGrantIsRefused() {
     assertThatThrownBy(
             () -> grants.addGrant(new LaneGrant(1, "successor", grant.userId(), List.of(1))))
