@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class DepthBook implements AutoCloseable {
   /**
    * Receives the changes of a step after the book holds them all. A call that throws is repeated by
-   * the next poll.
+   * the next poll. It may call every method of the book but {@link DepthBook#poll}.
    */
   @FunctionalInterface
   public interface Listener {
@@ -97,6 +97,7 @@ public final class DepthBook implements AutoCloseable {
   /** The index of the next change to report, or -1 until the pending changes are applied. */
   private int reportIndex = -1;
 
+  private boolean isInCallback;
   private @Nullable NovaraException failure;
   private long finalStep = -1;
   private long pendingStep;
@@ -160,6 +161,9 @@ public final class DepthBook implements AutoCloseable {
    * @throws HistoryDivergedException if the venue has lost final steps; open a new book
    */
   public int poll(long waitNanos) {
+    if (isInCallback) {
+      throw new IllegalStateException("a callback must not call poll");
+    }
     if (failure != null) {
       throw failure;
     }
@@ -272,8 +276,13 @@ public final class DepthBook implements AutoCloseable {
     for (; reportIndex < pendingChanges.size() && !client.isClosed(); reportIndex += CHANGE_WORDS) {
       Side side = getSide(pendingChanges, reportIndex);
       int price = pendingChanges.getInt(reportIndex + 1);
-      listener.onLevel(
-          pendingStep, side, price, selectLevels(side).quantities.getOrDefault(price, 0L));
+      isInCallback = true;
+      try {
+        listener.onLevel(
+            pendingStep, side, price, selectLevels(side).quantities.getOrDefault(price, 0L));
+      } finally {
+        isInCallback = false;
+      }
     }
     pendingChanges.clear();
     reportIndex = -1;

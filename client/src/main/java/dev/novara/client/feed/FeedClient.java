@@ -75,6 +75,7 @@ public final class FeedClient implements AutoCloseable {
   private boolean isConnected;
   private boolean isSubscribed;
   private boolean isClosed;
+  private boolean isPolling;
 
   /** Whether a FINALITY has arrived since the deadline was last extended. */
   private boolean hasHeartbeat;
@@ -277,7 +278,11 @@ public final class FeedClient implements AutoCloseable {
    */
   public int poll(long waitNanos) {
     checkOpen();
+    if (isPolling) {
+      throw new IllegalStateException("a callback must not call poll");
+    }
     long pauseNanos = clock.nanoTime() - lastPollNanos;
+    isPolling = true;
     try {
       if (connectTask != null && !connectTask.isDone()) {
         LockSupport.parkNanos(Math.min(waitNanos, timeoutNanos / 100));
@@ -302,6 +307,7 @@ public final class FeedClient implements AutoCloseable {
       }
       return workCount;
     } finally {
+      isPolling = false;
       lastPollNanos = clock.nanoTime();
     }
   }

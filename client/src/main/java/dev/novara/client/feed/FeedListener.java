@@ -6,8 +6,9 @@ import dev.novara.protocol.feed.FeedStep;
 
 /**
  * Receives a subscription's records once each, in order: a step, then its events. The flyweights
- * are valid only during the call. A callback may subscribe and unsubscribe. One that throws is
- * repeated by a later poll; {@link #onProgress} and {@link #onFinality} possibly with a later step.
+ * are valid only during the call. A callback may call every method of its client but {@link
+ * FeedClient#poll}. One that throws is repeated by a later poll; {@link #onProgress} and {@link
+ * #onFinality} possibly with a later step.
  */
 public interface FeedListener {
   default void onStep(FeedStep step) {}

@@ -43,9 +43,16 @@ final class SubscriptionDecoder {
   private FeedFilter filter = FeedFilter.FINALITY_ONLY;
   private StartCheck startCheck = StartCheck.NONE;
   private int requestId;
+
+  /** Changes only in {@link #setPosition}. One subscription has a request for each connection. */
+  private int subscriptionId;
+
   private long nextStep = 1;
   private long nextRecordIndex;
   private long completeStep;
+
+  /** The step of this subscription's latest record callback, or 0. Earlier steps are complete. */
+  private long lastRecordStep;
 
   SubscriptionDecoder(FeedListener listener) {
     this.listener = listener;
@@ -71,6 +78,8 @@ final class SubscriptionDecoder {
     nextStep = fromStep;
     nextRecordIndex = 0;
     completeStep = fromStep - 1;
+    lastRecordStep = 0;
+    subscriptionId++;
     finalStep = -1;
     cancelRequest();
   }
@@ -97,7 +106,7 @@ final class SubscriptionDecoder {
   }
 
   long getCompleteStep() {
-    return completeStep;
+    return Math.max(completeStep, lastRecordStep - 1);
   }
 
   long getIncarnation(long knownStep) {
@@ -140,10 +149,10 @@ final class SubscriptionDecoder {
   /** Delivers a final position, unless a replica that was further ahead has delivered it. */
   void deliverFinality(long replicaFinalStep) {
     if (replicaFinalStep > finalStep && receivedEpochs.size() == history.entries().size()) {
-      int startRequestId = requestId;
+      int startSubscriptionId = subscriptionId;
       highestFinalStep = Math.max(highestFinalStep, replicaFinalStep);
       listener.onFinality(replicaFinalStep, history);
-      if (requestId == startRequestId) {
+      if (subscriptionId == startSubscriptionId) {
         finalStep = replicaFinalStep;
       }
     }
@@ -152,22 +161,27 @@ final class SubscriptionDecoder {
   /** The position passes a record only once its callback has returned. */
   void deliverRecords(DirectBuffer buffer, int offset, int length) {
     int startRequestId = requestId;
+    int startSubscriptionId = subscriptionId;
     for (int position = RECORDS_OFFSET; position < length; position += FeedRecord.BYTES) {
       step.wrap(buffer, offset + position);
       long recordStep = step.getStep();
       long recordIndex = step.getRecordIndex();
       highestDeliveredStep = Math.max(highestDeliveredStep, recordStep);
+      lastRecordStep = recordStep;
       if (step.getKind() == FeedRecord.KIND_STEP) {
         listener.onStep(step);
       } else {
         event.wrap(buffer, offset + position);
         listener.onEvent(event);
       }
-      if (requestId != startRequestId) {
+      if (subscriptionId != startSubscriptionId) {
         return;
       }
       nextStep = recordStep;
       nextRecordIndex = recordIndex + 1;
+      if (requestId != startRequestId) {
+        return;
+      }
     }
     long progressStep = buffer.getLong(offset + STEP_OFFSET, LITTLE_ENDIAN);
     if (progressStep > completeStep) {
@@ -176,19 +190,19 @@ final class SubscriptionDecoder {
   }
 
   private void deliverProgress(long progressStep) {
-    int startRequestId = requestId;
+    int startSubscriptionId = subscriptionId;
     long previousStep = completeStep;
     completeStep = progressStep;
     highestDeliveredStep = Math.max(highestDeliveredStep, progressStep);
     try {
       listener.onProgress(progressStep);
     } catch (Throwable failure) {
-      if (requestId == startRequestId) {
+      if (subscriptionId == startSubscriptionId) {
         completeStep = previousStep;
       }
       throw failure;
     }
-    if (requestId == startRequestId && progressStep >= nextStep) {
+    if (subscriptionId == startSubscriptionId && progressStep >= nextStep) {
       nextStep = progressStep + 1;
       nextRecordIndex = 0;
     }

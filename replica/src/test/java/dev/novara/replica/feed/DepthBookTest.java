@@ -141,6 +141,28 @@ final class DepthBookTest extends FeedFixture {
   }
 
   @Test
+  void nestedPollIsRefusedAndRepeatsNoLevel() {
+    applyLog();
+    DepthBook book = openBook();
+    List<Integer> prices = new ArrayList<>();
+    book.setListener(
+        (_, _, price, _) -> {
+          prices.add(price);
+          if (prices.size() == 1) {
+            assertThatThrownBy(() -> book.poll(0)).hasMessage("a callback must not call poll");
+          }
+        });
+    log.addStep(2, OrderType.LIMIT, OrderFlags.SELL, 1, 101, 1, 0);
+    log.addStep(2, OrderType.LIMIT, OrderFlags.SELL, 2, 102, 1, 0);
+    log.sealBlock();
+    applyLog();
+
+    followLog(book);
+
+    assertThat(prices).containsExactly(101, 102);
+  }
+
+  @Test
   void listenerMayCloseTheBook() {
     applyLog();
     DepthBook book = openBook();
