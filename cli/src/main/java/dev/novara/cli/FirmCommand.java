@@ -6,6 +6,7 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.lane.PendingFirmFile;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.ProcessLock;
@@ -52,7 +53,10 @@ final class FirmCommand {
       LaneCommand.checkNewFirm(config, firm);
       var issuer = new KeyIssuer(options.control, holder);
       issuer.skipLostKeys();
+      var pendingFile = new PendingFirmFile(config.keyDirectory(), firm);
+      pendingFile.createFile();
       options.submitControl(ControlKind.ADD_FIRM, "exists on lane " + lane);
+      pendingFile.deleteFile();
       issuer.publishCurrentKey();
     }
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());

@@ -198,7 +198,7 @@ final class KeyIssuer {
   }
 
   /** Returns a new final step that changes nothing, because firm 0 always exists. */
-  private long submitNeutralStep() {
+  long submitNeutralStep() {
     return control.submitControl(ControlStep.create(ControlKind.ADD_FIRM, 0));
   }
 

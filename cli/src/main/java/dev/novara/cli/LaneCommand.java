@@ -11,6 +11,7 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.lane.LaneGrants;
+import dev.novara.protocol.lane.PendingFirmFile;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.AccessControlLists;
@@ -83,8 +84,10 @@ final class LaneCommand {
     try (var _ = lockLane(config, options.lane, ProcessLock::waitForLock)) {
       checkNoRevocationIsPending(config, options.lane);
       openGrants(config).checkNoOtherUser(grant);
-      checkFirms(config, grant);
-      new KeyIssuer(options.control, Principal.ofLane(grant.lane())).prepareGrantedKey();
+      var issuer = new KeyIssuer(options.control, Principal.ofLane(grant.lane()));
+      checkFirms(config, grant, issuer);
+      checkPendingFirms(config, grant);
+      issuer.prepareGrantedKey();
       openGrants(config).addGrant(grant);
     }
     System.out.printf(
@@ -216,7 +219,18 @@ final class LaneCommand {
         .toList();
   }
 
-  private static void checkFirms(ClusterConfig config, LaneGrant grant) {
+  private static void checkPendingFirms(ClusterConfig config, LaneGrant grant) {
+    for (int firm = grant.lane(); firm < Limits.MAX_FIRMS; firm += config.venue().laneCount()) {
+      Path path = new PendingFirmFile(config.keyDirectory(), firm).getPath();
+      if (!grant.firms().contains(firm) && !Files.notExists(path)) {
+        throw new NovaraException(
+            "'novara firm add --firm %d' ended without a result, and can still add a firm as which %s could act; name it in --firms, or run 'novara handover', which ends that request, and then delete %s"
+                .formatted(firm, grant.userName(), path));
+      }
+    }
+  }
+
+  private static void checkFirms(ClusterConfig config, LaneGrant grant, KeyIssuer issuer) {
     for (int firm : grant.firms()) {
       Ranges.checkRange("--firms", firm, 0, Limits.MAX_FIRMS - 1);
       if (config.venue().getLane(firm) != grant.lane()) {
@@ -225,10 +239,12 @@ final class LaneCommand {
                 .formatted(firm, config.venue().getLane(firm), grant.lane()));
       }
     }
+    // The replicas can learn that a step is final later than the 'firm add' that submitted it.
+    long barrierStep = issuer.submitNeutralStep();
     try (FeedQueries queries =
         FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT).openQueries()) {
       List<Integer> otherFirms =
-          queries.getFirms(queries.getFinalStep()).stream()
+          queries.getFirms(barrierStep).stream()
               .filter(firm -> config.venue().getLane(firm) == grant.lane())
               .filter(firm -> !grant.firms().contains(firm))
               .toList();

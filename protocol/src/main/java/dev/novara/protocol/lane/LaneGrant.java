@@ -152,7 +152,7 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     return firms.stream().map(String::valueOf).collect(joining(","));
   }
 
-  private static void syncDirectory(Path directory) throws IOException {
+  static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }
