@@ -328,7 +328,8 @@ final class FixSession {
     timer.recordTestRequest();
     testedEndIndex = store.getSentEndIndex();
     TestRequest request =
-        testRequests.addRequest(clock.nanoTime(), resender.isActive() ? 0 : testedEndIndex);
+        testRequests.addRequest(
+            clock.nanoTime(), resender.isActive() ? Long.MIN_VALUE : testedEndIndex);
     session.generateTestRequest(request.id());
     return request;
   }

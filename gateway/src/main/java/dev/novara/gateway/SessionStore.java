@@ -40,6 +40,11 @@ final class SessionStore implements MessageStore {
   /** The messages below this number are in the ring of an earlier store version. */
   private final Counter firstUpgradedNumber;
 
+  // An earlier store version recorded no confirmation, so its ring is the queue before oldEndIndex.
+  // The message oldEndNumber - 1 has the index oldEndIndex - 1. These indexes can be negative.
+  private final long oldEndIndex;
+  private final long oldEndNumber;
+
   // The queue has the confirmed reports that await their deletion, the sent ones, and the unsent.
   private final Counter firstStoredIndex;
   private final Counter firstUnconfirmedIndex;
@@ -57,10 +62,14 @@ final class SessionStore implements MessageStore {
     firstUnsentIndex = store.loadCounter(firm, "first_unsent_index", 0);
     endUnsentIndex = store.loadCounter(firm, "end_unsent_index", 0);
     firstStoredIndex = store.loadCounter(firm, "first_stored_index", firstUnsentIndex.getValue());
-    firstUnconfirmedIndex =
-        store.loadCounter(firm, "first_unconfirmed_index", firstUnsentIndex.getValue());
     firstUpgradedNumber =
         store.loadCounter(firm, "first_upgraded_number", nextSenderNumber.getValue());
+    oldEndIndex = store.loadCounter(firm, "old_end_index", firstStoredIndex.getValue()).getValue();
+    oldEndNumber =
+        store.loadCounter(firm, "old_end_number", firstUpgradedNumber.getValue()).getValue();
+    long oldCount = Math.min(oldEndNumber - 1, OLD_RETAINED_MESSAGE_COUNT);
+    firstUnconfirmedIndex =
+        store.loadCounter(firm, "first_unconfirmed_index", oldEndIndex - oldCount);
     possibleResendEndIndex = store.loadCounter(firm, "possible_resend_end_index", 0);
   }
 
@@ -105,6 +114,9 @@ final class SessionStore implements MessageStore {
   /** Returns the next report to send, or null for one that was sent and is not repeated. */
   @Nullable Message removeUnsentReport() {
     long index = firstUnsentIndex.getAndIncrement();
+    if (index < oldEndIndex) {
+      return findOldReport(oldEndNumber - (oldEndIndex - index));
+    }
     String text = store.findValue(Table.UNSENT_MESSAGE, firm, index, String.class);
     if (text == null) {
       return null;
@@ -171,11 +183,7 @@ final class SessionStore implements MessageStore {
   @Nullable Message findSentMessage(int sequenceNumber) {
     String text =
         sequenceNumber < firstUpgradedNumber.getValue()
-            ? store.findValue(
-                Table.SENT_MESSAGE,
-                firm,
-                (long) sequenceNumber % OLD_RETAINED_MESSAGE_COUNT,
-                String.class)
+            ? findOldMessage(sequenceNumber)
             : store.findValue(
                 Table.RETAINED_MESSAGE, firm, getRingIndex(sequenceNumber), String.class);
     return text != null && isResendable(text) ? parseStoredReport(text) : null;
@@ -234,6 +242,22 @@ final class SessionStore implements MessageStore {
 
   @Override
   public void refresh() {}
+
+  private @Nullable String findOldMessage(long sequenceNumber) {
+    return store.findValue(
+        Table.SENT_MESSAGE, firm, sequenceNumber % OLD_RETAINED_MESSAGE_COUNT, String.class);
+  }
+
+  /** Returns the old ring's message with PossResend, or null unless it is a repeatable report. */
+  private @Nullable Message findOldReport(long sequenceNumber) {
+    String text = findOldMessage(sequenceNumber);
+    Message report = text == null ? null : parseStoredReport(text);
+    if (report == null || report.isAdmin() || !isRepeatable(report)) {
+      return null;
+    }
+    report.getHeader().setBoolean(PossResend.FIELD, true);
+    return report;
+  }
 
   /**
    * A status has no ExecID of its own, so a firm could take its repetition for the latest state.
