@@ -118,8 +118,17 @@ public final class EventFiles implements AutoCloseable {
   }
 
   public EventRing getRing(int lane, int seat) {
-    long offset = SessionRecord.SIZE_BYTES + seat * EventRing.getSizeBytes(settings.ringCapacity());
-    return new EventRing(memory, getLaneAddress(lane) + offset, settings.ringCapacity());
+    return new EventRing(
+        memory, getLaneAddress(lane) + getRingOffset(seat), settings.ringCapacity());
+  }
+
+  /** Returns where a lane's file has the index of the first valid entry of the seat's ring. */
+  public long getFirstIntactOffset(int seat) {
+    return getRingOffset(seat) + EventRing.FIRST_INTACT_OFFSET;
+  }
+
+  private long getRingOffset(int seat) {
+    return SessionRecord.SIZE_BYTES + seat * EventRing.getSizeBytes(settings.ringCapacity());
   }
 
   public SessionRecord getSessionRecord(int lane) {

@@ -12,7 +12,7 @@ package dev.novara.protocol.lane;
  */
 public final class EventRing {
   public static final int ENTRY_BYTES = EventWords.WORD_COUNT * Long.BYTES;
-  private static final int FIRST_INTACT_OFFSET = 8;
+  static final int FIRST_INTACT_OFFSET = 8;
   private static final int HEADER_BYTES = 128;
 
   private final SharedMemory memory;

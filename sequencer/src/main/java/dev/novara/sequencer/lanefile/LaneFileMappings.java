@@ -42,6 +42,7 @@ public final class LaneFileMappings implements AutoCloseable {
   private final long[] requestAddresses;
   private final long[] eventAddresses;
   private final RingDamage ringDamage;
+  private final long firstIntactOffset;
   private volatile LongSupplier roundCycleCounter = () -> 0;
 
   /** The caller must hold the lock of {@code seat}. A lane that cannot be repaired is detached. */
@@ -52,6 +53,7 @@ public final class LaneFileMappings implements AutoCloseable {
     try {
       EventFiles finalityFile = resources.add(EventFiles.open(directory, new long[0]));
       ringDamage = new RingDamage(finalityFile.getFinalityRecord(seat));
+      firstIntactOffset = finalityFile.getFirstIntactOffset(seat);
     } catch (RuntimeException exception) {
       resources.close();
       throw exception;
@@ -109,6 +111,7 @@ public final class LaneFileMappings implements AutoCloseable {
               directory,
               lane,
               seat,
+              firstIntactOffset,
               counters,
               SystemNanoClock.INSTANCE);
     }

@@ -30,6 +30,7 @@ final class LaneFileRestorer implements Agent {
   private final LaneFileReplacement replacement;
   private final Runnable watchRenewal;
   private final int laneIndex;
+  private final long firstIntactOffset;
   private final Path markerPath;
   private final AtomicCounter restoreCounter;
   private final AtomicCounter detachedCounter;
@@ -45,6 +46,7 @@ final class LaneFileRestorer implements Agent {
       Path directory,
       int laneIndex,
       int seat,
+      long firstIntactOffset,
       Counters counters,
       NanoClock clock) {
     this.clock = clock;
@@ -52,6 +54,7 @@ final class LaneFileRestorer implements Agent {
     this.replacement = replacement;
     this.watchRenewal = watchRenewal;
     this.laneIndex = laneIndex;
+    this.firstIntactOffset = firstIntactOffset;
     markerPath = LaneDirectory.getDetachedMarkerPath(directory, laneIndex, seat);
     restoreCounter = counters.getCounter(LaneFileMappings.RESTORES, "lane", laneIndex);
     detachedCounter = counters.getCounter(LaneFileMappings.DETACHED, "lane", laneIndex);
@@ -62,7 +65,9 @@ final class LaneFileRestorer implements Agent {
   @Override
   public int doWork() {
     boolean isModified = lane.consumeModification();
-    isReplacing |= replacement.consumeReplacement();
+    if (replacement.consumeReplacement()) {
+      beginReplacement();
+    }
     if (isReplacing) {
       continueReplacement();
       return 0;
@@ -103,8 +108,15 @@ final class LaneFileRestorer implements Agent {
     }
   }
 
-  private void continueReplacement() {
+  private void beginReplacement() {
+    isReplacing = true;
+    // The first write covers a crash after the detachment, and the second a restart of the ring.
+    lane.invalidateRing(firstIntactOffset);
     lane.detachFiles();
+    lane.invalidateRing(firstIntactOffset);
+  }
+
+  private void continueReplacement() {
     if (lane.isDraining()) {
       return;
     }

@@ -3,11 +3,13 @@ package dev.novara.sequencer.lanefile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.lane.EventFiles;
+import dev.novara.protocol.lane.EventRing;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneFileReplacement;
 import dev.novara.protocol.runtime.AddressRange;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.DetachableMapping;
+import dev.novara.protocol.runtime.MappedFile;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.publish.RingDamage;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +51,7 @@ final class LaneFileRestorerTest {
             directory,
             0,
             0,
+            files.getFirstIntactOffset(0),
             Counters.createInMemory(),
             () -> nowNanos);
   }
@@ -55,6 +59,25 @@ final class LaneFileRestorerTest {
   @AfterEach
   void closeFiles() {
     resources.close();
+  }
+
+  @Test
+  void readerOfAReplacedEventFileFindsItsRingInvalid() throws IOException {
+    EventFiles.create(directory, new EventSettings(1, 1, 64, 8));
+    Path events = directory.resolve("events");
+    long[] addresses = {resources.add(MappedFile.open(events, true)).getAddress()};
+    EventRing oldRing = resources.add(EventFiles.open(directory, addresses)).getRing(0, 0);
+    oldRing.publishTail(3);
+    assertThat(oldRing.isRetained(3)).isTrue();
+
+    Files.delete(events);
+    Files.write(events, new byte[FILE_BYTES]);
+    Files.write(directory.resolve("lane-0.replaced"), new byte[1]);
+    restorer.doWork();
+
+    assertThat(lane.isDetached()).isFalse();
+    assertThat(oldRing.isRetained(3)).isFalse();
+    assertThat(events).hasBinaryContent(new byte[FILE_BYTES]);
   }
 
   @ParameterizedTest
