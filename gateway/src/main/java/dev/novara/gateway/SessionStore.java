@@ -67,7 +67,11 @@ final class SessionStore implements MessageStore {
     oldEndIndex = store.loadCounter(firm, "old_end_index", firstStoredIndex.getValue()).getValue();
     oldEndNumber =
         store.loadCounter(firm, "old_end_number", firstUpgradedNumber.getValue()).getValue();
-    long oldCount = Math.min(oldEndNumber - 1, OLD_RETAINED_MESSAGE_COUNT);
+    // A last message that the ring omits can be a Logout, after which the firm expects no repeat.
+    long oldCount =
+        findOldMessage(oldEndNumber - 1) == null
+            ? 0
+            : Math.min(oldEndNumber - 1, OLD_RETAINED_MESSAGE_COUNT);
     firstUnconfirmedIndex =
         store.loadCounter(firm, "first_unconfirmed_index", oldEndIndex - oldCount);
     possibleResendEndIndex = store.loadCounter(firm, "possible_resend_end_index", 0);

@@ -9,18 +9,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.Message;
 
-/** The reports in a store of version 4, which has sent the messages 1 to 6. */
+/**
+ * The reports in a store of version 4, whose last one has the number 6. It omits session messages.
+ */
 final class UpgradedReportsTest {
   @TempDir private Path directory;
   private InProcessFirm subject;
 
-  @BeforeEach
-  void writeOldStore() throws Exception {
+  private void writeOldStore(int nextNumber) throws Exception {
     subject = new InProcessFirm(directory, INSTRUMENT);
     putMessage(Table.SENT_MESSAGE, 2, "35=8 34=2 17=first");
     putMessage(Table.SENT_MESSAGE, 3, "35=8 34=3 17=0");
@@ -28,7 +29,8 @@ final class UpgradedReportsTest {
     putMessage(Table.SENT_MESSAGE, 6, "35=8 34=6 17=last");
     putMessage(Table.SENT_MESSAGE, 7, "35=8 34=7 17=before-a-reset");
     putMessage(Table.UNSENT_MESSAGE, 0, "35=8 17=unsent");
-    var counters = Map.of("next_sender_number", 7, "next_target_number", 4, "end_unsent_index", 1);
+    var counters =
+        Map.of("next_sender_number", nextNumber, "next_target_number", 4, "end_unsent_index", 1);
     subject.store.putValue(Table.COUNTER, NUMBER, 0L, Map.of("values", counters));
     subject.store.commit(() -> {}).join();
     restartFirm();
@@ -41,6 +43,7 @@ final class UpgradedReportsTest {
 
   @Test
   void theSentReportsFollowEveryResetUntilTheyAreConfirmed() throws Exception {
+    writeOldStore(7);
     subject.logOn("34=1 141=Y", "35=A", "17=first 97=Y", "17=last 34=3 97=Y", "17=unsent 97=");
     restartFirm();
     subject.logOn("34=1 141=Y", "35=A", "17=first 97=Y", "17=last 97=Y", "17=unsent 97=Y");
@@ -48,11 +51,27 @@ final class UpgradedReportsTest {
 
   @Test
   void aSessionWithoutAResetConfirmsThem() throws Exception {
+    writeOldStore(7);
     subject.logOn("34=4", "35=A 34=7", "17=unsent 97=");
     List<Message> request = subject.advanceClock(30_000, "35=1");
     subject.receive("35=0 34=5 112=" + getValue(request.getFirst(), 112));
     restartFirm();
     subject.logOn("34=1 141=Y", "35=A");
+  }
+
+  @Test
+  void aResetAfterALogoutRepeatsNoReport() throws Exception {
+    writeOldStore(8);
+    subject.logOn("34=1 141=Y", "35=A", "17=unsent 97=");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an earlier store does not tell a Heartbeat from a Logout",
+      withExceptions = AssertionError.class)
+  void aResetRepeatsTheReportsThatPrecedeAnUnreceivedHeartbeat() throws Exception {
+    writeOldStore(8);
+    subject.logOn("34=1 141=Y", "35=A", "17=first 97=Y", "17=last 97=Y", "17=unsent 97=");
   }
 
   private void putMessage(Table table, long key, String fields) {
