@@ -429,6 +429,11 @@ public final class LaneClient implements AutoCloseable {
     }
   }
 
+  /** Returns false if an order of some firm would be refused now, closed intervals aside. */
+  boolean canOfferOrder() {
+    return getFreeSlotCount() > 0 && !session.getRegistration().hasBlockedFirm(clock.nanoTime());
+  }
+
   void checkClosable() {
     if (isPolling) {
       throw new IllegalStateException("a callback must not call close");

@@ -124,6 +124,7 @@ public final class TradingSession implements AutoCloseable {
   public boolean isReady() {
     return isLoaded
         && client.getConnectionState() == ConnectionState.CONNECTED
+        && client.canOfferOrder()
         && retrier.isReady();
   }
 
@@ -131,7 +132,10 @@ public final class TradingSession implements AutoCloseable {
    * Returns true if the session {@link #isReady}, and every result and event is final or revoked.
    */
   public boolean isSettled() {
-    return isReady() && !client.hasOpenResults();
+    // A poll takes a limited count of events, and can end them all while others of their step wait.
+    return isReady()
+        && !client.hasOpenResults()
+        && client.getDeliveredEventStep() >= client.getFinalStep();
   }
 
   /**
