@@ -119,6 +119,9 @@ final class CommandParser {
   static Command parse(
       Message message, Instrument instrument, boolean isPossibleResend, boolean isStale)
       throws FieldNotFound, UnsupportedMessageType, IncorrectTagValue {
+    if (message instanceof ReceivedMessage received) {
+      received.checkNoFieldIsLost();
+    }
     Kind kind =
         switch (message.getHeader().getString(MsgType.FIELD)) {
           case MsgType.ORDER_SINGLE -> Kind.NEW;

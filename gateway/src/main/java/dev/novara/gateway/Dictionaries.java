@@ -48,6 +48,12 @@ final class Dictionaries {
     return parseXml(xml);
   }
 
+  /** QuickFIX/J would look a plain name up in the working directory first. */
+  static String getStandardUrl() {
+    return Objects.requireNonNull(DataDictionary.class.getResource(RESOURCE_NAME), RESOURCE_NAME)
+        .toString();
+  }
+
   private static String readXml() {
     try (InputStream input = DataDictionary.class.getResourceAsStream(RESOURCE_NAME)) {
       return new String(Objects.requireNonNull(input, RESOURCE_NAME).readAllBytes(), UTF_8);

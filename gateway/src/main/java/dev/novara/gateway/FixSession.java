@@ -166,6 +166,7 @@ final class FixSession {
     var settings = new SessionSettings();
     settings.setString(
         SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
+    settings.setString(Session.SETTING_DATA_DICTIONARY, Dictionaries.getStandardUrl());
     settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
     settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
     try {
@@ -515,10 +516,18 @@ final class FixSession {
       // QuickFIX/J must see no gap.
       logon.getHeader().setInt(MsgSeqNum.FIELD, expectedNumber);
     }
-    session.next(logon);
-    if (number != expectedNumber) {
-      // QuickFIX/J has counted it, also if it is invalid and its number is too low.
-      store.setNextTargetMsgSeqNum(expectedNumber);
+    int storedNumber = store.getNextTargetMsgSeqNum();
+    store.setNextTargetMsgSeqNum(expectedNumber);
+    try {
+      session.next(logon);
+    } finally {
+      if (number != expectedNumber || (isReset && heldLogon != null)) {
+        // QuickFIX/J has counted it, also if it is invalid and its number is too low.
+        store.setNextTargetMsgSeqNum(storedNumber);
+      }
+    }
+    if (isReset && heldLogon != null) {
+      throw new IOException("the Logon with ResetSeqNumFlag(141)=Y was not accepted");
     }
     if (followsGap) {
       gapBuffer.addMessage(number, null);
@@ -742,6 +751,7 @@ final class FixSession {
         log.logInfo("logged on from " + session.getRemoteAddress());
         callbacks.add(() -> listener.onLogon(logon));
         if (isSet(message, ResetSeqNumFlag.FIELD)) {
+          store.resetNumbers();
           mayLackEarlierReports = false;
           firmClock.recordReset(message);
           callbacks.add(listener::onSequenceReset);

@@ -57,7 +57,7 @@ final class MessageReader {
       if (!hasTrailer) {
         return null;
       }
-      var message = new Message(text, DICTIONARY, true);
+      var message = new ReceivedMessage(text, DICTIONARY);
       // QuickFIX/J skips its check after an error of the structure, which gets a Reject.
       return message.getException() == null || hasValidChecksum(text) ? message : null;
     } catch (InvalidMessage | RuntimeException _) {

@@ -233,9 +233,12 @@ final class SessionStore implements MessageStore {
     return Date.from(Instant.EPOCH);
   }
 
-  /** No resend can supply the unconfirmed reports after it, so they are sent again. */
+  /** QuickFIX/J calls it before it verifies the Logon, which it may then refuse. */
   @Override
-  public void reset() {
+  public void reset() {}
+
+  /** No resend can supply the unconfirmed reports after it, so they are sent again. */
+  void resetNumbers() {
     nextSenderNumber.setValue(1);
     nextTargetNumber.setValue(1);
     firstUpgradedNumber.setValue(1);

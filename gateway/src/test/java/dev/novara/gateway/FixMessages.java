@@ -75,7 +75,7 @@ final class FixMessages {
 
   private static DataDictionary loadStandardDictionary() {
     try {
-      return new DataDictionary("FIX44.xml");
+      return new DataDictionary(Dictionaries.getStandardUrl());
     } catch (ConfigError error) {
       throw new IllegalStateException(error);
     }
