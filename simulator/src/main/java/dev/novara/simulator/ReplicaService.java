@@ -6,6 +6,7 @@ import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
 import dev.novara.consensus.HostRecord;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.ReplicaState;
@@ -219,6 +220,8 @@ final class ReplicaService extends Service {
       mustBeVerified = !isSuspect();
     }
     long finalIndex = getLog().getFinalBlockIndex();
+    recordArchivedBlocks(
+        instance.directory, Math.min(finalIndex, getLog().getFirstBlockIndex() - 1));
     LogReader reader = instance.reader;
     if (finalIndex == 0
         || finalIndex == recordedBlockIndex
@@ -236,6 +239,22 @@ final class ReplicaService extends Service {
       if (!disk.hasFlippedBit()) {
         throw exception;
       }
+    }
+  }
+
+  /**
+   * An adopted disk of an earlier restore can have pruned blocks that this cluster never logged.
+   */
+  private void recordArchivedBlocks(ReplicaDirectory directory, long lastBlockIndex) {
+    if (finalLog.getLastBlockIndex() >= lastBlockIndex) {
+      return;
+    }
+    try (var reader = directory.getArchive().newReader()) {
+      while (finalLog.getLastBlockIndex() < lastBlockIndex) {
+        finalLog.recordBlock(reader.readBlock(finalLog.getLastBlockIndex() + 1), getName());
+      }
+    } catch (MalformedDataException _) {
+      // This replica installed a snapshot, so only another one has the block.
     }
   }
 

@@ -23,6 +23,11 @@ class SimulationTest {
         .allMatch(event -> report.coverage().getCount(event) > 0);
   }
 
+  @Test
+  void checkerReadsAnAdoptedBlockThatOnlyAnArchiveHolds() {
+    assertThat(Simulation.runSeeds(15600, 1, 1, _ -> {}).violations()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void seedRepeatsItsTraceExactly(long seed) {
