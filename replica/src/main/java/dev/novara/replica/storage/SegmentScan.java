@@ -40,6 +40,9 @@ record SegmentScan(LogPrefix end, RecoveryReport report) {
   static LogPrefix readIntactBlocks(
       SegmentReader reader, SegmentReader.Head head, long lastBlockIndex) {
     reader.openSegment(head.segment());
+    // As a LogReader does, it skips the groups without blocks that precede the first block.
+    long firstBlockIndex = head.segment().base().blockIndex() + 1;
+    reader.seekGroup(group -> group.firstBlockIndex() <= firstBlockIndex);
     var cursor = new ChainCursor();
     cursor.setPosition(head.prefix().position());
     EpochHistory history = head.prefix().history();

@@ -316,6 +316,31 @@ class ReplicaBackupTest {
   }
 
   @Test
+  void damagedGroupWithoutBlocksAtTheStartOfASegmentPreventsNoBackupOrRestore() throws Exception {
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      BlockLog log = directory.getLog();
+      String name = log.getSegments().getLast().getFileName();
+      log.sealTail();
+      BlockChain.appendBlock(log, chain.addBlock());
+      log.flush();
+      log.advanceFinalBlockIndex(chain.getBlockCount());
+      log.sealTail();
+      source.flipBit(name, 8 * (Disk.PAGE_BYTES + 20));
+    }
+    assertThat(DirectoryInspection.inspect(source).defects()).isEmpty();
+
+    var copy = new SimulatedDisk(4);
+    ReplicaBackup.createBackup(source, copy, createRunningFinality(0));
+    restoreBackup(copy);
+
+    try (ReplicaDirectory directory = BlockChain.openDirectory(target)) {
+      assertThat(BlockChain.readPositions(directory.getLog().newReader()))
+          .isEqualTo(chain.getPositions());
+      assertThat(directory.getDamagedBlockIndex()).isZero();
+    }
+  }
+
+  @Test
   void restoreRefusesAWipedDirectory() {
     var wiped = new SimulatedDisk(4);
     BlockChain.openDirectory(wiped).close();
