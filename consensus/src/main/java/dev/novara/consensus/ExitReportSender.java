@@ -48,6 +48,9 @@ public final class ExitReportSender implements Network.Handler {
 
   @Override
   public void onConnected(Connection connection) {
+    for (ReplicaSession session : sessions) {
+      session.onConnected(connection);
+    }
     // No sequencer has epoch 0. This loads the code of a report on both sides.
     writer.beginExitReport().epoch(0);
     writer.sendTo(connection);

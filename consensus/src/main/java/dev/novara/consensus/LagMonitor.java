@@ -50,6 +50,10 @@ final class LagMonitor {
     }
   }
 
+  boolean isStreamDelayed() {
+    return isStreamDelayed;
+  }
+
   boolean isLagging() {
     return isLagging || isStreamDelayed;
   }

@@ -515,7 +515,7 @@ public final class Proposer implements QuorumBarrier {
               .beginHeartbeat()
               .epoch(epoch)
               .fencingToken(replicator == null ? 0 : replicator.getFencingToken())
-              .replicaClockNanos(session.estimateClockNanos(cycleNanos));
+              .replicaClockNanos(monitor.getHeartbeatClockNanos(session, cycleNanos));
           writer.sendTo(connection);
         }
       }

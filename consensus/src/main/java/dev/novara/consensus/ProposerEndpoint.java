@@ -109,7 +109,10 @@ public final class ProposerEndpoint implements Network.Handler {
 
   @Override
   public void onConnected(Connection connection) {
-    // A session becomes usable with its first status.
+    // A session becomes usable only with its first status.
+    for (ReplicaSession session : sessions) {
+      session.onConnected(connection);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.novara.consensus;
 
+import dev.novara.consensus.codec.HeartbeatEncoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.protocol.Limits;
 import java.util.StringJoiner;
@@ -36,6 +37,7 @@ final class QuorumMonitor {
   private boolean isElectionRequired;
   private long unstalledNanos;
   private boolean isStalled;
+  private boolean isLeading;
 
   QuorumMonitor(ConsensusSettings settings, ReplicaSession[] sessions, EventLog eventLog) {
     this.settings = settings;
@@ -47,6 +49,7 @@ final class QuorumMonitor {
 
   /** {@code replicator} is null unless this sequencer leads an epoch whose start is final. */
   void update(long nowNanos, @Nullable Replicator replicator) {
+    isLeading = replicator != null;
     quorum.clear();
     voters.clear();
     followingCount = 0;
@@ -151,6 +154,20 @@ final class QuorumMonitor {
   /** Returns whether the votes have stopped, and another sequencer may reach more replicas. */
   boolean isStalled() {
     return isStalled;
+  }
+
+  /**
+   * Returns the clock for a heartbeat to {@code receiver}, or the field's null value if another
+   * sequencer may have later final steps, or the announcements may not reach that replica.
+   */
+  long getHeartbeatClockNanos(ReplicaSession receiver, long nowNanos) {
+    int recentCount = 0;
+    for (ReplicaSession session : sessions) {
+      recentCount += session.hasRecentMessage(nowNanos) ? 1 : 0;
+    }
+    return isLeading && recentCount >= Limits.QUORUM_SIZE && receiver.hasRecentMessage(nowNanos)
+        ? receiver.estimateClockNanos(nowNanos)
+        : HeartbeatEncoder.replicaClockNanosNullValue();
   }
 
   private boolean areAllPresent() {

@@ -9,6 +9,7 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to one replica, which is reopened when it fails, and that replica's last status. */
@@ -27,7 +28,8 @@ public final class ReplicaSession {
 
   private final ConsensusSettings settings;
   private final int replicaIndex;
-  private final Network network;
+  private final Supplier<Connection> connector;
+  private final ReachabilityProbe probe;
 
   private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
 
@@ -70,7 +72,11 @@ public final class ReplicaSession {
   ReplicaSession(ConsensusSettings settings, int replicaIndex, Network network, long nowNanos) {
     this.settings = settings;
     this.replicaIndex = replicaIndex;
-    this.network = network;
+    connector =
+        () ->
+            network.connect(
+                settings.replicaAddresses().get(replicaIndex), Principal.ofReplica(replicaIndex));
+    probe = new ReachabilityProbe(connector);
     connectNanos = nowNanos;
     retryDelayNanos = settings.getHeartbeatIntervalNanos();
   }
@@ -79,15 +85,22 @@ public final class ReplicaSession {
     if (connection == null) {
       if (nowNanos - connectNanos >= 0) {
         lastMessageNanos = nowNanos;
-        connection =
-            network.connect(
-                settings.replicaAddresses().get(replicaIndex), Principal.ofReplica(replicaIndex));
+        connection = connector.get();
         historySender = new HistorySender(connection, settings.getBatchBytes());
         historyReceiver = new HistoryReceiver();
       }
     } else if (nowNanos - lastMessageNanos > timeoutFactor * settings.getConnectionTimeoutNanos()) {
       disconnect(nowNanos);
+    } else if (probe.pollReachability(
+        nowNanos - lastMessageNanos, getPresenceTimeoutNanos(), nowNanos)) {
+      disconnect(nowNanos);
+      connectNanos = nowNanos;
     }
+  }
+
+  /** Takes each connection that the network has opened, also those of other sessions. */
+  void onConnected(Connection opened) {
+    probe.onConnected(opened);
   }
 
   /** Closes the connection, and schedules the next attempt with exponential back-off. */
@@ -95,6 +108,7 @@ public final class ReplicaSession {
     if (connection != null) {
       connection.close();
     }
+    probe.cancelAttempt();
     connection = null;
     hasStatus = false;
     connectNanos = nowNanos + retryDelayNanos;
@@ -195,8 +209,16 @@ public final class ReplicaSession {
 
   /** Returns whether the replica is connected and has sent a message recently. */
   public boolean isPresent(long nowNanos) {
-    return hasStatus
-        && nowNanos - lastMessageNanos <= timeoutFactor * settings.getPresenceTimeoutNanos();
+    return hasStatus && nowNanos - lastMessageNanos <= getPresenceTimeoutNanos();
+  }
+
+  private long getPresenceTimeoutNanos() {
+    return (long) (timeoutFactor * settings.getPresenceTimeoutNanos());
+  }
+
+  /** As {@link #isPresent}, with a limit that does not grow with the election timeout. */
+  boolean hasRecentMessage(long nowNanos) {
+    return isPresent(nowNanos) && nowNanos - lastMessageNanos <= LagMonitor.MAX_TIMEOUT_NANOS;
   }
 
   int getReplicaIndex() {

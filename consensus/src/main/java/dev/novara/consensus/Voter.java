@@ -3,6 +3,7 @@ package dev.novara.consensus;
 import static dev.novara.consensus.MessageWriter.toFlag;
 
 import dev.novara.consensus.codec.AppendDecoder;
+import dev.novara.consensus.codec.HeartbeatDecoder;
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
@@ -37,6 +38,7 @@ public final class Voter {
   private final EventLog eventLog;
   private final long bootId;
   private final LagMonitor lagMonitor;
+  private final FinalPositionMonitor positionMonitor = new FinalPositionMonitor();
 
   private Phase phase = Phase.UNBOUND;
   private @Nullable Connection sequencer;
@@ -257,6 +259,7 @@ public final class Voter {
     syncBlockIndex = append.syncBlockIndex();
     catchUpBytesPerSecond = append.catchUpBytesPerSecond();
     lagMonitor.onFinalBlockAnnounced(append.finalBlockIndex());
+    positionMonitor.onFinalBlockAnnounced(append.finalBlockIndex());
     reader.beginData();
     for (BlockHeader block = reader.readBlock(); block != null; block = reader.readBlock()) {
       if (!appendBlock(block)) {
@@ -313,7 +316,11 @@ public final class Voter {
 
   void onHeartbeat(Connection connection, int epoch, long replicaClockNanos, long nowNanos) {
     if (isBoundTo(connection, epoch)) {
-      lagMonitor.onRoundTripMeasured(nowNanos - replicaClockNanos);
+      boolean hasClock = replicaClockNanos != HeartbeatDecoder.replicaClockNanosNullValue();
+      lagMonitor.onRoundTripMeasured(hasClock ? nowNanos - replicaClockNanos : 0);
+      if (hasClock && !lagMonitor.isStreamDelayed()) {
+        positionMonitor.onConfirmation(nowNanos);
+      }
       silenceNanos = 0;
       tickNanos = nowNanos;
     }
@@ -352,6 +359,7 @@ public final class Voter {
     // A stall of this process, or of its host, is no evidence against the sequencer.
     silenceNanos += Math.min(nowNanos - tickNanos, settings.getStatusIntervalNanos());
     tickNanos = nowNanos;
+    positionMonitor.expireConfirmation(nowNanos);
     lagMonitor.update(storage.getFlushedPosition().blockIndex(), nowNanos);
     updateHostRecord();
     storage.advanceFinalBlockIndex(finalBlockIndex);
@@ -494,6 +502,7 @@ public final class Voter {
   private void unbind() {
     sequencer = null;
     phase = Phase.UNBOUND;
+    positionMonitor.onSequencerChanged();
     silenceLimitNanos = settings.electionTimeoutNanos();
     silenceNanos = silenceLimitNanos;
     syncBlockIndex = 0;
@@ -523,9 +532,11 @@ public final class Voter {
     return phase == Phase.JOINED && !isSequencerSilent();
   }
 
-  /** As {@link #hasSequencer}, with a limit that does not grow with the election timeout. */
+  /** As {@link #hasSequencer}, if a heartbeat of the last 0.5 s confirms the final position. */
   public boolean hasRecentHeartbeat() {
-    return hasSequencer() && silenceNanos <= LagMonitor.MAX_TIMEOUT_NANOS;
+    return hasSequencer()
+        && positionMonitor.isCurrent(
+            Math.min(finalBlockIndex, storage.getFlushedPosition().blockIndex()));
   }
 
   /** Returns whether this replica stays far behind the final position, or learns of it late. */

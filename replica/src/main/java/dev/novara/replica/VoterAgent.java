@@ -74,7 +74,6 @@ final class VoterAgent implements Agent, VoterView {
     LogPosition flushed = storage.getFlushedPosition();
     // A late heartbeat sets both, and the feed reads them in the opposite order.
     isLagging = voter.isLagging();
-    hasRecentHeartbeat = voter.hasRecentHeartbeat();
     hasSequencer = voter.hasSequencer();
     epochCounter.setRelease(voter.getPromisedEpoch());
     flushedStepCounter.setRelease(flushed.lastStep());
@@ -82,6 +81,8 @@ final class VoterAgent implements Agent, VoterView {
         >= Math.min(voter.getFinalBlockIndex(), flushed.blockIndex())) {
       finalStepCounter.setRelease(Math.min(voter.getFinalStep(), flushed.lastStep()));
     }
+    // It confirms the final step, so it is set after that step, and read before it.
+    hasRecentHeartbeat = voter.hasRecentHeartbeat();
     diskFullCounter.setRelease(storage.isDiskFull() ? 1 : 0);
     stateCounter.setRelease(voter.getState().value());
   }

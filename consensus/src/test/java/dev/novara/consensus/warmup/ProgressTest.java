@@ -9,6 +9,7 @@ import dev.novara.consensus.LogTail;
 import dev.novara.consensus.MessageWriter;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.SequencerReports;
+import dev.novara.consensus.Voter;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.block.LogPosition;
@@ -431,6 +432,49 @@ class ProgressTest {
     cluster.healLinks();
     runCoarseCycles(10);
     assertThat(cluster.getVoter(0).hasRecentHeartbeat()).isTrue();
+  }
+
+  @Test
+  void aReplicaThatIsCutOffWithItsSequencerConfirmsNoFeedPosition() {
+    restartWithATimeoutOfAMinute();
+    cluster.partition(0, 3, 4);
+    runCoarseCycles(1100);
+    assertThat(cluster.getVoter(0).hasRecentHeartbeat()).isTrue();
+
+    cluster.partition(0, 2);
+    runCoarseCycles(1100);
+
+    assertThat(cluster.getVoter(0).hasRecentHeartbeat()).isFalse();
+    assertThat(cluster.getVoter(0).hasSequencer()).isTrue();
+    assertThat(cluster.getVoter(0).isLagging()).isFalse();
+    cluster.healLinks();
+    runCoarseCycles(200);
+    assertThat(cluster.getVoter(0).hasRecentHeartbeat()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReturnedReplicaConfirmsNoFeedPositionBeforeItHasCaughtUp(boolean isReconnecting) {
+    restartWithATimeoutOfAMinute();
+    cluster.partition(0, 0);
+    cluster.addSteps(0, 5);
+    runCoarseCycles(12_000);
+    cluster.stalledDisks.add(0);
+    if (isReconnecting) {
+      cluster.startReplica(0, cluster.killReplica(0), createSlowSettings(1_500_000));
+    }
+    cluster.healLinks();
+    Voter voter = cluster.getVoter(0);
+
+    for (int count = 0; count < 1000; count++) {
+      runCoarseCycles(10);
+      assertThat(voter.hasRecentHeartbeat() && !voter.isLagging()).isFalse();
+    }
+
+    assertThat(voter.hasSequencer()).isTrue();
+    cluster.stalledDisks.clear();
+    runCoarseCycles(200);
+    assertThat(voter.hasRecentHeartbeat() && !voter.isLagging()).isTrue();
   }
 
   @Test

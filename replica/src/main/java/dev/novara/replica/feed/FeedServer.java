@@ -254,6 +254,7 @@ final class FeedServer implements Agent, Network.Handler {
   }
 
   private int serveSubscriptions(long nowNanos) {
+    boolean hasSequencer = voter.hasRecentHeartbeat() && !voter.isLagging();
     // In this order, the history holds the epoch of every step up to the final step.
     long finalStep = voter.getFinalStep();
     long finalBlockIndex = log.getFinalBlockIndex();
@@ -270,7 +271,6 @@ final class FeedServer implements Agent, Network.Handler {
     if (isConsistent) {
       finalStep = Math.max(finalStep, history.entries().getLast().firstStep() - 1);
     }
-    boolean hasSequencer = voter.hasRecentHeartbeat() && !voter.isLagging();
     int workCount = 0;
     for (int index = 0; index < subscriptions.size(); index++) {
       Subscription subscription = subscriptions.get(index);

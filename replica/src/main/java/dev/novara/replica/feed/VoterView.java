@@ -9,7 +9,7 @@ public interface VoterView {
   /** Returns whether a heartbeat arrived within the election timeout. */
   boolean hasSequencer();
 
-  /** Returns whether it has a sequencer, whose last heartbeat is at most 0.5 s old. */
+  /** Returns whether a heartbeat of the last 0.5 s confirms its final position. */
   boolean hasRecentHeartbeat();
 
   /** Returns whether other replicas have long had final steps that this one has not flushed. */
