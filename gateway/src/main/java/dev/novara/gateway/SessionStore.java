@@ -67,9 +67,10 @@ final class SessionStore implements MessageStore {
     oldEndIndex = store.loadCounter(firm, "old_end_index", firstStoredIndex.getValue()).getValue();
     oldEndNumber =
         store.loadCounter(firm, "old_end_number", firstUpgradedNumber.getValue()).getValue();
-    // A last message that the ring omits can be a Logout, after which the firm expects no repeat.
+    // A last session message can be a Logout, after which the firm expects no repeat.
+    String lastOldMessage = findOldMessage(oldEndNumber - 1);
     long oldCount =
-        findOldMessage(oldEndNumber - 1) == null
+        lastOldMessage == null || !isResendable(lastOldMessage)
             ? 0
             : Math.min(oldEndNumber - 1, OLD_RETAINED_MESSAGE_COUNT);
     firstUnconfirmedIndex =

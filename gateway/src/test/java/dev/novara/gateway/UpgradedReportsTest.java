@@ -27,7 +27,7 @@ final class UpgradedReportsTest {
     putMessage(Table.SENT_MESSAGE, 3, "35=8 34=3 17=0");
     putMessage(Table.SENT_MESSAGE, 4, "35=3 34=4 45=2");
     putMessage(Table.SENT_MESSAGE, 6, "35=8 34=6 17=last");
-    putMessage(Table.SENT_MESSAGE, 7, "35=8 34=7 17=before-a-reset");
+    putMessage(Table.SENT_MESSAGE, nextNumber, "35=8 17=before-a-reset");
     putMessage(Table.UNSENT_MESSAGE, 0, "35=8 17=unsent");
     var counters =
         Map.of("next_sender_number", nextNumber, "next_target_number", 4, "end_unsent_index", 1);
