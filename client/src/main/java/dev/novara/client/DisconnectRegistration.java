@@ -24,6 +24,11 @@ final class DisconnectRegistration {
   /** By pending firm: the id of the request with its last change. */
   private final long[] firmRequestIds = new long[Limits.MAX_FIRMS];
 
+  /** The firms for which the last heartbeat still counts, until {@link #releaseEndNanos}. */
+  private final BitSet releasedFirms = new BitSet();
+
+  private long releaseEndNanos;
+  private long heartbeatGapNanos;
   private long timeoutNanos;
   private long requestId;
   private boolean isInitialRequestPending;
@@ -75,11 +80,9 @@ final class DisconnectRegistration {
     releaseFirms(pendingFirms.stream().toArray());
   }
 
-  /** No heartbeat may follow. */
   void releaseAllFirms() {
     releasePendingFirms();
-    enabledFirms.stream().forEach(record::markFirmClosed);
-    enabledFirms.clear();
+    releaseFirms(enabledFirms.stream().toArray());
   }
 
   /** Publishes a heartbeat. After a stall it asks for the registrations again. */
@@ -87,10 +90,19 @@ final class DisconnectRegistration {
     boolean isRegistered = !enabledFirms.isEmpty();
     // The thread can stall at any point, so a silence runs from before one store to after the next.
     long startNanos = isRegistered ? clock.nanoTime() : nowNanos;
+    if (!releasedFirms.isEmpty() && startNanos - releaseEndNanos >= 0) {
+      for (int firm = releasedFirms.nextSetBit(0);
+          firm >= 0;
+          firm = releasedFirms.nextSetBit(firm + 1)) {
+        record.clearFirm(firm);
+      }
+      releasedFirms.clear();
+    }
     record.publishHeartbeat(startNanos);
     if (isRegistered && hasExpired(clock.nanoTime())) {
       publishRequest(enabledFirms);
     }
+    heartbeatGapNanos = startNanos - heartbeatNanos;
     heartbeatNanos = startNanos;
   }
 
@@ -190,9 +202,14 @@ final class DisconnectRegistration {
   }
 
   private void releaseFirm(int firm) {
-    enabledFirms.clear(firm);
-    pendingFirms.clear(firm);
-    record.clearFirm(firm);
+    if (enabledFirms.get(firm) || pendingFirms.get(firm)) {
+      enabledFirms.clear(firm);
+      pendingFirms.clear(firm);
+      releasedFirms.set(firm);
+      record.markFirmReleased(firm);
+      // Each scan and report takes at most a bound. Missing the heartbeat would cost only its gap.
+      releaseEndNanos = heartbeatNanos + Math.min(heartbeatGapNanos, settings.finalityBoundNanos());
+    }
   }
 
   private void publishRequest(BitSet changedFirms) {
@@ -202,6 +219,7 @@ final class DisconnectRegistration {
     long lastId = Math.max(record.getRegistrationRequestId(), record.getConfirmedRequestId());
     requestId = Math.max(requestId, lastId) + 1;
     pendingFirms.or(changedFirms);
+    releasedFirms.andNot(changedFirms);
     changedFirms.stream().forEach(firm -> firmRequestIds[firm] = requestId);
     // A firm that is being disabled must not get the new timeout.
     pendingFirms.stream()

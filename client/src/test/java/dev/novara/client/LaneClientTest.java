@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The callbacks of a running client. */
@@ -448,8 +450,9 @@ final class LaneClientTest extends MakerTakerFixture {
     assertThat(venue.log.getLastStep()).isZero();
   }
 
-  @Test
-  void timeoutCountsFromAPollThatDirectlyPrecedesClose() {
+  @ParameterizedTest
+  @ValueSource(strings = {"close", "change and close", "release"})
+  void timeoutCountsFromAPollThatDirectlyPrecedesClose(String ending) {
     LaneClient client = maker.getClient();
     client.setCancelOnDisconnect(Duration.ofNanos(4L * FINALITY_BOUND_NANOS), 0);
     confirmRegistration();
@@ -457,9 +460,18 @@ final class LaneClientTest extends MakerTakerFixture {
     runTicks(3 * BOUND_TICKS);
 
     client.poll();
-    client.close();
+    if (ending.equals("change and close")) {
+      client.setCancelOnDisconnect(Duration.ofHours(1), 0);
+    }
+    if (ending.equals("release")) {
+      client.releaseCancelOnDisconnect(0);
+    } else {
+      client.close();
+    }
 
-    runTicks(4 * BOUND_TICKS);
+    runTicks(3 * BOUND_TICKS);
+    client.publishHeartbeat();
+    runTicks(BOUND_TICKS);
     assertThat(venue.log.getRestingOrderCount()).as("orders within the timeout").isOne();
     runTicks(BOUND_TICKS);
     assertThat(venue.log.getRestingOrderCount()).as("orders after the timeout").isZero();

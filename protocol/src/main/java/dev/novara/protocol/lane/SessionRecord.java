@@ -13,7 +13,7 @@ import dev.novara.protocol.Limits;
  * offset 24   request id, which the client increases after it has named firms
  * offset 32   the request id whose registrations are final; the active sequencer writes it
  * offset 128  two bits per firm: 0 not named, 1 cancel on disconnect, 2 end its registration,
- *             3 named until the client closed
+ *             3 released
  * </pre>
  */
 public final class SessionRecord {
@@ -30,7 +30,7 @@ public final class SessionRecord {
   private static final long FIRM_MASK = 3;
   private static final long ENABLED = 1;
   private static final long DISABLED = 2;
-  private static final long CLOSED = 3;
+  private static final long RELEASED = 3;
   static final int SIZE_BYTES = FIRMS_OFFSET + Limits.MAX_FIRMS * FIRM_BITS / Byte.SIZE;
 
   private final SharedMemory memory;
@@ -63,9 +63,9 @@ public final class SessionRecord {
     return getFirmState(firm) == ENABLED ? timeoutNanos : 0;
   }
 
-  /** Returns whether the last heartbeat counts for {@code firm}, even if its client has closed. */
+  /** Returns whether the last heartbeat counts for {@code firm}, even if it was then released. */
   public boolean isHeartbeatForFirm(int firm) {
-    return getDisconnectTimeoutNanos(firm) != 0 || getFirmState(firm) == CLOSED;
+    return getDisconnectTimeoutNanos(firm) != 0 || getFirmState(firm) == RELEASED;
   }
 
   public boolean isRequestPending() {
@@ -114,9 +114,9 @@ public final class SessionRecord {
     setFirmState(firm, isEnabled ? ENABLED : DISABLED);
   }
 
-  /** Stops naming {@code firm}, for a client that publishes no further heartbeat. */
-  public void markFirmClosed(int firm) {
-    setFirmState(firm, CLOSED);
+  /** Stops naming {@code firm}, for which heartbeats count until {@link #clearFirm}. */
+  public void markFirmReleased(int firm) {
+    setFirmState(firm, RELEASED);
   }
 
   /** Stops naming {@code firm}. */
