@@ -12,15 +12,22 @@ import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.feed.ReplicaStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 
 /** Asks the replicas about the incarnation that a sequencer serves. */
 final class IncarnationQuery implements FeedListener {
   private static final long POLL_NANOS = 50_000_000;
+  private static final long PROBE_POLL_NANOS = 1_000_000;
+
+  /** Below the ten timeouts after which a {@link FeedClient} counts a replay as a failure. */
+  private static final int MAX_FEED_TIMEOUTS_PER_PROBE = 8;
 
   private final long deadlineNanos;
   private final Duration timeout;
@@ -58,24 +65,45 @@ final class IncarnationQuery implements FeedListener {
         .waitForFollowers(access).stream().map(StatusResult::replicaIndex).toList();
   }
 
-  /** Returns the time of a final step, or nothing if none of {@code replicaIndexes} supplies it. */
-  static OptionalLong findTimeMicros(FeedAccess access, List<Integer> replicaIndexes, long step) {
-    for (int replicaIndex : replicaIndexes) {
-      var query = new IncarnationQuery(access.timeout());
-      try (FeedClient client = access.openClient(replicaIndex, query)) {
+  /**
+   * Returns the time of a final step from the fastest of {@code replicaIndexes}, or nothing if each
+   * refuses or fails.
+   *
+   * @throws NovaraException if one still replays its log after {@code timeout}
+   */
+  static OptionalLong findTimeMicros(
+      FeedAccess access, List<Integer> replicaIndexes, long step, Duration timeout) {
+    var query = new IncarnationQuery(timeout);
+    FeedAccess probeAccess =
+        access.withTimeout(
+            Collections.max(
+                List.of(access.timeout(), timeout.dividedBy(MAX_FEED_TIMEOUTS_PER_PROBE))));
+    Map<Integer, FeedClient> clients = new TreeMap<>();
+    try {
+      for (int replicaIndex : replicaIndexes) {
+        FeedClient client = probeAccess.openClient(replicaIndex, query);
+        clients.put(replicaIndex, client);
         client.subscribe(step, FeedFilter.ALL, FeedClient.ANY_INCARNATION);
-        // After a failure, the client would continue on replicas that can be down.
-        while (query.firstTimeMicros.isEmpty()
-            && client.getFailureCount() == 0
-            && System.nanoTime() - query.deadlineNanos < 0) {
-          client.poll(POLL_NANOS);
+      }
+      while (query.firstTimeMicros.isEmpty() && !clients.isEmpty()) {
+        if (System.nanoTime() - query.deadlineNanos > 0) {
+          throw new NovaraException(
+              "the replicas %s still replay their logs to step %d after %d s; raise --timeout, or check their archives"
+                  .formatted(clients.keySet(), step, timeout.toSeconds()));
         }
+        for (FeedClient client : clients.values()) {
+          client.poll(PROBE_POLL_NANOS);
+          // After a failure, the client would continue on replicas that can be down.
+          if (client.getFailureCount() > 0) {
+            client.close();
+          }
+        }
+        clients.values().removeIf(FeedClient::isClosed);
       }
-      if (query.firstTimeMicros.isPresent()) {
-        return query.firstTimeMicros;
-      }
+      return query.firstTimeMicros;
+    } finally {
+      clients.values().forEach(FeedClient::close);
     }
-    return OptionalLong.empty();
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 
 /**
  * Revokes and issues the key of one firm or lane. The replicas tell which key is current, because
@@ -54,7 +55,7 @@ final class KeyIssuer {
   private long revokeKey(long knownKeyStep, long lowerBound, long grantEndBit) {
     long currentKeyStep = knownKeyStep;
     for (int count = 0; count < MAX_REVOCATION_COUNT; count++) {
-      long minKeyStep = (Math.max(currentKeyStep + 2, lowerBound) & ~GRANT_END_BIT) | grantEndBit;
+      long minKeyStep = computeNextKeyStep(currentKeyStep, lowerBound, grantEndBit);
       long step = control.submitControl(createRevocation(minKeyStep));
       long keyStep = Math.max(step, minKeyStep);
       keys.recordRevocation(holder, keyStep);
@@ -75,6 +76,10 @@ final class KeyIssuer {
             .formatted(holder.getName()));
   }
 
+  private static long computeNextKeyStep(long keyStep, long lowerBound, long grantEndBit) {
+    return (Math.max(keyStep + 2, lowerBound) & ~GRANT_END_BIT) | grantEndBit;
+  }
+
   void replaceKey() {
     writeKeyFile(revokeKey());
   }
@@ -89,15 +94,22 @@ final class KeyIssuer {
 
   /** {@code keyStep} was current when the command began. */
   void replaceGrantedKey(long keyStep) {
-    long bound = findBound();
     boolean isOtherHostsKey = keys.findKeyFileStep(holder).orElse(keyStep) < keyStep;
-    if (isUngranted(keyStep) && isOtherHostsKey && keyStep >= bound) {
+    boolean isRevoked = isUngranted(keyStep) && isOtherHostsKey;
+    OptionalLong firstRestoredStep = findFirstRestoredStep();
+    if (firstRestoredStep.isPresent() && !isRevoked) {
+      // The search for the bound can take minutes, or fail. Only a lost history's keys need it.
+      control.submitControl(
+          createRevocation(computeNextKeyStep(keyStep, MIN_TIME_KEY_STEP, GRANT_END_BIT)));
+    }
+    long bound = findBound(firstRestoredStep);
+    if (isRevoked && keyStep >= bound) {
       System.out.printf("This host's key of %s is already revoked.%n", holder.getName());
       keys.recordRevocation(holder, keyStep);
       writeKeyFile(keyStep);
     } else {
       writeKeyFile(revokeKey(keyStep, bound, GRANT_END_BIT));
-      if (isOtherHostsKey) {
+      if (isOtherHostsKey && !isRevoked) {
         System.out.println(
             "The revoked key was issued on another host. If the lane is to stay granted there, repeat 'novara lane grant' there.");
       }
@@ -108,7 +120,7 @@ final class KeyIssuer {
   void prepareGrantedKey() {
     long keyStep = findCurrentKeyStep();
     if (isUngranted(keyStep)) {
-      revokeKey(keyStep, findBound(), 0);
+      revokeKey(keyStep, findBound(findFirstRestoredStep()), 0);
     }
     updateKeyFile();
   }
@@ -159,8 +171,7 @@ final class KeyIssuer {
    * Returns a key step above those of every history that a restore has lost. It is the same on
    * every host, so that commands that run at once choose one key.
    */
-  private long findBound() {
-    OptionalLong firstStep = findFirstRestoredStep();
+  private long findBound(OptionalLong firstStep) {
     return firstStep.isEmpty() ? MIN_TIME_KEY_STEP : findRestoredBound(firstStep.getAsLong());
   }
 
@@ -172,21 +183,23 @@ final class KeyIssuer {
       }
     }
     FeedAccess probeAccess = access.withTimeout(CHECK_TIMEOUT);
-    // The old key is valid during the search, so no probe may wait for a replica that is down.
+    // A lost key is valid during the search, so no probe may wait for a replica that is down.
     List<Integer> replicaIndexes =
         IncarnationQuery.findFollowerIndexes(probeAccess, control.getTimeout());
-    OptionalLong micros = IncarnationQuery.findTimeMicros(probeAccess, replicaIndexes, firstStep);
+    LongFunction<OptionalLong> timeProbe =
+        step ->
+            IncarnationQuery.findTimeMicros(
+                probeAccess, replicaIndexes, step, control.getTimeout());
+    OptionalLong micros = timeProbe.apply(firstStep);
     if (micros.isPresent()) {
       return micros.getAsLong();
     }
     long missingStep = firstStep;
     long keptStep = submitNeutralStep();
-    long keptMicros =
-        IncarnationQuery.findTimeMicros(probeAccess, replicaIndexes, keptStep)
-            .orElseGet(KeyIssuer::readTimeMicros);
+    long keptMicros = timeProbe.apply(keptStep).orElseGet(KeyIssuer::readTimeMicros);
     while (keptStep - missingStep > 1) {
       long step = (missingStep + keptStep) >>> 1;
-      micros = IncarnationQuery.findTimeMicros(probeAccess, replicaIndexes, step);
+      micros = timeProbe.apply(step);
       if (micros.isPresent()) {
         keptStep = step;
         keptMicros = micros.getAsLong();

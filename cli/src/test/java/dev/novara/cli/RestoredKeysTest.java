@@ -4,6 +4,7 @@ import static dev.novara.cli.CommandResult.runNovara;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.novara.cluster.config.Member;
@@ -213,6 +214,34 @@ class RestoredKeysTest {
     }
   }
 
+  @Test
+  void unfinishedReplayIsNotAMissingStepAndDelaysNoRevocation() throws Exception {
+    restoreAndPrune();
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      blockArchiveReads();
+      ControlOptions options =
+          CommandLine.populateCommand(
+              new ControlOptions(), "-c", configFile.toString(), "--timeout=15");
+
+      assertThatThrownBy(new KeyIssuer(options, Principal.ofLane(0))::replaceGrantedKey)
+          .hasMessageContainingAll("still replay", "--timeout");
+
+      runCommand("book --lane 0").assertUserError("revoked");
+    }
+  }
+
+  /** Replaces each archived segment with a named pipe, whose opening blocks. */
+  private void blockArchiveReads() throws IOException, InterruptedException {
+    try (Stream<Path> paths = Files.walk(directory.resolve("data"))) {
+      for (Path path :
+          paths.filter(file -> file.toString().matches(".*/archive/.*\\.segment")).toList()) {
+        Files.delete(path);
+        assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+      }
+    }
+  }
+
   private static void countConnections(ServerSocket server, AtomicInteger connectionCount) {
     try {
       while (true) {
@@ -270,13 +299,17 @@ class RestoredKeysTest {
     }
   }
 
-  private void restoreAndDeleteArchives() throws IOException {
+  private void restoreAndPrune() throws IOException {
     configFile = StoredCluster.VERSION_2.unpackFiles(directory);
     restoreBackup();
     try (var cluster = LocalCluster.start(configFile, directory)) {
       List.of("halt", "snapshot", "prune").forEach(line -> runCommand(line).assertSuccess());
       cluster.stopInOrder();
     }
+  }
+
+  private void restoreAndDeleteArchives() throws IOException {
+    restoreAndPrune();
     for (int index = 0; index < 5; index++) {
       IoUtil.delete(directory.resolve("data/replica" + index + "/archive").toFile(), false);
     }
