@@ -39,7 +39,7 @@ final class LaneFiles implements AutoCloseable {
       Path statePath =
           Objects.requireNonNullElse(
               options.stateFile, LaneDirectory.getLanePath(directory, lane, "state"));
-      acquireLock(Path.of(statePath + ".lock"), "the state file " + statePath);
+      acquireStateLock(statePath);
       if (!Files.exists(statePath)) {
         long stateBytes = LaneMemory.getStateBytes(control.getSettings(), options);
         MappedFile.create(statePath, stateBytes, _ -> {});
@@ -101,6 +101,28 @@ final class LaneFiles implements AutoCloseable {
     }
   }
 
+  /**
+   * A new lock of root would be closed to the owner of a state file that was copied without one.
+   */
+  private void acquireStateLock(Path statePath) {
+    Path lockPath = Path.of(statePath + ".lock");
+    boolean isNew = !Files.exists(lockPath);
+    acquireLock(lockPath, "the state file " + statePath);
+    try {
+      if (isNew && Files.exists(statePath)) {
+        changeOwnerIfRoot(lockPath, Files.getAttribute(statePath, "unix:uid"));
+      }
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot change the owner of " + lockPath, exception);
+    }
+  }
+
+  private static void changeOwnerIfRoot(Path path, Object ownerId) throws IOException {
+    if (!ownerId.equals(0) && Files.getAttribute(path, "unix:uid").equals(0)) {
+      Files.setAttribute(path, "unix:uid", ownerId, NOFOLLOW_LINKS);
+    }
+  }
+
   /** A new file of root in the lane directory would be closed to the clients of its owner. */
   private void assignToDirectoryOwner(Path newFile) {
     try {
@@ -119,9 +141,7 @@ final class LaneFiles implements AutoCloseable {
     try {
       Object ownerId = Files.getAttribute(path, "unix:uid");
       ClientState.upgradeFile(path);
-      if (!ownerId.equals(0) && Files.getAttribute(path, "unix:uid").equals(0)) {
-        Files.setAttribute(path, "unix:uid", ownerId, NOFOLLOW_LINKS);
-      }
+      changeOwnerIfRoot(path, ownerId);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot keep the owner of " + path, exception);
     }

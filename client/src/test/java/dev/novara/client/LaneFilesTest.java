@@ -118,6 +118,20 @@ final class LaneFilesTest {
   }
 
   @Test
+  void rootGivesANewStateLockToTheStateFilesOwner() throws IOException {
+    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root can change owners");
+    int ownerId = 54_321;
+    LaneClientOptions options = new LaneClientOptions().setStateFile(root.resolve("state"));
+    LaneClient.open(directory, 0, NO_LISTENER, options).close();
+    Files.setAttribute(root.resolve("state"), "unix:uid", ownerId);
+    Files.delete(root.resolve("state.lock"));
+
+    LaneClient.open(directory, 0, NO_LISTENER, options).close();
+
+    assertThat(Files.getAttribute(root.resolve("state.lock"), "unix:uid")).isEqualTo(ownerId);
+  }
+
+  @Test
   void refusesUseAfterClose() {
     LaneClient client = openLane(0);
     client.close();
