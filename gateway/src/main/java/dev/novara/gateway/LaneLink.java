@@ -42,7 +42,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +87,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   private final RequestScheduler scheduler;
   private final LogMarker marker;
   private final LeaderLocation leaders;
+  private final RemotePositionPoller remotePositions;
 
   private final OrderRequest orderRequest = new OrderRequest();
   private final Map<Integer, Firm.Options> optionsByFirm = new HashMap<>();
@@ -143,8 +143,6 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** Every result of an earlier client is at or before this step, or revoked; -1 if unknown. */
   private long recoveryEndStep = -1;
 
-  private @Nullable CompletableFuture<Optional<RemotePosition>> remotePositionQuery;
-  private long nextQueryNanos = System.nanoTime() + LOCAL_SEQUENCER_TIMEOUT_NANOS;
   private boolean mayHaveOpenNotices;
 
   /** A firm of the lane that exists in the venue, or -1 until one has had a result. */
@@ -160,6 +158,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
    * restarted gateway would count as senders, and take the lead from a host that trades.
    */
   private boolean needsSequencer;
+
+  /** The {@link #nextStep} at which the client was opened. */
+  private long clientResumeStep;
+
+  private boolean hasPolledClient;
 
   /** Unlike {@link #isCaughtUp}, it needs an active sequencer on this host. */
   private boolean isRecovered;
@@ -187,6 +190,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
     this.sessions = sessions;
     isClaimed = resumePoint != null;
     leaders = new LeaderLocation(config, gateway);
+    remotePositions =
+        new RemotePositionPoller(
+            () -> leaders.queryRemotePosition(lane),
+            Thread.ofPlatform().daemon()::start,
+            System.nanoTime());
     registrations = new RegistrationTracker(leaders::isLocalEpoch, System.nanoTime());
     fence = new FeedFence(leaders::isLocalEpoch, System.nanoTime());
     needsSequencer = leaders.areAllSequencersLocal();
@@ -455,6 +463,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
       client.publishHeartbeat();
       return 0;
     }
+    if (!hasPolledClient && clientResumeStep != nextStep) {
+      // It would replay the steps that were passed on since it was opened, which may be pruned.
+      closeClient();
+      nextOpenNanos = System.nanoTime();
+      openClient(key);
+      return client == null ? 0 : pollClient(key);
+    }
+    hasPolledClient = true;
     int workCount = client.poll();
     checkStall();
     updateFence(client);
@@ -500,7 +516,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     deferralsByFirm.clear();
     isRecovered = false;
     recoveryEndStep = -1;
-    remotePositionQuery = null;
+    remotePositions.discardResults();
     scheduler.dropOfferedRequests();
   }
 
@@ -621,6 +637,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
       // With firms in its options, the call would block until the venue has confirmed them.
       LaneClient newClient = LaneClient.open(gateway.laneDirectory(), lane, this, options);
       client = newClient;
+      clientResumeStep = nextStep;
+      hasPolledClient = false;
       updateFence(newClient);
       enabledFirms.removeIf(firm -> !isRegistered(firm));
       optionsByFirm.keySet().forEach(firm -> deferRegistration(newClient, firm, System.nanoTime()));
@@ -646,7 +664,8 @@ final class LaneLink implements LaneListener, AutoCloseable {
           Math.max(1, nextStep),
           nextStep == 0 ? FeedFilter.FINALITY_ONLY : feedFilter,
           FeedClient.ANY_INCARNATION);
-      nextFinalStepQueryNanos = nowNanos + LOCAL_SEQUENCER_TIMEOUT_NANOS;
+      nextFinalStepQueryNanos =
+          nowNanos + (needsQuorumPosition() ? 0 : LOCAL_SEQUENCER_TIMEOUT_NANOS);
     }
     findEndSteps(nowNanos);
     if (nextStep == 0 && catchUpStep >= 0 && pollRegistrationQuery(nowNanos)) {
@@ -687,7 +706,9 @@ final class LaneLink implements LaneListener, AutoCloseable {
     if (client != null && needsSequencer) {
       ConnectionState state = client.getConnectionState();
       boolean isConnected = state == ConnectionState.CONNECTED;
-      if (catchUpStep < 0 && (isConnected || state == ConnectionState.RECOVERING)) {
+      if (catchUpStep < 0
+          && !needsQuorumPosition()
+          && (isConnected || state == ConnectionState.RECOVERING)) {
         catchUpStep = Math.max(minCatchUpStep, client.getFinalStep());
       }
       if (recoveryEndStep < 0 && isConnected) {
@@ -697,6 +718,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
     if (catchUpStep < 0) {
       pollFinalStepQuery(nowNanos);
     }
+  }
+
+  /**
+   * A cut-off sequencer's position counts as current for 100 finality bounds, in which another host
+   * can lead. A first Logon has had a quorum's answer: {@link #minCatchUpStep}.
+   */
+  private boolean needsQuorumPosition() {
+    return nextStep != 0 && leaders.canAnotherHostLead();
   }
 
   /** The feed's replica can be cut off, so only a quorum can replace this host's sequencer. */
@@ -709,7 +738,11 @@ final class LaneLink implements LaneListener, AutoCloseable {
     } else if (finalStepQuery != null && finalStepQuery.isDone()) {
       long finalStep = finalStepQuery.join();
       finalStepQuery = null;
-      catchUpStep = finalStep < 0 ? -1 : Math.max(minCatchUpStep, finalStep);
+      if (finalStep < 0) {
+        logFailure("fewer than three synced replicas answer");
+      } else {
+        catchUpStep = Math.max(minCatchUpStep, finalStep);
+      }
     }
   }
 
@@ -767,24 +800,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   /** While another host leads, the lane client cannot recover, so the replicas are asked. */
   private boolean isPastRemotePosition(long nowNanos) {
-    if (remotePositionQuery != null) {
-      if (!remotePositionQuery.isDone()) {
-        return false;
-      }
-      RemotePosition position = remotePositionQuery.join().orElse(null);
-      if (position != null
-          && finalSteps.getLastEpoch() >= position.epoch()
-          && isPassedOn(Math.max(position.step(), finalSteps.getLastEpochFirstStep() - 1))) {
-        return true;
-      }
-    }
-    if (nowNanos - nextQueryNanos >= 0) {
-      nextQueryNanos = nowNanos + LOCAL_SEQUENCER_TIMEOUT_NANOS;
-      remotePositionQuery =
-          CompletableFuture.supplyAsync(
-              () -> leaders.queryRemotePosition(lane), Thread.ofPlatform().daemon()::start);
-    }
-    return false;
+    RemotePosition position = remotePositions.pollPosition(nowNanos);
+    return position != null
+        && finalSteps.getLastEpoch() >= position.epoch()
+        && isPassedOn(Math.max(position.step(), finalSteps.getLastEpochFirstStep() - 1));
   }
 
   private void postSteps(long endStep, boolean postsEmptyList) {

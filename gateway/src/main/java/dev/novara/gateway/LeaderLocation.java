@@ -66,6 +66,12 @@ final class LeaderLocation {
     return !localFlagsBySequencer.contains(false);
   }
 
+  /** Unlike {@link #areAllSequencersLocal}, it is not misled by a translated address. */
+  boolean canAnotherHostLead() {
+    return !areAllSequencersLocal()
+        || config.sequencers().stream().map(ClusterConfig.Sequencer::host).distinct().count() > 1;
+  }
+
   boolean isLocalEpoch(int epoch) {
     return localFlagsBySequencer.get(Math.floorMod(epoch - 1, localFlagsBySequencer.size()));
   }

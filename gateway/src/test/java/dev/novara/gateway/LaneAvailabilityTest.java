@@ -155,11 +155,7 @@ final class LaneAvailabilityTest {
         var client = venue.createClient(1).logOn("")) {
       venue.cluster.kill(remoteSequencer);
       sendUntilAccepted(client, "a");
-      venue.cluster.kill(localSequencer);
-      String portLine = "\nport = " + venue.config.replicas().get(1).port() + "\n";
-      Files.writeString(file, Files.readString(file).replace(portLine, "\nport = 1\n"));
-      venue.cluster.restart(remoteSequencer);
-      waitUntil(() -> venue.cluster.findActiveSequencer().equals(OptionalInt.of(1)));
+      moveLeadWithoutReplica1(venue);
       venue.runCommand("firm", "cancel-all", "--firm", client.firm);
       client.expect("150=4 11=a");
       client.logOut();
@@ -172,6 +168,44 @@ final class LaneAvailabilityTest {
 
       sendUntilAccepted(client, "b");
     }
+  }
+
+  /** The stopped sequencer's position counts as current for 100 finality bounds. */
+  @Test
+  void aRestartReadsTheStepsThatItsSequencerAndItsReplicaLack(@TempDir Path directory)
+      throws Exception {
+    Path file = GatewayCluster.writeTwoHosts(GatewayCluster.createOptions(), directory);
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceFirst("finality_bound_ms = \\d+", "finality_bound_ms = 1000"));
+    ClusterFormatter.formatCluster(ClusterFile.read(file));
+    var remoteSequencer = new Member(Role.SEQUENCER, 1);
+    try (var venue = new GatewayCluster(LocalCluster.start(file, directory));
+        var client = venue.createClient(1).logOn("")) {
+      venue.cluster.kill(remoteSequencer);
+      sendUntilAccepted(client, "a");
+      client.logOut();
+      venue.cluster.kill(GATEWAY);
+      moveLeadWithoutReplica1(venue);
+      venue.runCommand("firm", "cancel-all", "--firm", client.firm);
+
+      // Without this file, the reports that are due at the start need PossResend.
+      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+      venue.restartGateway();
+
+      client.logOn("").exchange("35=H 11=a 54=2", "150=4 11=a 97=Y", "150=I 39=4");
+    }
+  }
+
+  /** Kills sequencer 0, and starts sequencer 1 with an unreachable port for replica 1. */
+  private static void moveLeadWithoutReplica1(GatewayCluster venue) throws IOException {
+    Path file = venue.cluster.getConfigFile();
+    venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+    String portLine = "\nport = " + venue.config.replicas().get(1).port() + "\n";
+    Files.writeString(file, Files.readString(file).replace(portLine, "\nport = 1\n"));
+    venue.cluster.restart(new Member(Role.SEQUENCER, 1));
+    waitUntil(() -> venue.cluster.findActiveSequencer().equals(OptionalInt.of(1)));
   }
 
   /** Each report until then must be about this order. */
