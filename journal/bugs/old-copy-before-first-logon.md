@@ -3,14 +3,13 @@
 - **Found by:** an independent model tester of the FIX gateway.
 - **Symptom:** After a reboot and a restore, the gateway reported no fill of that lane's resting order, and answered its cancel with `unknown_order`.
 - **Cause:** A store reads the markers only of the lanes that it has held, and those were idle.
-- **Fix:** A lane's first Logon logs a marker on every lane that the gateway already holds. A copy from before any Logon stays undetected: it has no position in the log,
-  and acts as a lost `store` does.
-- **Test:** `GatewayRestartTest.theLogExposesACopyFromBeforeTheFirstLogonOfOneLane`, on real processes. Without the fix it finds no marker. `aCopyFromBeforeAnyLogonDeniesNoRestingOrder` is expected to fail.
-- **Still open:** No fix can give that test's answer, the state of ClOrdID `a`: only the lost store had the ClOrdID, and the log has none. At best the gateway exits, and the test must then expect that.
-  A copy from before the first start has no `store`, and so equals the documented remedy of moving it away.
-- **Attempt:** For a copy that has a `store`, keep the time at which it last started with the unheld lane. At the lane's first Logon, search the feed from its firms' first order step for a later marker.
-  It was written and compiled, but not run, and was dropped for these effects, found by reading:
-  - Until the search, the store is unverified, so after a reboot one unused lane stops the markers of all others. Without that rule, the copy's markers [block the latest store](old-copy-blocks-latest-store.md).
-  - The copy serves other lanes until a firm of the used one logs on, and exits only then, when neither store is complete.
-  - If other programs have used the lane, a correct store's first Logon waits for a replay of all that history, and fails if no archive has it.
-- **Left to try:** A store that has held no lane searches all its lanes before any Logon. One missing key or archive would then stop the whole gateway.
+- **Fix:** A lane's first Logon logs a marker on every lane that the gateway already holds. A store that holds none records the venue's final step once a minute (`UnheldLanes`).
+  If nothing proves it to be the latest at its next start, it searches each lane's later steps for a marker, and exits if it finds one. A store that has never reached the replicas searches the last 2^24 steps.
+  Only the lost store had the ClOrdIDs, so no fix can answer for them.
+- **Cost:** A lane's first Logon waits for that lane's search. With 49 lanes, it took 0.9 s after a reboot instead of 0.4 s, in one run each on an overloaded machine. A lane without a key delays no other.
+  If another gateway has served one of its lanes since it last ran, such a store exits after a reboot, as one that has held the lane does. The same remedy applies.
+- **Test:** `GatewayRestartTest.theLogExposesACopyFromBeforeTheFirstLogonOfOneLane` and `theLogExposesACopyFromBeforeAnyLogon`, on real processes. The second replaces a test that expected the order's state.
+  `UnheldLanesTest` checks that the latest store still starts without an archive, without another lane's key, and after the markers of a lost store.
+- **Still open:** If those steps are in no archive, the copy equals a latest store that has had no Logon, which must start. The gateway then logs a warning, and
+  `aCopyFromBeforeAnyLogonIsRefusedWithoutAnArchive` is expected to fail. Nor is a copy detected that has no `store`, that an earlier release wrote, or whose markers precede those 2^24 steps.
+- **Dropped attempt:** A search at each lane's first Logon, from its firms' first order step. By reading, one unused lane stopped the markers of all others, and a correct store waited for a replay of the lane's whole history.

@@ -84,9 +84,8 @@ final class FinalStepReader implements FeedListener {
       }
       return;
     }
-    if (feedStep.getType() == OrderType.CANCEL
-        && feedStep.getClientOrderId() == LogMarker.CLIENT_ORDER_ID) {
-      marker.checkTarget(feedStep.getTargetOrderId());
+    if (LogMarker.isMarkerRequest(feedStep)) {
+      marker.checkTime(LogMarker.getTimeMillis(feedStep));
       return;
     }
     FinalStep step = getStep(feedStep, feedStep.getFirm());

@@ -87,6 +87,10 @@ final class FixAcceptor implements AutoCloseable {
     Thread.ofPlatform().name("fix-acceptor").start(this::acceptConnections);
   }
 
+  int getPort() {
+    return serverSocket.getLocalPort();
+  }
+
   /** Logs every firm out, and waits briefly for their confirmations. */
   @Override
   public void close() {

@@ -3,6 +3,8 @@ package dev.novara.gateway;
 import dev.novara.client.OfferResult;
 import dev.novara.client.OrderRequest;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.OrderType;
+import dev.novara.protocol.feed.FeedStep;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,12 +66,24 @@ final class LogMarker {
     needsOffer = true;
   }
 
-  /** Throws if {@code targetId}, of a logged cancel with id 1, is a marker of a later store. */
-  void checkTarget(long targetId) {
-    if ((targetId & ~TIME_MASK) == TAG && (targetId & TIME_MASK) > storedMillis) {
+  /** Returns whether {@code step} is a cancel with {@link #CLIENT_ORDER_ID}. */
+  static boolean isMarkerRequest(FeedStep step) {
+    return step.getType() == OrderType.CANCEL && step.getClientOrderId() == CLIENT_ORDER_ID;
+  }
+
+  /** Returns 0 unless {@code step} is a marker. */
+  static long getTimeMillis(FeedStep step) {
+    return isMarkerRequest(step) && (step.getTargetOrderId() & ~TIME_MASK) == TAG
+        ? step.getTargetOrderId() & TIME_MASK
+        : 0;
+  }
+
+  /** Throws if a logged marker with {@code timeMillis} is that of a later store. */
+  void checkTime(long timeMillis) {
+    if (timeMillis > storedMillis) {
       throw new NovaraException(
           "%s is an old copy, without the commit of %s in the venue's log, and would repeat reports: put the latest one back, or move it away"
-              .formatted(storeDirectory, Instant.ofEpochMilli(targetId & TIME_MASK)));
+              .formatted(storeDirectory, Instant.ofEpochMilli(timeMillis)));
     }
   }
 }

@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,8 @@ final class SessionAgent implements Agent {
   private final Instrument instrument;
   private final Store store;
   private final LaneAgent lanes;
+  private final UnheldLanes unheldLanes;
+  private final NanoClock sessionClock;
   private final AtomicCounter connectionCount;
   private final AtomicCounter messageCount;
   private final AtomicCounter failureCount;
@@ -158,9 +161,22 @@ final class SessionAgent implements Agent {
       Store store,
       LaneAgent lanes,
       Counters counters) {
+    this(config, gateway, store, lanes, counters, SystemNanoClock.INSTANCE);
+  }
+
+  /** {@code sessionClock} drives the timers of the FIX sessions. */
+  SessionAgent(
+      ClusterConfig config,
+      ClusterConfig.Gateway gateway,
+      Store store,
+      LaneAgent lanes,
+      Counters counters,
+      NanoClock sessionClock) {
     this.config = config;
+    this.sessionClock = sessionClock;
     this.store = store;
     this.lanes = lanes;
+    unheldLanes = new UnheldLanes(config, gateway, store, tasks::add);
     instrument = new Instrument(gateway.symbol(), gateway.currency(), gateway.tickSize());
     connectionCount = counters.getCounter("fix_sessions");
     messageCount = counters.getCounter("fix_received_messages_total");
@@ -235,6 +251,9 @@ final class SessionAgent implements Agent {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;
       }
+    }
+    if (!unheldLanes.waitForSearch(getLane(firm), deadlineNanos - System.nanoTime())) {
+      return false;
     }
     long historyStep = getLaneState(getLane(firm)).historyStep;
     lanes.postToLane(getLane(firm), link -> link.claimLane(historyStep));
@@ -392,6 +411,11 @@ final class SessionAgent implements Agent {
           getLaneState(lane).isRecovered = true;
           markLogIfDue(lane);
         });
+  }
+
+  @Override
+  public void onStart() {
+    unheldLanes.startThreads();
   }
 
   @Override
@@ -592,7 +616,7 @@ final class SessionAgent implements Agent {
 
   private Firm loadFirm(int number) {
     store.putValue(Table.FIRM, getLane(number), (long) number, number);
-    var firm = new Firm(store, number, instrument, SystemNanoClock.INSTANCE, new FirmLane(number));
+    var firm = new Firm(store, number, instrument, sessionClock, new FirmLane(number));
     if (getLaneState(getLane(number)).mayRepeatReports) {
       firm.sessionStore.startPossibleResends();
     }

@@ -58,7 +58,8 @@ final class Store implements AutoCloseable {
     RETAINED_MESSAGE(13),
     FIRM_TICK_SIZES(14),
     /** The gateway has run without the lane, so another may have served its firms. */
-    RELEASED_LANE(15);
+    RELEASED_LANE(15),
+    UNHELD_LANE(16);
 
     private final int code;
 

@@ -9,24 +9,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.protocol.ClusterConfig;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import quickfix.Message;
+import org.junit.jupiter.api.io.TempDir;
 
-/** The session protocol, with explicit sequence numbers. No order of these tests rests. */
+/**
+ * The session protocol, with explicit sequence numbers and a manual clock. No order of these tests
+ * rests.
+ */
 @ExtendWith(GatewayCluster.Shared.class)
 final class FixSessionTest {
   private static final String ORDER = "35=D 54=1 44=1 38=1 59=3";
 
-  private final GatewayCluster venue;
+  private static InProcessGateway gateway;
+
   private final FixClient client;
 
-  FixSessionTest(GatewayCluster venue) {
-    this.venue = venue;
-    client = venue.createClient();
+  FixSessionTest() throws Exception {
+    client = gateway.createClient();
+  }
+
+  @BeforeAll
+  static void startGateway(GatewayCluster venue, @TempDir Path directory) throws Exception {
+    gateway = new InProcessGateway(venue, directory);
+  }
+
+  @AfterAll
+  static void stopGateway() {
+    gateway.close();
   }
 
   @BeforeEach
@@ -37,7 +53,7 @@ final class FixSessionTest {
   @AfterEach
   void disconnect() throws Exception {
     client.close();
-    waitUntil(() -> venue.readGatewayCounter("fix_sessions") == 0);
+    waitUntil(() -> gateway.getSessionCount() == 0);
   }
 
   @Test
@@ -63,12 +79,10 @@ final class FixSessionTest {
   @Test
   void rejectsStaleOrdersByTheFirmsOwnClock() throws Exception {
     client.exchangeRaw(ORDER + " 11=a 34=2 43=Y 122=" + formatTime(-25), "150=8 103=8 58=stale");
-    client.exchangeRaw(ORDER + " 11=a 34=3 52=" + formatTime(-25), "35=1", "150=8 103=8");
-    client.exchangeRaw("35=q 11=b 530=7 34=4 52=" + formatTime(-25));
-    // These SendingTimes cause one TestRequest after 1 s, which can precede a slow answer.
-    Message reply = client.readMessage();
-    assertFields(
-        FixMessages.getType(reply).equals("1") ? client.readMessage() : reply, "35=r 531=7");
+    client.exchangeRaw(ORDER + " 11=a 34=3 52=" + formatTime(-25), "35=1");
+    gateway.clock.advance(FixSession.CLOCK_MEASUREMENT_TIMEOUT_NANOS);
+    assertFields(client.readMessage(), "150=8 103=8");
+    client.exchangeRaw("35=q 11=b 530=7 34=4 52=" + formatTime(-25), "35=r 531=7");
     reconnect(" 34=5 52=" + formatTime(-60), "35=A");
     client.exchangeRaw(ORDER + " 11=a 34=6 52=" + formatTime(-60), "150=0", "150=4");
   }
@@ -155,12 +169,16 @@ final class FixSessionTest {
     client.assertDisconnected();
   }
 
+  /** Only the cluster's gateway has a log file. Its clock can cause a TestRequest at any time. */
   @Test
-  void logsTlsFailuresAndNoPassword() throws Exception {
-    client.exchangeRaw("35=BE 34=2 923=a 924=99 553=x 554=secret1 925=secret2", "35=3 371=924");
-    client.exchangeRaw("35=BE 923=a 924=1 553=x 554=secret3", "35=5");
-    ClusterConfig.Gateway gateway = venue.config.gateways().getFirst();
-    try (var socket = new Socket(gateway.host(), gateway.port())) {
+  void logsTlsFailuresAndNoPassword(GatewayCluster venue) throws Exception {
+    try (FixClient other = venue.createClient().logOn("")) {
+      other.exchange("35=BE 923=a 924=99 553=x 554=secret1 925=secret2", "35=3 371=924");
+      other.exchangeRaw("35=BE 923=a 924=1 553=x 554=secret3");
+      other.expect("35=5");
+    }
+    ClusterConfig.Gateway config = venue.config.gateways().getFirst();
+    try (var socket = new Socket(config.host(), config.port())) {
       socket.getOutputStream().write(format("35=A 34=1").getBytes(StandardCharsets.US_ASCII));
       waitUntil(() -> venue.readGatewayLog().contains("TLS failed with"));
     }

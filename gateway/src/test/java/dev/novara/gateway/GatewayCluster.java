@@ -7,6 +7,7 @@ import dev.novara.cli.CommandResult;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.config.ClusterFileWriter;
 import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -124,6 +126,29 @@ final class GatewayCluster implements AutoCloseable {
   void restartGateway() {
     cluster.restart(GATEWAY);
     waitUntil(() -> readGatewayCounter(Counters.READY) == 1);
+  }
+
+  boolean hasGatewayCommit() {
+    Path file = config.gateways().getFirst().directory().resolve("commit-marker");
+    try (var marker = new CommitMarker(file)) {
+      return marker.isUsed();
+    }
+  }
+
+  /**
+   * Prunes a halted venue's log, deletes the archives, and restarts the replicas, which empties
+   * their rings.
+   */
+  void pruneWithoutArchive() {
+    List.of("snapshot", "prune").forEach(this::runCommand);
+    List<Member> replicas = Members.listByRole(config, Role.REPLICA);
+    replicas.forEach(cluster::kill);
+    config
+        .replicas()
+        .forEach(replica -> IoUtil.delete(replica.directory().resolve("archive").toFile(), false));
+    replicas.forEach(cluster::restart);
+    waitUntil(
+        () -> CommandResult.runNovara("resume", "-c", cluster.getConfigFile()).exitCode() == 0);
   }
 
   int countRestingOrders(int firm) {

@@ -214,6 +214,27 @@ final class GatewayRestartTest {
   }
 
   @Test
+  void aReturnOfTheLeadNeedsNoStepThatWasAlreadyReported() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient().logOn("")) {
+      sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+      client.logOut();
+      venue.cluster.kill(GATEWAY);
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      venue.runCommand("resume");
+      venue.restartGateway();
+      client.logOn("");
+      venue.runCommand("close");
+      client.expect("150=C 11=a");
+      venue.pruneWithoutArchive();
+
+      returnLead(venue);
+
+      sendUntilAccepted(client, "35=D 11=b 54=2 44=100 38=5");
+    }
+  }
+
+  @Test
   void theLogExposesACopyThatLacksOnlyAFill() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient().logOn("")) {
@@ -258,20 +279,56 @@ final class GatewayRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a store that has held no lane reads no marker",
-      withExceptions = AssertionError.class)
-  void aCopyFromBeforeAnyLogonDeniesNoRestingOrder() throws Exception {
+  void theLogExposesACopyFromBeforeAnyLogon() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient()) {
-      copyGatewayDirectory(venue);
-      client.logOn("").exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      enterFirstOrderAfterCopy(venue, client);
+      copyDirectory(gatewayDirectory, directory.resolve("latest"));
 
       restoreGatewayDirectory(venue);
-      venue.restartGateway();
+      // The first refusal must not bring the copy up to date.
+      for (int attempt = 0; attempt < 2; attempt++) {
+        venue.cluster.restart(GATEWAY);
+        waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+        assertThat(venue.cluster.getProcess(GATEWAY).describeExit()).contains("is an old copy");
+      }
 
-      client.logOn(" 141=Y").exchange("35=H 11=a 54=2", "150=I 39=0");
+      IoUtil.delete(gatewayDirectory.toFile(), false);
+      copyDirectory(directory.resolve("latest"), gatewayDirectory);
+      venue.restartGateway();
+      client.logOn("").exchange("35=H 11=a 54=2", "150=I 39=0");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without the markers, the copy equals a latest store that has had no Logon",
+      withExceptions = AssertionError.class)
+  void aCopyFromBeforeAnyLogonIsRefusedWithoutAnArchive() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient()) {
+      enterFirstOrderAfterCopy(venue, client);
+      venue.runCommand("halt");
+      venue.pruneWithoutArchive();
+
+      restoreGatewayDirectory(venue);
+      venue.cluster.restart(GATEWAY);
+
+      var process = venue.cluster.getProcess(GATEWAY);
+      waitUntil(() -> !process.isAlive() || venue.readGatewayLog().contains("cannot check lane 1"));
+      assertThat(venue.readGatewayLog()).contains("is an old copy");
+    }
+  }
+
+  /** Kills the gateway after the order's marker. */
+  private void enterFirstOrderAfterCopy(GatewayCluster venue, FixClient client) throws Exception {
+    waitUntil(venue::hasGatewayCommit);
+    copyGatewayDirectory(venue);
+    long copyMillis = System.currentTimeMillis();
+    client.logOn("").exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+    waitForMarker(venue, copyMillis);
+    venue.cluster.kill(GATEWAY);
   }
 
   /** The missing key delays the lane that exposes the copy, as a slow replica does. */

@@ -1,0 +1,66 @@
+package dev.novara.gateway;
+
+import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedException;
+import dev.novara.client.feed.FeedListener;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import java.lang.System.Logger.Level;
+
+/** Finds the latest {@link LogMarker} in the feed of a lane, without opening the lane. */
+final class MarkerSearch implements FeedListener {
+  private static final System.Logger LOGGER = System.getLogger(MarkerSearch.class.getName());
+
+  private final ClusterConfig config;
+  private final int lane;
+  private long latestMarkerMillis;
+
+  MarkerSearch(ClusterConfig config, int lane) {
+    this.config = config;
+    this.lane = lane;
+  }
+
+  /** Returns 0 if the steps that were read have no marker. */
+  long getLatestMarkerMillis() {
+    return latestMarkerMillis;
+  }
+
+  /**
+   * Blocks until it has read {@code firstStep} to {@code lastStep}, or no replica has them. Returns
+   * false if it must be repeated, as for a missing or revoked key.
+   */
+  boolean tryReadSteps(long firstStep, long lastStep) {
+    try (var feed =
+        FeedClient.create(
+            KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
+            config.getFeedAddresses(),
+            this)) {
+      feed.subscribe(firstStep, FeedFilter.OWN_LANE, FeedClient.ANY_INCARNATION);
+      while (feed.getCompleteStep() < lastStep) {
+        feed.poll(FeedClient.DEFAULT_TIMEOUT_NANOS);
+      }
+      return true;
+    } catch (FeedException exception) {
+      if (exception.isKeyRevoked()) {
+        return false;
+      }
+      // The latest copy of a store that has held no lane needs none of these steps.
+      LOGGER.log(
+          Level.WARNING,
+          "cannot check lane %d for the markers of a later store: %s"
+              .formatted(lane, exception.getMessage()));
+      return true;
+    } catch (NovaraException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public void onStep(FeedStep step) {
+    latestMarkerMillis = Math.max(latestMarkerMillis, LogMarker.getTimeMillis(step));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.novara.gateway;
+
+import static dev.novara.gateway.GatewayCluster.GATEWAY;
+import static dev.novara.gateway.GatewayCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+
+/** The search for the markers of a later store does not stop the latest one. */
+final class UnheldLanesTest {
+  private static final String ORDER = "35=D 11=a 54=2 44=100 38=5";
+
+  @Test
+  void theLatestStoreNeedsNeitherAnArchiveNorTheKeyOfAnotherLane() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1)) {
+      waitUntil(venue::hasGatewayCommit);
+      venue.cluster.kill(GATEWAY);
+      venue.runCommand("order", "--firm=1", "--side=buy", "--price=99", "--quantity=1");
+      venue.runCommand("halt");
+      venue.pruneWithoutArchive();
+      Files.delete(venue.config.keyDirectory().resolve("lane2.key"));
+
+      rebootGateway(venue);
+
+      client.logOn("").exchange(ORDER, "150=0");
+      assertThat(venue.readGatewayLog()).contains("cannot check lane 1");
+      waitForMarker(venue);
+    }
+  }
+
+  @Test
+  void theMarkersOfALostStoreDoNotStopItsSuccessor() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1).logOn("")) {
+      client.exchange(ORDER, "150=0");
+      waitForMarker(venue);
+      venue.cluster.kill(GATEWAY);
+      IoUtil.delete(venue.config.gateways().getFirst().directory().toFile(), false);
+      rebootGateway(venue);
+      waitUntil(venue::hasGatewayCommit);
+
+      rebootGateway(venue);
+
+      client.logOn(" 141=Y").exchange(ORDER, "150=0");
+    }
+  }
+
+  private static void rebootGateway(GatewayCluster venue) throws IOException {
+    venue.cluster.kill(GATEWAY);
+    Path memoryMarkerFile = venue.config.countersDirectory().resolve("gateway0.commit-marker");
+    Files.delete(memoryMarkerFile);
+    venue.restartGateway();
+  }
+
+  /** A marker follows the last order. */
+  private static void waitForMarker(GatewayCluster venue) {
+    var leaders = new LeaderLocation(venue.config, venue.config.gateways().getFirst());
+    waitUntil(
+        () -> venue.runCommand("tail", "--from", leaders.queryFinalStep(1)).contains(",cancel,"));
+  }
+}
