@@ -68,3 +68,22 @@ and write. It covered the rows above and these, and also found no missing orderi
 | Without direct I/O, the pages of a failed flush stay cached and count as clean. A restarted replica would read blocks that are not on the disk, and its own flush would succeed. | Shown on ext4 on a full loop device, with plain system calls: the first `fdatasync` failed, a new descriptor read all 24 MiB, and its `fdatasync` succeeded. After `POSIX_FADV_DONTNEED` the read failed. A replica now evicts its files when it locks the directory. `FileSystemDiskTest` checks the eviction; no replica was run on that device. |
 | `fsync(2)` does not cover a directory's own entry, and the parent was synced only if the same process had created the directory. | It is now synced at each start, if it is accessible. Checked with `strace`. |
 | After `EMFILE` the connection stays in the backlog, so the selector reports it again at once. | Open. The thread serves its other connections but does not sleep until a descriptor is free. Found by reading. |
+
+## The gateway's libraries
+
+The gateway was read against the sources of Berkeley DB JE 18.3.12 and QuickFIX/J 2.3.1.
+
+| The library | Outcome | Checked by |
+|---|---|---|
+| JE's `commitSync` calls `fdatasync`, but nothing flushes the directory. Recovery reads through the page cache. | [Fixed](bugs/gateway-store-files-not-durable.md) | `strace`, `StoreDurabilityTest` |
+| A failed write or flush invalidates JE's environment, also for a commit in progress on another thread. | Nothing is released, and the gateway exits. A commit that ends between another thread's failed flush and that invalidation would miss the error. | Reading; `StoreDurabilityTest`, with an injected invalidation |
+| A write to a full disk fails in the same way. | The gateway exits. After a restart with free space, its orders equalled the book's. | A gateway on a filled tmpfs |
+| An interrupt during I/O invalidates the environment. | Nothing interrupts the session thread or the store's writer. | Reading |
+| JE's cleaner holds a read lock during I/O, and the default lock timeout is 500 ms. | [Commits wait longer](bugs/lock-timeout-ends-gateway.md). Keys that a commit writes are read from memory. | `StoreTest` |
+| JE verifies checksums on reads, but truncates the last file at the first mismatch. | [`LastLogFile`](bugs/torn-sector-blocks-gateway-store.md) checks it first. | `StoreTest` |
+| QuickFIX/J's parser drops fields after a wrong data length, and the first of two equal header tags. ApplVerID selects a dictionary. | [Fixed](bugs/fix-parser-drops-fields.md) | `MessageValidationTest` |
+| It resets the store before it verifies a Logon. | [Fixed](bugs/refused-logon-resets-numbers.md) | The same |
+| It prefers a dictionary in the working directory. | [Fixed](bugs/fix-dictionary-from-working-directory.md) | The same |
+| It counts lengths and checksums in ISO 8859-1 characters. | The sockets use that character set, and the configured symbol is ASCII. | Reading |
+| It validates only the syntax of a timestamp. | A SendingTime that is no valid time ends the connection instead of getting a Reject. The request is not applied. | Reading |
+| Parsing only reads the dictionary, and a message is not thread-safe. | The reading threads share one dictionary, and pass each message through a queue. | Reading |

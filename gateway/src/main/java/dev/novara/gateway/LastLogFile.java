@@ -2,7 +2,6 @@ package dev.novara.gateway;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Comparator.naturalOrder;
 
 import com.sleepycat.je.log.LogEntryType;
 import dev.novara.protocol.NovaraException;
@@ -14,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.Adler32;
 
 /**
@@ -39,14 +37,11 @@ final class LastLogFile {
 
   /** Throws if a marker or a later transaction shows that a damaged transaction was flushed. */
   static void checkDamage(Path directory, Path... markerFiles) throws IOException {
-    Path file;
-    try (Stream<Path> files = Files.list(directory)) {
-      file =
-          files.filter(path -> path.toString().endsWith(".jdb")).max(naturalOrder()).orElse(null);
-    }
-    if (file == null) {
+    List<Path> files = StoreDirectory.listLogFiles(directory);
+    if (files.isEmpty()) {
       return;
     }
+    Path file = files.getLast();
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(LITTLE_ENDIAN);
     int commitEnd = skipIntactEntries(bytes);
     if (!bytes.hasRemaining()) {

@@ -21,7 +21,12 @@ final class PrivateFiles {
   /** Renames {@code source} durably, within its directory. */
   static void moveFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel channel = FileChannel.open(target.resolveSibling(""))) {
+    flushPath(target.resolveSibling(""));
+  }
+
+  /** Flushes a file, or the entries of a directory. */
+  static void flushPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
   }

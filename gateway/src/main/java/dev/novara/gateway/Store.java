@@ -86,6 +86,7 @@ final class Store implements AutoCloseable {
           .setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
 
   private final ProcessLock lock;
+  private final StoreDirectory files;
   private final Environment environment;
   private final Database database;
   private final CommitMarker diskMarker;
@@ -158,7 +159,9 @@ final class Store implements AutoCloseable {
     config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
     // Beside a running gateway, the check would take a commit that is being written for damage.
     lock = ProcessLock.acquire(directory.resolve("lock"), directory.toString());
+    files = new StoreDirectory(directory);
     try {
+      files.prepareRecovery();
       LastLogFile.checkDamage(directory, diskMarkerFile, memoryMarkerFile);
       environment = new Environment(directory.toFile(), config);
     } catch (NovaraException exception) {
@@ -342,6 +345,7 @@ final class Store implements AutoCloseable {
           }
         });
     transaction.commitSync();
+    files.flushNewEntries(environment);
   }
 
   private FirmCounters loadCounters(int firm) {

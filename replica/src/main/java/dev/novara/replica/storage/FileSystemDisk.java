@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.PageCache;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;

@@ -1,10 +1,9 @@
-package dev.novara.replica.storage;
+package dev.novara.protocol.runtime;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.novara.protocol.runtime.Libc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -16,7 +15,7 @@ import java.nio.file.Path;
  * reached the disk, and mark them clean. A later process would read them, and its own flush would
  * succeed (journal/platform-assumptions.md).
  */
-final class PageCache {
+public final class PageCache {
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
 
@@ -34,7 +33,7 @@ final class PageCache {
   private PageCache() {}
 
   /** Evicts the clean pages of {@code path}. A file that cannot be opened cannot be read either. */
-  static void evictFile(Path path) {
+  public static void evictFile(Path path) {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
       if (descriptor >= 0) {
