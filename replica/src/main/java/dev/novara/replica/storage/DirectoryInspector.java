@@ -52,7 +52,7 @@ final class DirectoryInspector implements StoredLog.Visitor {
     }
     DirectoryInspection inspection = directory.inspectDirectory();
     if (hasMetadata && !StoredFile.listArchivedFiles(disk).isEmpty()) {
-      archive.inspectArchive(StoredLog.openWithArchive(disk));
+      archive.inspectArchive(StoredLog.openWithArchive(disk), false);
       inspection.defects().addAll(archive.defects);
       inspection.notes().addAll(archive.notes);
     }
@@ -122,7 +122,7 @@ final class DirectoryInspector implements StoredLog.Visitor {
 
   private DirectoryInspection inspectArchiveCopy() {
     StoredLog storedLog = StoredLog.openWithArchive(disk);
-    List<DirectoryInspection.Snapshot> snapshots = inspectArchive(storedLog);
+    List<DirectoryInspection.Snapshot> snapshots = inspectArchive(storedLog, true);
     storedLog.visitBlocks(0, this);
     defects.addAll(storedLog.listRangeDefects(0));
     String lossDefect = storedLog.findLossDefect();
@@ -135,14 +135,8 @@ final class DirectoryInspector implements StoredLog.Visitor {
   }
 
   /** A damaged segment that the replica had discarded is no defect if others hold its blocks. */
-  private List<DirectoryInspection.Snapshot> inspectArchive(StoredLog storedLog) {
-    storedLog.visitArchivedBlocks(
-        0,
-        this,
-        lastStep ->
-            notes.add(
-                "steps %d to %d are not in the archive"
-                    .formatted(cursor.getLastStep() + 1, lastStep)));
+  private List<DirectoryInspection.Snapshot> inspectArchive(StoredLog storedLog, boolean isCopy) {
+    storedLog.visitArchivedBlocks(0, this, lastStep -> reportGap(lastStep, isCopy));
     List<StoredFile> files = storedLog.listArchivedFiles();
     for (StoredFile file : files) {
       if (file.isSegment() && file.hasWrongDigest()) {
@@ -151,6 +145,17 @@ final class DirectoryInspector implements StoredLog.Visitor {
     }
     return inspectSnapshots(
         SnapshotCandidates.sortNewestFirst(files, null).reverseOrder(), StoredFile::getLocation);
+  }
+
+  /** The oldest files may be deleted, and a replica can skip steps by a peer's snapshot. */
+  private void reportGap(long lastStep, boolean isCopy) {
+    String finding =
+        "steps %d to %d are not in the archive".formatted(cursor.getLastStep() + 1, lastStep);
+    if (isCopy && stepCount > 0) {
+      defects.add(finding + "; add their files from the archive of a replica that has them");
+    } else {
+      notes.add(finding);
+    }
   }
 
   private DirectoryInspection.Log describeLog(long firstIndex) {

@@ -150,7 +150,14 @@ final class LogArchiveTest {
     assertThat(readPositions(copy))
         .hasSize((int) (lastIndex - gapBlockCount))
         .isSubsetOf(chain.getPositions());
-    assertThat(DirectoryInspection.inspect(copy).defects()).isEmpty();
+    assertThat(DirectoryInspection.inspect(copy).defects())
+        .singleElement()
+        .asString()
+        .startsWith(
+            "steps %d to %d are not in the archive"
+                .formatted(
+                    chain.getBlock(countArchived(0)).getLastStep() + 1,
+                    chain.getBlock(countArchived(0) + gapBlockCount).getLastStep()));
   }
 
   @Test
@@ -446,6 +453,28 @@ final class LogArchiveTest {
     ArchivedRange.createFile(interleaved, 1, 2, names, 1);
 
     assertThat(shared.listFiles()).singleElement().asString().endsWith(".range");
+  }
+
+  @Test
+  void copyOfAnArchiveThatLacksAMiddlePruneIsDamaged() throws Exception {
+    List<String> earlierNames = List.copyOf(disk.listArchivedFiles());
+    appendFinalDay(directory, chain);
+    directory.archiveSegments(Long.MAX_VALUE);
+    var middleNames = new ArrayList<>(disk.listArchivedFiles());
+    middleNames.removeAll(earlierNames);
+    appendFinalDay(directory, chain);
+    directory.archiveSegments(Long.MAX_VALUE);
+    SimulatedDisk copy = StoredBytes.createDisk(StoredBytes.readFiles(disk.openArchive()));
+    assertThat(DirectoryInspection.inspect(copy).defects()).isEmpty();
+
+    middleNames.forEach(copy::delete);
+
+    assertThat(DirectoryInspection.inspect(copy).defects())
+        .singleElement()
+        .asString()
+        .contains("are not in the archive");
+    earlierNames.forEach(copy::delete);
+    assertThat(DirectoryInspection.inspect(copy).defects()).isEmpty();
   }
 
   @Test
