@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -350,6 +351,41 @@ class DisconnectScenarioTest {
     scenario.runMillis(2 * TIMEOUT_MILLIS);
 
     assertThat(countOrders()).isOne();
+  }
+
+  @Test
+  void handoverDuringACancelDoesNotRepeatIt() {
+    scenario.setOffering(false);
+    registerAndRestOrder();
+    for (int count = 0; count < 40; count++) {
+      scenario.applyRequest(createOrder());
+    }
+    SequencerService active = scenario.getActive();
+    client.disable();
+    assertThat(
+            cluster
+                .environment
+                .scheduler()
+                .runUntil(active::hasPendingStep, 2L * TIMEOUT_MILLIS * Profile.MILLISECOND))
+        .isTrue();
+
+    active.requestHandover();
+    scenario.runMillis(3 * TIMEOUT_MILLIS);
+
+    List<Long> cancelSteps =
+        LongStream.rangeClosed(1, cluster.finalLog.getLastStep())
+            .filter(step -> getStepType(step) == OrderType.DISCONNECT_CANCEL)
+            .boxed()
+            .toList();
+    assertThat(cancelSteps).hasSize(1);
+    long cancelStep = cancelSteps.getFirst();
+    assertThat(getStepType(cancelStep + 1)).isEqualTo(OrderType.CONTROL);
+    assertThat(cluster.finalLog.getStep(cancelStep + 1).result().epoch())
+        .isGreaterThan(cluster.finalLog.getStep(cancelStep).result().epoch());
+  }
+
+  private int getStepType(long step) {
+    return StepBatch.unpackType(cluster.finalLog.getStep(step).input().header());
   }
 
   /** Compares the firm's orders with a model after each of a drawn series of faults and moves. */

@@ -3,6 +3,7 @@ package dev.novara.replica.feed;
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepListener;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
@@ -30,6 +31,7 @@ final class BookFollower implements AutoCloseable {
   private BlockHeader block = new BlockHeader();
   private StepBatch steps = new StepBatch(0);
   private int nextStepIndex;
+  private boolean isAtDisconnectCancel;
   private long blockTradeCount;
   private long blockTradedQuantity;
 
@@ -72,6 +74,7 @@ final class BookFollower implements AutoCloseable {
       prefix = LogPrefix.EMPTY;
     }
     cursor.setPosition(prefix.position());
+    isAtDisconnectCancel = false;
     steps.setCount(0);
     nextStepIndex = 0;
     return seekNextBlock();
@@ -127,6 +130,9 @@ final class BookFollower implements AutoCloseable {
   private void beginBlock(BlockHeader nextBlock) {
     block = nextBlock;
     steps = decoder.decodeSteps(block);
+    if (steps.getCount() > 0) {
+      isAtDisconnectCancel = steps.getType(steps.getCount() - 1) == OrderType.DISCONNECT_CANCEL;
+    }
     writer.beginBlock(block, steps);
     cursor.advanceTo(block);
     nextStepIndex = 0;
@@ -139,6 +145,11 @@ final class BookFollower implements AutoCloseable {
 
   long getBlockLastStep() {
     return cursor.getLastStep();
+  }
+
+  /** Returns whether the last step that was read is a cancel on disconnect. */
+  boolean isAtDisconnectCancel() {
+    return isAtDisconnectCancel;
   }
 
   boolean isBlockApplied() {

@@ -85,6 +85,10 @@ final class SnapshotTaker implements AutoCloseable {
       if (follower.getBlockLastStep() < dueStep && !isDueAfterRoll(follower)) {
         return 0;
       }
+      if (follower.isAtDisconnectCancel()) {
+        // A snapshot would not tell a sequencer that its next step must end the registration.
+        return 0;
+      }
       writerPosition = follower.getPosition();
       EpochHistory history = directory.getLog().getEpochHistory();
       if (history.getEpochOfBlock(writerPosition.blockIndex()) != writerPosition.epoch()) {

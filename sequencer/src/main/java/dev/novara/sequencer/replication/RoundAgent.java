@@ -2,7 +2,11 @@ package dev.novara.sequencer.replication;
 
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.BookSnapshot;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.StepBatch;
 import dev.novara.sequencer.control.InitialLimits;
+import dev.novara.sequencer.control.VenueStepSink;
 import dev.novara.sequencer.replication.BookUpdateQueue.Update;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.RoundEngine;
@@ -60,7 +64,10 @@ public final class RoundAgent implements Agent {
       isStopping = true;
       engine.deactivate();
     }
-    initialLimits.requestMissingLimit(epoch);
+    // All other steps of the venue wait for the limits, and so for the end of that registration.
+    if (engine.getDisconnectedFirm() < 0) {
+      initialLimits.requestMissingLimit(epoch);
+    }
     int workCount = engine.doWork();
     if (isStopping && workCount > 0) {
       hasStopProgress.setRelease(true);
@@ -88,8 +95,11 @@ public final class RoundAgent implements Agent {
     }
     if (update.snapshot != null) {
       loadSnapshot(update.snapshot);
+      engine.recordLastStep(0);
     } else if (update.steps.getCount() > 0) {
       book.applyAll(update.steps);
+      int lastIndex = update.steps.getCount() - 1;
+      engine.recordLastStep(update.steps.getWords()[lastIndex * StepBatch.WORDS_PER_STEP]);
     }
     checkLastStep(update.lastStep);
     if (update.startedEpoch != 0) {
@@ -120,7 +130,17 @@ public final class RoundAgent implements Agent {
     epoch = startedEpoch;
     isStopping = false;
     if (engine.activate(epoch)) {
+      completeDisconnect();
       queues.setWord(Word.ACTIVE_EPOCH, epoch);
+    }
+  }
+
+  /** Ends the registration whose cancel was the last step of the previous epoch. */
+  private void completeDisconnect() {
+    int firm = engine.getDisconnectedFirm();
+    if (firm >= 0) {
+      VenueStepSink sink = engine::requestVenueStep;
+      sink.requestControl(ControlStep.create(ControlKind.SET_CANCEL_ON_DISCONNECT, firm));
     }
   }
 

@@ -62,6 +62,9 @@ public final class RoundEngine implements Agent {
   /** The index of the first word of that request that is not committed. */
   private int venueWordIndex;
 
+  /** The firm whose cancel on disconnect is the book's last step, or -1. */
+  private int disconnectedFirm = -1;
+
   private State state = State.INACTIVE;
 
   private long nextCounterNanos;
@@ -148,6 +151,17 @@ public final class RoundEngine implements Agent {
    */
   public boolean requestVenueStep(long... words) {
     return venueStep.get() == null && venueStep.compareAndSet(null, words);
+  }
+
+  /** Takes the header of the book's last step, or 0 if it is unknown. */
+  public void recordLastStep(long header) {
+    boolean isCancel = StepBatch.unpackType(header) == OrderType.DISCONNECT_CANCEL;
+    disconnectedFirm = isCancel ? StepBatch.unpackFirm(header) : -1;
+  }
+
+  /** Returns the firm whose registration the next step must end, or -1. */
+  public int getDisconnectedFirm() {
+    return disconnectedFirm;
   }
 
   /** Returns the gate, which another thread than the round thread writes. */
@@ -368,6 +382,7 @@ public final class RoundEngine implements Agent {
     book.apply(header, words[index + 1], words[index + 2], words[index + 3]);
     if (commit(Long.MIN_VALUE, startNanos, 1)) {
       firmGate.revokePermits();
+      recordLastStep(header);
       venueWordIndex = (index + StepBatch.WORDS_PER_STEP) % words.length;
       if (venueWordIndex == 0) {
         venueStep.set(null);
