@@ -160,10 +160,30 @@ final class Candidacy {
   /** Returns an epoch above {@code minPromise} for the next election. It is never used again. */
   int takeNextEpoch(int minPromise) {
     hasQuorum = false;
+    markDisconnectedLeaders();
     lastOwnEpoch =
         settings.getNextEpoch(
             Math.max(minPromise, Math.max(highestEpoch, lastOwnEpoch)), sequencerIndex);
     return lastOwnEpoch;
+  }
+
+  /** A leader's report outlives it, and the election overwrites the bindings that show its exit. */
+  private void markDisconnectedLeaders() {
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport other = reports.getReport(index);
+      if (other.isConnectedLeader()
+          && (other.getEpoch() == replaceableEpoch || !hasBoundQuorum(other.getEpoch()))) {
+        other.markDisconnected();
+      }
+    }
+  }
+
+  private boolean hasBoundQuorum(int epoch) {
+    int boundCount = 0;
+    for (ReplicaSession session : sessions) {
+      boundCount += session.isBound() && session.getPromisedEpoch() == epoch ? 1 : 0;
+    }
+    return boundCount >= Limits.QUORUM_SIZE;
   }
 
   /** Ends the back-off, because this or another sequencer serves. */

@@ -126,6 +126,11 @@ public record ConsensusSettings(
     return 10 * electionTimeoutNanos;
   }
 
+  /** Returns how long a repair request is valid. The sequencer sends no other one meanwhile. */
+  public long getRepairTimeoutNanos() {
+    return getProgressTimeoutNanos();
+  }
+
   /** Returns how long a connection may be silent before it is replaced. */
   long getConnectionTimeoutNanos() {
     return 20 * electionTimeoutNanos;

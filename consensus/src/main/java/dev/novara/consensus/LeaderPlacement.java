@@ -50,7 +50,7 @@ final class LeaderPlacement {
     for (int index = 0; index < reports.getCount(); index++) {
       SequencerReport other = reports.getReport(index);
       if (other.isPresent(nowNanos)
-          && (other.canTakeOver() || other.getState() == SequencerState.ACTIVE)
+          && (other.canTakeOver() || other.isConnectedLeader())
           && other.compareDemand(own) >= 0) {
         return true;
       }

@@ -65,7 +65,7 @@ final class RepairScheduler {
     if (damaged != null && voterCount > Limits.QUORUM_SIZE) {
       requestRepair(damaged, 0);
       // The replica closes its connections, and must be seen as empty before the next repair.
-      nextRequestNanos = nowNanos + settings.getProgressTimeoutNanos();
+      nextRequestNanos = nowNanos + settings.getRepairTimeoutNanos();
     }
   }
 

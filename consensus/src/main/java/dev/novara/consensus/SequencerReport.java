@@ -15,6 +15,7 @@ public final class SequencerReport {
 
   private long lastMessageNanos;
   private boolean isKnown;
+  private boolean isDisconnected;
   private long appliedStep;
   private long lastStep;
   private long finalStep;
@@ -45,6 +46,7 @@ public final class SequencerReport {
     reportNanos = report.reportNanos();
     lastMessageNanos = nowNanos;
     isKnown = true;
+    isDisconnected = false;
     setProgress(report.state(), report.epoch(), report.appliedStep(), report.syncedCount());
     setLog(report.lastStep(), report.finalStep());
     laneDirectoryId = report.laneDirectoryId();
@@ -137,6 +139,16 @@ public final class SequencerReport {
   /** Returns whether the sequencer is a candidate for an epoch or has won it. */
   boolean holdsEpoch() {
     return state == SequencerState.ELECTING || state == SequencerState.ACTIVE;
+  }
+
+  /** Records that the sequencer has exited or lost its replicas. A newer report reverts it. */
+  void markDisconnected() {
+    isDisconnected = true;
+  }
+
+  /** Returns whether the sequencer is active, and not known to be disconnected. */
+  boolean isConnectedLeader() {
+    return state == SequencerState.ACTIVE && !isDisconnected;
   }
 
   /** Returns whether this standby can serve at once, with compiled code or without. */

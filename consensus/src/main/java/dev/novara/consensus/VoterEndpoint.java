@@ -43,7 +43,11 @@ public final class VoterEndpoint implements Network.Handler {
     final HistoryReceiver historyReceiver = new HistoryReceiver();
     long reportNanos;
 
+    /** On this replica's clock: the sequencer sent its last heartbeat at this time or later. */
+    long heartbeatSendNanos;
+
     SequencerLink(long nowNanos) {
+      heartbeatSendNanos = nowNanos;
       reportNanos = nowNanos;
     }
   }
@@ -227,6 +231,7 @@ public final class VoterEndpoint implements Network.Handler {
           voter.onAppend(connection, reader.readFields(append), reader);
       case HeartbeatDecoder.TEMPLATE_ID -> {
         voter.onFencingToken(reader.readFields(heartbeat).fencingToken());
+        getLink(connection).heartbeatSendNanos = heartbeat.replicaClockNanos();
         voter.onHeartbeat(
             connection, heartbeat.epoch(), heartbeat.replicaClockNanos(), clock.nanoTime());
       }
@@ -263,11 +268,23 @@ public final class VoterEndpoint implements Network.Handler {
         reader.readFields(controlResponse);
         controlClients.forEach(reader::tryForward);
       }
-      case RepairRequestDecoder.TEMPLATE_ID ->
-          storage.permitRepair(reader.readFields(repairRequest).lostBlockIndex());
+      case RepairRequestDecoder.TEMPLATE_ID -> onRepairRequest(connection);
       case ResignDecoder.TEMPLATE_ID ->
           voter.onResign(connection, reader.readFields(resign).epoch());
       default -> onFetchMessage(connection, templateId);
+    }
+  }
+
+  /** After a delay or an election, the quorum may need this replica. The sequencer asks again. */
+  private void onRepairRequest(Connection connection) {
+    long lostBlockIndex = reader.readFields(repairRequest).lostBlockIndex();
+    long maxAgeNanos = clock.nanoTime() - getLink(connection).heartbeatSendNanos;
+    if (lostBlockIndex != 0
+        || (connection == voter.getSequencerConnection()
+            && maxAgeNanos < settings.getRepairTimeoutNanos())) {
+      storage.permitRepair(lostBlockIndex);
+    } else {
+      eventLog.log("ignoring an outdated repair request");
     }
   }
 

@@ -197,7 +197,7 @@ final class DiskVoterStorage implements VoterStorage {
   @Override
   public void permitRepair(long lostBlockIndex) {
     if (lostBlockIndex == 0) {
-      directory.permitRepair();
+      flushAgent.requestRepair();
     } else {
       directory.abandonBlock(lostBlockIndex);
     }

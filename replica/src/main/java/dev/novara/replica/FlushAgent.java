@@ -9,6 +9,7 @@ import dev.novara.replica.storage.DiskFullException;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.status.AtomicCounter;
@@ -39,6 +40,9 @@ final class FlushAgent implements Agent {
   private final AtomicCounter flushNanos;
   private final AtomicCounter maxFlushNanos;
   private final AtomicCounter logBytes;
+
+  /** When the open repair request arrived, or null. */
+  private final AtomicReference<@Nullable Long> repairRequestNanos = new AtomicReference<>();
 
   private volatile @Nullable Task task;
   private volatile long appendedBlockIndex;
@@ -75,6 +79,11 @@ final class FlushAgent implements Agent {
 
   void submitTask(Task newTask) {
     task = newTask;
+  }
+
+  /** The request expires if a blocked flush or a full disk delays it by the repair timeout. */
+  void requestRepair() {
+    repairRequestNanos.set(clock.nanoTime());
   }
 
   boolean hasTask() {
@@ -187,6 +196,13 @@ final class FlushAgent implements Agent {
   }
 
   private int discardDamagedBlocks() {
+    Long requestNanos = repairRequestNanos.get();
+    if (requestNanos != null) {
+      repairRequestNanos.set(null);
+      if (clock.nanoTime() - requestNanos < settings.getRepairTimeoutNanos()) {
+        directory.permitRepair();
+      }
+    }
     isDiscarding = true;
     if (!directory.discardDamagedBlocks()) {
       isDiscarding = false;

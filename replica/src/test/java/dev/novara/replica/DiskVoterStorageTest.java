@@ -11,6 +11,7 @@ import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.WakeUpSignal;
+import dev.novara.replica.storage.DamagedDirectory;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
@@ -28,6 +29,7 @@ class DiskVoterStorageTest {
   private static final int TAIL_BYTES = 1 << 16;
 
   private final SimulatedDisk disk = new SimulatedDisk(1);
+  private long nowNanos;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -74,17 +76,31 @@ class DiskVoterStorageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repairRequestExpiresWhileTheFlushThreadIsBlocked(boolean isExpired) throws Exception {
+    try (ReplicaDirectory directory = DamagedDirectory.openDirectory()) {
+      FlushAgent flushAgent = createFlushAgent(directory);
+      createStorage(directory, flushAgent).permitRepair(0);
+
+      nowNanos += isExpired ? 10_000 : 9_999;
+      flushAgent.doWork();
+
+      assertThat(flushAgent.isDamageReported()).isEqualTo(!isExpired);
+    }
+  }
+
   private ReplicaDirectory openDirectory() {
     return ReplicaDirectory.open(
         disk, new ReplicaIdentity(1, 0, VENUE), StorageSettings.SMALL, () -> 0);
   }
 
-  private static FlushAgent createFlushAgent(ReplicaDirectory directory) {
+  private FlushAgent createFlushAgent(ReplicaDirectory directory) {
     var addresses =
         Collections.nCopies(Limits.REPLICA_COUNT, InetSocketAddress.createUnresolved("unused", 1));
     var settings = new ConsensusSettings(VENUE, addresses, 1, 1000, 1000, 1000, 100, 1, TAIL_BYTES);
     return new FlushAgent(
-        settings, directory, () -> 0, () -> {}, Counters.createInMemory(), (_, _) -> {});
+        settings, directory, () -> nowNanos, () -> {}, Counters.createInMemory(), (_, _) -> {});
   }
 
   private static DiskVoterStorage createStorage(ReplicaDirectory directory, FlushAgent flushAgent) {
