@@ -2,6 +2,7 @@ package dev.novara.replica.storage;
 
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.block.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,10 @@ public record DirectoryInspection(
       int promisedEpoch,
       boolean isEmpty) {}
 
-  /** The readable blocks. The last ones may not be final. */
+  /**
+   * The readable blocks. The last ones may not be final. During a repair, the end is that of a
+   * restore, and the counts omit what only the snapshot or archive holds.
+   */
   public record Log(
       long firstBlockIndex,
       long lastBlockIndex,
@@ -54,6 +58,32 @@ public record DirectoryInspection(
    */
   public static DirectoryInspection inspect(Disk disk, boolean isArchiveCopy) {
     return FileNames.retryAfterRemoval(
-        disk, () -> DirectoryInspector.inspectWithArchive(disk, isArchiveCopy));
+        disk,
+        () -> DirectoryInspector.inspectWithArchive(disk, isArchiveCopy).addContinuation(disk));
+  }
+
+  /** Operators choose the source of a restore by its last epoch and step. */
+  private DirectoryInspection addContinuation(Disk disk) {
+    LogContinuation continuation =
+        defects.isEmpty() ? ReplicaBackup.findContinuation(disk, this) : LogContinuation.NONE;
+    LogPosition end = continuation.readBlocks(_ -> {});
+    if (end.blockIndex() <= log.lastBlockIndex) {
+      return this;
+    }
+    return new DirectoryInspection(
+        metadata,
+        new Log(
+            log.firstBlockIndex,
+            end.blockIndex(),
+            end.lastStep(),
+            end.hash().toString(),
+            log.blockCount,
+            log.stepCount,
+            log.blockBytes),
+        continuation.history().getPrefix(end.blockIndex()).entries(),
+        segments,
+        snapshots,
+        defects,
+        notes);
   }
 }

@@ -2,10 +2,12 @@ package dev.novara.replica.storage;
 
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -21,32 +23,44 @@ record LogContinuation(
       new LogContinuation(List.of(), LogPosition.START, EpochHistory.EMPTY, 0);
 
   /**
-   * Takes only blocks of the incarnation of {@code start}, and none unless {@code promisedEpoch} is
-   * of its generation: an archive can hold the steps that a restore gave up.
+   * Takes only a history that ends in the generation of {@code promisedEpoch}: an archive can hold
+   * the steps that a restore gave up.
    */
   static LogContinuation findAfter(Disk disk, LogPrefix start, int promisedEpoch) {
     int generation = Incarnations.getGeneration(promisedEpoch);
     var files = new ArrayList<StoredFile>();
     LogPosition position = start.position();
-    if (position.blockIndex() > 0 && Incarnations.getGeneration(position.epoch()) == generation) {
+    if (position.blockIndex() > 0
+        && (Incarnations.getGeneration(position.epoch()) == generation
+            || !Incarnations.isInitialPromise(promisedEpoch))) {
       files.addAll(StoredFile.listFiles(disk));
       files.addAll(StoredFile.listArchivedFiles(disk));
     }
     var longest = new LogContinuation(files, position, start.history(), position.blockIndex());
+    var incarnations = new TreeSet<Long>();
     for (StoredFile file : files) {
       Disk segment = file.openAsDirectory();
       long finalIndex = file.isSegment() ? new StoredLog(segment).findFinalBlockIndex() : 0;
-      if (finalIndex > longest.finalBlockIndex) {
+      if (finalIndex > position.blockIndex()) {
         // The epochs of the blocks after any damage are unknown.
         LogPrefix intact = LogRecovery.findIntactPrefix(segment, Long.MAX_VALUE, 0).end();
         EpochHistory history = intact.history();
         finalIndex = Math.min(finalIndex, intact.position().blockIndex());
-        if (finalIndex > longest.finalBlockIndex
+        if (finalIndex > position.blockIndex()
             && ArchiveReader.isPrefixOf(start, history, finalIndex)
             && Incarnations.getGeneration(history.getEpochOfBlock(finalIndex)) == generation) {
-          longest = new LogContinuation(files, position, history, finalIndex);
+          incarnations.add(history.getIncarnation(history.getEpochOfBlock(finalIndex)));
+          if (finalIndex > longest.finalBlockIndex) {
+            longest = new LogContinuation(files, position, history, finalIndex);
+          }
         }
       }
+    }
+    if (incarnations.size() > 1) {
+      throw new NovaraException(
+          ("the archive of %s continues its log with the incarnations %s of several restores:"
+                  + " move away the files of those that were given up")
+              .formatted(disk.getLocation(), incarnations));
     }
     return longest;
   }

@@ -122,13 +122,7 @@ public final class ReplicaBackup {
         Incarnations.getInitialPromise(Incarnations.getGeneration(stored.promisedEpoch()) + 1);
     DirectoryInspection verified = BackupVerifier.verifyFiles(backup, backup.getLocation());
     LogPrefix snapshot = findSnapshotAfterLog(backup, verified);
-    LogContinuation continuation =
-        stored.isEmpty()
-            ? LogContinuation.findAfter(
-                backup,
-                snapshot == null ? findIntactLog(backup).end() : snapshot,
-                stored.promisedEpoch())
-            : LogContinuation.NONE;
+    LogContinuation continuation = findContinuation(backup, verified);
     LogPosition recoveredEnd = continuation.readBlocks(_ -> {});
     Contents contents =
         chooseContents(backup, verified.log(), recoveredEnd, keptStep, stored.isEmpty());
@@ -174,6 +168,17 @@ public final class ReplicaBackup {
     LogPrefix snapshot = new StoredLog(disk).openSnapshots().findNewestPrefix();
     checkReadsAgree(disk, "newest snapshot", blockIndex, snapshot.position().blockIndex());
     return snapshot;
+  }
+
+  /** Returns what a restore adds to the log of a directory with the empty flag. */
+  static LogContinuation findContinuation(Disk disk, DirectoryInspection verified) {
+    DirectoryInspection.Metadata metadata = verified.metadata();
+    if (metadata == null || !metadata.isEmpty()) {
+      return LogContinuation.NONE;
+    }
+    LogPrefix snapshot = findSnapshotAfterLog(disk, verified);
+    return LogContinuation.findAfter(
+        disk, snapshot == null ? findIntactLog(disk).end() : snapshot, metadata.promisedEpoch());
   }
 
   /** With a {@code snapshotAfterLog}, no segment is copied, and the log continues after it. */

@@ -164,7 +164,22 @@ public final class StoredLog {
         rangeDefects.isEmpty()
             ? BackupVerifier.findDefect(disk, chain.segments(), end.blockIndex())
             : rangeDefects.getFirst();
-    return defect == null ? findSnapshotGapDefect(end.lastStep()) : defect;
+    defect = defect == null ? findSnapshotGapDefect(end.lastStep()) : defect;
+    return defect == null ? findDiscardedBlocksDefect() : defect;
+  }
+
+  private @Nullable String findDiscardedBlocksDefect() {
+    ReplicaMetadata.StoredCopies stored = ReplicaMetadata.readCopies(disk);
+    if (stored == null || !stored.newest().isEmpty()) {
+      return null;
+    }
+    LogPrefix end = LogRecovery.findIntactPrefix(disk, Long.MAX_VALUE, 0).end();
+    long finalIndex =
+        LogContinuation.findAfter(disk, end, stored.newest().promisedEpoch()).finalBlockIndex();
+    return finalIndex > end.position().blockIndex()
+        ? "a repair has cut the log after step %d, before the final block %d"
+            .formatted(end.position().lastStep(), finalIndex)
+        : null;
   }
 
   /** A repair truncates the log before a damaged block, and keeps the later snapshots. */

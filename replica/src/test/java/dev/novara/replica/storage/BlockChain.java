@@ -3,6 +3,7 @@ package dev.novara.replica.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
@@ -118,6 +119,11 @@ final class BlockChain {
       directory.getLog().flush();
       directory.getMaintenanceAgent().doWork();
     }
+  }
+
+  /** Makes the next block start an epoch of {@code generation}. */
+  void startGeneration(int generation) {
+    lastEpoch = Math.max(lastEpoch, Incarnations.getInitialPromise(generation));
   }
 
   void truncate(long lastBlockIndex) {

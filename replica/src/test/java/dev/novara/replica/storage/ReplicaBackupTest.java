@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.LogPosition;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.Arrays;
 import java.util.List;
@@ -289,6 +290,33 @@ class ReplicaBackupTest {
             chain
                 .getPositions()
                 .subList(hasRefetchedSnapshotBlocks ? 0 : snapshotIndex, lastFinalIndex));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void inspectionOfADirectoryUnderRepairShowsWhatARestoreKeeps(int generation) throws Exception {
+    int snapshotIndex = chain.getBlockCount();
+    chain.startGeneration(generation);
+    LogPosition end = chain.getBlock(appendFinalAndUndecidedBlocks()).getPosition();
+    beginRepair(2, snapshotIndex);
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      directory.getMetadata().storePromise(end.epoch() + 100, 0);
+    }
+
+    DirectoryInspection inspection = DirectoryInspection.inspect(source);
+    restoreBackup(source, List.of(target), OptionalLong.of(end.lastStep()));
+
+    assertThat(new StoredLog(target).findFinalStep()).isEqualTo(end.lastStep());
+    assertThat(inspection.log().lastStep()).isEqualTo(end.lastStep());
+    assertThat(inspection.epochs().getLast().epoch()).isEqualTo(end.epoch());
+  }
+
+  @Test
+  void readerReportsTheFinalStepsThatARepairAfterTheSnapshotDiscarded() throws Exception {
+    appendFinalAndUndecidedBlocks();
+    beginRepair(2, 1);
+
+    assertThat(StoredLog.openWithArchive(source).findLossDefect()).contains("a repair");
   }
 
   /** The archive continues the snapshot, but with the steps that an earlier restore gave up. */
