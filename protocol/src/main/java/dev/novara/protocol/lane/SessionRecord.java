@@ -65,7 +65,8 @@ public final class SessionRecord {
 
   /** Returns whether the last heartbeat counts for {@code firm}, even if it was then released. */
   public boolean isHeartbeatForFirm(int firm) {
-    return getDisconnectTimeoutNanos(firm) != 0 || getFirmState(firm) == RELEASED;
+    long firmState = getFirmState(firm);
+    return firmState == RELEASED || (firmState != 0 && getDisconnectTimeoutNanos(firm) != 0);
   }
 
   public boolean isRequestPending() {

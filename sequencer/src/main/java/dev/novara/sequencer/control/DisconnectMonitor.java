@@ -222,6 +222,9 @@ final class DisconnectMonitor {
     watch.scannedRequestId = requestId;
     boolean needsPass = watch.record.isRequestPending() && watch.confirmationStep < 0;
     for (int firm = lane; firm < endFirm; firm += lanes.length) {
+      if (!isNewRequest && !wasRegistered[firm] && !controls.hasFirm(firm)) {
+        continue;
+      }
       long requestedNanos = readRequestedNanos(watch, firm);
       if (!isIsolated) {
         silentNanos[firm] += wasJustConnected[firm] ? firstSilentNanos : elapsedNanos;
