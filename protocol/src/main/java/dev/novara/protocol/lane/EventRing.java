@@ -1,5 +1,10 @@
 package dev.novara.protocol.lane;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+
 /**
  * The order events that one seat publishes to one lane. The writer overwrites old entries and never
  * reads the client's position, so a reader validates what it copied with {@link #isRetained}.
@@ -27,6 +32,19 @@ public final class EventRing {
 
   static long getSizeBytes(int capacity) {
     return HEADER_BYTES + (long) capacity * ENTRY_BYTES;
+  }
+
+  /**
+   * Invalidates a ring of a replaced file. A client that keeps that file would otherwise take the
+   * ring for complete once the lane's damage bit is clear again.
+   */
+  public static void invalidateInFile(FileChannel file, long firstIntactOffset) {
+    ByteBuffer word = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder());
+    try {
+      file.write(word.putLong(0, Long.MAX_VALUE), firstIntactOffset);
+    } catch (IOException _) {
+      // The page is a hole on a full file system. Its tail of 0 invalidates the ring too.
+    }
   }
 
   /** Returns the most entries that the writer stores beyond the published tail; a power of two. */

@@ -1,8 +1,13 @@
 package dev.novara.protocol.lane;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -42,12 +47,23 @@ public final class LaneFileReplacement {
           LaneDirectory.getLanePath(directory, lane, "requests"),
           LaneLayout.getSizeBytes(lanes.getControl().getSettings()));
     }
-    replaceFile(
-        LaneDirectory.getLanePath(directory, lane, "events"),
-        EventFiles.readLaneFileBytes(directory));
-    replaceFile(LaneDirectory.getLanePath(directory, lane, "lock"), 0);
-    Path counterPath = getCounterPath(directory, lane);
-    replaceFile(counterPath, counterPath.toFile().length() + 1);
+    Path eventPath = LaneDirectory.getLanePath(directory, lane, "events");
+    try (var oldEvents = FileChannel.open(eventPath, CREATE, WRITE, NOFOLLOW_LINKS)) {
+      replaceFile(eventPath, EventFiles.readLaneFileBytes(directory));
+      replaceFile(LaneDirectory.getLanePath(directory, lane, "lock"), 0);
+      Path counterPath = getCounterPath(directory, lane);
+      replaceFile(counterPath, counterPath.toFile().length() + 1);
+      invalidateRings(directory, oldEvents);
+    }
+  }
+
+  /** A running sequencer does it for its own ring, which it may yet restart. */
+  private static void invalidateRings(Path directory, FileChannel oldEvents) {
+    try (EventFiles files = EventFiles.open(directory, new long[0])) {
+      for (int seat = 0; seat < files.getSettings().seatCount(); seat++) {
+        EventRing.invalidateInFile(oldEvents, files.getFirstIntactOffset(seat));
+      }
+    }
   }
 
   private static void replaceFile(Path path, long sizeBytes) throws IOException {

@@ -14,7 +14,6 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Path;
@@ -128,12 +127,9 @@ public final class DetachableMapping implements AutoCloseable {
     }
   }
 
-  /** Writes to the file, even while it is detached. It can block as {@link #repairFile} does. */
-  public void writeLong(long offset, long value) throws IOException {
-    file.channel()
-        .write(
-            ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder()).putLong(0, value),
-            offset);
+  /** Returns the open file. A write to it can block as {@link #repairFile} does. */
+  public FileChannel getChannel() {
+    return file.channel();
   }
 
   /** Opens the file that the path names now, for the next {@link #attachFile} of this thread. */

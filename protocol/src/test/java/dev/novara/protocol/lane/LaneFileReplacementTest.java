@@ -63,6 +63,20 @@ class LaneFileReplacementTest {
   }
 
   @Test
+  void revocationInvalidatesTheOldRingOfASequencerThatIsDown() {
+    try (EventFiles oldFiles = EventFiles.openLane(directory, 1)) {
+      assertThat(oldFiles.getRing(1, 0).isRetained(0)).isTrue();
+
+      grants.removeGrant(grant);
+
+      assertThat(oldFiles.getRing(1, 0).isRetained(0)).isFalse();
+    }
+    try (EventFiles newFiles = EventFiles.openLane(directory, 1)) {
+      assertThat(newFiles.getRing(1, 0).isRetained(0)).isTrue();
+    }
+  }
+
+  @Test
   void revocationCreatesANewPrivateLockFile() throws IOException {
     Path lockPath = directory.resolve("lane-1.lock");
     Path oldLockPath = Files.createLink(root.resolve("old.lock"), lockPath);

@@ -1,9 +1,9 @@
 package dev.novara.sequencer.lanefile;
 
+import dev.novara.protocol.lane.EventRing;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.runtime.DetachableMapping;
 import dev.novara.sequencer.publish.RingDamage;
-import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
@@ -119,16 +119,9 @@ final class MappedLane {
     requests.attachFile();
   }
 
-  /**
-   * Invalidates this seat's ring in the open event file. A client that keeps a replaced file would
-   * otherwise take its ring for complete once the lane's damage bit is clear again.
-   */
+  /** Invalidates this seat's ring in the open event file. */
   void invalidateRing(long firstIntactOffset) {
-    try {
-      events.writeLong(firstIntactOffset, Long.MAX_VALUE);
-    } catch (IOException _) {
-      // The page is a hole on a full file system. Its tail of 0 invalidates the ring too.
-    }
+    EventRing.invalidateInFile(events.getChannel(), firstIntactOffset);
   }
 
   /** Opens the files that have replaced the lane's. It must be detached, and not draining. */
