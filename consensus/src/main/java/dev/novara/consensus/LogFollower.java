@@ -204,6 +204,9 @@ final class LogFollower implements LogFetcher.Listener {
       // The source reports its final block from memory, also while its reads block.
       return false;
     }
+    if (source.isReceivingFrame()) {
+      sourceCheckNanos = nowNanos;
+    }
     if (nowNanos - sourceCheckNanos < 2 * settings.getStatusIntervalNanos()) {
       return true;
     }

@@ -68,6 +68,7 @@ public final class ReplicaSession {
   private long flushedStep;
   private long utcMicros;
   private long clockOffsetNanos;
+  private int partialFrameBytes;
 
   ReplicaSession(ConsensusSettings settings, int replicaIndex, Network network, long nowNanos) {
     this.settings = settings;
@@ -82,6 +83,11 @@ public final class ReplicaSession {
   }
 
   void doWork(long nowNanos) {
+    int previousBytes = partialFrameBytes;
+    partialFrameBytes = connection == null ? 0 : connection.getPartialFrameBytes();
+    if (isReceivingFrame() && partialFrameBytes != previousBytes) {
+      lastMessageNanos = nowNanos;
+    }
     if (connection == null) {
       if (nowNanos - connectNanos >= 0) {
         lastMessageNanos = nowNanos;
@@ -96,6 +102,11 @@ public final class ReplicaSession {
       disconnect(nowNanos);
       connectNanos = nowNanos;
     }
+  }
+
+  /** On a slow link, one frame can delay the statuses for many election timeouts. */
+  boolean isReceivingFrame() {
+    return partialFrameBytes > 0;
   }
 
   /** Takes each connection that the network has opened, also those of other sessions. */

@@ -83,6 +83,19 @@ class ReplicaSessionTest {
         .containsExactly(connections.getFirst(), connections.getLast());
   }
 
+  @Test
+  void aFrameThatArrivesSlowlyIsNoSilenceUntilItStops() {
+    for (int count = 0; count < 30; count++) {
+      connections.getFirst().partialFrameBytes++;
+      runTimeouts(1);
+    }
+    assertThat(connections).singleElement().matches(connection -> !connection.isClosed);
+
+    runTimeouts(20);
+
+    assertThat(connections.getFirst().isClosed).isTrue();
+  }
+
   private void runTimeouts(int timeoutCount) {
     for (int count = 0; count < 100 * timeoutCount; count++) {
       nowNanos += TIMEOUT_NANOS / 100;
@@ -92,6 +105,12 @@ class ReplicaSessionTest {
 
   private static final class FakeConnection implements Connection {
     boolean isClosed;
+    int partialFrameBytes;
+
+    @Override
+    public int getPartialFrameBytes() {
+      return partialFrameBytes;
+    }
 
     @Override
     public Principal getPeer() {

@@ -45,6 +45,10 @@ final class FrameReader {
     return byteCount >= 0;
   }
 
+  int getUnreadBytes() {
+    return end - start;
+  }
+
   /** Moves to the next complete frame, and returns false if there is none. */
   boolean nextFrame(FrameCipher cipher) throws ProtocolException {
     if (end - start < PREFIX_BYTES) {

@@ -45,6 +45,11 @@ public interface Network extends AutoCloseable {
     /** Returns the bytes that {@link #send} accepted and the socket has not. */
     int getQueuedBytes();
 
+    /** Returns the received bytes of a frame that is not complete yet. */
+    default int getPartialFrameBytes() {
+      return 0;
+    }
+
     /** Closes the connection. {@code onClosed} follows in a later poll. */
     void close();
 

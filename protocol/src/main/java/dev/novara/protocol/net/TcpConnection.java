@@ -160,6 +160,11 @@ final class TcpConnection implements Network.Connection {
     return frameCount;
   }
 
+  @Override
+  public int getPartialFrameBytes() {
+    return session == null || isClosed() ? 0 : session.buffers.reader.getUnreadBytes();
+  }
+
   /** Writes queued frames, unless the socket was full and has not become writable since. */
   void flush() {
     if (session == null || isClosed() || isWriteBlocked) {
