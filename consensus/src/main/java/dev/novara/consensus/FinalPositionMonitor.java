@@ -28,9 +28,13 @@ final class FinalPositionMonitor {
   }
 
   void expireConfirmation(long nowNanos) {
-    if (nowNanos - confirmationNanos > LagMonitor.MAX_TIMEOUT_NANOS) {
+    if (nowNanos - getExpiryNanos() > 0) {
       requiredBlockIndex = UNKNOWN_INDEX;
     }
+  }
+
+  long getExpiryNanos() {
+    return confirmationNanos + LagMonitor.MAX_TIMEOUT_NANOS;
   }
 
   boolean isCurrent(long finalBlockIndex) {

@@ -539,6 +539,11 @@ public final class Voter {
             Math.min(finalBlockIndex, storage.getFlushedPosition().blockIndex()));
   }
 
+  /** Returns when {@link #hasRecentHeartbeat} ends without another heartbeat. */
+  public long getHeartbeatExpiryNanos() {
+    return positionMonitor.getExpiryNanos();
+  }
+
   /** Returns whether this replica stays far behind the final position, or learns of it late. */
   public boolean isLagging() {
     return lagMonitor.isLagging() && hasSequencer();

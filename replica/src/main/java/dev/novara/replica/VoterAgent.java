@@ -32,6 +32,7 @@ final class VoterAgent implements Agent, VoterView {
   private final AtomicCounter diskFullCounter;
   private volatile boolean hasSequencer;
   private volatile boolean hasRecentHeartbeat;
+  private volatile long heartbeatExpiryNanos;
   private volatile boolean isLagging;
 
   VoterAgent(
@@ -83,6 +84,7 @@ final class VoterAgent implements Agent, VoterView {
     }
     // It confirms the final step, so it is set after that step, and read before it.
     hasRecentHeartbeat = voter.hasRecentHeartbeat();
+    heartbeatExpiryNanos = voter.getHeartbeatExpiryNanos();
     diskFullCounter.setRelease(storage.isDiskFull() ? 1 : 0);
     stateCounter.setRelease(voter.getState().value());
   }
@@ -104,6 +106,11 @@ final class VoterAgent implements Agent, VoterView {
   @Override
   public boolean hasRecentHeartbeat() {
     return hasRecentHeartbeat;
+  }
+
+  @Override
+  public long getHeartbeatExpiryNanos() {
+    return heartbeatExpiryNanos;
   }
 
   @Override

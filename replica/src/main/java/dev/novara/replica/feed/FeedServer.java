@@ -254,7 +254,10 @@ final class FeedServer implements Agent, Network.Handler {
   }
 
   private int serveSubscriptions(long nowNanos) {
-    boolean hasSequencer = voter.hasRecentHeartbeat() && !voter.isLagging();
+    boolean hasSequencer =
+        nowNanos - voter.getHeartbeatExpiryNanos() <= 0
+            && voter.hasRecentHeartbeat()
+            && !voter.isLagging();
     // In this order, the history holds the epoch of every step up to the final step.
     long finalStep = voter.getFinalStep();
     long finalBlockIndex = log.getFinalBlockIndex();

@@ -12,6 +12,9 @@ public interface VoterView {
   /** Returns whether a heartbeat of the last 0.5 s confirms its final position. */
   boolean hasRecentHeartbeat();
 
+  /** Returns when that heartbeat stops being recent, even if the voter's thread does not run. */
+  long getHeartbeatExpiryNanos();
+
   /** Returns whether other replicas have long had final steps that this one has not flushed. */
   boolean isLagging();
 

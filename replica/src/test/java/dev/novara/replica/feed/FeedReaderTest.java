@@ -188,6 +188,19 @@ final class FeedReaderTest extends FeedFixture {
   }
 
   @Test
+  void isNotCurrentOnAReplicaWhoseVoterHasNotRunSinceItsLastHeartbeat() {
+    log.addRandomBlocks(1);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(OPERATOR, 1, ALL);
+    runUntil(subscriber.client::isCurrent);
+
+    replicas.forEach(replica -> replica.isHeartbeatExpired = true);
+    runCycles(TIMEOUT_CYCLES / 2);
+
+    assertThat(subscriber.client.isCurrent()).isFalse();
+  }
+
+  @Test
   void countsFailuresWhileOnlyAPartitionedReplicaIsReachable() {
     log.addRandomBlocks(1);
     applyLog();

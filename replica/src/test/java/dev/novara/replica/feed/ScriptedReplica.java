@@ -25,6 +25,7 @@ final class ScriptedReplica implements VoterView {
   final SimulatedDisk disk = new SimulatedDisk(1);
   ReplicaState state = ReplicaState.SYNCED;
   boolean hasSequencer = true;
+  boolean isHeartbeatExpired;
   long finalStep;
   int promisedEpoch = 9;
   Map<Principal, Long> recordedKeySteps = Map.of();
@@ -150,6 +151,11 @@ final class ScriptedReplica implements VoterView {
   @Override
   public boolean hasRecentHeartbeat() {
     return hasSequencer();
+  }
+
+  @Override
+  public long getHeartbeatExpiryNanos() {
+    return clock.nanoTime() - (isHeartbeatExpired ? 1 : 0);
   }
 
   @Override
