@@ -9,4 +9,3 @@
 - **Cost:** While a replica is silent and the others give no result, a gateway needs up to 5 s instead of 1 s to notice their return. A feed client can have two handshakes open.
 - **Other timeouts, by reading:** A lane's catch-up and a first Logon's queries continue after the Logon's 30 s. The timeouts of a Logout and of a closed connection discard no report or request, because the next Logon recovers them.
 - **Test:** `LeaderLocationTest.aQuorumTellsTheFinalStepOverSlowLinks` and `DelayedLinkTest.connectsIfEveryHandshakeExceedsTheTimeout`, which failed before the fix.
-  The fix changes the simulator's schedules. `KEEP_REVOKED_STEPS` now shows first as a book that differs from the final log, which `PlantedBugTest` accepts too.
