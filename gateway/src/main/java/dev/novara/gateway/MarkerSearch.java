@@ -18,6 +18,7 @@ final class MarkerSearch implements FeedListener {
   private final ClusterConfig config;
   private final int lane;
   private long latestMarkerMillis;
+  private String lastFailure = "";
 
   MarkerSearch(ClusterConfig config, int lane) {
     this.config = config;
@@ -30,32 +31,57 @@ final class MarkerSearch implements FeedListener {
   }
 
   /**
-   * Blocks until it has read {@code firstStep} to {@code lastStep}, or no replica has them. Returns
-   * false if it must be repeated, as for a missing or revoked key.
+   * Blocks until it has read {@code firstStep} to {@code lastStep}, except from the first to the
+   * last that no replica has. Returns false if it must be repeated, as for a missing or revoked
+   * key.
    */
   boolean tryReadSteps(long firstStep, long lastStep) {
+    try {
+      long firstMissingStep = readUntilMissingStep(firstStep, lastStep + 1);
+      if (firstMissingStep > lastStep) {
+        return true;
+      }
+      // No query returns the oldest archived step, so a binary search reads back to it.
+      long lastMissingStep = firstMissingStep;
+      for (long endStep = lastStep + 1; endStep - lastMissingStep > 1; ) {
+        long middleStep = (lastMissingStep + endStep) / 2;
+        long unreadStep = readUntilMissingStep(middleStep, endStep);
+        if (unreadStep < endStep) {
+          lastMissingStep = unreadStep;
+        } else {
+          endStep = middleStep;
+        }
+      }
+      // The latest copy of a store that has held no lane needs none of these steps.
+      LOGGER.log(
+          Level.WARNING,
+          "cannot check lane %d for the markers of a later store in steps %d to %d: %s"
+              .formatted(lane, firstMissingStep, lastMissingStep, lastFailure));
+      return true;
+    } catch (NovaraException _) {
+      return false;
+    }
+  }
+
+  /** Returns the first step that no replica serves, or else the exclusive {@code endStep}. */
+  private long readUntilMissingStep(long firstStep, long endStep) {
     try (var feed =
         FeedClient.create(
             KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
             config.getFeedAddresses(),
             this)) {
       feed.subscribe(firstStep, FeedFilter.OWN_LANE, FeedClient.ANY_INCARNATION);
-      while (feed.getCompleteStep() < lastStep) {
-        feed.poll(FeedClient.DEFAULT_TIMEOUT_NANOS);
+      try {
+        while (feed.getCompleteStep() + 1 < endStep) {
+          feed.poll(FeedClient.DEFAULT_TIMEOUT_NANOS);
+        }
+      } catch (FeedException exception) {
+        if (exception.isKeyRevoked()) {
+          throw exception;
+        }
+        lastFailure = String.valueOf(exception.getMessage());
       }
-      return true;
-    } catch (FeedException exception) {
-      if (exception.isKeyRevoked()) {
-        return false;
-      }
-      // The latest copy of a store that has held no lane needs none of these steps.
-      LOGGER.log(
-          Level.WARNING,
-          "cannot check lane %d for the markers of a later store: %s"
-              .formatted(lane, exception.getMessage()));
-      return true;
-    } catch (NovaraException _) {
-      return false;
+      return Math.min(endStep, feed.getCompleteStep() + 1);
     }
   }
 

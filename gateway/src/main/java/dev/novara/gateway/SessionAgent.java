@@ -194,7 +194,6 @@ final class SessionAgent implements Agent {
       state.isHistoryKnown = point != null;
       if (point != null && store.mayBeOldCopy()) {
         unverifiedLanes.add(lane);
-        store.setMemoryMarkerEnabled(false);
       }
       if (store.mayBeOldCopy()) {
         // The markers since the release can be those of a later state of this store.
@@ -366,7 +365,6 @@ final class SessionAgent implements Agent {
           saveResumePoints();
 
           unverifiedLanes.remove(lane);
-          store.setMemoryMarkerEnabled(unverifiedLanes.isEmpty());
           state.mayRepeatReports = false;
           state.isReturning = false;
           store.deleteValue(Table.RELEASED_LANE, lane, 0L);
@@ -530,6 +528,7 @@ final class SessionAgent implements Agent {
         releases.add(connection.prepareFlush());
       }
     }
+    store.setMemoryMarkerEnabled(unverifiedLanes.isEmpty() && !unheldLanes.hasPendingSearch());
     CompletableFuture<Void> commit = store.commit(() -> releases.forEach(Runnable::run));
     // Work that had to wait for this commit needs another cycle.
     if (!commit.isDone()) {

@@ -210,6 +210,10 @@ final class Store implements AutoCloseable {
     return mayBeOldCopy;
   }
 
+  boolean hasCommits() {
+    return findValue(Table.IDENTITY, 0, 0L, Identity.class) != null;
+  }
+
   /** Disable it while the store may be an old copy, which that marker would declare the latest. */
   void setMemoryMarkerEnabled(boolean isEnabled) {
     isMemoryMarkerEnabled = isEnabled;

@@ -5,11 +5,14 @@ import dev.novara.protocol.ClusterConfig;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exposes an old copy of a store that holds no lane, and so has no resume point from which to read
@@ -51,10 +54,10 @@ final class UnheldLanes {
     this.sessionThread = sessionThread;
     leaders = new LeaderLocation(config, gateway);
     needsPositions = holdsNoLane();
+    boolean isUpgraded = isUnusedStoreOfEarlierRelease();
     for (int lane = 0; lane < config.venue().laneCount(); lane++) {
-      loadPosition(lane);
+      loadPosition(lane, isUpgraded ? createUpgradePosition() : findPosition(lane));
     }
-    updateMemoryMarker();
   }
 
   void startThreads() {
@@ -73,8 +76,31 @@ final class UnheldLanes {
     return latch == null || latch.await(timeoutNanos, TimeUnit.NANOSECONDS);
   }
 
-  private void loadPosition(int lane) {
-    Position stored = store.findValue(Table.UNHELD_LANE, lane, 0L, Position.class);
+  boolean hasPendingSearch() {
+    return !searchLatchesByLane.isEmpty();
+  }
+
+  private boolean isUnusedStoreOfEarlierRelease() {
+    return store.hasCommits()
+        && IntStream.range(0, config.venue().laneCount())
+            .noneMatch(lane -> holdsLane(lane) || findPosition(lane) != null);
+  }
+
+  /** Release 0.4.0 stored the time of its start. A store without it precedes every marker. */
+  private Position createUpgradePosition() {
+    long timeMillis =
+        IntStream.range(0, config.venue().laneCount())
+            .mapToObj(lane -> store.findValue(Table.LOG_MARKER, lane, 0L, Long.class))
+            .filter(Objects::nonNull)
+            .reduce(0L, Math::max);
+    return new Position(-1, timeMillis, false);
+  }
+
+  private @Nullable Position findPosition(int lane) {
+    return store.findValue(Table.UNHELD_LANE, lane, 0L, Position.class);
+  }
+
+  private void loadPosition(int lane, @Nullable Position stored) {
     boolean needsSearch =
         stored != null && (stored.needsSearch || (needsPositions && store.mayBeOldCopy()));
     if (!gateway.lanes().contains(lane) || !(needsPositions || needsSearch)) {
@@ -109,7 +135,6 @@ final class UnheldLanes {
         .checkTime(markerMillis);
     savePosition(lane, new Position(finalStep, startMillis, false));
     searchLatchesByLane.remove(lane).countDown();
-    updateMemoryMarker();
   }
 
   private void queryPositions() {
@@ -134,17 +159,13 @@ final class UnheldLanes {
     }
   }
 
-  /** The commits of a refused copy would make that marker refuse the latest store. */
-  private void updateMemoryMarker() {
-    if (holdsNoLane()) {
-      store.setMemoryMarkerEnabled(searchLatchesByLane.isEmpty());
-    }
-  }
-
   /** Once it holds one, the first Logon of each further lane logs a marker on that one. */
   private boolean holdsNoLane() {
-    return gateway.lanes().stream()
-        .allMatch(lane -> store.findValue(Table.RESUME_POINT, lane, 0L, byte[].class) == null);
+    return gateway.lanes().stream().noneMatch(this::holdsLane);
+  }
+
+  private boolean holdsLane(int lane) {
+    return store.findValue(Table.RESUME_POINT, lane, 0L, byte[].class) != null;
   }
 
   private void savePosition(int lane, Position position) {

@@ -151,6 +151,11 @@ final class GatewayCluster implements AutoCloseable {
         () -> CommandResult.runNovara("resume", "-c", cluster.getConfigFile()).exitCode() == 0);
   }
 
+  void waitForMarkerAsLastStep() {
+    var leaders = new LeaderLocation(config, config.gateways().getFirst());
+    waitUntil(() -> runCommand("tail", "--from", leaders.queryFinalStep(1)).contains(",cancel,"));
+  }
+
   int countRestingOrders(int firm) {
     var credentials = KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR);
     try (var queries =

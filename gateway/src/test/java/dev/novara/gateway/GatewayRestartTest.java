@@ -45,6 +45,8 @@ import org.agrona.IoUtil;
 import org.agrona.concurrent.HighResolutionClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that starts with an upgraded store, with an old one, or away from the leader. */
@@ -370,6 +372,83 @@ final class GatewayRestartTest {
       client.logOn("").exchange("35=H 11=a 54=2", "150=I 39=0");
       waitForMarker(venue, startMillis);
     }
+  }
+
+  @Test
+  void aRefusedCopyFromBeforeAnyLogonDoesNotBlockTheLatestStore() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1);
+        var otherClient = venue.createClient(2)) {
+      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      enterFirstOrderAfterCopy(venue, client);
+      copyDirectory(gatewayDirectory, directory.resolve("latest"));
+
+      restoreGatewayDirectory(venue);
+      Path keyFile = venue.config.keyDirectory().resolve("lane1.key");
+      Path movedFile = Files.move(keyFile, keyFile.resolveSibling("moved"));
+      venue.restartGateway();
+      sendUntilAccepted(otherClient.logOn(""), "35=D 11=b 54=2 44=100 38=5");
+      // The copy gets more commits than the latest store has.
+      for (int index = 0; index < 50; index++) {
+        otherClient.exchange("35=H 11=unknown 54=2", "150=I");
+      }
+      Files.move(movedFile, keyFile);
+      assertOldCopyIsRefused(venue);
+
+      IoUtil.delete(gatewayDirectory.toFile(), false);
+      copyDirectory(directory.resolve("latest"), gatewayDirectory);
+      venue.restartGateway();
+      otherClient.logOn(" 141=Y");
+      client.logOn("").exchange("35=H 11=a 54=2", "150=I 39=0");
+    }
+  }
+
+  @Test
+  void aMarkerThatFollowsDeletedStepsExposesACopyFromBeforeAnyLogon() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1)) {
+      waitUntil(venue::hasGatewayCommit);
+      copyGatewayDirectory(venue);
+      venue.runCommand("halt");
+      venue.pruneWithoutArchive();
+      sendUntilAccepted(client.logOn(""), "35=D 11=a 54=2 44=100 38=5");
+      venue.waitForMarkerAsLastStep();
+
+      restoreGatewayDirectory(venue);
+      venue.cluster.restart(GATEWAY);
+
+      assertOldCopyIsRefused(venue);
+    }
+  }
+
+  /** Release 0.4.0 stored no position for an unheld lane, and 0.3.0 no marker time either. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLogExposesAnEarlierReleasesCopyFromBeforeAnyLogon(boolean hasMarkerTime)
+      throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1)) {
+      enterFirstOrderAfterCopy(venue, client);
+      restoreGatewayDirectory(venue);
+      try (var store = openStore(venue.config)) {
+        for (int lane : venue.config.gateways().getFirst().lanes()) {
+          store.deleteValue(Table.UNHELD_LANE, lane, 0L);
+          if (!hasMarkerTime) {
+            store.deleteValue(Table.LOG_MARKER, lane, 0L);
+          }
+        }
+        store.commit(() -> {}).join();
+      }
+
+      venue.cluster.restart(GATEWAY);
+
+      assertOldCopyIsRefused(venue);
+    }
+  }
+
+  private static void assertOldCopyIsRefused(GatewayCluster venue) {
+    waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
+    assertThat(venue.cluster.getProcess(GATEWAY).describeExit()).contains("is an old copy");
   }
 
   private void copyGatewayDirectory(GatewayCluster venue) throws IOException {

@@ -29,7 +29,7 @@ final class UnheldLanesTest {
 
       client.logOn("").exchange(ORDER, "150=0");
       assertThat(venue.readGatewayLog()).contains("cannot check lane 1");
-      waitForMarker(venue);
+      venue.waitForMarkerAsLastStep();
     }
   }
 
@@ -38,7 +38,7 @@ final class UnheldLanesTest {
     try (var venue = new GatewayCluster();
         var client = venue.createClient(1).logOn("")) {
       client.exchange(ORDER, "150=0");
-      waitForMarker(venue);
+      venue.waitForMarkerAsLastStep();
       venue.cluster.kill(GATEWAY);
       IoUtil.delete(venue.config.gateways().getFirst().directory().toFile(), false);
       rebootGateway(venue);
@@ -55,12 +55,5 @@ final class UnheldLanesTest {
     Path memoryMarkerFile = venue.config.countersDirectory().resolve("gateway0.commit-marker");
     Files.delete(memoryMarkerFile);
     venue.restartGateway();
-  }
-
-  /** A marker follows the last order. */
-  private static void waitForMarker(GatewayCluster venue) {
-    var leaders = new LeaderLocation(venue.config, venue.config.gateways().getFirst());
-    waitUntil(
-        () -> venue.runCommand("tail", "--from", leaders.queryFinalStep(1)).contains(",cancel,"));
   }
 }
