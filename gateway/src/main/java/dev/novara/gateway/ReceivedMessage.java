@@ -1,6 +1,7 @@
 package dev.novara.gateway;
 
 import quickfix.DataDictionary;
+import quickfix.FieldConvertError;
 import quickfix.FieldException;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
@@ -9,9 +10,12 @@ import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.StringField;
 import quickfix.field.ApplVerID;
+import quickfix.field.OrigSendingTime;
+import quickfix.field.SendingTime;
 import quickfix.field.SessionRejectReason;
 import quickfix.field.Signature;
 import quickfix.field.SignatureLength;
+import quickfix.field.converter.UtcTimestampConverter;
 
 /** A firm's message, with the checks that the parser of QuickFIX/J lacks. */
 final class ReceivedMessage extends Message {
@@ -42,6 +46,8 @@ final class ReceivedMessage extends Message {
       // QuickFIX/J would load the dictionary of that version before it rejects the tag.
       header.setString(ApplVerID.FIELD, ApplVerID.FIX44);
     }
+    normalizeTimestamp(SendingTime.FIELD);
+    normalizeTimestamp(OrigSendingTime.FIELD);
   }
 
   /** Throws a {@link FieldException}, for a session-level Reject, if the parser dropped a field. */
@@ -57,6 +63,23 @@ final class ReceivedMessage extends Message {
   @Override
   protected Header newHeader() {
     return new RecordingHeader();
+  }
+
+  /**
+   * QuickFIX/J disconnects if a header's timestamp has a valid syntax but a value out of range, or
+   * a leap second, which FIX permits. The first becomes a syntax error, which gets a Reject.
+   */
+  private void normalizeTimestamp(int tag) {
+    String value = header.getOptionalString(tag).orElse("").replace("-23:59:60", "-23:59:59");
+    if (value.isEmpty()) {
+      return;
+    }
+    try {
+      UtcTimestampConverter.convertToLocalDateTime(value);
+      header.setString(tag, value);
+    } catch (FieldConvertError _) {
+      header.setString(tag, "invalid");
+    }
   }
 
   /** The parser extends a data field whose length is too high over the fields that follow it. */

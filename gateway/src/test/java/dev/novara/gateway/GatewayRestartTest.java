@@ -30,6 +30,7 @@ import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -340,6 +341,12 @@ final class GatewayRestartTest {
         var client = venue.createClient(1).logOn("");
         var idleClient = venue.createClient(2).logOn("")) {
       Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+      // Lane 2 must log no marker after the copy. After a restart, an idle lane logs exactly one.
+      venue.cluster.kill(GATEWAY);
+      long restartMillis = System.currentTimeMillis();
+      venue.restartGateway();
+      waitForMarker(venue, 2, restartMillis);
+      client.logOn("");
       copyGatewayDirectory(venue);
       long copyMillis = System.currentTimeMillis();
       client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
@@ -848,24 +855,7 @@ final class GatewayRestartTest {
           new SessionAgent(
               venue.config, gateway, subject.store, new LaneAgent(), Counters.createInMemory());
       try (var link = new LaneLink(venue.config, gateway, 1, null, 0, 0, sessions)) {
-        link.claimLane(0);
-        link.setOptions(firm, new Firm.Options(new Change(Mode.REGISTERED, 1), false));
-        subject.exchange("35=D 11=a 54=2 44=100 38=5");
-        waitUntil(
-            () -> {
-              link.submitRequest(subject.requests.getFirst(), System.nanoTime());
-              link.poll();
-              return venue.countRestingOrders(firm) == 1;
-            });
-
-        waitUntil(() -> venue.countRestingOrders(firm) == 0);
-        venue.cluster.kill(new Member(Role.SEQUENCER, 0));
-        takeOverFirm(venue, firm);
-        returnLead(venue);
-        // A full backlog keeps the link's feed behind, as a change of its replica does.
-        while (!sessions.isBacklogFull(1)) {
-          sessions.postResult(firm, _ -> true);
-        }
+        takeOverFirmDuringStall(venue, subject, sessions, link);
 
         subject.firm.onCommand(Command.DISCONNECT_CANCEL, Duration.ZERO);
         link.setOptions(firm, new Firm.Options(new Change(Mode.RELEASED, 2), false));
@@ -876,6 +866,61 @@ final class GatewayRestartTest {
         }
         assertThat(countLoggedSteps(venue, "mass_cancel")).as("mass_cancel steps").isZero();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until the feed arrives, it equals a registration that is about to time out",
+      withExceptions = AssertionError.class)
+  void aStallWithinTheTimeoutChangesNoRegistrationOfAnotherProgram() throws Exception {
+    try (var venue = startTwoHosts();
+        var subject = new InProcessFirm(directory.resolve("firm"), InProcessFirm.INSTRUMENT)) {
+      venue.cluster.kill(GATEWAY);
+      ClusterConfig.Gateway gateway = venue.config.gateways().getFirst();
+      var sessions =
+          new SessionAgent(
+              venue.config, gateway, subject.store, new LaneAgent(), Counters.createInMemory());
+      try (var link = new LaneLink(venue.config, gateway, 1, null, 0, 0, sessions)) {
+        takeOverFirmDuringStall(venue, subject, sessions, link);
+        long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
+
+        // The link measures a stall of 2 s, however long the two failovers took.
+        Field trackerField = LaneLink.class.getDeclaredField("registrations");
+        trackerField.setAccessible(true);
+        ((RegistrationTracker) trackerField.get(link))
+            .recordPoll(System.nanoTime() - Duration.ofSeconds(2).toNanos());
+        for (int pollCount = 0; pollCount < 1000; pollCount++) {
+          link.poll();
+          Thread.sleep(10);
+        }
+
+        assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
+      }
+    }
+  }
+
+  private static void takeOverFirmDuringStall(
+      GatewayCluster venue, InProcessFirm subject, SessionAgent sessions, LaneLink link)
+      throws Exception {
+    int firm = InProcessFirm.NUMBER;
+    link.claimLane(0);
+    link.setOptions(firm, new Firm.Options(new Change(Mode.REGISTERED, 1), false));
+    subject.exchange("35=D 11=a 54=2 44=100 38=5");
+    waitUntil(
+        () -> {
+          link.submitRequest(subject.requests.getFirst(), System.nanoTime());
+          link.poll();
+          return venue.countRestingOrders(firm) == 1;
+        });
+
+    waitUntil(() -> venue.countRestingOrders(firm) == 0);
+    venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+    takeOverFirm(venue, firm);
+    returnLead(venue);
+    // A full backlog keeps the link's feed behind, as a change of its replica does.
+    while (!sessions.isBacklogFull(1)) {
+      sessions.postResult(firm, _ -> true);
     }
   }
 
@@ -965,8 +1010,12 @@ final class GatewayRestartTest {
     return ByteBuffer.wrap(Files.readAllBytes(fileOfLane1)).getLong(64);
   }
 
-  /** Waits until lane 1 has a marker whose target holds a time of {@code minMillis} or later. */
   private static void waitForMarker(GatewayCluster venue, long minMillis) {
+    waitForMarker(venue, 1, minMillis);
+  }
+
+  /** Waits until {@code lane} has a marker whose time is {@code minMillis} or later. */
+  private static void waitForMarker(GatewayCluster venue, int lane, long minMillis) {
     waitUntil(
         () ->
             venue
@@ -975,7 +1024,7 @@ final class GatewayRestartTest {
                 .map(line -> line.split(",", -1))
                 .filter(
                     cells ->
-                        cells[2].equals("cancel") && cells[3].equals("1") && cells[4].equals("1"))
+                        cells[2].equals("cancel") && cells[3].equals(Integer.toString(lane)) && cells[4].equals("1"))
                 .anyMatch(cells -> (Long.parseLong(cells[8]) & ((1L << 48) - 1)) >= minMillis));
   }
 

@@ -55,6 +55,29 @@ final class MessageValidationTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "52=20271301-00:00:00, 52",
+    "52=20270101-00:61:00.000, 52",
+    "43=Y 122=20270100-00:00:00, 122"
+  })
+  void anOutOfRangeTimestampGetsARejectAndKeepsTheSession(String fields, int tag) throws Exception {
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.logOn("34=1", "35=A");
+      subject.receive("35=D 34=2 11=a 54=1 44=90 38=1 " + fields, "35=3 45=2 373=6 371=" + tag);
+      subject.receive("35=1 34=3 112=x", "35=0 112=x");
+      assertThat(subject.requests).isEmpty();
+    }
+  }
+
+  @Test
+  void aLeapSecondIsAValidTimestamp() throws Exception {
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.logOn("34=1", "35=A");
+      subject.receive("35=1 34=2 112=x 43=Y 122=20161231-23:59:60.500", "35=0 112=x");
+    }
+  }
+
   @Test
   void aDictionaryInTheWorkingDirectoryIsIgnored() throws Exception {
     Files.writeString(directory.resolve("FIX44.xml"), "<other/>");
