@@ -32,6 +32,9 @@ final class DisconnectState {
   /** Whether the gateway has requested no end of the registration since a session got it. */
   private final Counter noEndRequestFlag;
 
+  /** Whether release 0.4.0 or an earlier one made the registration that the log may hold. */
+  private final Counter upgradedSessionFlag;
+
   // The firm's RegistrationTracker.Status after its last reported step.
   private final Counter obsoleteCancelFlag;
   private final Counter foreignRegistrationFlag;
@@ -51,6 +54,10 @@ final class DisconnectState {
     registrationFlag = store.loadCounter(firm, "may_be_registered", sessionFlag.getValue());
     inheritedFlag = store.loadCounter(firm, "is_registration_inherited", 0);
     noEndRequestFlag = store.loadCounter(firm, "has_no_end_request", 0);
+    boolean isUpgraded =
+        store.precedesVersion5()
+            && (sessionFlag.getValue() != 0 || pendingRequests.hasDisconnectCancel());
+    upgradedSessionFlag = store.loadCounter(firm, "has_upgraded_session", isUpgraded ? 1 : 0);
     obsoleteCancelFlag = store.loadCounter(firm, "is_cancel_obsolete", 0);
     foreignRegistrationFlag = store.loadCounter(firm, "has_foreign_registration", 0);
   }
@@ -84,6 +91,7 @@ final class DisconnectState {
     if (cancelsOnDisconnect) {
       setInherited(false);
       noEndRequestFlag.setValue(1);
+      upgradedSessionFlag.setValue(0);
     }
   }
 
@@ -116,8 +124,13 @@ final class DisconnectState {
       isConfirmed = true;
       if (change.mode == Mode.DISABLED) {
         registrationFlag.setValue(0);
+        upgradedSessionFlag.setValue(0);
       }
     }
+  }
+
+  boolean hasUpgradedRegistration() {
+    return upgradedSessionFlag.getValue() != 0;
   }
 
   boolean hasNoEndRequest() {

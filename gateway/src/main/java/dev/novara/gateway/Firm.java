@@ -100,6 +100,10 @@ final class Firm implements FixSession.Listener {
     return disconnectState.hasNoEndRequest();
   }
 
+  boolean hasUpgradedRegistration() {
+    return disconnectState.hasUpgradedRegistration();
+  }
+
   boolean mayBeRegistered() {
     return disconnectState.mayBeRegistered();
   }

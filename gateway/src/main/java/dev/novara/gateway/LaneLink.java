@@ -252,6 +252,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
     registrations.addRegistration(firm);
   }
 
+  void markUpgradedRegistration(int firm) {
+    registrations.markUpgradedRegistration(firm);
+  }
+
   /** Records that no earlier process has asked to end the last registration of {@code firm}. */
   void markNoEndRequest(int firm) {
     registrations.markNoEndRequest(firm);

@@ -15,7 +15,13 @@ final class RegistrationTracker {
   /** With a longer gap between two polls, an ended session's orders can outlive its timeout. */
   private static final long MAX_POLL_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** The {@link LaneLink#DISCONNECT_TIMEOUT} of releases 0.2.0 to 0.4.0. */
+  private static final long EARLIER_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final IntPredicate isLocalEpoch;
+
+  /** An earlier release has registered them, and the venue has not canceled for them since. */
+  private final Set<Integer> upgradedFirms = new HashSet<>();
 
   /** The log may hold a registration that this gateway has made for them. */
   private final Set<Integer> registeredFirms = new HashSet<>();
@@ -68,6 +74,10 @@ final class RegistrationTracker {
   /** Records a registration whose step the feed may not show. */
   void addRegistration(int firm) {
     registeredFirms.add(firm);
+  }
+
+  void markUpgradedRegistration(int firm) {
+    upgradedFirms.add(firm);
   }
 
   void markNoEndRequest(int firm) {
@@ -125,8 +135,15 @@ final class RegistrationTracker {
     boolean isLocal = isLocalEpoch.test(step.epoch);
     boolean isVenueCancel = step.cancelCause == CancelCause.CANCEL_ON_DISCONNECT;
     boolean isOwnRegistration =
-        isLocal && step.disconnectTimeoutNanos == LaneLink.DISCONNECT_TIMEOUT.toNanos();
+        isLocal
+            && (step.disconnectTimeoutNanos == LaneLink.DISCONNECT_TIMEOUT.toNanos()
+                || (step.disconnectTimeoutNanos == EARLIER_TIMEOUT_NANOS
+                    && upgradedFirms.contains(step.firm)
+                    && !isCancelObsolete(step.firm)));
     boolean isForeignRegistration = step.disconnectTimeoutNanos > 0 && !isOwnRegistration;
+    if (isVenueCancel) {
+      upgradedFirms.remove(step.firm);
+    }
     if (step.disconnectTimeoutNanos > 0 && isLocal) {
       registeredFirms.add(step.firm);
     } else if (step.disconnectTimeoutNanos >= 0) {

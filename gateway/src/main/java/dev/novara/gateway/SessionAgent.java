@@ -227,6 +227,9 @@ final class SessionAgent implements Agent {
         if (firm.mayBeRegistered()) {
           link.markRegistration(number);
         }
+        if (firm.hasUpgradedRegistration()) {
+          link.markUpgradedRegistration(number);
+        }
         if (firm.hasNoEndRequest()) {
           link.markNoEndRequest(number);
         }

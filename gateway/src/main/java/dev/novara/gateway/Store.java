@@ -95,6 +95,7 @@ final class Store implements AutoCloseable {
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("fix-store").factory());
   private final boolean mayBeOldCopy;
+  private final boolean precedesVersion5;
   private Identity identity;
   private final Map<Integer, FirmCounters> countersByFirm = new HashMap<>();
 
@@ -193,6 +194,7 @@ final class Store implements AutoCloseable {
           "%s has format version %d and cluster id %016x, but expected up to %d and %016x"
               .formatted(directory, stored.version, stored.clusterId, FORMAT_VERSION, clusterId));
     }
+    precedesVersion5 = stored.version < 5;
     long memoryCount = memoryMarker.getCommitCount(storeId);
     long markedCount = Math.max(memoryCount, diskMarker.getCommitCount(storeId));
     if (markedCount > stored.commitCount) {
@@ -208,6 +210,11 @@ final class Store implements AutoCloseable {
   /** Returns true if nothing proved at the start that no later state of this store existed. */
   boolean mayBeOldCopy() {
     return mayBeOldCopy;
+  }
+
+  /** Returns whether release 0.4.0 or an earlier one was the last to write the store. */
+  boolean precedesVersion5() {
+    return precedesVersion5;
   }
 
   boolean hasCommits() {

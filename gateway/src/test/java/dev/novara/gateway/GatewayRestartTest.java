@@ -1024,7 +1024,9 @@ final class GatewayRestartTest {
                 .map(line -> line.split(",", -1))
                 .filter(
                     cells ->
-                        cells[2].equals("cancel") && cells[3].equals(Integer.toString(lane)) && cells[4].equals("1"))
+                        cells[2].equals("cancel")
+                            && cells[3].equals(Integer.toString(lane))
+                            && cells[4].equals("1"))
                 .anyMatch(cells -> (Long.parseLong(cells[8]) & ((1L << 48) - 1)) >= minMillis));
   }
 

@@ -33,6 +33,17 @@ final class RegistrationTrackerTest {
   }
 
   @Test
+  void anEarlierReleasesTimeoutIsTheGatewaysUntilTheVenueHasCanceled() {
+    tracker.markUpgradedRegistration(FIRM);
+    trackRegistration(LOCAL_EPOCH, 3_000_000_000L);
+    assertThat(tracker.getStatus(FIRM)).isEqualTo(new RegistrationTracker.Status(false, false));
+    trackVenueCancel(++lastStep);
+    assertThat(dropCancels(false)).containsExactly(FIRM);
+    trackRegistration(LOCAL_EPOCH, 3_000_000_000L);
+    assertThat(tracker.hasForeignRegistration(FIRM)).isTrue();
+  }
+
+  @Test
   void aRequestOnAnotherHostLeavesTheCancelUntilTheVenueHasCanceled() {
     trackRegistration(LOCAL_EPOCH, OWN_TIMEOUT_NANOS);
     tracker.trackStep(createOrderStep(LOCAL_EPOCH));
