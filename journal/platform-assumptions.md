@@ -85,5 +85,5 @@ The gateway was read against the sources of Berkeley DB JE 18.3.12 and QuickFIX/
 | It resets the store before it verifies a Logon. | [Fixed](bugs/refused-logon-resets-numbers.md) | The same |
 | It prefers a dictionary in the working directory. | [Fixed](bugs/fix-dictionary-from-working-directory.md) | The same |
 | It counts lengths and checksums in ISO 8859-1 characters. | The sockets use that character set, and the configured symbol is ASCII. | Reading |
-| It validates only the syntax of a timestamp. | A SendingTime that is no valid time ends the connection instead of getting a Reject. The request is not applied. | Reading |
+| It validates only the syntax of a timestamp. | [Fixed](bugs/out-of-range-sending-time.md) | `MessageValidationTest` |
 | Parsing only reads the dictionary, and a message is not thread-safe. | The reading threads share one dictionary, and pass each message through a queue. | Reading |

@@ -10,6 +10,6 @@
   If another gateway has served one of its lanes since it last ran, such a store exits after a reboot, as one that has held the lane does. The same remedy applies.
 - **Test:** `GatewayRestartTest.theLogExposesACopyFromBeforeTheFirstLogonOfOneLane` and `theLogExposesACopyFromBeforeAnyLogon`, on real processes. The second replaces a test that expected the order's state.
   `UnheldLanesTest` checks that the latest store still starts without an archive, without another lane's key, and after the markers of a lost store.
-- **Still open:** If those steps are in no archive, the copy equals a latest store that has had no Logon, which must start. The gateway then logs a warning, and
-  `aCopyFromBeforeAnyLogonIsRefusedWithoutAnArchive` is expected to fail. Nor is a copy detected that has no `store`, that an earlier release wrote, or whose markers precede those 2^24 steps.
+- **Still open:** If the markers are in no archive, the copy equals a latest store that has had no Logon, which must start. The gateway then logs a warning, and
+  `aCopyFromBeforeAnyLogonIsRefusedWithoutAnArchive` is expected to fail. Nor is a copy detected that has no `store`, or whose markers precede those 2^24 steps.
 - **Dropped attempt:** A search at each lane's first Logon, from its firms' first order step. By reading, one unused lane stopped the markers of all others, and a correct store waited for a replay of the lane's whole history.
