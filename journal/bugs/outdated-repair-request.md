@@ -8,3 +8,4 @@
 - **Cost:** A replica whose round trip exceeds ten election timeouts stays `damaged`. A failure during a shorter delay still equals one during the repair.
 - **Test:** `StaleMessageTest.aPausedReplicaIgnoresAnExpiredRepairRequest`, seen to fail before the fix, and `DiskVoterStorageTest.repairRequestExpiresWhileTheFlushThreadIsBlocked`.
 - **Reproduction:** On real processes, with a pause of 13 election timeouts, the third voter becomes empty on 0a17f885, and now ignores the request.
+- **Correction:** An independent model tester of the fix found that a heartbeat without a clock made the request's age negative, with an election timeout above 0.5 s. Such a heartbeat is now ignored for that age. `ProgressTest.aRepairRequestExpiresAlthoughTheHeartbeatsBeforeItHadNoClock` failed before.

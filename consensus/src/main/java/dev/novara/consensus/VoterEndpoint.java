@@ -231,7 +231,9 @@ public final class VoterEndpoint implements Network.Handler {
           voter.onAppend(connection, reader.readFields(append), reader);
       case HeartbeatDecoder.TEMPLATE_ID -> {
         voter.onFencingToken(reader.readFields(heartbeat).fencingToken());
-        getLink(connection).heartbeatSendNanos = heartbeat.replicaClockNanos();
+        if (heartbeat.replicaClockNanos() != HeartbeatDecoder.replicaClockNanosNullValue()) {
+          getLink(connection).heartbeatSendNanos = heartbeat.replicaClockNanos();
+        }
         voter.onHeartbeat(
             connection, heartbeat.epoch(), heartbeat.replicaClockNanos(), clock.nanoTime());
       }

@@ -419,6 +419,39 @@ class ProgressTest {
   }
 
   @Test
+  void aRepairRequestExpiresAlthoughTheHeartbeatsBeforeItHadNoClock() {
+    restartWithATimeoutOfAMinute();
+    var storage =
+        new MemoryStorage(MemoryCluster.TAIL_BYTES, true) {
+          boolean isDamaged;
+          boolean isRepairPermitted;
+
+          @Override
+          public long getDamagedBlockIndex() {
+            return isDamaged ? 1 : 0;
+          }
+
+          @Override
+          public void permitRepair(long lostBlockIndex) {
+            isRepairPermitted = true;
+          }
+        };
+    cluster.killReplica(0);
+    cluster.startReplica(0, storage, createSlowSettings(1_500_000));
+    runCoarseCycles(200_000);
+    storage.isDamaged = true;
+    runCoarseCycles(200);
+    MemoryCluster.Replica paused = cluster.replicas.remove(0);
+    runCoarseCycles(700_000);
+    assertThat(cluster.messages).contains("replica 0 is to repair its damaged block 1");
+
+    cluster.replicas.put(0, paused);
+    runCoarseCycles(1000);
+
+    assertThat(storage.isRepairPermitted).isFalse();
+  }
+
+  @Test
   void aCutOffReplicaConfirmsNoFeedPositionAlthoughTheElectionTimeoutIsAMinute() {
     restartWithATimeoutOfAMinute();
     assertThat(cluster.getVoter(0).hasRecentHeartbeat()).isTrue();
