@@ -10,6 +10,7 @@
 - **Corrections:** An independent model tester of the fix found three gaps. `inspect` printed the cut log's end, so the runbook chose a disk with fewer steps; it now prints the end that a restore keeps.
   A snapshot from before the incarnation stopped the continuation; it now continues, and refuses an archive that offers two incarnations (no test covers that refusal).
   And `trades --directory` missed a cut after the snapshot. `inspectionOfADirectoryUnderRepairShowsWhatARestoreKeeps` and `readerReportsTheFinalSteps*` failed before.
+  A second tester found that a defect of the archive hid that end again. `defectOfTheArchiveDoesNotHideWhatARestoreKeeps` failed before its fix.
 - **Unchanged:** `backup` refuses the empty flag, because a backup must hold every final step. The repair compacts the damaged segment, so that segment's later blocks are gone.
 - **Test:** `ReplicaBackupTest.restoreOfADirectoryUnderRepair*` and `readerOfADirectoryUnderRepairReportsTheMissingFinalSteps`, which failed before the fix; `restoreOfADirectoryWithTheEmptyFlagIgnoresAReplacedHistory`.
   The first form of the test passed the log's last step to `--keep-through-step`, and expected later steps to be kept. That choice is now refused, like any below a final step.

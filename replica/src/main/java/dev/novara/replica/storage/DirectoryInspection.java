@@ -64,8 +64,13 @@ public record DirectoryInspection(
 
   /** Operators choose the source of a restore by its last epoch and step. */
   private DirectoryInspection addContinuation(Disk disk) {
+    // A restore accepts defects of the archive.
+    boolean isRestorable =
+        metadata != null
+            && metadata.isEmpty
+            && (defects.isEmpty() || DirectoryInspector.inspectLog(disk).defects.isEmpty());
     LogContinuation continuation =
-        defects.isEmpty() ? ReplicaBackup.findContinuation(disk, this) : LogContinuation.NONE;
+        isRestorable ? ReplicaBackup.findContinuation(disk, this) : LogContinuation.NONE;
     LogPosition end = continuation.readBlocks(_ -> {});
     if (end.blockIndex() <= log.lastBlockIndex) {
       return this;

@@ -152,7 +152,9 @@ final class DirectoryInspector implements StoredLog.Visitor {
     String finding =
         "steps %d to %d are not in the archive".formatted(cursor.getLastStep() + 1, lastStep);
     if (isCopy && stepCount > 0) {
-      defects.add(finding + "; add their files from the archive of a replica that has them");
+      defects.add(
+          finding
+              + "; add their files from the archive of a replica that has them, after a prune if none has");
     } else {
       notes.add(finding);
     }

@@ -312,6 +312,23 @@ class ReplicaBackupTest {
   }
 
   @Test
+  void defectOfTheArchiveDoesNotHideWhatARestoreKeeps() {
+    beginRepair(2, chain.getBlockCount());
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      directory.getLog().getMaintenance().completeCleanup();
+    }
+    Disk archive = source.openArchive();
+    try (Disk.File file = archive.open(archive.listFiles().getFirst(), Disk.Mode.WRITE)) {
+      file.write(archive.allocateBuffer(4096), 0);
+    }
+
+    DirectoryInspection inspection = DirectoryInspection.inspect(source);
+
+    assertThat(inspection.defects()).isNotEmpty();
+    assertThat(inspection.log().lastStep()).isEqualTo(contents.lastStep());
+  }
+
+  @Test
   void readerReportsTheFinalStepsThatARepairAfterTheSnapshotDiscarded() throws Exception {
     appendFinalAndUndecidedBlocks();
     beginRepair(2, 1);
