@@ -386,28 +386,62 @@ final class GatewayRestartTest {
     try (var venue = new GatewayCluster();
         var client = venue.createClient(1);
         var otherClient = venue.createClient(2)) {
-      Path gatewayDirectory = venue.config.gateways().getFirst().directory();
       enterFirstOrderAfterCopy(venue, client);
-      copyDirectory(gatewayDirectory, directory.resolve("latest"));
+      runOldCopyAndRestoreLatest(venue, otherClient);
 
-      restoreGatewayDirectory(venue);
-      Path keyFile = venue.config.keyDirectory().resolve("lane1.key");
-      Path movedFile = Files.move(keyFile, keyFile.resolveSibling("moved"));
-      venue.restartGateway();
-      sendUntilAccepted(otherClient.logOn(""), "35=D 11=b 54=2 44=100 38=5");
-      // The copy gets more commits than the latest store has.
-      for (int index = 0; index < 50; index++) {
-        otherClient.exchange("35=H 11=unknown 54=2", "150=I");
-      }
-      Files.move(movedFile, keyFile);
-      assertOldCopyIsRefused(venue);
-
-      IoUtil.delete(gatewayDirectory.toFile(), false);
-      copyDirectory(directory.resolve("latest"), gatewayDirectory);
       venue.restartGateway();
       otherClient.logOn(" 141=Y");
       client.logOn("").exchange("35=H 11=a 54=2", "150=I 39=0");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the copy's marker on a searched lane equals that of a later store",
+      withExceptions = AssertionError.class)
+  void aRefusedCopyDoesNotBlockALatestStoreWithAnUnmarkedLane() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient(1);
+        var otherClient = venue.createClient(2)) {
+      enterFirstOrderAfterCopy(venue, client);
+      venue.cluster.kill(new Member(Role.SEQUENCER, 1));
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      venue.restartGateway();
+      otherClient.logOn("");
+      venue.cluster.kill(GATEWAY);
+      returnLead(venue);
+      runOldCopyAndRestoreLatest(venue, otherClient);
+
+      long startMillis = System.currentTimeMillis();
+      venue.cluster.restart(GATEWAY);
+
+      var process = venue.cluster.getProcess(GATEWAY);
+      waitUntil(() -> !process.isAlive() || hasMarker(venue, 2, startMillis));
+      assertThat(process.isAlive()).as("the latest store is accepted").isTrue();
+    }
+  }
+
+  /** The copy serves {@code otherClient} on lane 2 before the search of lane 1 exposes it. */
+  private void runOldCopyAndRestoreLatest(GatewayCluster venue, FixClient otherClient)
+      throws Exception {
+    Path gatewayDirectory = venue.config.gateways().getFirst().directory();
+    copyDirectory(gatewayDirectory, directory.resolve("latest"));
+
+    restoreGatewayDirectory(venue);
+    Path keyFile = venue.config.keyDirectory().resolve("lane1.key");
+    Path movedFile = Files.move(keyFile, keyFile.resolveSibling("moved"));
+    venue.restartGateway();
+    sendUntilAccepted(otherClient.logOn(""), "35=D 11=b 54=2 44=100 38=5");
+    // The copy gets more commits than the latest store has.
+    for (int index = 0; index < 50; index++) {
+      otherClient.exchange("35=H 11=unknown 54=2", "150=I");
+    }
+    waitForMarker(venue, 2, 0);
+    Files.move(movedFile, keyFile);
+    assertOldCopyIsRefused(venue);
+
+    IoUtil.delete(gatewayDirectory.toFile(), false);
+    copyDirectory(directory.resolve("latest"), gatewayDirectory);
   }
 
   @Test
@@ -1016,18 +1050,20 @@ final class GatewayRestartTest {
 
   /** Waits until {@code lane} has a marker whose time is {@code minMillis} or later. */
   private static void waitForMarker(GatewayCluster venue, int lane, long minMillis) {
-    waitUntil(
-        () ->
-            venue
-                .runCommand("tail", "--from", 1)
-                .lines()
-                .map(line -> line.split(",", -1))
-                .filter(
-                    cells ->
-                        cells[2].equals("cancel")
-                            && cells[3].equals(Integer.toString(lane))
-                            && cells[4].equals("1"))
-                .anyMatch(cells -> (Long.parseLong(cells[8]) & ((1L << 48) - 1)) >= minMillis));
+    waitUntil(() -> hasMarker(venue, lane, minMillis));
+  }
+
+  private static boolean hasMarker(GatewayCluster venue, int lane, long minMillis) {
+    return venue
+        .runCommand("tail", "--from", 1)
+        .lines()
+        .map(line -> line.split(",", -1))
+        .filter(
+            cells ->
+                cells[2].equals("cancel")
+                    && cells[3].equals(Integer.toString(lane))
+                    && cells[4].equals("1"))
+        .anyMatch(cells -> (Long.parseLong(cells[8]) & ((1L << 48) - 1)) >= minMillis);
   }
 
   private void storePendingOrder(ClusterConfig config, int firm) throws Exception {
