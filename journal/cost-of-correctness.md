@@ -88,6 +88,15 @@ The runs waited 0.2 to 98 s for their virtual CPUs; those over 10 s have a *. Th
 | 4 | 7.56M/s, 80.6%, 1,117, 116 µs, 1,972 | 7.30M/s, 81.2%, 1,661, 60 µs, 27,134 |
 | 5 | 8.17M/s, 79.1%, 2,699, 54 µs, 1,056 | 9.88M/s, 74.9%, 1,242, 41 µs, 2,224 |
 
+| Pair | 4f839d1 | caa271b, with the [end of a registration](bugs/handover-repeats-disconnect-cancel.md) and the [release mark](bugs/poll-before-close-not-counted.md) |
+|---|---|---|
+| Warm-up | 6.89M/s, 82.2%, 1,388, 91 µs, 25,447 | 6.07M/s, 84.3%, 1,199, 1,443 µs, 13,112 |
+| 1 | 6.81M/s, 82.5%, 369, 621 µs, 24,641 | 8.43M/s, 78.3%, 2,245, 53 µs, 95,666 |
+| 2 | 7.80M/s, 79.9%, 1,227, 112 µs, 2,524 | 5.18M/s, 86.6%, 2,353, 174 µs, 7,498 |
+| 3 | 9.58M/s, 75.6%, 6,256, 26 µs, 3,113 | 9.36M/s, 76.0%, 635, 9 µs, 0 |
+| 4 | 10.1M/s, 74.5%, 1,029, 17 µs, 0 | 9.11M/s, 76.9%, 2,691, 41 µs, 0 |
+| 5 | 7.71M/s, 80.4%, 1,309, 52 µs, 0 | 7.83M/s, 80.0%, 692, 40 µs, 0 |
+
 ## The open of 0.4.0
 
 The flow of `open.toml`, with a burst of 4 s, of which the generator offered 38.8-39.9M/s. A step takes about 3.0 bytes. Commit `cfd1069`.
