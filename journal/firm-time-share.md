@@ -33,4 +33,4 @@ one firm wait 224 ms for another's. A firm is now charged 1.25 µs for each unit
 
 The cap alone would let 300 firms each repeat a `fok` check of 100,000 orders twice a second. That order is the only long one that removes
 nothing, so it stays BUSY for the uncapped penalty. All other long orders together are limited by the book's capacity. `FirmGateTest` has
-32 firms repeat it on a manual clock. It was not measured on a spinning cluster.
+32 firms repeat it on a manual clock. [A spinning run](isolation-while-spinning.md) had one such firm.

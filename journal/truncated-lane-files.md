@@ -116,7 +116,7 @@ compared by reasoning.
 
 ## What remains
 
-- Each repair stalls the round thread until it is done. [Their number is limited](bugs/slow-damage-stalls-rounds.md). Spinning mode was not measured.
+- Each repair stalls the round thread until it is done. [Their number is limited](bugs/slow-damage-stalls-rounds.md). [A spinning run](isolation-while-spinning.md) has the effect on other firms.
 - A write that changes only some bytes inside one slot can still falsify that response; see [above](#writes-inside-a-slot).
   For events, see [client-start-and-tracking.md](client-start-and-tracking.md#events-lost-with-a-lane-file).
 - A lane's user can still fill the tmpfs. Running lanes do not notice, but a new state file there cannot be created.
