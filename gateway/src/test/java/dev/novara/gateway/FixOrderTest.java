@@ -282,8 +282,7 @@ final class FixOrderTest {
     maker.exchange("35=D 11=a 54=2 44=100 38=300", "150=0");
     maker.logOut();
     for (int index = 0; index < 300; index++) {
-      // With a future SendingTime, the wait behind the earlier orders makes none stale.
-      taker.send("35=D 54=1 44=100 38=1 11=" + index + " 52=" + FixMessages.formatTime(100));
+      taker.send("35=D 54=1 44=100 38=1 11=" + index);
     }
     for (int index = 0; index < 300; index++) {
       taker.expect("150=0");
