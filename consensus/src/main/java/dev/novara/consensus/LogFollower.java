@@ -310,6 +310,9 @@ final class LogFollower implements LogFetcher.Listener {
     if (byteCount > 0) {
       progressNanos = nowNanos;
       refusedBlockIndexes[sourceIndex] = 0;
+      if (getSource().isFrameSlow(nowNanos)) {
+        sourceIndex = (sourceIndex + 1) % sessions.length;
+      }
     } else {
       refusedBlockIndexes[sourceIndex] = tail.getLastBlockIndex() + 1;
       sourceIndex = (sourceIndex + 1) % sessions.length;

@@ -69,6 +69,7 @@ public final class ReplicaSession {
   private long utcMicros;
   private long clockOffsetNanos;
   private int partialFrameBytes;
+  private long frameStartNanos;
 
   ReplicaSession(ConsensusSettings settings, int replicaIndex, Network network, long nowNanos) {
     this.settings = settings;
@@ -85,6 +86,9 @@ public final class ReplicaSession {
   void doWork(long nowNanos) {
     int previousBytes = partialFrameBytes;
     partialFrameBytes = connection == null ? 0 : connection.getPartialFrameBytes();
+    if (previousBytes == 0 || partialFrameBytes < previousBytes) {
+      frameStartNanos = nowNanos;
+    }
     if (isReceivingFrame() && partialFrameBytes != previousBytes) {
       lastMessageNanos = nowNanos;
     }
@@ -107,6 +111,11 @@ public final class ReplicaSession {
   /** On a slow link, one frame can delay the statuses for many election timeouts. */
   boolean isReceivingFrame() {
     return partialFrameBytes > 0;
+  }
+
+  /** Returns whether the frame of the last duty cycle has taken over the presence timeout. */
+  boolean isFrameSlow(long nowNanos) {
+    return isReceivingFrame() && nowNanos - frameStartNanos > getPresenceTimeoutNanos();
   }
 
   /** Takes each connection that the network has opened, also those of other sessions. */

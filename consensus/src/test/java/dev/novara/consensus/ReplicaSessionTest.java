@@ -14,28 +14,27 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first connection is silent, as during a partition and TCP's back-off after it. */
 class ReplicaSessionTest {
   private static final long TIMEOUT_NANOS = 1_000_000_000;
 
   private final List<FakeConnection> connections = new ArrayList<>();
-  private final ReplicaSession session =
-      new ReplicaSession(
-          new ConsensusSettings(
-              new VenueSettings(1, 1, 1),
-              Collections.nCopies(
-                  Limits.REPLICA_COUNT, InetSocketAddress.createUnresolved("replica", 1)),
-              2,
-              TIMEOUT_NANOS,
-              0,
-              TIMEOUT_NANOS,
-              0,
-              1,
-              32 << 10),
+  private final ConsensusSettings settings =
+      new ConsensusSettings(
+          new VenueSettings(1, 1, 1),
+          Collections.nCopies(
+              Limits.REPLICA_COUNT, InetSocketAddress.createUnresolved("replica", 1)),
+          2,
+          TIMEOUT_NANOS,
           0,
-          new FakeNetwork(),
-          0);
+          TIMEOUT_NANOS,
+          0,
+          1,
+          32 << 10);
+  private final ReplicaSession session = new ReplicaSession(settings, 0, new FakeNetwork(), 0);
   private long nowNanos;
 
   @BeforeEach
@@ -94,6 +93,25 @@ class ReplicaSessionTest {
     runTimeouts(20);
 
     assertThat(connections.getFirst().isClosed).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 1"})
+  void aFollowerAsksTheNextReplicaAfterASlowResponse(int timeoutCount, int expectedSourceIndex) {
+    ReplicaSession[] sessions = {session, new ReplicaSession(settings, 1, new FakeNetwork(), 0)};
+    var log = new SequencerLog(settings.tailBytes(), null);
+    var follower =
+        new LogFollower(
+            settings, sessions, 0, log, new MessageWriter(settings), EventLog.DISABLED, 0);
+    runTimeouts(1);
+    for (int count = 0; count < timeoutCount; count++) {
+      connections.getFirst().partialFrameBytes++;
+      runTimeouts(1);
+    }
+
+    follower.onFetchEnded(1, nowNanos);
+
+    assertThat(follower.getSource().getReplicaIndex()).isEqualTo(expectedSourceIndex);
   }
 
   private void runTimeouts(int timeoutCount) {
