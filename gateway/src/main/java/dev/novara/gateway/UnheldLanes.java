@@ -5,7 +5,6 @@ import dev.novara.protocol.ClusterConfig;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -56,7 +55,7 @@ final class UnheldLanes {
     needsPositions = holdsNoLane();
     boolean isUpgraded = isUnusedStoreOfEarlierRelease();
     for (int lane = 0; lane < config.venue().laneCount(); lane++) {
-      loadPosition(lane, isUpgraded ? createUpgradePosition() : findPosition(lane));
+      loadPosition(lane, isUpgraded ? createUpgradePosition(lane) : findPosition(lane));
     }
   }
 
@@ -86,14 +85,23 @@ final class UnheldLanes {
             .noneMatch(lane -> holdsLane(lane) || findPosition(lane) != null);
   }
 
-  /** Release 0.4.0 stored the time of its start. A store without it precedes every marker. */
-  private Position createUpgradePosition() {
-    long timeMillis =
+  /**
+   * Release 0.4.0 stored the time of its start for each of its lanes, and has no position on any
+   * other. A store without such times precedes every marker.
+   */
+  private @Nullable Position createUpgradePosition(int lane) {
+    Long timeMillis = findStartMillis(lane);
+    if (timeMillis != null) {
+      return new Position(-1, timeMillis, false);
+    }
+    boolean hasTimes =
         IntStream.range(0, config.venue().laneCount())
-            .mapToObj(lane -> store.findValue(Table.LOG_MARKER, lane, 0L, Long.class))
-            .filter(Objects::nonNull)
-            .reduce(0L, Math::max);
-    return new Position(-1, timeMillis, false);
+            .anyMatch(other -> findStartMillis(other) != null);
+    return hasTimes ? null : new Position(-1, 0, false);
+  }
+
+  private @Nullable Long findStartMillis(int lane) {
+    return store.findValue(Table.LOG_MARKER, lane, 0L, Long.class);
   }
 
   private @Nullable Position findPosition(int lane) {

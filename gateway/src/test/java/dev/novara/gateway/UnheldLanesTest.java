@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The search for the markers of a later store does not stop the latest one. */
 final class UnheldLanesTest {
@@ -47,6 +48,23 @@ final class UnheldLanesTest {
       rebootGateway(venue);
 
       client.logOn(" 141=Y").exchange(ORDER, "150=0");
+    }
+  }
+
+  @Test
+  void aStoreOfRelease4SearchesNoLaneThatItNeverHad(@TempDir Path directory) throws Exception {
+    try (var subject = new InProcessFirm(directory, InProcessFirm.INSTRUMENT)) {
+      subject.store.putValue(Store.Table.LOG_MARKER, 1, 0L, 1L);
+      subject.store.commit(() -> {}).join();
+    }
+    Files.delete(directory.resolve("memory-marker"));
+    try (var venue = new GatewayCluster();
+        var subject = new InProcessFirm(directory, InProcessFirm.INSTRUMENT)) {
+      var lanes =
+          new UnheldLanes(venue.config, venue.config.gateways().getFirst(), subject.store, _ -> {});
+
+      assertThat(lanes.waitForSearch(1, 0)).isFalse();
+      assertThat(lanes.waitForSearch(2, 0)).isTrue();
     }
   }
 
