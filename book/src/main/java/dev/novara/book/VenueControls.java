@@ -53,12 +53,14 @@ public final class VenueControls {
   private static final int ADDED_FIRM_COUNT = STORED_WORDS;
   private static final int LAST_KEY_STEP = STORED_WORDS + 1;
 
+  /** One word per firm, which is neither stored nor hashed. */
+  private static final int REGISTRATION_STEPS = LAST_KEY_STEP + 1;
+
   private static final int MAX_CHANGES_PER_CONTROL = 3;
   private static final int BASIS_POINTS = 10_000;
 
   private final VenueSettings settings;
-  private final AtomicLongArray words = new AtomicLongArray(LAST_KEY_STEP + 1);
-  private final AtomicLongArray registrationSteps = new AtomicLongArray(Limits.MAX_FIRMS);
+  private final AtomicLongArray words = new AtomicLongArray(REGISTRATION_STEPS + Limits.MAX_FIRMS);
 
   private final int[] undoIndexes = new int[MAX_CHANGES_PER_CONTROL];
   private final long[] undoValues = new long[MAX_CHANGES_PER_CONTROL];
@@ -150,12 +152,9 @@ public final class VenueControls {
     return words.get(firm * FIRM_WORDS + DISCONNECT_TIMEOUT);
   }
 
-  /**
-   * Returns the last step by which this instance registered the firm, or 0. Snapshots do not store
-   * it, and neither a rollback nor a reset reverts it.
-   */
+  /** Returns the last step that registered the firm, or 0 if none follows the loaded snapshot. */
   public long getRegistrationStep(int firm) {
-    return registrationSteps.get(firm);
+    return words.get(REGISTRATION_STEPS + firm);
   }
 
   /**
@@ -376,7 +375,7 @@ public final class VenueControls {
       return ResultCode.INVALID_QUANTITY;
     }
     if (timeoutNanos > 0) {
-      registrationSteps.setRelease(firm, step);
+      setWord(REGISTRATION_STEPS + firm, step);
     }
     return setWord(firm * FIRM_WORDS + DISCONNECT_TIMEOUT, timeoutNanos);
   }

@@ -1,6 +1,7 @@
 package dev.novara.consensus;
 
 import dev.novara.consensus.codec.FetchMode;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
@@ -75,7 +76,10 @@ final class LogFollower implements LogFetcher.Listener {
     nextRequestNanos = nowNanos;
     progressNanos = nowNanos;
     if (adoptedLog != null) {
-      discardAfter(tail.findLastCommonBlock(adoptedLog.history(), adoptedLog.lastBlockIndex()));
+      discardAfter(
+          tail.findLastCommonBlock(adoptedLog.history(), adoptedLog.lastBlockIndex()),
+          adoptedLog.history(),
+          adoptedLog.lastStep());
     }
   }
 
@@ -160,7 +164,7 @@ final class LogFollower implements LogFetcher.Listener {
     if (adopted == null) {
       long commonIndex = tail.findLastCommonBlock(log.getFinalHistory(), log.getFinalBlockIndex());
       if (commonIndex < log.getFinalBlockIndex()) {
-        discardAfter(commonIndex);
+        discardAfter(commonIndex, log.getFinalHistory(), log.getFinalStep());
       }
     }
     if (fetcher.getSource() != null && !isSourceUseful(nowNanos)) {
@@ -176,13 +180,15 @@ final class LogFollower implements LogFetcher.Listener {
   }
 
   /** The book cannot undo committed steps, so it starts again from a snapshot or from nothing. */
-  private void discardAfter(long blockIndex) {
+  private void discardAfter(long blockIndex, EpochHistory targetHistory, long targetStep) {
     if (blockIndex < tail.getLastBlockIndex()) {
       eventLog.log(
           "rebuilding the book, because blocks %d to %d were not adopted",
           blockIndex + 1, tail.getLastBlockIndex());
       fetcher.cancel();
+      long lastKeptStep = Math.min(targetStep, tail.getHistory().findLastCommonStep(targetHistory));
       log.restartAfter(BookSnapshot.INITIAL);
+      log.revokeStepsAfter(lastKeptStep);
     }
   }
 

@@ -16,6 +16,11 @@ public final class SequencerLog {
 
   private @Nullable BookSnapshot unofferedSnapshot;
   private long snapshotStep;
+
+  /** The last step of this log that a replaced book had applied, or a snapshot has skipped. */
+  private long observedStep;
+
+  private boolean hasSkippedSteps;
   private long offeredBlockIndex;
   private EpochHistory finalHistory = EpochHistory.EMPTY;
   private long finalBlockIndex;
@@ -46,10 +51,25 @@ public final class SequencerLog {
 
   /** Replaces the log and the book. */
   void restartAfter(BookSnapshot snapshot) {
+    observedStep = Math.max(observedStep, pipeline.getAppliedStep());
     tail.restartAfter(snapshot.position(), snapshot.history());
     offeredBlockIndex = tail.getLastBlockIndex();
     unofferedSnapshot = snapshot;
     snapshotStep = snapshot.position().lastStep();
+    hasSkippedSteps |= snapshotStep > observedStep;
+    observedStep = Math.max(observedStep, snapshotStep);
+  }
+
+  /** Records that the replaced book's steps after {@code lastKeptStep} are revoked. */
+  void revokeStepsAfter(long lastKeptStep) {
+    observedStep = Math.min(observedStep, lastKeptStep);
+  }
+
+  /** Returns whether a snapshot since the last call had steps that the book had never applied. */
+  public boolean consumeSkippedSteps() {
+    boolean hadSkippedSteps = hasSkippedSteps;
+    hasSkippedSteps = false;
+    return hadSkippedSteps;
   }
 
   boolean isLoadingSnapshot() {

@@ -10,8 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Rules 2 and 4 of docs/cancel-on-disconnect.md for a sequencer that rebuilds its book. */
+/** Rules 2 to 4 of docs/cancel-on-disconnect.md for a sequencer that rebuilds its book. */
 class DisconnectRebuildTest {
   private static final int TIMEOUT_MILLIS = 400;
 
@@ -89,6 +92,135 @@ class DisconnectRebuildTest {
                   .count())
           .isOne();
     }
+  }
+
+  @Test
+  void standbyCountsFromASessionThatItsSnapshotCovers() {
+    try (var scenario = new Scenario(1, Scenario.TWO_HOSTS, 1)) {
+      Cluster cluster = scenario.cluster;
+      restOrderAndDisconnect(scenario);
+      scenario.runMillis(TIMEOUT_MILLIS * 3 / 4);
+
+      // A revoked step of another lane makes the first host's sequencer rebuild its book.
+      List<Host> firstSide = List.of(cluster.laneHosts.getFirst().getHost());
+      cluster.setPartitioned(firstSide, true);
+      applyStepOfAnotherFirm(scenario);
+      moveLead(cluster, 1);
+      runShortSessionOnSecondHost(scenario);
+      scenario.reconnect(firstSide);
+
+      assertFirstHostCountsFromTheSession(scenario);
+    }
+  }
+
+  @Test
+  void snapshotWithoutNewStepsDoesNotRestartTheTimeout() {
+    assertSnapshotDoesNotRestartTheTimeout(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a snapshot does not show which firms had a session in the steps that it skips",
+      withExceptions = AssertionError.class)
+  void snapshotWithNewStepsOfOtherFirmsDoesNotRestartTheTimeout() {
+    assertSnapshotDoesNotRestartTheTimeout(true);
+  }
+
+  private static void assertSnapshotDoesNotRestartTheTimeout(boolean hasNewSteps) {
+    try (var scenario = new Scenario(1, Scenario.TWO_HOSTS, 1)) {
+      Cluster cluster = scenario.cluster;
+      restOrderAndDisconnect(scenario);
+      scenario.runMillis(TIMEOUT_MILLIS / 2);
+
+      List<Host> firstSide = List.of(cluster.laneHosts.getFirst().getHost());
+      cluster.setPartitioned(firstSide, true);
+      applyStepOfAnotherFirm(scenario);
+      cluster.waitUntil("the lead has moved", cluster.sequencers.get(1)::isServing);
+      if (hasNewSteps) {
+        moveLead(cluster, 1);
+        scenario.runMillis(10);
+      }
+      scenario.reconnect(firstSide);
+      failOverToFirstHost(scenario);
+      scenario.runMillis(TIMEOUT_MILLIS * 5 / 8);
+
+      assertThat(cluster.finalLog.countOpenOrders(0)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void standbyCountsFromASessionAtOrBelowTheStepOfARevokedOne(boolean isBelow) {
+    try (var scenario = new Scenario(1, Scenario.TWO_HOSTS)) {
+      Cluster cluster = scenario.cluster;
+      ClientService client = cluster.clients.getFirst();
+      SequencerService sequencer = cluster.sequencers.getFirst();
+      restOrderAndDisconnect(scenario);
+      scenario.runMillis(20);
+
+      List<Host> firstSide = List.of(client.getHost());
+      cluster.setPartitioned(firstSide, true);
+      // Each client that moves to the second host will first log one probe.
+      for (int count = 0; count < cluster.clients.size() + (isBelow ? 1 : 0); count++) {
+        applyStepOfAnotherFirm(scenario);
+      }
+      long revokedStep = sequencer.getAppliedStep() + 1;
+      client.enable();
+      cluster.waitUntil("the firm is registered", () -> sequencer.getAppliedStep() >= revokedStep);
+      client.disable();
+      moveLead(cluster, 1);
+      scenario.reconnect(firstSide);
+      scenario.runMillis(TIMEOUT_MILLIS / 2);
+
+      cluster.setPartitioned(firstSide, true);
+      runShortSessionOnSecondHost(scenario);
+      assertThat(cluster.finalLog.getLastStep()).isEqualTo(revokedStep - (isBelow ? 1 : 0));
+      scenario.reconnect(firstSide);
+
+      assertFirstHostCountsFromTheSession(scenario);
+    }
+  }
+
+  private static void restOrderAndDisconnect(Scenario scenario) {
+    ClientService client = scenario.cluster.clients.getFirst();
+    scenario.setOffering(false);
+    client.restartWithOptions(
+        options -> options.setCancelOnDisconnect(Duration.ofMillis(TIMEOUT_MILLIS), 0));
+    long header = StepBatch.packHeader(0, OrderType.LIMIT, OrderFlags.SELL);
+    scenario.applyRequest(new Input(header, 1_000_000, 0, StepBatch.packPriceQuantity(1000, 1)));
+    scenario.runMillis(5);
+    client.disable();
+  }
+
+  private static void applyStepOfAnotherFirm(Scenario scenario) {
+    scenario.applyRequest(
+        new Input(StepBatch.packHeader(1, OrderType.MASS_CANCEL, 0), 1_000_000, 0, 0));
+  }
+
+  private static void runShortSessionOnSecondHost(Scenario scenario) {
+    ClientService client = scenario.cluster.clients.getFirst();
+    client.moveTo(scenario.cluster.laneHosts.get(1));
+    client.enable();
+    scenario.runMillis(1);
+    scenario.cluster.waitUntil("the client is connected", client::isConnected);
+    client.disable();
+    scenario.runMillis(10);
+  }
+
+  private static void failOverToFirstHost(Scenario scenario) {
+    scenario.runMillis(10);
+    assertThat(scenario.getCount(Coverage.Event.BOOK_REBUILDS)).isPositive();
+    scenario.cluster.cutPower(scenario.cluster.laneHosts.get(1).getHost());
+  }
+
+  private static void assertFirstHostCountsFromTheSession(Scenario scenario) {
+    FinalLog log = scenario.cluster.finalLog;
+    failOverToFirstHost(scenario);
+    scenario.runMillis(TIMEOUT_MILLIS - 20);
+    assertThat(scenario.getActive()).isSameAs(scenario.cluster.sequencers.getFirst());
+    assertThat(log.countOpenOrders(0)).as("orders within the timeout").isPositive();
+    scenario.runMillis(TIMEOUT_MILLIS / 8);
+    assertThat(log.countOpenOrders(0)).as("orders after the timeout").isZero();
   }
 
   private static void moveLead(Cluster cluster, int hostIndex) {

@@ -65,8 +65,11 @@ final class DisconnectMonitor {
    */
   private final BitSet returningFirms = new BitSet(Limits.MAX_FIRMS);
 
-  /** By firm: the last step that a scan has seen register it. */
+  /** By firm: the last final step that a scan has seen register it. */
   private final long[] registrationSteps = new long[Limits.MAX_FIRMS];
+
+  /** The firms for which this epoch has submitted a registration. */
+  private final BitSet submittedFirms = new BitSet(Limits.MAX_FIRMS);
 
   private boolean isRebuilding;
   private boolean isIsolated;
@@ -158,6 +161,7 @@ final class DisconnectMonitor {
   void resetRegistrations() {
     openLanes = 0;
     dueFirms.clear();
+    submittedFirms.clear();
     for (LaneWatch watch : lanes) {
       watch.controlStep = 0;
       watch.confirmationStep = -1;
@@ -167,6 +171,18 @@ final class DisconnectMonitor {
   /** A book that is being rebuilt shows earlier registrations, which must reset no silence. */
   void setRebuilding(boolean isRebuilding) {
     this.isRebuilding = isRebuilding;
+  }
+
+  /** Counts every firm's silence from now, as after a start. */
+  void restartSilence() {
+    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+      restartSilence(firm);
+    }
+  }
+
+  private void restartSilence(int firm) {
+    silentNanos[firm] = Math.min(silentNanos[firm], 0);
+    wasJustConnected[firm] = true;
   }
 
   /** No silence counts while the reports of other lane directories cannot arrive. */
@@ -237,8 +253,8 @@ final class DisconnectMonitor {
       } else if (isNewRequest && silentNanos[firm] > LOCAL_MARGIN_SCANS * scanIntervalNanos) {
         returningFirms.set(firm);
       }
-      // The active sequencer has seen the poll itself, and its step can follow a long stall.
-      boolean isPollLogged = pollRegistrationStep(firm) && epoch == 0;
+      // The submitter of a step has seen the poll itself, and the step can follow a long stall.
+      boolean isPollLogged = pollRegistrationStep(firm, finalStep) && !submittedFirms.get(firm);
       wasJustConnected[firm] =
           !wasRegistered[firm]
               || isPollLogged
@@ -304,12 +320,17 @@ final class DisconnectMonitor {
     return requestedNanos;
   }
 
-  /** Returns whether the book has applied a registration of {@code firm} since the last call. */
-  private boolean pollRegistrationStep(int firm) {
+  /**
+   * Returns whether the book has a final registration of {@code firm} that no earlier call saw. A
+   * step that is not final can be revoked, and the next registration can then have a lower one.
+   */
+  private boolean pollRegistrationStep(int firm, long finalStep) {
     long step = controls.getRegistrationStep(firm);
-    boolean isNew = step > registrationSteps[firm];
-    registrationSteps[firm] = Math.max(registrationSteps[firm], step);
-    return isNew;
+    if (step <= registrationSteps[firm] || step > finalStep || isRebuilding) {
+      return false;
+    }
+    registrationSteps[firm] = step;
+    return true;
   }
 
   private boolean differsFromLog(int firm, long requestedNanos) {
@@ -354,8 +375,8 @@ final class DisconnectMonitor {
       return false;
     }
     // The record may have changed since the scan, whose silence was of the previous timeout.
-    silentNanos[firm] = Math.min(silentNanos[firm], 0);
-    wasJustConnected[firm] = true;
+    restartSilence(firm);
+    submittedFirms.set(firm);
     dueFirms.clear(firm);
     returningFirms.clear(firm);
     watch.nextFirm += lanes.length;

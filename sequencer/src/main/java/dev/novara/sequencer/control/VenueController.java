@@ -74,6 +74,11 @@ public final class VenueController implements ControlHandler {
     disconnectMonitor.setRebuilding(isRebuilding);
   }
 
+  /** Reports steps that the book gets only within a snapshot. Each can be any firm's session. */
+  public void onSkippedSteps() {
+    disconnectMonitor.restartSilence();
+  }
+
   /** Sets whether other lane directories exist whose reports cannot reach this sequencer. */
   public void setIsolated(boolean isIsolated) {
     disconnectMonitor.setIsolated(isIsolated);

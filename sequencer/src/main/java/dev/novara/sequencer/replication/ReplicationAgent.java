@@ -154,6 +154,9 @@ public final class ReplicationAgent implements Agent {
     int activeEpoch = (int) queues.getWord(Word.ACTIVE_EPOCH);
     int finalEpoch = log.getFinalHistory().getLastEpoch();
     controller.setRebuilding(detectRebuild(activeEpoch != 0));
+    if (log.consumeSkippedSteps()) {
+      controller.onSkippedSteps();
+    }
     workCount +=
         controller.poll(nowNanos, activeEpoch == finalEpoch ? activeEpoch : 0, log.getFinalStep());
     if (isSampleDue) {
