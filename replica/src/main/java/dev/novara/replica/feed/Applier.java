@@ -60,7 +60,13 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
     ring = new FeedRecordRing(settings.liveRingCapacity());
     deferredBlocks = new DeferredBlockQueue(ring);
     follower = new BookFollower(venue, directory, ring);
-    snapshots = new SnapshotTaker(settings, replicaIndex, directory, clock);
+    snapshots =
+        new SnapshotTaker(
+            settings,
+            replicaIndex,
+            directory,
+            () -> new BookFollower(venue, directory, ring),
+            clock);
     queries = new QueryQueue(clock);
     long storedStep = directory.getLog().getFlushedPosition().lastStep();
     market = new MarketCounters(counters, storedStep, clock.nanoTime());
@@ -108,6 +114,14 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   @Override
   public void requestSnapshot() {
     snapshots.requestSnapshot();
+  }
+
+  /**
+   * As {@link #requestSnapshot}. While the final log ends with a cancel on disconnect, the snapshot
+   * ends at {@code blockIndex} instead.
+   */
+  void requestSnapshotThrough(long blockIndex) {
+    snapshots.requestSnapshotThrough(blockIndex);
   }
 
   /** Frees the book and the ring. The feed server must have stopped. */

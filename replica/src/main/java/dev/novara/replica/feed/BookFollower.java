@@ -131,7 +131,7 @@ final class BookFollower implements AutoCloseable {
     block = nextBlock;
     steps = decoder.decodeSteps(block);
     if (steps.getCount() > 0) {
-      isAtDisconnectCancel = steps.getType(steps.getCount() - 1) == OrderType.DISCONNECT_CANCEL;
+      isAtDisconnectCancel = endsWithDisconnectCancel(steps);
     }
     writer.beginBlock(block, steps);
     cursor.advanceTo(block);
@@ -150,6 +150,11 @@ final class BookFollower implements AutoCloseable {
   /** Returns whether the last step that was read is a cancel on disconnect. */
   boolean isAtDisconnectCancel() {
     return isAtDisconnectCancel;
+  }
+
+  /** {@code batch} must not be empty. */
+  static boolean endsWithDisconnectCancel(StepBatch batch) {
+    return batch.getType(batch.getCount() - 1) == OrderType.DISCONNECT_CANCEL;
   }
 
   boolean isBlockApplied() {

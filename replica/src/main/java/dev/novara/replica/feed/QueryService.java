@@ -28,6 +28,7 @@ import dev.novara.replica.storage.ArchiveFailureException;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.DiskFullException;
 import dev.novara.replica.storage.LogArchive;
+import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.ArrayList;
@@ -276,14 +277,32 @@ final class QueryService implements Agent, AutoCloseable {
 
   private byte[] requestSnapshot() {
     byte[] result = new byte[Long.BYTES];
-    long blockIndex = directory.getLog().getFinalBlockIndex();
+    long blockIndex = findLastSnapshotBlock();
     FeedMessages.wrapBytes(result).putLong(blockIndex);
     // On an idle venue, the existing snapshot is the result.
     if (applier.getSnapshotPosition().blockIndex() >= blockIndex) {
       applier.verifyNewestSnapshot();
     }
-    applier.requestSnapshot();
+    applier.requestSnapshotThrough(blockIndex);
     return result;
+  }
+
+  /** Returns the last final block after which the last step is no cancel on disconnect. */
+  private long findLastSnapshotBlock() {
+    long blockIndex = directory.getLog().getFinalBlockIndex();
+    try {
+      for (long step = voter.getFinalStep(); step > applier.getSnapshotPosition().lastStep(); ) {
+        BlockHeader block = readFinalBlock(step);
+        if (!BookFollower.endsWithDisconnectCancel(decoder.decodeSteps(block))) {
+          break;
+        }
+        blockIndex = Math.min(blockIndex, block.getBlockIndex() - 1);
+        step = block.getFirstStep() - 1;
+      }
+    } catch (RequestRefusedException | LogDamageException _) {
+      // The applier waits until that block is flushed or repaired, so the request still holds.
+    }
+    return blockIndex;
   }
 
   private byte[] signStatement(StepStatement statement) {

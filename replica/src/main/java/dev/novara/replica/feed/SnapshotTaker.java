@@ -5,6 +5,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.DiskFullException;
+import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.SnapshotWriter;
@@ -12,7 +13,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +24,16 @@ import org.jspecify.annotations.Nullable;
  * Copies the book to memory at a block boundary, then writes the copy in paced chunks while the
  * book moves on. The replicas take turns, so that a quorum never writes snapshots at the same time.
  * A snapshot by time or on request first closes the active segment, so that it covers that segment.
+ *
+ * <p>No snapshot ends with a cancel on disconnect, because it would not tell a sequencer that its
+ * next step must end the registration.
  */
 final class SnapshotTaker implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(SnapshotTaker.class.getName());
 
   private final FeedSettings settings;
   private final ReplicaDirectory directory;
+  private final Supplier<BookFollower> followerFactory;
   private final NanoClock clock;
   private final long offsetSteps;
   private @Nullable SnapshotWriter writer;
@@ -39,10 +47,29 @@ final class SnapshotTaker implements AutoCloseable {
   private final AtomicReference<LogPosition> newestPosition =
       new AtomicReference<>(LogPosition.START);
 
+  /** The block that the operator's request must reach even if no step follows a cancel, or 0. */
+  private final AtomicLong requestedBlockIndex = new AtomicLong();
+
+  /** Replays the log through {@link #scratchBlockIndex}, which the applier's book has passed. */
+  private @Nullable BookFollower scratchFollower;
+
+  private long scratchBlockIndex;
+  private boolean isScratchRestored;
+
+  /** The last cancel on disconnect that has deferred a snapshot. */
+  private long cancelStep;
+
+  private long cancelNanos;
+
   SnapshotTaker(
-      FeedSettings settings, int replicaIndex, ReplicaDirectory directory, NanoClock clock) {
+      FeedSettings settings,
+      int replicaIndex,
+      ReplicaDirectory directory,
+      Supplier<BookFollower> followerFactory,
+      NanoClock clock) {
     this.settings = settings;
     this.directory = directory;
+    this.followerFactory = followerFactory;
     this.clock = clock;
     offsetSteps = settings.snapshotIntervalSteps() / Limits.REPLICA_COUNT * replicaIndex;
     long offsetNanos = settings.snapshotIntervalNanos() / Limits.REPLICA_COUNT * replicaIndex;
@@ -52,6 +79,12 @@ final class SnapshotTaker implements AutoCloseable {
   /** Asks for a snapshot of at least the blocks that are final now. Any thread may call it. */
   void requestSnapshot() {
     isRequested = true;
+  }
+
+  /** See {@link Applier#requestSnapshotThrough}. Any thread may call it. */
+  void requestSnapshotThrough(long blockIndex) {
+    requestedBlockIndex.set(blockIndex);
+    requestSnapshot();
   }
 
   /** Returns the position of the newest durable snapshot. Any thread may call it. */
@@ -82,29 +115,19 @@ final class SnapshotTaker implements AutoCloseable {
       if (writer != null) {
         return writeChunk(writer);
       }
+      if (scratchFollower != null) {
+        if (follower.isAtDisconnectCancel()) {
+          return continueReplay(scratchFollower);
+        }
+        closeScratchFollower();
+      }
       if (follower.getBlockLastStep() < dueStep && !isDueAfterRoll(follower)) {
         return 0;
       }
       if (follower.isAtDisconnectCancel()) {
-        // A snapshot would not tell a sequencer that its next step must end the registration.
-        return 0;
+        return startReplayIfStalled(follower.getPosition());
       }
-      writerPosition = follower.getPosition();
-      EpochHistory history = directory.getLog().getEpochHistory();
-      if (history.getEpochOfBlock(writerPosition.blockIndex()) != writerPosition.epoch()) {
-        // Damage cut the log back to before this epoch, and the repair is not complete.
-        return 0;
-      }
-      isAwaitingRoll &=
-          writerPosition.blockIndex()
-              < Math.min(requiredBlockIndex, directory.getLog().getFinalBlockIndex());
-      scheduleAfter(writerPosition.lastStep());
-      if (writerPosition.blockIndex() == getNewestPosition().blockIndex()) {
-        return 0;
-      }
-      writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
-      follower.getBook().writeSnapshot(writer);
-      nextChunkNanos = clock.nanoTime();
+      return beginSnapshot(follower);
     } catch (DiskFullException exception) {
       // A snapshot only shortens recovery, and the log needs the space more.
       LOGGER.log(Level.WARNING, "skipped a snapshot: " + exception.getMessage());
@@ -117,10 +140,88 @@ final class SnapshotTaker implements AutoCloseable {
 
   @Override
   public void close() {
+    closeScratchFollower();
     if (writer != null) {
       writer.close();
       writer = null;
     }
+  }
+
+  private int beginSnapshot(BookFollower source) throws IOException {
+    writerPosition = source.getPosition();
+    EpochHistory history = directory.getLog().getEpochHistory();
+    if (history.getEpochOfBlock(writerPosition.blockIndex()) != writerPosition.epoch()) {
+      // Damage cut the log back to before this epoch, and the repair is not complete.
+      return 0;
+    }
+    isAwaitingRoll &=
+        writerPosition.blockIndex()
+            < Math.min(requiredBlockIndex, directory.getLog().getFinalBlockIndex());
+    scheduleAfter(writerPosition.lastStep());
+    if (writerPosition.blockIndex() == getNewestPosition().blockIndex()) {
+      return 0;
+    }
+    writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
+    source.getBook().writeSnapshot(writer);
+    nextChunkNanos = clock.nanoTime();
+    return 1;
+  }
+
+  /** A running sequencer logs the next step at once, which saves the memory of a scratch book. */
+  private int startReplayIfStalled(LogPosition cancelPosition) {
+    if (cancelPosition.lastStep() != cancelStep) {
+      cancelStep = cancelPosition.lastStep();
+      cancelNanos = clock.nanoTime();
+    }
+    long blockIndex = requestedBlockIndex.get();
+    if (clock.nanoTime() - cancelNanos < settings.heartbeatIntervalNanos()
+        || blockIndex <= getNewestPosition().blockIndex()
+        || blockIndex >= cancelPosition.blockIndex()
+        || !requestedBlockIndex.compareAndSet(blockIndex, 0)) {
+      return 0;
+    }
+    scratchBlockIndex = blockIndex;
+    scratchFollower = followerFactory.get();
+    isScratchRestored = false;
+    return 1;
+  }
+
+  private int continueReplay(BookFollower scratch) throws IOException {
+    try {
+      if (!isScratchRestored) {
+        isScratchRestored = true;
+        return scratch.restoreBook(Long.MAX_VALUE)
+            ? 1
+            : abortReplay("no intact snapshot reaches the log's first block");
+      }
+      if (scratch.getPosition().blockIndex() < scratchBlockIndex) {
+        if (!scratch.readBlock()) {
+          return abortReplay("the log lacks the block after " + scratch.getPosition());
+        }
+        scratch.skipBlock();
+        return 1;
+      }
+    } catch (LogDamageException exception) {
+      return abortReplay(String.valueOf(exception.getMessage()));
+    }
+    if (!scratch.isAtDisconnectCancel()) {
+      beginSnapshot(scratch);
+    }
+    closeScratchFollower();
+    return 1;
+  }
+
+  private int abortReplay(String reason) {
+    LOGGER.log(
+        Level.WARNING,
+        "skipped a snapshot before the cancel on disconnect at step " + cancelStep + ": " + reason);
+    closeScratchFollower();
+    return 1;
+  }
+
+  private void closeScratchFollower() {
+    CloseHelper.close(scratchFollower);
+    scratchFollower = null;
   }
 
   private boolean isDueAfterRoll(BookFollower follower) {
