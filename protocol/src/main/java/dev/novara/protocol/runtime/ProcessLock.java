@@ -9,8 +9,10 @@ import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -21,6 +23,10 @@ public final class ProcessLock implements AutoCloseable {
   // Closing any descriptor of a file releases the process's POSIX locks on it, so a second attempt
   // in this process must fail before it opens the file.
   private static final Set<Path> HELD_PATHS = ConcurrentHashMap.newKeySet();
+
+  // Channels that must stay open, because this process holds the lock by another path or class
+  // loader. The next attempt closes one whose file is no longer locked here.
+  private static final Map<Path, FileChannel> RETAINED_CHANNELS = new ConcurrentHashMap<>();
 
   private static final long RETRY_NANOS = 5_000_000;
   private static final int RETRY_COUNT = 2000;
@@ -84,20 +90,43 @@ public final class ProcessLock implements AutoCloseable {
     if (!HELD_PATHS.add(absolutePath)) {
       return null;
     }
+    ProcessLock lock = null;
     try {
-      var permissions =
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-      var options = isShared ? Set.of(CREATE, WRITE, READ) : Set.of(CREATE, WRITE);
-      var lock = new ProcessLock(absolutePath, FileChannel.open(path, options, permissions));
-      if (lock.channel.tryLock(0, Long.MAX_VALUE, isShared) != null) {
-        return lock;
+      FileChannel retainedChannel = RETAINED_CHANNELS.remove(absolutePath);
+      if (retainedChannel != null && tryLockChannel(absolutePath, retainedChannel, false)) {
+        retainedChannel.close();
       }
-      lock.close();
-      return null;
+      if (!RETAINED_CHANNELS.containsKey(absolutePath)) {
+        var permissions =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+        var options = isShared ? Set.of(CREATE, WRITE, READ) : Set.of(CREATE, WRITE);
+        FileChannel channel = FileChannel.open(path, options, permissions);
+        if (tryLockChannel(absolutePath, channel, isShared)) {
+          lock = new ProcessLock(absolutePath, channel);
+        }
+      }
+      return lock;
     } catch (IOException exception) {
-      HELD_PATHS.remove(absolutePath);
       throw IoErrors.createException("cannot lock " + path, exception);
+    } finally {
+      if (lock == null) {
+        HELD_PATHS.remove(absolutePath);
+      }
     }
+  }
+
+  /** Closes or retains {@code channel} if the lock is held. */
+  private static boolean tryLockChannel(Path path, FileChannel channel, boolean isShared)
+      throws IOException {
+    try {
+      if (channel.tryLock(0, Long.MAX_VALUE, isShared) != null) {
+        return true;
+      }
+      channel.close();
+    } catch (OverlappingFileLockException _) {
+      RETAINED_CHANNELS.put(path, channel);
+    }
+    return false;
   }
 
   @Override
