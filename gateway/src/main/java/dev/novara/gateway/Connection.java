@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLSocket;
 import org.agrona.CloseHelper;
+import org.agrona.concurrent.NanoClock;
 import quickfix.Responder;
 
 /**
@@ -37,6 +38,7 @@ final class Connection implements Responder {
 
   private final Socket tcpSocket;
   private final SSLSocket tlsSocket;
+  private final NanoClock clock;
   private final Semaphore inputPermits = new Semaphore(MAX_QUEUED_INPUT_COUNT);
   private final BlockingQueue<byte[]> outputQueue = new LinkedBlockingQueue<>();
   private final AtomicInteger backlogBytes = new AtomicInteger();
@@ -44,13 +46,19 @@ final class Connection implements Responder {
   private int processedInputCount;
   private boolean isDisconnected;
   private boolean isCloseAwaited;
-  private volatile long closeDeadlineNanos = System.nanoTime();
+  private volatile long closeDeadlineNanos;
   private volatile boolean isClosedInReply;
   private volatile boolean isInputRefused;
 
   Connection(Socket tcpSocket, SSLSocket tlsSocket) {
+    this(tcpSocket, tlsSocket, System::nanoTime);
+  }
+
+  Connection(Socket tcpSocket, SSLSocket tlsSocket, NanoClock clock) {
     this.tcpSocket = tcpSocket;
     this.tlsSocket = tlsSocket;
+    this.clock = clock;
+    closeDeadlineNanos = clock.nanoTime();
   }
 
   /** Blocks the reading thread until it may queue one more message, or returns false for ever. */
@@ -83,9 +91,17 @@ final class Connection implements Responder {
     return isCloseAwaited;
   }
 
-  /** The reading thread calls it unless the connection was reset, as it is with unread output. */
+  /**
+   * The reading thread calls it at the end of the TLS input. That precedes the peer's close, which
+   * resets the connection if output is unread, so it waits for that until the close timeout.
+   */
   void recordOrderlyClose() {
-    isClosedInReply = System.nanoTime() - closeDeadlineNanos < 0;
+    try {
+      isClosedInReply =
+          clock.nanoTime() - closeDeadlineNanos < 0 && tcpSocket.getInputStream().read() < 0;
+    } catch (IOException _) {
+      isClosedInReply = false;
+    }
   }
 
   /** Returns whether the peer has read all output, and made the close of {@link #awaitClose}. */
@@ -129,7 +145,7 @@ final class Connection implements Responder {
     processedInputCount = 0;
     return () -> {
       if (isLast && isCloseAwaited) {
-        closeDeadlineNanos = System.nanoTime() + LOGOUT_REPLY_NANOS;
+        closeDeadlineNanos = clock.nanoTime() + LOGOUT_REPLY_NANOS;
       }
       isInputRefused = isLast;
       inputPermits.release(permitCount);
@@ -167,7 +183,7 @@ final class Connection implements Responder {
         backlogBytes.addAndGet(-bytes.length);
       }
       // A peer that closes with this alert unread resets the connection.
-      TimeUnit.NANOSECONDS.sleep(closeDeadlineNanos - System.nanoTime());
+      TimeUnit.NANOSECONDS.sleep(closeDeadlineNanos - clock.nanoTime());
       tlsSocket.shutdownOutput();
     } catch (IOException | InterruptedException _) {
       // The reading thread then fails too, and reports the end of the connection.
