@@ -103,7 +103,10 @@ final class FirmClock {
 
   /** Returns how long ago {@code message} was first sent, but at most a day. */
   Duration getAge(Message message) throws FieldNotFound {
-    long ageMillis = getNowMillis() - offsetMillis - getFirstTimeMillis(message);
+    // The offset can still include the delay of the Logon.
+    long firmMillis =
+        Math.max(getNowMillis() - offsetMillis, getTimeMillis(message, SendingTime.FIELD));
+    long ageMillis = firmMillis - getFirstTimeMillis(message);
     return Duration.ofMillis(Math.clamp(ageMillis, 0, DAYS.toMillis(1)));
   }
 
@@ -111,11 +114,22 @@ final class FirmClock {
     return age.compareTo(Command.MAX_AGE) > 0;
   }
 
-  /** Returns whether {@code message} has PossResend, or is resent from before a sequence reset. */
-  boolean isPossibleResend(Message message) throws FieldNotFound {
+  /**
+   * Returns whether {@code message} has PossResend, or is resent from before a sequence reset.
+   *
+   * @param fillsGap whether its MsgSeqNum was missing, which decides if its time is the reset's
+   */
+  boolean isPossibleResend(Message message, boolean fillsGap) throws FieldNotFound {
     return message.getHeader().getOptionalString(PossResend.FIELD).orElse("").equals("Y")
         || (message.getHeader().isSetField(OrigSendingTime.FIELD)
-            && getFirstTimeMillis(message) <= resetTimeMillis);
+            && precedesReset(getFirstTimeMillis(message), fillsGap));
+  }
+
+  /** An engine may resend with an OrigSendingTime in whole seconds. */
+  private boolean precedesReset(long firstMillis, boolean fillsGap) {
+    boolean isResetTime =
+        firstMillis == resetTimeMillis || firstMillis == resetTimeMillis - resetTimeMillis % 1000;
+    return isResetTime ? !fillsGap : firstMillis < resetTimeMillis;
   }
 
   private boolean isSteppedBack(Message message) throws FieldNotFound {

@@ -619,7 +619,8 @@ final class FixSession {
       sendTestRequest();
       return;
     }
-    if (isUnconfirmed && !mayLackEarlierReports) { // Some engines send nothing after their Logout.
+    // Some engines send nothing after their Logout. A gap's timeout can coincide with their own.
+    if (isUnconfirmed && !mayLackEarlierReports && !hasGap) {
       connection.awaitClose();
     }
     heldLogout = null;
@@ -712,9 +713,9 @@ final class FixSession {
         return;
       }
       Duration age = firmClock.getAge(message);
+      boolean isPossibleResend = firmClock.isPossibleResend(message, gapBuffer.hasGap());
       Command command =
-          CommandParser.parse(
-              message, instrument, firmClock.isPossibleResend(message), FirmClock.isStale(age));
+          CommandParser.parse(message, instrument, isPossibleResend, FirmClock.isStale(age));
       unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
       callbacks.add(() -> listener.onCommand(command, age));
     }

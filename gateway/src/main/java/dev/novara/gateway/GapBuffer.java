@@ -59,12 +59,16 @@ final class GapBuffer {
     return true;
   }
 
+  boolean hasGap() {
+    return store.getNextTargetMsgSeqNum() <= highestNumber;
+  }
+
   /** Like {@link #claimResendRequest}, for a gap whose resend was garbled or never came. */
   boolean claimRepeatedResendRequest() {
-    int expectedNumber = store.getNextTargetMsgSeqNum();
-    if (expectedNumber > highestNumber) {
+    if (!hasGap()) {
       return false;
     }
+    int expectedNumber = store.getNextTargetMsgSeqNum();
     boolean isUnchanged = expectedNumber == missingNumber;
     if (isUnchanged && clock.nanoTime() - missingNanos < RETRY_INTERVAL_NANOS) {
       return false;

@@ -106,6 +106,13 @@ final class ReportDeliveryTest {
   }
 
   @Test
+  void aCloseAfterALogoutWhoseGapTimedOutConfirmsNothing() throws Exception {
+    subject.receive("35=5 34=5", "35=2 7=4");
+    subject.advanceClock(2000, "35=5");
+    assertThat(subject.connection.isCloseAwaited()).isFalse();
+  }
+
+  @Test
   void aResendOfMessagesThatAreNoLongerStoredGetsALogout() throws Exception {
     subject.firm.sessionStore.setNextSenderMsgSeqNum(SessionStore.RETAINED_MESSAGE_COUNT + 4);
     subject.receive("35=2 34=4 7=4 16=4", "150=F 43=Y");

@@ -1,0 +1,75 @@
+package dev.novara.gateway;
+
+import static dev.novara.gateway.FixMessages.formatTime;
+import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
+import static dev.novara.protocol.ResultCode.RESTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.client.Side;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the OrigSendingTime of a resent order shows, on a manual monotonic clock. */
+final class ResentOrderTest {
+  private static final String ORDER = "35=D 34=2 11=a 54=1 44=90 38=1";
+
+  @TempDir private Path directory;
+  private InProcessFirm subject;
+
+  @BeforeEach
+  void openFirm() throws Exception {
+    subject = new InProcessFirm(directory, INSTRUMENT);
+  }
+
+  @AfterEach
+  void closeFirm() throws Exception {
+    subject.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ''", ".300, .300", ".300, ''"})
+  void anOrderOfTheTimeOfAResetThatFillsAGapIsNew(String logonFraction, String orderFraction)
+      throws Exception {
+    completeOrderAndDisconnect();
+    String second = formatTime(-1).substring(0, 17);
+    subject.logOn("34=1 141=Y 52=" + second + logonFraction, "35=A", "97=Y", "97=Y");
+    subject.receive("35=0 34=3 52=" + second + ".400", "35=2 7=2");
+
+    subject.receive(ORDER + " 43=Y 52=" + second + ".500 122=" + second + orderFraction);
+
+    assertThat(subject.requests).hasSize(1);
+  }
+
+  @Test
+  void anOrderFromBeforeAResetThatFillsAGapIsNotExecutedAgain() throws Exception {
+    String firstTime = formatTime(-1);
+    completeOrderAndDisconnect();
+    subject.logOn("34=1 141=Y", "35=A", "97=Y", "97=Y");
+    subject.receive("35=0 34=3", "35=2 7=2");
+    subject.receive(ORDER + " 43=Y 122=" + firstTime, "150=I 39=2");
+  }
+
+  @Test
+  void aDelayedLogonOfAClockThatIsAheadMakesNoResentOrderFresh() throws Exception {
+    String firstTime = formatTime(18);
+    subject.logOn("34=1", "35=A");
+    subject.disconnect();
+    subject.logOn("34=3 52=" + formatTime(22), "35=A", "35=2 7=2");
+    subject.receive(ORDER + " 43=Y 122=" + firstTime + " 52=" + formatTime(30), "150=8 58=stale");
+  }
+
+  private void completeOrderAndDisconnect() throws Exception {
+    subject.logOn("34=1", "35=A");
+    subject.receive(ORDER);
+    long orderId = subject.requests.getFirst().id();
+    subject.completeRequest(RESTING);
+    subject.fillOrder(orderId, Side.BUY, 1);
+    subject.expectMessages("150=0", "39=2");
+    subject.disconnect();
+  }
+}
