@@ -158,6 +158,9 @@ public final class BlockLog {
     if (isRollRequested) {
       synchronized (flushLock) {
         flush();
+        if (writer.isEndNewlyFinal(getFlushedBlockIndex())) {
+          sealTail();
+        }
         if (writer.scheduleRoll(getFlushedBlockIndex())) {
           sealTail();
         }

@@ -72,9 +72,18 @@ final class SegmentWriter {
     return recordedFinalBlockIndex;
   }
 
+  /**
+   * Returns whether {@code lastBlockIndex} is final, and no group records that yet. The active
+   * segment then needs one, because a copy of the archive can end with it.
+   */
+  boolean isEndNewlyFinal(long lastBlockIndex) {
+    return recordedFinalBlockIndex < lastBlockIndex
+        && view.getFinalBlockIndex().get() >= lastBlockIndex;
+  }
+
   /** Makes {@code group} durable. Its blocks lead from {@code start} to {@code end}. */
   void writeGroup(FlushGroup group, LogPrefix start, LogPosition end) {
-    rollIfNeeded(start.position());
+    rollIfNeeded(start.position(), group.isEmpty() && isEndNewlyFinal(end.blockIndex()));
     Segment active = Objects.requireNonNull(segment);
     Disk.File activeFile = Objects.requireNonNull(file);
     if (reserve != null) {
@@ -128,9 +137,10 @@ final class SegmentWriter {
     }
   }
 
-  private void rollIfNeeded(LogPosition base) {
+  private void rollIfNeeded(LogPosition base, boolean mayExceedSize) {
     boolean isForced = restart != null || isRollDue;
-    if (segment != null && (position == 0 || (!isForced && position < segmentBytes))) {
+    boolean hasSpace = mayExceedSize || position < segmentBytes;
+    if (segment != null && (position == 0 || (!isForced && hasSpace))) {
       isRollDue = false;
       return;
     }

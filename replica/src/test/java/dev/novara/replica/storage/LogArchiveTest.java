@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -64,6 +65,27 @@ final class LogArchiveTest {
     try (LogArchive.Reader reader = directory.getArchive().newReader()) {
       assertThat(reader.readBlock(lastIndex).getBlockIndex()).isEqualTo(lastIndex);
       assertThatThrownBy(() -> reader.readBlock(1)).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void segmentThatAnIdleLogClosesShowsItsLastStepAsFinal(boolean isFull) throws Exception {
+    SimulatedDisk replica = BlockChain.createFormattedDisk(2);
+    var settings = new StorageSettings(isFull ? 16 << 10 : 1 << 20, 8 << 10, 16 << 10, 0);
+    var blocks = new BlockChain(2);
+    try (ReplicaDirectory target = BlockChain.openDirectory(replica, settings)) {
+      BlockLog log = target.getLog();
+      blocks.appendGroups(target, 3);
+      String name = log.getSegments().getLast().getFileName();
+      log.advanceFinalBlockIndex(blocks.getBlockCount());
+      log.requestRoll();
+      log.rollIfRequested();
+
+      assertThat(log.getSegments().getLast().getFileName()).isNotEqualTo(name);
+      Disk copy = StoredBytes.createDisk(Map.of(name, StoredBytes.readFiles(replica).get(name)));
+      assertThat(StoredLog.openWithArchive(copy).findFinalStep())
+          .isEqualTo(log.getFlushedPosition().lastStep());
     }
   }
 
