@@ -134,7 +134,9 @@ final class DiskTransfer implements AutoCloseable {
   }
 
   private void closeSnapshot() {
-    CloseHelper.close(snapshot);
+    if (snapshot != null) {
+      directory.getSnapshots().releaseFile(snapshot);
+    }
     snapshot = null;
   }
 

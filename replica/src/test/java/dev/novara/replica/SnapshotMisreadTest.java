@@ -32,7 +32,8 @@ final class SnapshotMisreadTest {
       new LogPrefix(
           new LogPosition(5, 9, 1, BlockHash.ZERO, 0), EpochHistory.EMPTY.withEpoch(1, 1, 1));
 
-  private final MisreadingDisk disk = new MisreadingDisk(new SimulatedDisk(1));
+  private final SimulatedDisk storedDisk = new SimulatedDisk(1);
+  private final MisreadingDisk disk = new MisreadingDisk(storedDisk);
   private final ReplicaDirectory directory =
       ReplicaDirectory.open(
           disk,
@@ -104,6 +105,26 @@ final class SnapshotMisreadTest {
           }
           return actual.length > 0;
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestAfterAnAbandonedOneVerifiesOnlyTheBytesThatItSends(boolean isForReplica) {
+    for (boolean isRepeated : new boolean[] {false, true, true}) {
+      try (var transfer = new DiskTransfer(directory, content.length, isForReplica)) {
+        assertThat(transfer.openSnapshot(1, true)).isTrue();
+        transfer.readSnapshotChunk(1);
+      }
+      if (!isRepeated) {
+        // Another pass over the file would find this.
+        storedDisk.flipBit("0000000000000000005.snapshot", 8 * 50_000);
+      }
+    }
+
+    assertThat(transferSnapshot()).isEmpty();
+    try (var transfer = new DiskTransfer(directory, content.length, isForReplica)) {
+      assertThat(transfer.openSnapshot(1, true)).isFalse();
+    }
   }
 
   /** Returns the messages of the prefix and the content, or no bytes if the transfer is aborted. */

@@ -28,9 +28,12 @@ record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterId) {
     return new SnapshotCandidates(files.reversed(), clusterId);
   }
 
-  /** Opens the first intact snapshot that {@code isUsable} accepts. It reads the whole file. */
-  @Nullable SnapshotFile openFirst(Predicate<LogPrefix> isUsable) {
-    return findFirstResult(isUsable, snapshot -> snapshot);
+  /**
+   * Opens the first intact snapshot that {@code isUsable} accepts. It reads the whole file, unless
+   * that {@code isVerified}.
+   */
+  @Nullable SnapshotFile openFirst(Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isVerified) {
+    return findFirstResult(isUsable, isVerified, snapshot -> snapshot);
   }
 
   /** Returns the prefix of the snapshot that {@link #openFirst} opens. */
@@ -46,6 +49,7 @@ record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterId) {
       Predicate<LogPrefix> isUsable, SnapshotStore.@Nullable ContentReader reader) {
     return findFirstResult(
         isUsable,
+        _ -> false,
         snapshot -> {
           try (snapshot) {
             if (reader != null) {
@@ -60,10 +64,12 @@ record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterId) {
 
   /** {@code action} owns its argument. */
   private <T> @Nullable T findFirstResult(
-      Predicate<LogPrefix> isUsable, Function<SnapshotFile, T> action) {
+      Predicate<LogPrefix> isUsable,
+      Predicate<LogPrefix> isVerified,
+      Function<SnapshotFile, T> action) {
     for (StoredFile file : files) {
       try {
-        SnapshotFile snapshot = openIfUsable(file, isUsable);
+        SnapshotFile snapshot = openIfUsable(file, isUsable, isVerified);
         if (snapshot != null) {
           return action.apply(snapshot);
         }
@@ -82,12 +88,15 @@ record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterId) {
     return null;
   }
 
-  private @Nullable SnapshotFile openIfUsable(StoredFile file, Predicate<LogPrefix> isUsable) {
+  private @Nullable SnapshotFile openIfUsable(
+      StoredFile file, Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isVerified) {
     SnapshotFile snapshot = file.openSnapshot(clusterId);
     boolean isReturned = false;
     try {
       if (isUsable.test(snapshot.getPrefix())) {
-        snapshot.verifyChecksum();
+        if (!isVerified.test(snapshot.getPrefix())) {
+          snapshot.verifyChecksum();
+        }
         isReturned = true;
       }
       return isReturned ? snapshot : null;

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * method.
  */
 public final class SnapshotStore {
+  private static final int MAX_UNREAD_COUNT = 4;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   /**
@@ -30,6 +33,7 @@ public final class SnapshotStore {
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private final AtomicReference<LogPrefix> newestWrittenPrefix =
       new AtomicReference<>(LogPrefix.EMPTY);
+  private final Queue<LogPrefix> unreadPrefixes = new ConcurrentLinkedQueue<>();
   private volatile LongSupplier firstBlockIndexSupplier = () -> 1;
 
   /** A store without {@code clusterId} reads any cluster's snapshots, and writes none. */
@@ -63,14 +67,28 @@ public final class SnapshotStore {
 
   /** Opens the newest intact snapshot, or returns null. Verifying it reads the whole file. */
   public @Nullable SnapshotFile openNewestFile() {
-    return listCandidates().openFirst(_ -> true);
+    return listCandidates().openFirst(_ -> true, unreadPrefixes::remove);
   }
 
   /** As {@link #openNewestFile}, for the oldest one that includes {@code blockIndex}. */
   public @Nullable SnapshotFile openOldestFile(long blockIndex) {
     return listCandidates()
         .reverseOrder()
-        .openFirst(prefix -> prefix.position().blockIndex() >= blockIndex);
+        .openFirst(prefix -> prefix.position().blockIndex() >= blockIndex, unreadPrefixes::remove);
+  }
+
+  /**
+   * Closes an opened {@code file}. If none of its content was read, the next call that opens it
+   * does not verify it again: its requester may have timed out during the verification.
+   */
+  public void releaseFile(SnapshotFile file) {
+    if (file.isAtStart()) {
+      if (unreadPrefixes.size() >= MAX_UNREAD_COUNT) {
+        unreadPrefixes.poll();
+      }
+      unreadPrefixes.add(file.getPrefix());
+    }
+    file.close();
   }
 
   /** Returns the prefix of the newest intact snapshot, or the empty prefix. */
