@@ -43,6 +43,11 @@ final class LogFollower implements LogFetcher.Listener {
   private long responseDueNanos;
   private long expectedFinalIndex;
 
+  // The time of the last check of the lag, and the final step and the lag at that time.
+  private long lagCheckNanos;
+  private long checkedFinalStep;
+  private long checkedLagSteps;
+
   LogFollower(
       ConsensusSettings settings,
       ReplicaSession[] sessions,
@@ -60,6 +65,7 @@ final class LogFollower implements LogFetcher.Listener {
     sourceIndex = firstSourceIndex;
     nextRequestNanos = nowNanos;
     sourceCheckNanos = nowNanos;
+    lagCheckNanos = nowNanos;
   }
 
   LogFetcher getFetcher() {
@@ -316,7 +322,7 @@ final class LogFollower implements LogFetcher.Listener {
     if (byteCount > 0) {
       progressNanos = nowNanos;
       refusedBlockIndexes[sourceIndex] = 0;
-      if (getSource().isFrameSlow(nowNanos)) {
+      if (checkLagGrowth(nowNanos) || getSource().isFrameSlow(nowNanos)) {
         sourceIndex = (sourceIndex + 1) % sessions.length;
       }
     } else {
@@ -324,5 +330,23 @@ final class LogFollower implements LogFetcher.Listener {
       sourceIndex = (sourceIndex + 1) % sessions.length;
       nextRequestNanos = nowNanos + settings.getHeartbeatIntervalNanos() / 4;
     }
+  }
+
+  /**
+   * Returns whether a standby lacks what was final at the last check, and is now further behind. On
+   * a saturated link, the source's own status is too late to show that.
+   */
+  private boolean checkLagGrowth(long nowNanos) {
+    if (adopted != null
+        || isFetchingAhead
+        || nowNanos - lagCheckNanos < 2 * settings.getStatusIntervalNanos()) {
+      return false;
+    }
+    long lagSteps = log.getFinalStep() - tail.getLastStep();
+    boolean hasGrown = tail.getLastStep() < checkedFinalStep && lagSteps > checkedLagSteps;
+    lagCheckNanos = nowNanos;
+    checkedFinalStep = log.getFinalStep();
+    checkedLagSteps = lagSteps;
+    return hasGrown;
   }
 }
