@@ -490,6 +490,8 @@ final class FixSession {
       return "a Logon with ResetSeqNumFlag(141)=Y must have MsgSeqNum(34) 1";
     } else if (parseNumber(logon, NextExpectedMsgSeqNum.FIELD) > replyNumber) {
       return "NextExpectedMsgSeqNum(789) must be at most " + replyNumber;
+    } else if (isSet(logon, TestMessageIndicator.FIELD)) {
+      return "TestMessageIndicator(464)=Y is not supported: the venue executes every order";
     }
     return null;
   }
