@@ -1,0 +1,8 @@
+# A resent order from the second of a sequence reset got an earlier order's status
+
+- **Found by:** an independent model tester of the FIX gateway, on real processes, for 6 of 6 firms.
+- **Symptom:** A firm with timestamps in whole seconds reset its numbers, and reused a ClOrdID in the same second. That order was lost with the connection. Its resend was not executed, and was reported as Filled.
+- **Cause:** An OrigSendingTime that equals the reset's time counted as before the reset.
+- **Fix:** Such an order is new if it fills a gap in the new sequence numbers. The same holds if only OrigSendingTime is in whole seconds. It costs nothing.
+- **Test:** `ResentOrderTest.anOrderOfTheTimeOfAResetThatFillsAGapIsNew`, which failed before the fix.
+- **Reproduction:** It passes.
