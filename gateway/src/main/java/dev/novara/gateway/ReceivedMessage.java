@@ -1,10 +1,16 @@
 package dev.novara.gateway;
 
+import java.text.ParsePosition;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
 import quickfix.DataDictionary;
 import quickfix.FieldConvertError;
 import quickfix.FieldException;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
+import quickfix.FieldType;
 import quickfix.Group;
 import quickfix.InvalidMessage;
 import quickfix.Message;
@@ -20,6 +26,11 @@ import quickfix.field.converter.UtcTimestampConverter;
 /** A firm's message, with the checks that the parser of QuickFIX/J lacks. */
 final class ReceivedMessage extends Message {
   private static final long serialVersionUID = 1;
+
+  /** The parser of QuickFIX/J adjusts February 30 and hour 24 to valid times. */
+  private static final DateTimeFormatter STRICT_SECONDS_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss", Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
 
   /** A header tag that the text has with two different values, or 0. */
   private final int conflictingTag;
@@ -46,8 +57,8 @@ final class ReceivedMessage extends Message {
       // QuickFIX/J would load the dictionary of that version before it rejects the tag.
       header.setString(ApplVerID.FIELD, ApplVerID.FIX44);
     }
-    normalizeTimestamp(SendingTime.FIELD);
-    normalizeTimestamp(OrigSendingTime.FIELD);
+    normalizeTimestamps(header, dictionary);
+    normalizeTimestamps(this, dictionary);
   }
 
   /** Throws a {@link FieldException}, for a session-level Reject, if the parser dropped a field. */
@@ -65,20 +76,34 @@ final class ReceivedMessage extends Message {
     return new RecordingHeader();
   }
 
-  /**
-   * QuickFIX/J disconnects if a header's timestamp has a valid syntax but a value out of range, or
-   * a leap second, which FIX permits. The first becomes a syntax error, which gets a Reject.
-   */
-  private void normalizeTimestamp(int tag) {
-    String value = header.getOptionalString(tag).orElse("").replace("-23:59:60", "-23:59:59");
-    if (value.isEmpty()) {
-      return;
+  private static void normalizeTimestamps(FieldMap fields, DataDictionary dictionary) {
+    for (var iterator = fields.iterator(); iterator.hasNext(); ) {
+      if (iterator.next() instanceof StringField field
+          && dictionary.getFieldType(field.getTag()) == FieldType.UTCTIMESTAMP
+          && !field.getValue().isEmpty()) {
+        normalizeTimestamp(field);
+      }
     }
+    for (var countTags = fields.groupKeyIterator(); countTags.hasNext(); ) {
+      fields.getGroups(countTags.next()).forEach(group -> normalizeTimestamps(group, dictionary));
+    }
+  }
+
+  /**
+   * QuickFIX/J validates only the syntax, so a value out of range becomes a syntax error, which
+   * gets a Reject. It disconnects if it cannot parse a sending time, as with a leap second or year
+   * 0.
+   */
+  private static void normalizeTimestamp(StringField field) {
+    String value = field.getValue().replace("-23:59:60", "-23:59:59");
     try {
-      UtcTimestampConverter.convertToLocalDateTime(value);
-      header.setString(tag, value);
-    } catch (FieldConvertError _) {
-      header.setString(tag, "invalid");
+      var unused = STRICT_SECONDS_FORMAT.parse(value, new ParsePosition(0));
+      if (field.getTag() == SendingTime.FIELD || field.getTag() == OrigSendingTime.FIELD) {
+        UtcTimestampConverter.convertToLocalDateTime(value);
+      }
+      field.setValue(value);
+    } catch (DateTimeParseException | FieldConvertError _) {
+      field.setValue("invalid");
     }
   }
 

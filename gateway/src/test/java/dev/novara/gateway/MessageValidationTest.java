@@ -24,7 +24,8 @@ final class MessageValidationTest {
     "'', 711=1|311=x|362=4|363=abc|59=3|, 371=362 373=5",
     "212=4|213=abc|97=Y|, '', 371=212 373=5",
     "97=Y|97=N|, '', 371=97 373=13",
-    "1128=x|, '', 371=1128"
+    "1128=x|, '', 371=1128",
+    "627=1|628=x|629=20271301-00:00:00|, '', 371=629 373=6"
   })
   void anAmbiguousOrderIsRejected(String header, String body, String expectedFields)
       throws Exception {
@@ -59,7 +60,15 @@ final class MessageValidationTest {
   @CsvSource({
     "52=20271301-00:00:00, 52",
     "52=20270101-00:61:00.000, 52",
-    "43=Y 122=20270100-00:00:00, 122"
+    "43=Y 122=20270100-00:00:00, 122",
+    "43=Y 122=20260230-00:00:00, 122",
+    "52=20270101-24:00:00, 52",
+    "52=00000101-00:00:00, 52",
+    "60=20271301-00:00:00, 60",
+    "60=20270229-00:00:00.000, 60",
+    "60=20270101-24:00:00, 60",
+    "60=20270101-09:30:60, 60",
+    "126=20271301-00:00:00, 126"
   })
   void anOutOfRangeTimestampGetsARejectAndKeepsTheSession(String fields, int tag) throws Exception {
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
@@ -75,6 +84,17 @@ final class MessageValidationTest {
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
       subject.logOn("34=1", "35=A");
       subject.receive("35=1 34=2 112=x 43=Y 122=20161231-23:59:60.500", "35=0 112=x");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"20280229-00:00:00", "00000101-00:00:00", "99991231-23:59:60.999999999999"})
+  void aValidTransactTimeIsAccepted(String value) throws Exception {
+    try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
+      subject.logOn("34=1", "35=A");
+      subject.receive("35=D 34=2 11=a 54=1 44=90 38=1 60=" + value);
+      assertThat(subject.requests).hasSize(1);
     }
   }
 
