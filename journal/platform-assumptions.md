@@ -76,7 +76,7 @@ The gateway was read against the sources of Berkeley DB JE 18.3.12 and QuickFIX/
 | The library | Outcome | Checked by |
 |---|---|---|
 | JE's `commitSync` calls `fdatasync`, but nothing flushes the directory. Recovery reads through the page cache. | [Fixed](bugs/gateway-store-files-not-durable.md) | `strace`, `StoreDurabilityTest` |
-| A failed write or flush invalidates JE's environment, also for a commit in progress on another thread. | Nothing is released, and the gateway exits. A commit that ends between another thread's failed flush and that invalidation would miss the error. | Reading; `StoreDurabilityTest`, with an injected invalidation |
+| A failed write or flush invalidates JE's environment, also for a commit in progress on another thread. | Nothing is released, and the gateway exits. A commit could end between another thread's failed flush and that invalidation, which is [fixed](bugs/commit-misses-failed-flush.md). | Reading; `StoreDurabilityTest`, with an injected invalidation |
 | A write to a full disk fails in the same way. | The gateway exits. After a restart with free space, its orders equalled the book's. | A gateway on a filled tmpfs |
 | An interrupt during I/O invalidates the environment. | Nothing interrupts the session thread or the store's writer. | Reading |
 | JE's cleaner holds a read lock during I/O, and the default lock timeout is 500 ms. | [Commits wait longer](bugs/lock-timeout-ends-gateway.md). Keys that a commit writes are read from memory. | `StoreTest` |

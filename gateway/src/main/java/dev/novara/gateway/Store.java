@@ -154,17 +154,13 @@ final class Store implements AutoCloseable {
    * @throws NovaraException if a marker file shows that the store is an old copy
    */
   Store(Path directory, long clusterId, Path diskMarkerFile, Path memoryMarkerFile) {
-    var config = new EnvironmentConfig().setAllowCreate(true).setTransactional(true);
-    config.setCacheSize(CACHE_BYTES).setCacheMode(CacheMode.EVICT_LN);
-    config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
-    config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
     // Beside a running gateway, the check would take a commit that is being written for damage.
     lock = ProcessLock.acquire(directory.resolve("lock"), directory.toString());
     files = new StoreDirectory(directory);
     try {
       files.prepareRecovery();
       LastLogFile.checkDamage(directory, diskMarkerFile, memoryMarkerFile);
-      environment = new Environment(directory.toFile(), config);
+      environment = new Environment(directory.toFile(), createEnvironmentConfig());
     } catch (NovaraException exception) {
       lock.close();
       throw exception;
@@ -205,6 +201,16 @@ final class Store implements AutoCloseable {
     }
     // A crash can come between a commit and its marker.
     mayBeOldCopy = memoryCount == 0 || memoryCount < stored.commitCount - 1;
+  }
+
+  static EnvironmentConfig createEnvironmentConfig() {
+    var config = new EnvironmentConfig().setAllowCreate(true).setTransactional(true);
+    config.setCacheSize(CACHE_BYTES).setCacheMode(CacheMode.EVICT_LN);
+    config.setConfigParam(EnvironmentConfig.STATS_COLLECT, "false");
+    config.setConfigParam(EnvironmentConfig.FREE_DISK, Long.toString(64L << 20));
+    // The library's threads flush one descriptor, and Linux reports a failed write to only one.
+    config.setConfigParam(EnvironmentConfig.LOG_USE_ODSYNC, "true");
+    return config;
   }
 
   /** Returns true if nothing proved at the start that no later state of this store existed. */

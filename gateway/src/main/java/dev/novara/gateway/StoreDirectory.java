@@ -35,9 +35,14 @@ final class StoreDirectory {
       PrivateFiles.flushPath(file);
       PageCache.evictFile(file);
     }
-    // This process, or one that was killed, can have created an entry in each of these.
+    // This process, or one that was killed, can have created an entry in each of these. Neither has
+    // created a mount point, and the file system above one may support no fsync.
+    Object device = getDevice(directory);
     for (Path parent = directory.toRealPath().getParent();
-        parent != null && Files.isWritable(parent) && Files.isReadable(parent);
+        parent != null
+            && getDevice(parent).equals(device)
+            && Files.isWritable(parent)
+            && Files.isReadable(parent);
         parent = parent.getParent()) {
       PrivateFiles.flushPath(parent);
     }
@@ -60,5 +65,9 @@ final class StoreDirectory {
     if (isCreated) {
       flushedFileNumber = fileNumber;
     }
+  }
+
+  private static Object getDevice(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:dev");
   }
 }

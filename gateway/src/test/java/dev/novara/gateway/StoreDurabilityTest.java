@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.sleepycat.je.DbInternal;
 import com.sleepycat.je.Environment;
-import com.sleepycat.je.EnvironmentConfig;
 import com.sleepycat.je.LogWriteException;
 import com.sleepycat.je.dbi.EnvironmentImpl;
+import com.sleepycat.je.log.FileManager;
 import com.sleepycat.je.utilint.TestHookAdapter;
 import dev.novara.gateway.Store.Table;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.agrona.CloseHelper;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +57,25 @@ final class StoreDurabilityTest {
     }
   }
 
+  /** Another one may support no {@code fsync}, and root may write to its directories. */
+  @Test
+  void aStartFlushesNoDirectoryOfAnotherFileSystem() throws Exception {
+    Path mountPoint = Path.of("/dev/shm").toRealPath();
+    storeDirectory = Files.createTempDirectory(mountPoint, "novara-store");
+    try {
+      assertThat(
+              recordFlushedPaths(
+                  () -> {
+                    openStore().close();
+                    return null;
+                  }))
+          .contains(mountPoint)
+          .doesNotContain(mountPoint.getParent());
+    } finally {
+      IoUtil.delete(storeDirectory.toFile(), false);
+    }
+  }
+
   @Test
   void aStartEvictsThePagesThatAnEarlierProcessCached() throws Exception {
     assumeThat(Files.getFileStore(directory).type()).isNotIn("tmpfs", "ramfs");
@@ -74,8 +95,7 @@ final class StoreDurabilityTest {
     try {
       EnvironmentImpl internals;
       try (var environment =
-          new Environment(
-              storeDirectory.toFile(), new EnvironmentConfig().setTransactional(true))) {
+          new Environment(storeDirectory.toFile(), Store.createEnvironmentConfig())) {
         internals = DbInternal.getNonNullEnvImpl(environment);
       }
       internals
@@ -94,6 +114,42 @@ final class StoreDurabilityTest {
           .hasMessageContaining("injected flush failure");
       assertThat(isReleased).isFalse();
     } finally {
+      CloseHelper.quietClose(store);
+    }
+  }
+
+  /**
+   * The fake disk fails each write. A write to the page cache succeeds, and so does the commit's
+   * flush, as if another thread had received the error and not yet invalidated the environment.
+   */
+  @Test
+  void aCommitFailsIfAnotherThreadHasConsumedTheErrorOfItsFlush() throws Exception {
+    var isDiskFailing = new AtomicBoolean();
+    FileManager.FileFactory defaultFactory = FileManager.fileFactory;
+    FileManager.fileFactory =
+        (_, name, mode) ->
+            new RandomAccessFile(name, mode) {
+              @Override
+              public void write(byte[] bytes, int offset, int length) throws IOException {
+                super.write(bytes, offset, length);
+                if (isDiskFailing.get() && !mode.equals("rw")) {
+                  throw new IOException("injected write failure");
+                }
+              }
+            };
+    Store store = null;
+    try {
+      store = openStore();
+      commitValue(store, 1);
+      isDiskFailing.set(true);
+      var isReleased = new AtomicBoolean();
+      store.putValue(Table.LOG_MARKER, 0, 0L, 1L);
+
+      assertThatThrownBy(store.commit(() -> isReleased.set(true))::join)
+          .hasMessageContaining("injected write failure");
+      assertThat(isReleased).isFalse();
+    } finally {
+      FileManager.fileFactory = defaultFactory;
       CloseHelper.quietClose(store);
     }
   }

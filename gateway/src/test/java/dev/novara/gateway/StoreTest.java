@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sleepycat.je.DatabaseConfig;
 import com.sleepycat.je.DatabaseEntry;
 import com.sleepycat.je.Environment;
-import com.sleepycat.je.EnvironmentConfig;
 import com.sleepycat.je.Get;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ResultCode;
@@ -43,9 +42,7 @@ final class StoreTest {
     try (var subject = new InProcessFirm(directory, INSTRUMENT);
         var executor = Executors.newSingleThreadExecutor();
         var environment =
-            new Environment(
-                directory.resolve("store").toFile(),
-                new EnvironmentConfig().setTransactional(true));
+            new Environment(directory.resolve("store").toFile(), Store.createEnvironmentConfig());
         var database =
             environment.openDatabase(
                 null, "gateway", new DatabaseConfig().setTransactional(true))) {
