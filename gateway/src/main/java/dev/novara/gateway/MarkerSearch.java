@@ -20,6 +20,15 @@ final class MarkerSearch implements FeedListener {
   private long latestMarkerMillis;
   private String lastFailure = "";
 
+  interface StepReader {
+    /**
+     * Returns the first step that no replica serves, or else the exclusive {@code endStep}.
+     *
+     * @param isRetrying whether an absent replica gets the feed's 10 s, instead of one attempt
+     */
+    long readUntilMissingStep(long firstStep, long endStep, boolean isRetrying);
+  }
+
   MarkerSearch(ClusterConfig config, int lane) {
     this.config = config;
     this.lane = lane;
@@ -37,21 +46,12 @@ final class MarkerSearch implements FeedListener {
    */
   boolean tryReadSteps(long firstStep, long lastStep) {
     try {
-      long firstMissingStep = readUntilMissingStep(firstStep, lastStep + 1);
+      long firstMissingStep = readUntilMissingStep(firstStep, lastStep + 1, true);
       if (firstMissingStep > lastStep) {
         return true;
       }
-      // No query returns the oldest archived step, so a binary search reads back to it.
-      long lastMissingStep = firstMissingStep;
-      for (long endStep = lastStep + 1; endStep - lastMissingStep > 1; ) {
-        long middleStep = (lastMissingStep + endStep) / 2;
-        long unreadStep = readUntilMissingStep(middleStep, endStep);
-        if (unreadStep < endStep) {
-          lastMissingStep = unreadStep;
-        } else {
-          endStep = middleStep;
-        }
-      }
+      long lastMissingStep =
+          findLastMissingStep(this::readUntilMissingStep, firstMissingStep, lastStep + 1);
       // The latest copy of a store that has held no lane needs none of these steps.
       LOGGER.log(
           Level.WARNING,
@@ -63,8 +63,31 @@ final class MarkerSearch implements FeedListener {
     }
   }
 
-  /** Returns the first step that no replica serves, or else the exclusive {@code endStep}. */
-  private long readUntilMissingStep(long firstStep, long endStep) {
+  /** Returns a step that no replica serves, and has read all later ones before {@code endStep}. */
+  static long findLastMissingStep(StepReader reader, long missingStep, long endStep) {
+    long step = bisectSteps(reader, missingStep, endStep, false);
+    return step == missingStep || reader.readUntilMissingStep(step, step + 1, true) == step
+        ? step
+        : bisectSteps(reader, missingStep, step, true);
+  }
+
+  /** No query returns the oldest archived step, so a binary search reads back to it. */
+  private static long bisectSteps(
+      StepReader reader, long missingStep, long endStep, boolean isRetrying) {
+    long lastMissingStep = missingStep;
+    for (long firstReadStep = endStep; firstReadStep - lastMissingStep > 1; ) {
+      long middleStep = (lastMissingStep + firstReadStep) / 2;
+      long unreadStep = reader.readUntilMissingStep(middleStep, firstReadStep, isRetrying);
+      if (unreadStep < firstReadStep) {
+        lastMissingStep = unreadStep;
+      } else {
+        firstReadStep = middleStep;
+      }
+    }
+    return lastMissingStep;
+  }
+
+  private long readUntilMissingStep(long firstStep, long endStep, boolean isRetrying) {
     try (var feed =
         FeedClient.create(
             KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane)),
@@ -72,7 +95,8 @@ final class MarkerSearch implements FeedListener {
             this)) {
       feed.subscribe(firstStep, FeedFilter.OWN_LANE, FeedClient.ANY_INCARNATION);
       try {
-        while (feed.getCompleteStep() + 1 < endStep) {
+        while (feed.getCompleteStep() + 1 < endStep
+            && (isRetrying || feed.getFailureCount() < config.replicas().size())) {
           feed.poll(FeedClient.DEFAULT_TIMEOUT_NANOS);
         }
       } catch (FeedException exception) {
