@@ -6,6 +6,7 @@ import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import quickfix.Message;
 
 /** Orders and sessions through a real cluster in which no process fails. */
@@ -278,15 +280,19 @@ final class FixOrderTest {
   }
 
   @Test
-  void deliversReportsOnceAcrossReconnectsAndResets() throws Exception {
+  void deliversReportsOnceAcrossReconnectsAndResets(@TempDir Path directory) throws Exception {
     maker.exchange("35=D 11=a 54=2 44=100 38=300", "150=0");
     maker.logOut();
-    for (int index = 0; index < 300; index++) {
-      taker.send("35=D 54=1 44=100 38=1 11=" + index);
-    }
-    for (int index = 0; index < 300; index++) {
-      taker.expect("150=0");
-      taker.expect("150=F");
+    // On that gateway's manual clock, a slow host makes no order of the burst stale.
+    try (var gateway = new InProcessGateway(venue, directory);
+        var burstTaker = gateway.createClient(30).logOn("")) {
+      for (int index = 0; index < 300; index++) {
+        burstTaker.send("35=D 54=1 44=100 38=1 11=" + index);
+      }
+      for (int index = 0; index < 300; index++) {
+        burstTaker.expect("150=0");
+        burstTaker.expect("150=F");
+      }
     }
     maker.logOn(" 141=Y");
     for (String possibleDuplicateFlag : List.of("", "Y")) {

@@ -60,8 +60,12 @@ final class InProcessGateway implements AutoCloseable {
   /** Returns a client of a firm that no test has used. */
   FixClient createClient() throws IOException {
     lastFirm += venue.config.venue().laneCount();
-    passwords.createIfMissing(lastFirm);
-    return new FixClient(createConfig(acceptor.getPort()), lastFirm);
+    return createClient(lastFirm);
+  }
+
+  FixClient createClient(int firm) throws IOException {
+    passwords.createIfMissing(firm);
+    return new FixClient(createConfig(acceptor.getPort()), firm);
   }
 
   long getSessionCount() {

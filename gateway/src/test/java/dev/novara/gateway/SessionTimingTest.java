@@ -1,5 +1,6 @@
 package dev.novara.gateway;
 
+import static dev.novara.gateway.FixMessages.createReceivedMessage;
 import static dev.novara.gateway.FixMessages.formatTime;
 import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
@@ -122,6 +123,25 @@ final class SessionTimingTest {
     subject.advanceClock(4500);
     subject.receive(ORDER + "34=2 11=a 52=" + time);
     assertThat(subject.lastAgeNanos).isEqualTo(4_500_000_000L);
+  }
+
+  @Test
+  void anOrderOfABurstIsStaleOnlyAfterFiveSecondsInTheQueue() throws Exception {
+    String time = formatTime(0);
+    subject.logOn("34=1 52=" + time, "35=A");
+    for (int index = 0; index < 300; index++) {
+      String fields = "49=FIRM1 34=%d 11=%d 52=%s".formatted(index + 2, index, time);
+      subject.firm.session.addInput(subject.connection, createReceivedMessage(ORDER + fields));
+    }
+    // Each cycle takes 64 orders.
+    for (int seconds = 1; seconds <= 5; seconds++) {
+      subject.nowNanos += 1_000_000_000;
+      subject.expectMessages();
+      assertThat(subject.lastAgeNanos).isEqualTo(seconds * 1_000_000_000L);
+    }
+    assertThat(subject.requests).hasSize(300);
+    subject.nowNanos += 1_000_000;
+    subject.receive(ORDER + "34=302 11=late 52=" + time, "150=8 58=stale");
   }
 
   @Test
