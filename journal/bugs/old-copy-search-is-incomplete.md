@@ -5,8 +5,8 @@
 - **Cause:** [The search for markers](old-copy-before-first-logon.md) needed a stored position, and ended at the first step that no replica had.
 - **Fix:** An earlier release's store that has held no lane searches the last 2^24 steps, for a marker after its last start (0.4.0) or for any marker (earlier releases).
   After a missing step, a binary search reads back from the final step to the oldest that is served.
-- **Cost:** Each refused subscription takes 10 s while a replica is down. With 2,000 missing steps, a first Logon then waited 111 s, against 1.4 s with five replicas. A shorter wait could miss a slow replica's markers.
-- **Correction:** An independent model tester of the fix found that an unused store of 0.4.0 was refused for another gateway's markers on a lane that it had just been given. It now searches only the lanes that it had.
+- **Cost:** While a replica is down, [a first Logon waits](search-blocks-logons.md).
+- **Correction:** An independent model tester of the fix found that an unused store of 0.4.0 was refused for another gateway's markers on a lane that it had just been given. Beside another gateway, it now searches [only the lanes that it had](old-copy-serves-added-lane.md).
   `UnheldLanesTest.aStoreOfRelease4SearchesNoLaneThatItNeverHad` failed before that.
 - **Test:** `GatewayRestartTest.theLogExposesAnEarlierReleasesCopyFromBeforeAnyLogon` and `aMarkerThatFollowsDeletedStepsExposesACopyFromBeforeAnyLogon`, which failed before the fix.
 - **Reproduction:** Both pass.

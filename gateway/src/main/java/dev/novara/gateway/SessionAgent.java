@@ -112,6 +112,9 @@ final class SessionAgent implements Agent {
     /** The time in the lane's last {@link LogMarker}. */
     long markerMillis;
 
+    /** Whether {@link #markerMillis} may precede the lane's first Logon. */
+    boolean needsLogonTime;
+
     long markerNanos;
 
     /** Whether a request, a fill, a removal or a new lane was stored since that marker. */
@@ -202,11 +205,16 @@ final class SessionAgent implements Agent {
       state.isReturning = store.findValue(Table.RELEASED_LANE, lane, 0L, Boolean.class) != null;
       state.mayRepeatReports = point != null && (store.mayBeOldCopy() || state.isReturning);
       // The markers of a lost store, or of a gateway that had the lane, are earlier than a new one.
-      state.markerMillis =
-          point == null || state.isReturning
-              ? System.currentTimeMillis()
-              : Objects.requireNonNullElse(
-                  store.findValue(Table.LOG_MARKER, lane, 0L, Long.class), 0L);
+      if (point == null) {
+        state.markerMillis = unheldLanes.getInitialMarkerMillis(lane);
+        state.needsLogonTime = true;
+      } else {
+        state.markerMillis =
+            state.isReturning
+                ? System.currentTimeMillis()
+                : Objects.requireNonNullElse(
+                    store.findValue(Table.LOG_MARKER, lane, 0L, Long.class), 0L);
+      }
       store.putValue(Table.LOG_MARKER, lane, 0L, state.markerMillis);
       state.markerNanos = System.nanoTime() - (point == null ? 0 : LogMarker.INTERVAL.toNanos());
       laneStates.put(lane, state);
@@ -517,6 +525,11 @@ final class SessionAgent implements Agent {
     firms.values().forEach(Firm::publishOptions);
     laneStates.forEach(
         (lane, state) -> {
+          if (state.needsLogonTime && state.endPoint != null && !unheldLanes.hasPendingSearch()) {
+            // Even without a marker of its own, the store must be ahead of those of an unused copy.
+            advanceMarkerTime(lane);
+            state.hasUnmarkedEvents |= state.isRecovered;
+          }
           if (state.hasUnmarkedEvents) {
             markLogIfDue(lane);
           }
@@ -587,11 +600,23 @@ final class SessionAgent implements Agent {
       }
       state.markerNanos = System.nanoTime();
       state.hasUnmarkedEvents = false;
-      long timeMillis = Math.max(state.markerMillis + 1, System.currentTimeMillis());
-      state.markerMillis = timeMillis;
-      store.putValue(Table.LOG_MARKER, lane, 0L, timeMillis);
+      advanceMarkerTime(lane);
+      long timeMillis = state.markerMillis;
       committedActions.add(() -> lanes.postToLane(lane, link -> link.scheduleMarker(timeMillis)));
     }
+  }
+
+  /**
+   * A search may still expose this store, and the present time would then refuse the latest one.
+   */
+  private void advanceMarkerTime(int lane) {
+    LaneState state = getLaneState(lane);
+    state.markerMillis++;
+    if (!unheldLanes.hasPendingSearch()) {
+      state.markerMillis = Math.max(state.markerMillis, System.currentTimeMillis());
+      state.needsLogonTime = false;
+    }
+    store.putValue(Table.LOG_MARKER, lane, 0L, state.markerMillis);
   }
 
   private @Nullable ResumePoint findResumePoint(int lane) {

@@ -5,6 +5,7 @@ import dev.novara.protocol.ClusterConfig;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -79,6 +80,21 @@ final class UnheldLanes {
     return !searchLatchesByLane.isEmpty();
   }
 
+  /**
+   * Returns the time that the first marker of the unheld {@code lane} must exceed. During a search
+   * it is a stored one, which precedes the lane's first Logon in any later state of the store.
+   */
+  long getInitialMarkerMillis(int lane) {
+    Position position = positionsByLane.get(lane);
+    long storedMillis =
+        Math.max(
+            position == null ? 0 : position.timeMillis,
+            Objects.requireNonNullElse(findStartMillis(lane), 0L));
+    return hasPendingSearch() && (position != null || storedMillis > 0)
+        ? storedMillis
+        : startMillis;
+  }
+
   private boolean isUnusedStoreOfEarlierRelease() {
     return store.hasCommits()
         && IntStream.range(0, config.venue().laneCount())
@@ -86,18 +102,22 @@ final class UnheldLanes {
   }
 
   /**
-   * Release 0.4.0 stored the time of its start for each of its lanes, and has no position on any
-   * other. A store without such times precedes every marker.
+   * Release 0.4.0 stored the time of its start for each of its lanes. Any other has no position if
+   * another gateway can have served it. A store without such times precedes every marker.
    */
   private @Nullable Position createUpgradePosition(int lane) {
     Long timeMillis = findStartMillis(lane);
     if (timeMillis != null) {
       return new Position(-1, timeMillis, false);
     }
-    boolean hasTimes =
+    long lastStartMillis =
         IntStream.range(0, config.venue().laneCount())
-            .anyMatch(other -> findStartMillis(other) != null);
-    return hasTimes ? null : new Position(-1, 0, false);
+            .mapToLong(other -> Objects.requireNonNullElse(findStartMillis(other), 0L))
+            .max()
+            .orElse(0);
+    return lastStartMillis > 0 && config.gateways().size() > 1
+        ? null
+        : new Position(-1, lastStartMillis, false);
   }
 
   private @Nullable Long findStartMillis(int lane) {
@@ -109,9 +129,15 @@ final class UnheldLanes {
   }
 
   private void loadPosition(int lane, @Nullable Position stored) {
+    boolean isOwnLane = gateway.lanes().contains(lane);
     boolean needsSearch =
-        stored != null && (stored.needsSearch || (needsPositions && store.mayBeOldCopy()));
-    if (!gateway.lanes().contains(lane) || !(needsPositions || needsSearch)) {
+        isOwnLane
+            && stored != null
+            && (stored.needsSearch || (needsPositions && store.mayBeOldCopy()));
+    // A lane of no gateway can be added later. Another gateway's markers would refuse this store.
+    boolean isForeignLane =
+        !isOwnLane && config.gateways().stream().anyMatch(other -> other.lanes().contains(lane));
+    if (isForeignLane || !(needsPositions || needsSearch)) {
       store.deleteValue(Table.UNHELD_LANE, lane, 0L);
     } else if (stored != null && needsSearch) {
       savePosition(lane, new Position(stored.step, stored.timeMillis, true));
@@ -141,7 +167,7 @@ final class UnheldLanes {
   private void endSearch(int lane, Position position, long markerMillis, long finalStep) {
     new LogMarker(gateway.directory().resolve("store"), position.timeMillis)
         .checkTime(markerMillis);
-    savePosition(lane, new Position(finalStep, startMillis, false));
+    savePosition(lane, new Position(finalStep, position.timeMillis, false));
     searchLatchesByLane.remove(lane).countDown();
   }
 
@@ -161,7 +187,7 @@ final class UnheldLanes {
           .forEach(
               (lane, position) -> {
                 if (!position.needsSearch && position.step != finalStep) {
-                  savePosition(lane, new Position(finalStep, startMillis, false));
+                  savePosition(lane, new Position(finalStep, position.timeMillis, false));
                 }
               });
     }

@@ -128,6 +128,17 @@ final class GatewayCluster implements AutoCloseable {
     waitUntil(() -> readGatewayCounter(Counters.READY) == 1);
   }
 
+  /** Adds a gateway for {@code lane} to the cluster file, and does not start it. */
+  void addGatewayTable(int lane) throws IOException {
+    String text = Files.readString(cluster.getConfigFile());
+    String table =
+        text.substring(text.lastIndexOf("[[gateway]]"))
+            .replaceFirst("(?m)^lanes = .*$", "lanes = [" + lane + "]")
+            .replaceFirst("(?m)^port = .*$", "port = 1")
+            .replace("gateway0", "gateway1");
+    Files.writeString(cluster.getConfigFile(), text + table);
+  }
+
   boolean hasGatewayCommit() {
     Path file = config.gateways().getFirst().directory().resolve("commit-marker");
     try (var marker = new CommitMarker(file)) {

@@ -4,6 +4,7 @@ import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.GatewayCluster.GATEWAY;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.novara.cli.CommandResult;
 import dev.novara.client.LaneClient;
@@ -396,14 +397,59 @@ final class GatewayRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the copy's marker on a searched lane equals that of a later store",
-      withExceptions = AssertionError.class)
   void aRefusedCopyDoesNotBlockALatestStoreWithAnUnmarkedLane() throws Exception {
     try (var venue = new GatewayCluster();
-        var client = venue.createClient(1);
-        var otherClient = venue.createClient(2)) {
+        var client = venue.createClient(1)) {
       enterFirstOrderAfterCopy(venue, client);
+      assertStoreWithUnmarkedLaneIsAccepted(venue);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "during a search, the copy and the latest store log markers with equal times",
+      withExceptions = AssertionError.class)
+  void aRefusedCopyDoesNotBlockALatestStoreWithAPendingSearch() throws Exception {
+    var options =
+        new LocalClusterOptions(new VenueSettings(4, 4, 1000), CpuLayout.createSleeping())
+            .setGatewayLanes(List.of(1, 2, 3));
+    try (var venue = new GatewayCluster(LocalCluster.start(options))) {
+      enterFirstOrderDuringSearch(venue, 3);
+      assertStoreWithUnmarkedLaneIsAccepted(venue);
+    }
+  }
+
+  @Test
+  void aMarkerFromDuringASearchExposesACopyFromDuringThatSearch() throws Exception {
+    try (var venue = new GatewayCluster()) {
+      enterFirstOrderDuringSearch(venue, 2);
+
+      restoreGatewayDirectory(venue);
+      venue.cluster.restart(GATEWAY);
+
+      assertOldCopyIsRefused(venue);
+    }
+  }
+
+  /** Reboots without the key of {@code searchedLane}, copies the store, and then uses lane 1. */
+  private void enterFirstOrderDuringSearch(GatewayCluster venue, int searchedLane)
+      throws Exception {
+    waitUntil(venue::hasGatewayCommit);
+    venue.cluster.kill(GATEWAY);
+    Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+    Files.delete(venue.config.keyDirectory().resolve("lane" + searchedLane + ".key"));
+    venue.restartGateway();
+    copyGatewayDirectory(venue);
+    try (var client = venue.createClient(1).logOn("")) {
+      client.exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      waitForMarker(venue, 0);
+      venue.cluster.kill(GATEWAY);
+    }
+  }
+
+  /** The latest store holds lane 2 without a sequencer, and then the copy logs markers on it. */
+  private void assertStoreWithUnmarkedLaneIsAccepted(GatewayCluster venue) throws Exception {
+    try (var otherClient = venue.createClient(2)) {
       venue.cluster.kill(new Member(Role.SEQUENCER, 1));
       venue.cluster.kill(new Member(Role.SEQUENCER, 0));
       venue.restartGateway();
@@ -462,6 +508,56 @@ final class GatewayRestartTest {
     }
   }
 
+  @Test
+  void theLogExposesAnUnusedCopyFromBeforeALaneWasAdded() throws Exception {
+    var options = GatewayCluster.createOptions().setGatewayLanes(List.of(2));
+    try (var venue = new GatewayCluster(LocalCluster.start(options))) {
+      assertCopyWithoutLane1IsRefused(venue, Files.readString(venue.cluster.getConfigFile()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a marker names no store, so those of the lane's former gateway are equal",
+      withExceptions = AssertionError.class)
+  void theLogExposesAnUnusedCopyFromBeforeALaneWasMoved() throws Exception {
+    var options = GatewayCluster.createOptions().setGatewayLanes(List.of(2));
+    try (var venue = new GatewayCluster(LocalCluster.start(options))) {
+      ClusterConfig.Gateway gateway = venue.config.gateways().getFirst();
+      String text = Files.readString(venue.cluster.getConfigFile());
+      venue.cluster.kill(GATEWAY);
+      IoUtil.delete(gateway.directory().toFile(), false);
+      venue.addGatewayTable(1);
+      venue.restartGateway();
+
+      assertCopyWithoutLane1IsRefused(venue, text);
+    }
+  }
+
+  /**
+   * Copies the store, adds lane 1 to {@code clusterText}, uses that lane, and restores the copy.
+   */
+  private void assertCopyWithoutLane1IsRefused(GatewayCluster venue, String clusterText)
+      throws Exception {
+    waitUntil(venue::hasGatewayCommit);
+    copyGatewayDirectory(venue);
+    venue.cluster.kill(GATEWAY);
+    Files.writeString(
+        venue.cluster.getConfigFile(), clusterText.replace("lanes = [2]", "lanes = [1, 2]"));
+    venue.restartGateway();
+    try (var client = venue.createClient(1)) {
+      client.logOn("").exchange("35=D 11=a 54=2 44=100 38=5", "150=0");
+      waitForMarker(venue, 0);
+
+      restoreGatewayDirectory(venue);
+      venue.cluster.restart(GATEWAY);
+
+      var process = venue.cluster.getProcess(GATEWAY);
+      waitUntil(() -> !process.isAlive() || catchThrowable(() -> client.logOn(" 141=Y")) == null);
+      assertThat(venue.readGatewayLog()).contains("is an old copy");
+    }
+  }
+
   /** Release 0.4.0 stored no position for an unheld lane, and 0.3.0 no marker time either. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -472,7 +568,7 @@ final class GatewayRestartTest {
       enterFirstOrderAfterCopy(venue, client);
       restoreGatewayDirectory(venue);
       try (var store = openStore(venue.config)) {
-        for (int lane : venue.config.gateways().getFirst().lanes()) {
+        for (int lane = 0; lane < venue.config.venue().laneCount(); lane++) {
           store.deleteValue(Table.UNHELD_LANE, lane, 0L);
           if (!hasMarkerTime) {
             store.deleteValue(Table.LOG_MARKER, lane, 0L);

@@ -4,6 +4,8 @@ import static dev.novara.gateway.GatewayCluster.GATEWAY;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.cluster.config.ClusterFile;
+import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +55,16 @@ final class UnheldLanesTest {
 
   @Test
   void aStoreOfRelease4SearchesNoLaneThatItNeverHad(@TempDir Path directory) throws Exception {
+    assertThat(isNewLaneSearchedAfterUpgrade(directory, true)).isFalse();
+  }
+
+  @Test
+  void theOnlyGatewaysStoreOfRelease4SearchesEveryLane(@TempDir Path directory) throws Exception {
+    assertThat(isNewLaneSearchedAfterUpgrade(directory, false)).isTrue();
+  }
+
+  private static boolean isNewLaneSearchedAfterUpgrade(Path directory, boolean hasOtherGateway)
+      throws Exception {
     try (var subject = new InProcessFirm(directory, InProcessFirm.INSTRUMENT)) {
       subject.store.putValue(Store.Table.LOG_MARKER, 1, 0L, 1L);
       subject.store.commit(() -> {}).join();
@@ -60,11 +72,14 @@ final class UnheldLanesTest {
     Files.delete(directory.resolve("memory-marker"));
     try (var venue = new GatewayCluster();
         var subject = new InProcessFirm(directory, InProcessFirm.INSTRUMENT)) {
-      var lanes =
-          new UnheldLanes(venue.config, venue.config.gateways().getFirst(), subject.store, _ -> {});
+      if (hasOtherGateway) {
+        venue.addGatewayTable(0);
+      }
+      ClusterConfig config = ClusterFile.read(venue.cluster.getConfigFile());
+      var lanes = new UnheldLanes(config, config.gateways().getFirst(), subject.store, _ -> {});
 
       assertThat(lanes.waitForSearch(1, 0)).isFalse();
-      assertThat(lanes.waitForSearch(2, 0)).isTrue();
+      return !lanes.waitForSearch(2, 0);
     }
   }
 
