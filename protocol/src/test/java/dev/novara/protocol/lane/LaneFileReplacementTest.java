@@ -4,6 +4,7 @@ import static dev.novara.protocol.runtime.AccessControlLists.getUserPermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.runtime.AccessControlLists;
@@ -73,6 +74,35 @@ class LaneFileReplacementTest {
     }
     try (EventFiles newFiles = EventFiles.openLane(directory, 1)) {
       assertThat(newFiles.getRing(1, 0).isRetained(0)).isTrue();
+    }
+  }
+
+  @Test
+  void repeatedRevocationInvalidatesTheRingThatAnInterruptedOneReplaced() throws IOException {
+    try (EventFiles oldFiles = EventFiles.openLane(directory, 1)) {
+      // This ends the first attempt after it has replaced the event file.
+      Path counterPath = Files.createDirectory(directory.resolve("lane-1.replaced"));
+      assertThatThrownBy(() -> grants.removeGrant(grant)).isInstanceOf(NovaraException.class);
+      Files.delete(counterPath);
+
+      grants.removeGrant(grant);
+
+      assertThat(oldFiles.getRing(1, 0).isRetained(0)).isFalse();
+    }
+    assertThat(directory.resolve("lane-1.old-events")).doesNotExist();
+  }
+
+  @Test
+  void revocationThatWasInterruptedBeforeItReplacedTheEventFileInvalidatesNoRing()
+      throws IOException {
+    Files.createLink(directory.resolve("lane-1.old-events"), directory.resolve("lane-1.events"));
+    try (EventFiles files = EventFiles.openLane(directory, 1)) {
+      replacement.invalidateOldRing(files.getFirstIntactOffset(0));
+      assertThat(files.getRing(1, 0).isRetained(0)).isTrue();
+
+      grants.removeGrant(grant);
+
+      assertThat(files.getRing(1, 0).isRetained(0)).isFalse();
     }
   }
 

@@ -58,6 +58,7 @@ final class LaneFileRestorer implements Agent {
     markerPath = LaneDirectory.getDetachedMarkerPath(directory, laneIndex, seat);
     restoreCounter = counters.getCounter(LaneFileMappings.RESTORES, "lane", laneIndex);
     detachedCounter = counters.getCounter(LaneFileMappings.DETACHED, "lane", laneIndex);
+    replacement.invalidateOldRing(firstIntactOffset);
     attachIfRepairable();
   }
 

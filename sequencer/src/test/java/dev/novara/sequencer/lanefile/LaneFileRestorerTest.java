@@ -80,6 +80,20 @@ final class LaneFileRestorerTest {
     assertThat(events).hasBinaryContent(new byte[FILE_BYTES]);
   }
 
+  @Test
+  void startInvalidatesItsRingInTheFileOfAnInterruptedReplacement() throws IOException {
+    EventFiles.create(directory, new EventSettings(1, 1, 64, 8));
+    EventRing oldRing = resources.add(EventFiles.openLane(directory, 0)).getRing(0, 0);
+    Path events = directory.resolve("lane-0.events");
+    Files.move(events, directory.resolve("lane-0.old-events"));
+    Files.write(events, new byte[FILE_BYTES]);
+    assertThat(oldRing.isRetained(0)).isTrue();
+
+    attachLane();
+
+    assertThat(oldRing.isRetained(0)).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, 12})
   void filesGetTheirSizesBackWithin20SecondsOfALongerDetachment(int detachmentCount)
