@@ -104,7 +104,9 @@ public final class ControlClient implements Network.Handler {
 
   @Override
   public void onConnected(Connection connection) {
-    // A session becomes usable with its first status.
+    for (ReplicaSession session : sessions) {
+      session.onConnected(connection);
+    }
   }
 
   @Override

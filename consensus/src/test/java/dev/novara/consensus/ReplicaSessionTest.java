@@ -58,6 +58,22 @@ class ReplicaSessionTest {
     assertThat(connections.getLast().isClosed).isFalse();
   }
 
+  @Test
+  void controlClientReplacesASilentConnectionOnceTheReplicaIsReachable() {
+    var client = new ControlClient(settings, new FakeNetwork(), () -> nowNanos);
+    client.doWork();
+    FakeConnection silentConnection = connections.getLast();
+    client.onConnected(silentConnection);
+    nowNanos += 3 * TIMEOUT_NANOS;
+    client.doWork();
+    assertThat(silentConnection.isClosed).isFalse();
+
+    client.onConnected(connections.getLast());
+    client.doWork();
+
+    assertThat(silentConnection.isClosed).isTrue();
+  }
+
   /** A replica whose sequencer's connection closes gives its pre-vote. */
   @Test
   void keepsTheConnectionOfAPausedReplica() {
