@@ -11,6 +11,7 @@ import dev.novara.protocol.Ranges;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,11 @@ final class StatusCommand implements Callable<Integer> {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
+  private static final int DEFAULT_TIMEOUT_MILLIS = 1_000;
+
+  /** A query takes up to four round trips, and a round trip can take the longest finality bound. */
+  private static final int RETRY_TIMEOUT_MILLIS = 8_000;
+
   @Mixin private ConfigOption configOption = new ConfigOption();
 
   @Option(names = "--json", description = "Prints one JSON object on one line.")
@@ -41,17 +47,29 @@ final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--timeout-ms",
       paramLabel = "N",
-      description = "How long to wait for a process. Default: ${DEFAULT-VALUE}.")
-  private int timeoutMillis = 1_000;
+      description =
+          "How long to wait for a process. Default: "
+              + DEFAULT_TIMEOUT_MILLIS
+              + ", and then "
+              + RETRY_TIMEOUT_MILLIS
+              + " if only unreachable replicas indicate an outage.")
+  private @Nullable Integer timeoutMillis;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
+    int firstTimeoutMillis = timeoutMillis == null ? DEFAULT_TIMEOUT_MILLIS : timeoutMillis;
+    Ranges.checkMinimum("--timeout-ms", firstTimeoutMillis, 1);
     ClusterConfig config = configOption.readConfig();
     Members.leavePinnedCpus(config);
-    try (var reader = new StatusReader(config, Duration.ofMillis(timeoutMillis))) {
+    try (var reader = new StatusReader(config, Duration.ofMillis(firstTimeoutMillis))) {
       while (true) {
         ClusterStatus status = reader.readStatus();
+        if (timeoutMillis == null && StatusReader.isOutageUnconfirmed(status)) {
+          try (var retryReader =
+              new StatusReader(config, Duration.ofMillis(RETRY_TIMEOUT_MILLIS))) {
+            status = retryReader.readStatus();
+          }
+        }
         printStatus(status);
         // The JVM ignores SIGPIPE, so a closed pipe shows only as an error flag.
         if (!isWatching || System.out.checkError()) {

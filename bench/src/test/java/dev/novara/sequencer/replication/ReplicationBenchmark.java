@@ -198,7 +198,7 @@ final class ReplicationBenchmark {
                 files,
                 laneSettings,
                 counters),
-            new LaneMonitor(_ -> 0, _ -> true),
+            new LaneMonitor(_ -> 0, _ -> true, 0),
             new ClientMonitor(0, 0, _ -> 0, _ -> 0, _ -> false, 0),
             _ -> {},
             counters));

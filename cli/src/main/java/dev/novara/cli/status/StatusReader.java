@@ -8,6 +8,7 @@ import dev.novara.cluster.launch.CounterNames;
 import dev.novara.consensus.ClusterObserver;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
@@ -95,6 +96,28 @@ public final class StatusReader implements AutoCloseable {
         RelayedObservations.completeAll(
             processes, view, member -> Files.exists(config.getCountersPath(member.getName()))),
         results);
+  }
+
+  /**
+   * Returns whether late answers could explain an outage: the unreachable replicas would complete a
+   * quorum, and the sequencers are unobserved or report one.
+   */
+  public static boolean isOutageUnconfirmed(ClusterStatus status) {
+    long voterCount = countReplicas(status, Set.of("synced", "lagging", "damaged"));
+    return voterCount < Limits.QUORUM_SIZE
+        && voterCount + countReplicas(status, Set.of("unreachable")) >= Limits.QUORUM_SIZE
+        && status.sequencers().stream().anyMatch(StatusReader::mayHaveQuorum);
+  }
+
+  private static long countReplicas(ClusterStatus status, Set<String> states) {
+    return status.replicas().stream().filter(replica -> states.contains(replica.state())).count();
+  }
+
+  private static boolean mayHaveQuorum(ClusterStatus.Responder sequencer) {
+    return sequencer.state().equals("remote")
+        || (sequencer.state().equals("active")
+            && sequencer.counters().getOrDefault(CounterNames.SYNCED_REPLICAS, 0L)
+                >= Limits.QUORUM_SIZE);
   }
 
   /**

@@ -106,6 +106,34 @@ class StatusEvaluatorTest {
         .containsExactly("empty", "unreachable", "empty", "synced", "synced");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "5, REMOTE, REMOTE, 0, true",
+    "3, REMOTE, RUNNING, 3, true",
+    "3, REMOTE, RUNNING, 2, false",
+    "5, REMOTE, STOPPED, 0, false",
+    "3, PAUSED, REMOTE, 0, false",
+    "2, REMOTE, REMOTE, 0, false"
+  })
+  void anOutageIsUnconfirmedIfOnlyTimeoutsIndicateIt(
+      int timeoutCount,
+      ProcessState replicaState,
+      ProcessState sequencerState,
+      long syncedCount,
+      boolean expectedResult) {
+    putProcess(
+        Role.SEQUENCER,
+        0,
+        sequencerState,
+        Map.of("active", 1L, "epoch", 7L, "synced_replicas", syncedCount));
+    for (int index = 0; index < timeoutCount; index++) {
+      putProcess(Role.REPLICA, index, replicaState, Map.of());
+      results.set(index, new StatusResult(index, null, "no response within the timeout"));
+    }
+
+    assertThat(StatusReader.isOutageUnconfirmed(evaluateStatus())).isEqualTo(expectedResult);
+  }
+
   @Test
   void syncedReplicasThatCannotVoteAreNoQuorum() {
     putProcess(

@@ -24,6 +24,7 @@ public final class LaneMonitor {
 
   private final LongUnaryOperator requestCount;
   private final LongPredicate isCutoffCurrent;
+  private final long finalityBoundNanos;
   private long finalStep;
   private long finalNanos;
   private long cutoffNanos;
@@ -41,10 +42,13 @@ public final class LaneMonitor {
    * @param requestCount the count of timely requests that this sequencer has swept by the given
    *     time
    * @param isCutoffCurrent whether the decision word's cutoff is near the given time
+   * @param finalityBoundNanos how long a step may await finality before a stall begins
    */
-  public LaneMonitor(LongUnaryOperator requestCount, LongPredicate isCutoffCurrent) {
+  public LaneMonitor(
+      LongUnaryOperator requestCount, LongPredicate isCutoffCurrent, long finalityBoundNanos) {
     this.requestCount = requestCount;
     this.isCutoffCurrent = isCutoffCurrent;
+    this.finalityBoundNanos = finalityBoundNanos;
   }
 
   /**
@@ -66,7 +70,8 @@ public final class LaneMonitor {
         requests::readCount,
         nanos ->
             Math.abs(nanos - DecisionWord.getLatestCutoffNanos(control.readNotification(), nanos))
-                <= maxAgeNanos);
+                <= maxAgeNanos,
+        control.getSettings().finalityBoundNanos());
   }
 
   /** While steps become final, it reads no cache line of the round thread. */
@@ -79,7 +84,7 @@ public final class LaneMonitor {
       return Stall.NONE;
     }
     if (lastStep > finalStep) {
-      return nowNanos - finalNanos > STALL_NANOS ? Stall.FINALITY : Stall.NONE;
+      return nowNanos - finalNanos > finalityBoundNanos + STALL_NANOS ? Stall.FINALITY : Stall.NONE;
     }
     finalNanos = nowNanos;
     if (isCutoffCurrent.test(nowNanos)) {

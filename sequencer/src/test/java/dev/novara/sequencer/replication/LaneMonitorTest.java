@@ -21,7 +21,7 @@ final class LaneMonitorTest {
   private long nowNanos = 1L << 50;
   private long lastStep = 7;
   private long finalStep = 7;
-  private final LaneMonitor monitor = new LaneMonitor(_ -> requestCount, _ -> isCutoffCurrent);
+  private LaneMonitor monitor = new LaneMonitor(_ -> requestCount, _ -> isCutoffCurrent, 0);
 
   @Test
   void anIdleVenueAndAShortBurstOfBusyAreNoStall() {
@@ -52,6 +52,15 @@ final class LaneMonitorTest {
   }
 
   @Test
+  void aWaitWithinTheFinalityBoundIsNoStall() {
+    monitor = new LaneMonitor(_ -> requestCount, _ -> true, 20 * SAMPLE_NANOS);
+    runSamples(1, 0);
+    lastStep++;
+    assertThat(runSamples(20, 0)).isEqualTo(Stall.NONE);
+    assertThat(runSamples(11, 0)).isEqualTo(Stall.FINALITY);
+  }
+
+  @Test
   void stepsThatStayUnfinalizedAreAStall() {
     runSamples(300, 0);
     lastStep++;
@@ -76,7 +85,7 @@ final class LaneMonitorTest {
       var requests =
           new TimelyRequestCounter(
               settings, memory, addresses, lane -> lane == 1 ? requestCount : 0);
-      var laneMonitor = new LaneMonitor(requests::readCount, _ -> true);
+      var laneMonitor = new LaneMonitor(requests::readCount, _ -> true, 0);
       Stall stall = Stall.NULL_VAL;
       for (int count = 0; count < 30; count++) {
         nowNanos += SAMPLE_NANOS;
