@@ -10,7 +10,9 @@ import dev.novara.protocol.lane.PendingFirmFile;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.ProcessLock;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,13 +46,25 @@ final class FirmCommand {
   @Command(
       name = "add",
       description = "Creates a firm and its key. Its lane is its number modulo `lanes`.")
-  void addFirm(@Mixin FirmOptions options) {
+  void addFirm(
+      @Mixin FirmOptions options,
+      @Option(
+              names = "--checked-hosts",
+              split = ",",
+              paramLabel = "HOST",
+              description =
+                  "The other sequencer hosts on which this command has found no grant of the lane, or that are lost.")
+          @Nullable List<String> checkedHosts) {
     ClusterConfig config = options.control.readConfig();
     int firm = options.getFirm();
     int lane = config.venue().getLane(firm);
     Principal holder = Principal.ofFirm(firm);
     try (var _ = LaneCommand.lockLane(config, lane, ProcessLock::waitForSharedLock)) {
-      LaneCommand.checkNewFirm(config, firm);
+      LaneCommand.checkNewFirm(
+          config,
+          firm,
+          checkedHosts == null ? List.of() : checkedHosts,
+          options.control.getTimeout());
       var issuer = new KeyIssuer(options.control, holder);
       issuer.skipLostKeys();
       var pendingFile = new PendingFirmFile(config.keyDirectory(), firm);

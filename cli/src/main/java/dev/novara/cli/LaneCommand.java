@@ -9,6 +9,7 @@ import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
+import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.lane.LaneGrants;
 import dev.novara.protocol.lane.PendingFirmFile;
@@ -19,8 +20,11 @@ import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -74,7 +78,7 @@ final class LaneCommand {
     if (getLocalLaneDirectories(config).isEmpty()) {
       throw new NovaraException("no sequencer of the cluster file runs on this host");
     }
-    if (config.gateways().stream().anyMatch(gateway -> gateway.lanes().contains(options.lane))) {
+    if (isGatewayLane(config, options.lane)) {
       throw new NovaraException(
           "lane "
               + options.lane
@@ -185,19 +189,82 @@ final class LaneCommand {
     }
   }
 
-  /** Refuses a firm whose lane is granted to a user that does not own it. */
-  static void checkNewFirm(ClusterConfig config, int firm) {
+  /** Refuses a firm whose lane is or may be granted to a user that does not own it. */
+  static void checkNewFirm(
+      ClusterConfig config, int firm, List<String> checkedHosts, Duration timeout) {
     if (getLocalLaneDirectories(config).isEmpty()) {
       throw new NovaraException(
           "run 'novara firm add' on a sequencer host, because only those know the lanes' grants");
     }
-    checkNoRevocationIsPending(config, config.venue().getLane(firm));
-    LaneGrant grant = LaneGrant.read(config.keyDirectory(), config.venue().getLane(firm));
+    int lane = config.venue().getLane(firm);
+    checkNoRevocationIsPending(config, lane);
+    LaneGrant grant = LaneGrant.read(config.keyDirectory(), lane);
     if (grant != null && !grant.firms().contains(firm)) {
       throw new NovaraException(
           "firm %d would be on lane %d, whose user %s could act as it; choose another number, or list it in 'novara lane grant --firms'"
               .formatted(firm, grant.lane(), grant.userName()));
     }
+    if (grant == null && !isGatewayLane(config, lane)) {
+      checkLaneFilesArePrivate(config, firm, timeout);
+      checkOtherHosts(config, firm, checkedHosts, timeout);
+    }
+  }
+
+  /** The key directory can be a copy that lacks this host's grant. */
+  private static void checkLaneFilesArePrivate(ClusterConfig config, int firm, Duration timeout) {
+    int lane = config.venue().getLane(firm);
+    for (Path directory : getLocalLaneDirectories(config)) {
+      Path path = LaneDirectory.getLanePath(directory, lane, "requests");
+      if (isWritableByAnotherUser(path) && !hasFirm(config, firm, timeout)) {
+        throw new NovaraException(
+            "firm %d would be on lane %d, and another user can write %s, but %s has no grant of that lane; repeat 'novara lane grant' with this key directory"
+                .formatted(firm, lane, path, config.keyDirectory()));
+      }
+    }
+  }
+
+  /** The group bits of a file's mode are the mask of its access control list. */
+  private static boolean isWritableByAnotherUser(Path path) {
+    try {
+      return Files.getPosixFilePermissions(path).contains(PosixFilePermission.GROUP_WRITE);
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot read the permissions of " + path, exception);
+    }
+  }
+
+  /** Its refusal leaves the firm's pending file, which keeps this host's check valid. */
+  private static void checkOtherHosts(
+      ClusterConfig config, int firm, List<String> checkedHosts, Duration timeout) {
+    List<String> ungrantedHosts = new ArrayList<>();
+    List<String> uncheckedHosts = new ArrayList<>();
+    for (String host :
+        config.sequencers().stream().map(ClusterConfig.Sequencer::host).distinct().toList()) {
+      boolean isChecked = checkedHosts.contains(host) || Members.isLocalHost(host);
+      (isChecked ? ungrantedHosts : uncheckedHosts).add(host);
+    }
+    if (!uncheckedHosts.isEmpty() && !hasFirm(config, firm, timeout)) {
+      new PendingFirmFile(config.keyDirectory(), firm).createFile();
+      throw new NovaraException(
+          "firm %d is not added yet, because lane %d may be granted on %s to a user that could act as it; run 'novara firm add --firm %d --checked-hosts %s' there"
+              .formatted(
+                  firm,
+                  config.venue().getLane(firm),
+                  uncheckedHosts.getFirst(),
+                  firm,
+                  String.join(",", ungrantedHosts)));
+    }
+  }
+
+  private static boolean hasFirm(ClusterConfig config, int firm, Duration timeout) {
+    try (FeedQueries queries = FeedAccess.load(config, Principal.OPERATOR, timeout).openQueries()) {
+      return queries.getFirms(0).contains(firm);
+    }
+  }
+
+  private static boolean isGatewayLane(ClusterConfig config, int lane) {
+    return config.gateways().stream().anyMatch(gateway -> gateway.lanes().contains(lane));
   }
 
   private static void checkNoRevocationIsPending(ClusterConfig config, int lane) {

@@ -18,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A granted lane must have only the firms that its grant names. Each test has its own lane. */
 class GrantedFirmsTest {
@@ -64,9 +63,6 @@ class GrantedFirmsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the host of a grant has a record of it",
-      withExceptions = AssertionError.class)
   void firmAddRefusesALaneThatIsGrantedOnlyOnAnotherHost() throws IOException {
     Path otherHost =
         HostFiles.copyKeyDirectory(cluster.getConfigFile(), cluster.getDirectory(), "other");
