@@ -30,6 +30,7 @@ final class BlockChain {
   private final StepBatch steps = new StepBatch(MAX_STEPS);
   private final List<BlockHeader> blocks = new ArrayList<>();
   private int lastEpoch;
+  private int epochId;
 
   BlockChain(long seed) {
     random = new SplittableRandom(seed);
@@ -91,7 +92,7 @@ final class BlockChain {
   BlockHeader addBlock() {
     var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(MAX_STEPS)]);
     if (lastEpoch == 0 || encoder.getCursor().getEpoch() != lastEpoch || random.nextInt(12) == 0) {
-      encoder.encodeEpochStart(++lastEpoch, VENUE, buffer, 0);
+      encoder.encodeEpochStart(++lastEpoch, epochId, VENUE, buffer, 0);
     } else {
       steps.setCount(0);
       for (int count = random.nextInt(random.nextBoolean() ? 3 : MAX_STEPS); count > 0; count--) {
@@ -124,6 +125,11 @@ final class BlockChain {
   /** Makes the next block start an epoch of {@code generation}. */
   void startGeneration(int generation) {
     lastEpoch = Math.max(lastEpoch, Incarnations.getInitialPromise(generation));
+  }
+
+  /** Sets the id of all later epochs. */
+  void setEpochId(int id) {
+    epochId = id;
   }
 
   void truncate(long lastBlockIndex) {

@@ -8,13 +8,16 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.simulator.disk.SimulatedDisk;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -349,6 +352,51 @@ class ReplicaBackupTest {
 
     assertThatThrownBy(() -> restoreBackup(source))
         .hasMessageEndingWith("from %d to %d".formatted(contents.lastStep(), contents.lastStep()));
+  }
+
+  @Test
+  void restoreRefusesAnArchiveThatContinuesTheSnapshotWithTwoIncarnations() throws Exception {
+    int snapshotIndex = chain.getBlockCount();
+    SimulatedDisk.Image restoredImage = source.copyImage();
+    chain.startGeneration(1);
+    appendFinalAndUndecidedBlocks();
+    Disk firstRestore = StoredBytes.createDisk(StoredBytes.readFiles(source));
+    source.restoreImage(restoredImage);
+    chain.truncate(snapshotIndex);
+    chain.setEpochId(7);
+    LogPosition end = chain.getBlock(appendFinalAndUndecidedBlocks()).getPosition();
+    beginRepair(2, snapshotIndex);
+    try (ReplicaDirectory directory = BlockChain.openDirectory(source)) {
+      directory.getLog().getMaintenance().completeCleanup();
+      directory.getMetadata().storePromise(end.epoch() + 100, 0);
+    }
+    Disk archive = source.openArchive();
+    List<String> lostNames =
+        StoredFile.listFiles(firstRestore).stream()
+            .map(file -> copyToArchive(file, archive))
+            .filter(Objects::nonNull)
+            .toList();
+    OptionalLong keptStep = OptionalLong.of(end.lastStep());
+
+    assertThatThrownBy(() -> restoreBackup(source, List.of(target), keptStep))
+        .hasMessageContainingAll("incarnations", "several restores");
+    assertThat(target.listFiles()).isEmpty();
+
+    lostNames.forEach(archive::delete);
+    restoreBackup(source, List.of(target), keptStep);
+    assertThat(BlockChain.readPositions(ReplicaDirectory.readLog(target))).endsWith(end);
+  }
+
+  /** Returns the name of the copy, or null if {@code archive} has an equal file. */
+  private static @Nullable String copyToArchive(StoredFile file, Disk archive) {
+    String name = StoredFile.computeArchivedName(file.disk(), file.name());
+    if (archive.listFiles().contains(name)) {
+      return null;
+    }
+    try (Disk.File copy = archive.open(name, Disk.Mode.CREATE)) {
+      copy.write(ByteBuffer.wrap(StoredBytes.readFiles(file.disk()).get(file.name())), 0);
+    }
+    return name;
   }
 
   @Test
