@@ -6,9 +6,11 @@ import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.ClusterFormatter;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.LaneDirectory;
+import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.Disk;
 import dev.novara.replica.storage.FileSystemDisk;
@@ -100,8 +102,28 @@ final class RestoreCommand implements Runnable {
           backupDirectory,
           contents.finalStep() + 1);
     }
+    clearKeyConfirmation(config.keyDirectory(), ReplicaBackup.readRestoredGeneration(backup));
     System.out.println(
         "Run `novara key confirm` once the cluster serves; until then, firms get no feed.");
+  }
+
+  /** An election can adopt the first epoch of an earlier restore, and so its incarnation id. */
+  private static void clearKeyConfirmation(Path keyDirectory, int generation) {
+    KeyDirectory keys = KeyDirectory.open(keyDirectory);
+    if (Incarnations.getGenerationOfId(keys.getRevocations().confirmedIncarnation())
+        != generation) {
+      return;
+    }
+    try {
+      keys.checkOwnership();
+      keys.clearConfirmation();
+    } catch (NovaraException exception) {
+      throw new NovaraException(
+          "before you start a replica, delete an earlier restore's line confirmed_incarnation from %s: %s"
+              .formatted(
+                  keyDirectory.resolve(KeyDirectory.PUBLIC_FILE_NAME), exception.getMessage()),
+          exception);
+    }
   }
 
   private static void checkDirectories(ClusterConfig config, List<Integer> indexes) {

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Revokes keys that a history issued which a restore has lost, on real processes. */
@@ -78,6 +79,54 @@ class RestoredKeysTest {
           .atMost(Duration.ofMinutes(1))
           .pollInSameThread()
           .untilAsserted(() -> runCommand("book --key-of-firm 0").assertUserError("revoked"));
+    }
+  }
+
+  @Test
+  void secondRestoreThatAdoptsTheFirstOnesEpochNeedsItsOwnConfirmation() throws IOException {
+    adoptEpochOfFirstRestore();
+
+    assertKeyIsUnconfirmed();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the logs and the file equal those of one restore and a restart",
+      withExceptions = AssertionError.class)
+  void returnedConfirmationOfAnAdoptedEpochIsRefused() throws IOException {
+    Path confirmedFile = adoptEpochOfFirstRestore();
+    Files.copy(confirmedFile, directory.resolve("data/keys/public.keys"), REPLACE_EXISTING);
+
+    assertKeyIsUnconfirmed();
+  }
+
+  /**
+   * Restores twice, and puts back directories that have only the first restore's epoch start. They
+   * are four, so that every election adopts it. Returns a copy of that restore's public file.
+   */
+  private Path adoptEpochOfFirstRestore() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    restoreBackup();
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      cluster.stopInOrder();
+    }
+    Path confirmedFile =
+        Files.copy(directory.resolve("data/keys/public.keys"), directory.resolve("first.keys"));
+    for (int index = 0; index < 4; index++) {
+      Files.move(directory.resolve("data/replica" + index), directory.resolve("first" + index));
+    }
+    restoreBackup();
+    for (int index = 0; index < 4; index++) {
+      IoUtil.delete(directory.resolve("data/replica" + index).toFile(), false);
+      Files.move(directory.resolve("first" + index), directory.resolve("data/replica" + index));
+    }
+    return confirmedFile;
+  }
+
+  private void assertKeyIsUnconfirmed() {
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("book --key-of-firm 0").assertUserError("novara key confirm");
     }
   }
 

@@ -39,6 +39,11 @@ public final class Incarnations {
     return promisedEpoch % EPOCHS_PER_GENERATION == 0;
   }
 
+  /** Returns the generation of a result of {@link #getId}. */
+  public static int getGenerationOfId(long id) {
+    return (int) (id >>> Integer.SIZE);
+  }
+
   /** Returns the id of the incarnation that begins with {@code firstEpoch}: 0 in generation 0. */
   public static long getId(int firstEpoch, int firstEpochId) {
     long generation = getGeneration(firstEpoch);

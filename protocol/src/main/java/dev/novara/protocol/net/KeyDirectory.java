@@ -254,6 +254,11 @@ public final class KeyDirectory {
         });
   }
 
+  /** Removes the record that the revocations are complete, and keeps the revocations. */
+  public void clearConfirmation() {
+    updatePublicFile(file -> putLong(file, CONFIRMED_INCARNATION, 0));
+  }
+
   private void updatePublicFile(Consumer<KeyFile> update) {
     Path path = directory.resolve(PUBLIC_FILE_NAME);
     try (var _ = lockKeyFiles()) {

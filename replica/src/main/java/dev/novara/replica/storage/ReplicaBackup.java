@@ -118,8 +118,7 @@ public final class ReplicaBackup {
                 .formatted(backup.getLocation(), stored.identity(), target.identity));
       }
     }
-    int promise =
-        Incarnations.getInitialPromise(Incarnations.getGeneration(stored.promisedEpoch()) + 1);
+    int promise = Incarnations.getInitialPromise(getNextGeneration(stored));
     DirectoryInspection verified = BackupVerifier.verifyFiles(backup, backup.getLocation());
     LogPrefix snapshot = findSnapshotAfterLog(backup, verified);
     LogContinuation continuation = findContinuation(backup, verified);
@@ -156,6 +155,15 @@ public final class ReplicaBackup {
           }
           return contents;
         });
+  }
+
+  /** Returns the generation of epochs that a restore of {@code backup} starts. */
+  public static int readRestoredGeneration(Disk backup) {
+    return getNextGeneration(readNewestMetadata(backup));
+  }
+
+  private static int getNextGeneration(MetadataRecord stored) {
+    return Incarnations.getGeneration(stored.promisedEpoch()) + 1;
   }
 
   /** A repair truncates the log before a damaged block, and keeps the later snapshots. */
