@@ -8,7 +8,7 @@
   **Cost:** A restore of a directory with the empty flag reads the last group of each archived segment.
 - **First attempt:** It stopped at the snapshot, and so omitted final steps that the disk still had.
 - **Corrections:** An independent model tester of the fix found three gaps. `inspect` printed the cut log's end, so the runbook chose a disk with fewer steps; it now prints the end that a restore keeps.
-  A snapshot from before the incarnation stopped the continuation; it now continues, and refuses an archive that offers two incarnations (no test covers that refusal).
+  A snapshot from before the incarnation stopped the continuation; it now continues, and refuses an archive that offers two incarnations (`restoreRefusesAnArchiveThatContinuesTheSnapshotWithTwoIncarnations` fails without that check).
   And `trades --directory` missed a cut after the snapshot. `inspectionOfADirectoryUnderRepairShowsWhatARestoreKeeps` and `readerReportsTheFinalSteps*` failed before.
   A second tester found that a defect of the archive hid that end again. `defectOfTheArchiveDoesNotHideWhatARestoreKeeps` failed before its fix.
 - **Unchanged:** `backup` refuses the empty flag, because a backup must hold every final step. The repair compacts the damaged segment, so that segment's later blocks are gone.

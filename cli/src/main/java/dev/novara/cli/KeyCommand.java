@@ -46,7 +46,10 @@ final class KeyCommand {
 
   @Command(name = "revoke", description = "Ends the key's feeds and queries, on every replica.")
   void revokeKey(@Mixin KeyOptions options) {
-    new KeyIssuer(options.control, options.getHolder()).revokeKey();
+    var issuer = new KeyIssuer(options.control, options.getHolder());
+    if (!issuer.tryRevokeLostFirmKey()) {
+      issuer.revokeKey();
+    }
   }
 
   @Command(name = "replace", description = "Revokes the key, and writes its replacement.")

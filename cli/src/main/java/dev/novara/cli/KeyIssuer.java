@@ -13,6 +13,7 @@ import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.AccessControlLists;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 
 /**
@@ -31,6 +33,7 @@ final class KeyIssuer {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int MAX_REVOCATION_COUNT = 3;
+  private static final long POLL_NANOS = 100_000_000;
 
   private final ControlOptions control;
   private final Principal holder;
@@ -74,6 +77,56 @@ final class KeyIssuer {
     throw new NovaraException(
         "the key of %s may still be valid, because other commands keep replacing it; repeat this one"
             .formatted(holder.getName()));
+  }
+
+  /**
+   * Revokes the key of a firm whose addition a restore may have lost. The log takes no control of
+   * such a firm, so only the public file records it. Returns false for any other holder.
+   */
+  boolean tryRevokeLostFirmKey() {
+    OptionalLong firstStep =
+        holder.role() == Principal.Role.FIRM
+                && !LaneCommand.hasFirm(config, holder.index(), control.getTimeout())
+            ? findFirstRestoredStep()
+            : OptionalLong.empty();
+    if (firstStep.isEmpty()) {
+      return false;
+    }
+    long bound =
+        computeNextKeyStep(
+            keys.findKeyFileStep(holder).orElse(0), findRestoredBound(firstStep.getAsLong()), 0);
+    // A repetition must keep the key step of the file that was copied to the replicas since.
+    long recordedKeyStep = findRecordedKeyStep();
+    long currentKeyStep = findCurrentKeyStep();
+    long keyStep =
+        currentKeyStep > recordedKeyStep
+            ? computeNextKeyStep(currentKeyStep, bound, 0)
+            : Math.max(recordedKeyStep, bound);
+    keys.recordRevocation(holder, keyStep);
+    Path publicPath = config.keyDirectory().resolve(KeyDirectory.PUBLIC_FILE_NAME);
+    if (!waitForKeyStep(keyStep)) {
+      throw new NovaraException(
+          "the key of %s may still be valid: that firm does not exist, so only %s records the revocation; copy that file to each replica host, and repeat this command"
+              .formatted(holder.getName(), publicPath));
+    }
+    System.out.printf(
+        "Firm %d does not exist. Its key from before the restore is revoked in %s, which each replica host needs.%n",
+        holder.index(), publicPath);
+    return true;
+  }
+
+  /** Returns false unless all replicas that answer have {@code keyStep} within the timeout. */
+  private boolean waitForKeyStep(long keyStep) {
+    long deadlineNanos = System.nanoTime() + CHECK_TIMEOUT.toNanos();
+    try (FeedQueries queries = access.withTimeout(CHECK_TIMEOUT).openQueries()) {
+      while (Collections.min(queries.getKeySteps(holder, 0)) < keyStep) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          return false;
+        }
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+    }
+    return true;
   }
 
   private static long computeNextKeyStep(long keyStep, long lowerBound, long grantEndBit) {

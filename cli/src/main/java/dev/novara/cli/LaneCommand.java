@@ -257,7 +257,7 @@ final class LaneCommand {
     }
   }
 
-  private static boolean hasFirm(ClusterConfig config, int firm, Duration timeout) {
+  static boolean hasFirm(ClusterConfig config, int firm, Duration timeout) {
     try (FeedQueries queries = FeedAccess.load(config, Principal.OPERATOR, timeout).openQueries()) {
       return queries.getFirms(0).contains(firm);
     }

@@ -131,6 +131,31 @@ class RestoredKeysTest {
   }
 
   @Test
+  void keyOfAFirmThatARestoreHasLostCanBeRevoked() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    Path keys = directory.resolve("data/keys");
+    KeyDirectory.open(keys).issueKeys(List.of(Principal.ofFirm(8)), 0);
+    restoreBackup();
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      Path operatorHost = copyKeyDirectory();
+
+      runNovara("key", "revoke", "--firm=8", "-c", operatorHost).assertUserError("copy that file");
+      runCommand("book --key-of-firm 8").assertSuccess();
+      Files.copy(
+          directory.resolve("other-keys/public.keys"),
+          keys.resolve("public.keys"),
+          REPLACE_EXISTING);
+      runNovara("key", "revoke", "--firm=8", "-c", operatorHost).assertSuccess();
+
+      runCommand("book --key-of-firm 8").assertUserError("revoked");
+      runNovara("firm", "add", "--firm=8", "-c", operatorHost).assertSuccess();
+      runNovara("book", "--key-of-firm=8", "-c", operatorHost).assertSuccess();
+      runCommand("book --key-of-firm 8").assertUserError("revoked");
+    }
+  }
+
+  @Test
   void firmThatIsAddedAgainGetsNoKeyOfTheLostHistory() throws IOException {
     configFile = StoredCluster.VERSION_2.unpackFiles(directory);
     Path keyFile = directory.resolve("data/keys/firm8.key");
