@@ -10,9 +10,11 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.Adler32;
 
 /**
@@ -29,35 +31,45 @@ final class LastLogFile {
   private static final int LENGTH_OFFSET = 10;
   private static final int HEADER_BYTES = 14;
 
-  /** Each transaction has it once, except in store version 1. A firm's text has escaped quotes. */
-  private static final Pattern IDENTITY =
-      Pattern.compile(",\"storeId\":(-?[0-9]{1,19}),\"commitCount\":([0-9]{1,18})[,}]");
+  /** Its position is the first damaged entry. */
+  private final ByteBuffer bytes;
 
-  private LastLogFile() {}
+  /**
+   * The offsets within intact entries that belong to no transaction, as the cleaner's copies do.
+   */
+  private final BitSet nonTransactionalOffsets = new BitSet();
+
+  /** The end of the last intact commit. */
+  private final int commitEnd;
+
+  private LastLogFile(Path file) throws IOException {
+    bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(LITTLE_ENDIAN);
+    commitEnd = skipIntactEntries(bytes, nonTransactionalOffsets);
+  }
 
   /** Throws if a marker or a later transaction shows that a damaged transaction was flushed. */
-  static void checkDamage(Path directory, Path... markerFiles) throws IOException {
+  static void checkDamage(Path directory, long clusterId, Path... markerFiles) throws IOException {
     List<Path> files = StoreDirectory.listLogFiles(directory);
     if (files.isEmpty()) {
       return;
     }
     Path file = files.getLast();
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(LITTLE_ENDIAN);
-    int commitEnd = skipIntactEntries(bytes);
-    if (!bytes.hasRemaining()) {
+    var log = new LastLogFile(file);
+    if (!log.bytes.hasRemaining()) {
       return;
     }
-    // The library's cleaner can copy an earlier identity forward.
-    List<MatchResult> identities =
-        IDENTITY.matcher(new String(bytes.array(), ISO_8859_1)).results().toList();
-    long intactCount =
-        identities.stream()
-            .filter(identity -> identity.start() < commitEnd)
-            .mapToLong(LastLogFile::parseCount)
-            .max()
-            .orElse(0);
+    Pattern pattern = createIdentityPattern(clusterId);
+    long intactCount = log.findIntactCount(pattern);
+    // The library's cleaner can copy an identity forward, also into a file without a commit.
+    long recoveredCount = intactCount;
+    for (int index = files.size() - 2; recoveredCount == 0 && index >= 0; index--) {
+      recoveredCount = new LastLogFile(files.get(index)).findIntactCount(pattern);
+    }
+    long maxRecoveredCount = recoveredCount;
     List<MatchResult> lostIdentities =
-        identities.stream().filter(identity -> parseCount(identity) > intactCount).toList();
+        log.findIdentities(pattern)
+            .filter(identity -> parseCount(identity) > maxRecoveredCount)
+            .toList();
     if (lostIdentities.isEmpty()) {
       return;
     }
@@ -76,12 +88,12 @@ final class LastLogFile {
     if (flushedCount >= firstLostCount) {
       throw new NovaraException(
           "%s is damaged at byte %d, in commit %d of %d: put an intact copy of it back, or move %s away"
-              .formatted(file, bytes.position(), firstLostCount, flushedCount, directory));
+              .formatted(file, log.bytes.position(), firstLostCount, flushedCount, directory));
     }
   }
 
   /** Moves to the first damaged entry, and returns the end of the last commit before it. */
-  private static int skipIntactEntries(ByteBuffer bytes) {
+  private static int skipIntactEntries(ByteBuffer bytes, BitSet nonTransactionalOffsets) {
     int commitEnd = 0;
     var checksum = new Adler32();
     while (bytes.remaining() >= HEADER_BYTES) {
@@ -96,11 +108,38 @@ final class LastLogFile {
         break;
       }
       bytes.position(start + HEADER_BYTES + itemBytes);
-      if (bytes.get(start + TYPE_OFFSET) == LogEntryType.LOG_TXN_COMMIT.getTypeNum()) {
+      LogEntryType type = LogEntryType.findType(bytes.get(start + TYPE_OFFSET));
+      if (LogEntryType.LOG_TXN_COMMIT.equals(type)) {
         commitEnd = bytes.position();
+      } else if (type != null && !type.isTransactional()) {
+        nonTransactionalOffsets.set(start, bytes.position());
       }
     }
     return commitEnd;
+  }
+
+  /**
+   * Each transaction has it once, except in store version 1. A firm's text has escaped quotes,
+   * except for a ClOrdID in a key, which is too short to hold it with a random cluster id.
+   */
+  private static Pattern createIdentityPattern(long clusterId) {
+    return Pattern.compile(
+        "\\{\"version\":[0-9]+,\"clusterId\":%s,\"storeId\":(-?[0-9]{1,19}),\"commitCount\":([0-9]{1,18})[,}]"
+            .formatted(clusterId));
+  }
+
+  private long findIntactCount(Pattern pattern) {
+    return findIdentities(pattern)
+        .filter(
+            identity ->
+                identity.start() < commitEnd || nonTransactionalOffsets.get(identity.start()))
+        .mapToLong(LastLogFile::parseCount)
+        .max()
+        .orElse(0);
+  }
+
+  private Stream<MatchResult> findIdentities(Pattern pattern) {
+    return pattern.matcher(new String(bytes.array(), ISO_8859_1)).results();
   }
 
   private static long parseCount(MatchResult identity) {

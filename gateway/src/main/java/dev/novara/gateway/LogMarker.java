@@ -82,7 +82,7 @@ final class LogMarker {
   void checkTime(long timeMillis) {
     if (timeMillis > storedMillis) {
       throw new NovaraException(
-          "%s is an old copy, without the commit of %s in the venue's log, and would repeat reports: put the latest one back, or move it away"
+          "%s is an old copy, without the commit of %s in the venue's log, and would repeat reports: put the latest one back, or move it away. If it is the latest, another gateway has served one of its lanes: start it once without that lane"
               .formatted(storeDirectory, Instant.ofEpochMilli(timeMillis)));
     }
   }

@@ -159,7 +159,7 @@ final class Store implements AutoCloseable {
     files = new StoreDirectory(directory);
     try {
       files.prepareRecovery();
-      LastLogFile.checkDamage(directory, diskMarkerFile, memoryMarkerFile);
+      LastLogFile.checkDamage(directory, clusterId, diskMarkerFile, memoryMarkerFile);
       environment = new Environment(directory.toFile(), createEnvironmentConfig());
     } catch (NovaraException exception) {
       lock.close();

@@ -113,7 +113,8 @@ final class LaneAvailabilityTest {
         for (int attempt = 0; attempt < 2; attempt++) {
           venue.cluster.restart(GATEWAY);
           waitUntil(() -> !venue.cluster.getProcess(GATEWAY).isAlive());
-          assertThat(venue.cluster.getProcess(GATEWAY).describeExit()).contains("is an old copy");
+          assertThat(venue.cluster.getProcess(GATEWAY).describeExit())
+              .contains("is an old copy", "start it once without that lane");
         }
 
         restartGateway(venue, text.replace("lanes = [1, 2]", "lanes = [1]"));

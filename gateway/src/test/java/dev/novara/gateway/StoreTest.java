@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sleepycat.je.DatabaseConfig;
 import com.sleepycat.je.DatabaseEntry;
+import com.sleepycat.je.DbInternal;
 import com.sleepycat.je.Environment;
+import com.sleepycat.je.EnvironmentConfig;
 import com.sleepycat.je.Get;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ResultCode;
@@ -20,7 +22,9 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -188,6 +192,73 @@ final class StoreTest {
   }
 
   @Test
+  void aClOrdIdThatResemblesTheIdentityShowsNoFlush() throws Exception {
+    try (var store = openStore()) {
+      commitLetter(store, "a");
+      store.putValue(Table.HISTORY, 9, ",\"storeId\":1,\"commitCount\":999,", "b".repeat(2000));
+      store.commit(() -> {}).join();
+    }
+    tearValue(Files.readAllBytes(directory.resolve(LOG_FILE)), "b");
+
+    assertOnlyFirstCommitIsRecovered(new byte[0]);
+  }
+
+  /** The cleaner moves the identity into the last file, which has no intact commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theCleanersCopyOfTheIdentityShowsNoFlush(boolean isCopyFlushed) throws Exception {
+    Path storeDirectory = directory.resolve("store");
+    Map<Path, byte[]> bytesByFile = new HashMap<>();
+    byte[] markerBytes;
+    Path lastFile;
+    int tornOffset;
+    try (var store = openStore();
+        var environment =
+            new Environment(storeDirectory.toFile(), Store.createEnvironmentConfig())) {
+      environment.setMutableConfig(
+          environment
+              .getMutableConfig()
+              .setConfigParam(EnvironmentConfig.ENV_RUN_CLEANER, "false")
+              .setConfigParam(EnvironmentConfig.ENV_RUN_CHECKPOINTER, "false"));
+      commitLetter(store, "a");
+      markerBytes = Files.readAllBytes(directory.resolve("disk-marker"));
+      var internals = DbInternal.getNonNullEnvImpl(environment);
+      for (int index = 0; index < 3; index++) {
+        internals.forceLogFileFlip();
+      }
+      environment.sync();
+      lastFile = StoreDirectory.listLogFiles(storeDirectory).getLast();
+      tornOffset = (int) Files.size(lastFile);
+      internals.getCleaner().doClean(true, true);
+      environment.flushLog(true);
+      assertThat(Files.readString(lastFile, ISO_8859_1)).contains("\"commitCount\":1");
+      if (isCopyFlushed) {
+        environment.sync();
+        assertThat(directory.resolve(LOG_FILE)).doesNotExist();
+        tornOffset = (int) Files.size(lastFile);
+      }
+      commitLetter(store, "b");
+      for (Path file : StoreDirectory.listLogFiles(storeDirectory)) {
+        bytesByFile.put(file, Files.readAllBytes(file));
+      }
+    }
+    Arrays.fill(bytesByFile.get(lastFile), tornOffset, tornOffset + 8, (byte) 0);
+    for (var entry : bytesByFile.entrySet()) {
+      Files.write(entry.getKey(), entry.getValue());
+    }
+
+    assertOnlyFirstCommitIsRecovered(markerBytes);
+  }
+
+  private void assertOnlyFirstCommitIsRecovered(byte[] diskMarkerBytes) throws IOException {
+    Files.delete(directory.resolve("memory-marker"));
+    Files.write(directory.resolve("disk-marker"), diskMarkerBytes);
+    try (var store = openStore()) {
+      assertThat(store.findValue(Table.HISTORY_RING, 9, 0L, String.class)).startsWith("a");
+    }
+  }
+
+  @Test
   void theDayFlagOfAnOrderOfVersion1FollowsItsTimeInForce() throws Exception {
     copyFixture("store-v1-chains");
     try (var subject = new InProcessFirm(directory, INSTRUMENT)) {
@@ -278,18 +349,24 @@ final class StoreTest {
   }
 
   private void writeCommits(String... letters) throws IOException {
-    Path storeDirectory = Files.createDirectory(directory.resolve("store"));
-    try (var store =
-        new Store(
-            storeDirectory,
-            InProcessFirm.CLUSTER_ID,
-            directory.resolve("disk-marker"),
-            directory.resolve("memory-marker"))) {
+    try (var store = openStore()) {
       for (String letter : letters) {
-        store.putValue(Table.HISTORY_RING, 9, 0L, letter.repeat(2000));
-        store.commit(() -> {}).join();
+        commitLetter(store, letter);
       }
     }
+  }
+
+  private Store openStore() throws IOException {
+    return new Store(
+        Files.createDirectories(directory.resolve("store")),
+        InProcessFirm.CLUSTER_ID,
+        directory.resolve("disk-marker"),
+        directory.resolve("memory-marker"));
+  }
+
+  private static void commitLetter(Store store, String letter) throws IOException {
+    store.putValue(Table.HISTORY_RING, 9, 0L, letter.repeat(2000));
+    store.commit(() -> {}).join();
   }
 
   /** Writes {@code log} with zeros for 512 bytes in the value of {@code letter}. */
