@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The record that a lane belongs to a user of this host. It is the properties file {@code
- * laneN.grant} in the key directory, which unlike the lane directory outlives a reboot.
+ * laneN.grant} in the key directory, which unlike the lane directory outlives a reboot. A
+ * revocation leaves that file empty, so that a copy of the directory overwrites an older one's
+ * grant.
  *
  * @param firms the user's own firms, which are the only ones that may exist on the lane
  */
@@ -44,9 +46,17 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     return readFile(getEndedPath(keyDirectory, lane), lane);
   }
 
+  /** Returns the last grant whose revocation was completed in {@code keyDirectory}, or null. */
+  static @Nullable LaneGrant readRevoked(Path keyDirectory, int lane) {
+    return readFile(getRevokedPath(keyDirectory, lane), lane);
+  }
+
   private static @Nullable LaneGrant readFile(Path path, int lane) {
     try {
       Properties properties = loadProperties(path);
+      if (properties.isEmpty()) {
+        return null;
+      }
       int version = Integer.parseInt(properties.getProperty("version", ""));
       if (version != VERSION) {
         throw new UnsupportedVersionException(path.toString(), version, VERSION);
@@ -94,12 +104,21 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
 
   /** Returns whether the lane still has a grant, without the allocations of {@link #read}. */
   boolean hasFile(Path keyDirectory) {
-    return Files.exists(getPath(keyDirectory, lane));
+    return getPath(keyDirectory, lane).toFile().length() > 0;
   }
 
   void markEnded(Path keyDirectory) throws IOException {
-    Files.move(getPath(keyDirectory, lane), getEndedPath(keyDirectory, lane), ATOMIC_MOVE);
+    if (hasFile(keyDirectory)) {
+      Files.move(getPath(keyDirectory, lane), getEndedPath(keyDirectory, lane), ATOMIC_MOVE);
+    }
+    Path emptyFile = Files.createTempFile(keyDirectory, ".", ".tmp");
+    Files.move(emptyFile, getPath(keyDirectory, lane), ATOMIC_MOVE);
     syncDirectory(keyDirectory);
+  }
+
+  /** Records this grant as ended, with an incomplete revocation. */
+  void writeEnded(Path keyDirectory) throws IOException {
+    writeFile(keyDirectory, getEndedPath(keyDirectory, lane), new Properties());
   }
 
   /** Records in the file of this ended grant that its user's key is revoked. */
@@ -124,14 +143,14 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     }
   }
 
-  /** Deletes the record of an ended grant. Call it once its user has no access left. */
-  public void deleteEnded(Path keyDirectory) {
+  /** Completes the revocation of an ended grant. Call it once its user has no access left. */
+  public void markRevoked(Path keyDirectory) {
     try {
-      Files.deleteIfExists(getEndedPath(keyDirectory, lane));
+      Files.move(getEndedPath(keyDirectory, lane), getRevokedPath(keyDirectory, lane), ATOMIC_MOVE);
       syncDirectory(keyDirectory);
     } catch (IOException exception) {
       throw IoErrors.createException(
-          "cannot delete " + getEndedPath(keyDirectory, lane), exception);
+          "cannot rename " + getEndedPath(keyDirectory, lane), exception);
     }
   }
 
@@ -156,6 +175,10 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }
+  }
+
+  private static Path getRevokedPath(Path keyDirectory, int lane) {
+    return keyDirectory.resolve("lane" + lane + ".revoked-grant");
   }
 
   private static Path getEndedPath(Path keyDirectory, int lane) {

@@ -29,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the user of each {@link LaneGrant} of this host access to that lane's files and key. */
 public final class LaneGrants {
@@ -238,9 +239,7 @@ public final class LaneGrants {
               .anyMatch(other -> other.userId() == grant.userId());
       List<Path> directories = listPreparedDirectories();
       removeAccess(grant, directories, hasOtherLane, locks);
-      if (grant.hasFile(keyDirectory)) {
-        grant.markEnded(keyDirectory);
-      }
+      grant.markEnded(keyDirectory);
       // A start that has prepared its directory meanwhile can have read the grant before its end.
       List<Path> newDirectories =
           listPreparedDirectories().stream().filter(path -> !directories.contains(path)).toList();
@@ -252,6 +251,30 @@ public final class LaneGrants {
     } finally {
       CloseHelper.closeAll(locks);
     }
+  }
+
+  /**
+   * Returns the lane's ended grant whose revocation is incomplete on this host, or null. A copy of
+   * another host's key directory can record it as complete; this corrects that record.
+   */
+  public @Nullable LaneGrant recoverEndedGrant(int lane) {
+    LaneGrant ended = LaneGrant.readEnded(keyDirectory, lane);
+    LaneGrant revoked = ended == null ? LaneGrant.readRevoked(keyDirectory, lane) : null;
+    if (revoked == null) {
+      return ended;
+    }
+    try {
+      for (Path directory : listPreparedDirectories()) {
+        Path path = LaneDirectory.getLanePath(directory, lane, "requests");
+        if (AccessControlLists.getUserPermissions(path, revoked.userId()) != NONE) {
+          revoked.writeEnded(keyDirectory);
+          return revoked;
+        }
+      }
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot revoke lane " + lane, exception);
+    }
+    return null;
   }
 
   /** Excludes other commands, also for other lanes: a user's grants share list entries. */

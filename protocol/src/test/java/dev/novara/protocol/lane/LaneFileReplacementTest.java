@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
@@ -103,6 +104,28 @@ class LaneFileReplacementTest {
       grants.removeGrant(grant);
 
       assertThat(files.getRing(1, 0).isRetained(0)).isFalse();
+    }
+  }
+
+  @Test
+  void keyDirectoryThatIsCopiedOverAnOlderCopyRestoresNoRevokedGrant() throws IOException {
+    Path copy = Files.createDirectory(root.resolve("copy"));
+    copyKeyFiles(copy);
+    grants.removeGrant(grant);
+    grant.markRevoked(root.resolve("keys"));
+    copyKeyFiles(copy);
+
+    LaneGrants.restoreGrants(copy, directory, 2);
+
+    assertThat(getUserPermissions(directory.resolve("lane-1.requests"), grant.userId())).isZero();
+    assertThat(getUserPermissions(copy.resolve("lane1.key"), grant.userId())).isZero();
+  }
+
+  private void copyKeyFiles(Path target) throws IOException {
+    try (var files = Files.list(root.resolve("keys"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
     }
   }
 
