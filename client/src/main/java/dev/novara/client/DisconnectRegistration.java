@@ -27,6 +27,9 @@ final class DisconnectRegistration {
   /** The firms for which the last heartbeat still counts, until {@link #releaseEndNanos}. */
   private final BitSet releasedFirms = new BitSet();
 
+  /** The firms for which each heartbeat counts, although they have no request. */
+  private final BitSet retainedFirms = new BitSet();
+
   private long releaseEndNanos;
   private long heartbeatGapNanos;
   private long timeoutNanos;
@@ -75,6 +78,16 @@ final class DisconnectRegistration {
     checkFirms(firms).stream().forEach(this::releaseFirm);
   }
 
+  /** Makes the heartbeats count for {@code firms}, and requests nothing for them. */
+  void retainFirms(int[] firms) {
+    BitSet firmSet = checkFirms(firms);
+    enabledFirms.andNot(firmSet);
+    pendingFirms.andNot(firmSet);
+    releasedFirms.andNot(firmSet);
+    retainedFirms.or(firmSet);
+    firmSet.stream().forEach(record::markFirmReleased);
+  }
+
   /** Withdraws the unconfirmed changes. */
   void releasePendingFirms() {
     releaseFirms(pendingFirms.stream().toArray());
@@ -83,6 +96,7 @@ final class DisconnectRegistration {
   void releaseAllFirms() {
     releasePendingFirms();
     releaseFirms(enabledFirms.stream().toArray());
+    releaseFirms(retainedFirms.stream().toArray());
   }
 
   /** Publishes a heartbeat. After a stall it asks for the registrations again. */
@@ -202,8 +216,9 @@ final class DisconnectRegistration {
   }
 
   private void releaseFirm(int firm) {
-    if (enabledFirms.get(firm) || pendingFirms.get(firm)) {
+    if (enabledFirms.get(firm) || pendingFirms.get(firm) || retainedFirms.get(firm)) {
       enabledFirms.clear(firm);
+      retainedFirms.clear(firm);
       pendingFirms.clear(firm);
       releasedFirms.set(firm);
       record.markFirmReleased(firm);
@@ -220,6 +235,7 @@ final class DisconnectRegistration {
     requestId = Math.max(requestId, lastId) + 1;
     pendingFirms.or(changedFirms);
     releasedFirms.andNot(changedFirms);
+    retainedFirms.andNot(changedFirms);
     changedFirms.stream().forEach(firm -> firmRequestIds[firm] = requestId);
     // A firm that is being disabled must not get the new timeout.
     pendingFirms.stream()

@@ -326,6 +326,15 @@ public final class LaneClient implements AutoCloseable {
     getOpenRegistration().releaseFirms(firms);
   }
 
+  /**
+   * Makes this client's polls keep the registrations of {@code firms} from timing out, without
+   * starting, renewing or changing any. It lasts until a firm is registered, disabled or released.
+   * It allocates.
+   */
+  public void retainCancelOnDisconnect(int... firms) {
+    getOpenRegistration().retainFirms(firms);
+  }
+
   /** Returns true until a poll finds that every change of cancel on disconnect is final. */
   public boolean isCancelOnDisconnectPending() {
     return session.getRegistration().isPending();

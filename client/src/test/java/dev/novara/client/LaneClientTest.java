@@ -425,6 +425,26 @@ final class LaneClientTest extends MakerTakerFixture {
   }
 
   @Test
+  void retainedFirmLogsNoStepAndKeepsItsOrdersUntilItIsReleased() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(2L * FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    send(maker, createOrder(1, SELL));
+    client.releaseCancelOnDisconnect(0);
+    runTicks(BOUND_TICKS, maker);
+    long lastStep = venue.log.getLastStep();
+
+    client.retainCancelOnDisconnect(0, 2);
+    runTicks(10 * BOUND_TICKS, maker);
+    assertThat(venue.log.getLastStep()).isEqualTo(lastStep);
+    assertThat(venue.log.getRestingOrderCount()).isOne();
+
+    client.releaseCancelOnDisconnect(0);
+    runTicks(3 * BOUND_TICKS, maker);
+    assertThat(venue.log.getRestingOrderCount()).isZero();
+  }
+
+  @Test
   void heartbeatWithoutAPollKeepsTheOrders() {
     maker.getClient().setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
     confirmRegistration();

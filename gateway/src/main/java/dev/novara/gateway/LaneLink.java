@@ -47,6 +47,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
+import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,9 +99,13 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** The firms for which the client requests {@link #DISCONNECT_TIMEOUT}. */
   private final Set<Integer> enabledFirms = new HashSet<>();
 
+  /** The firms with a deferral for which the client only publishes heartbeats. */
+  private final Set<Integer> retainedFirms = new HashSet<>();
+
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
 
+  private final NanoClock stallClock;
   private final RegistrationTracker registrations;
   private final FeedFence fence;
   private final UnappliedIds unappliedIds = new UnappliedIds();
@@ -181,6 +187,28 @@ final class LaneLink implements LaneListener, AutoCloseable {
       long reportedStep,
       long markerMillis,
       SessionAgent sessions) {
+    this(
+        config,
+        gateway,
+        lane,
+        resumePoint,
+        reportedStep,
+        markerMillis,
+        sessions,
+        SystemNanoClock.INSTANCE);
+  }
+
+  /** {@code stallClock} measures the gaps between polls, and the waits that follow them. */
+  LaneLink(
+      ClusterConfig config,
+      ClusterConfig.Gateway gateway,
+      int lane,
+      @Nullable ResumePoint resumePoint,
+      long reportedStep,
+      long markerMillis,
+      SessionAgent sessions,
+      NanoClock stallClock) {
+    this.stallClock = stallClock;
     this.config = config;
     this.gateway = gateway;
     this.lane = lane;
@@ -195,7 +223,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
             () -> leaders.queryRemotePosition(lane),
             Thread.ofPlatform().daemon()::start,
             System.nanoTime());
-    registrations = new RegistrationTracker(leaders::isLocalEpoch, System.nanoTime());
+    registrations = new RegistrationTracker(leaders::isLocalEpoch, stallClock.nanoTime());
     fence = new FeedFence(leaders::isLocalEpoch, System.nanoTime());
     needsSequencer = leaders.areAllSequencersLocal();
     marker = new LogMarker(gateway.directory().resolve("store"), markerMillis);
@@ -496,7 +524,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   /** Withdraws the client's requests after a stall, before its next heartbeat can repeat them. */
   private void checkStall() {
     long heartbeatNanos = registrations.getLastPollNanos();
-    if (registrations.recordPoll(System.nanoTime()) && client != null) {
+    if (registrations.recordPoll(stallClock.nanoTime()) && client != null) {
       for (int firm : optionsByFirm.keySet()) {
         if (isNamed(client, firm)) {
           // A waiting Logon is confirmed only after the stall, so its registration is no renewal.
@@ -535,7 +563,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
         && leaders.isLocalEpoch(finalSteps.getLastEpoch())
         && client != null
         && !client.isCancelOnDisconnectPending(firm)
-        && !registrations.hasRecentStall(System.nanoTime());
+        && !registrations.hasRecentStall(stallClock.nanoTime());
   }
 
   /** Returns whether it has ended, or could end before the last orders of an ended session do. */
@@ -544,7 +572,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
         || deferralsByFirm.containsKey(firm)
         || client.isCancelOnDisconnectPending(firm)
         || registrations.isCancelObsolete(firm)
-        || registrations.hasRecentStall(System.nanoTime());
+        || registrations.hasRecentStall(stallClock.nanoTime());
   }
 
   /** A second cancel of the session could only remove orders that other programs entered since. */
@@ -645,7 +673,10 @@ final class LaneLink implements LaneListener, AutoCloseable {
       hasPolledClient = false;
       updateFence(newClient);
       enabledFirms.removeIf(firm -> !isRegistered(firm));
-      optionsByFirm.keySet().forEach(firm -> deferRegistration(newClient, firm, System.nanoTime()));
+      retainedFirms.removeIf(firm -> !isRegistered(firm));
+      optionsByFirm
+          .keySet()
+          .forEach(firm -> deferRegistration(newClient, firm, stallClock.nanoTime()));
     } catch (HistoryDivergedException exception) {
       throw exception;
     } catch (NovaraException exception) {
@@ -886,9 +917,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
       // A request that has only waited for the lead has no registration that could time out.
       boolean mayBeRegistered =
           registrations.mayBeRegistered(firm) || fence.coversLocalEpoch(fence.getEpoch());
+      DeferredRegistration previous = deferralsByFirm.get(firm);
       deferralsByFirm.put(
           firm,
-          new DeferredRegistration(fence.getEpoch(), heartbeatNanos, wasNamed && mayBeRegistered));
+          previous == null
+              ? new DeferredRegistration(
+                  fence.getEpoch(), heartbeatNanos, wasNamed && mayBeRegistered)
+              : new DeferredRegistration(
+                  previous.epoch(), heartbeatNanos, previous.needsHeartbeats()));
     }
   }
 
@@ -902,7 +938,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   private boolean tryApplyRegistration(LaneClient client, int firm, DeferredRegistration deferral) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = stallClock.nanoTime();
     Change change = getChange(firm);
     boolean hasRecentStall = registrations.hasRecentStall(nowNanos);
     // After a takeover during a stall, the session thread must first read the end of the session.
@@ -911,16 +947,12 @@ final class LaneLink implements LaneListener, AutoCloseable {
             && deferral.epoch() != fence.getEpoch()
             && registrations.isCancelObsolete(firm);
     if (!isFeedCurrent() || (isRegistered(firm) && mayHaveTakeover)) {
-      if (deferral.isHeartbeatDue(nowNanos)) {
-        if (!isRegistered(firm)) {
-          registrations.markUnverifiedRenewal(firm);
-        }
-        enableFirm(client, firm);
+      if (deferral.isHeartbeatDue(nowNanos) && retainedFirms.add(firm)) {
+        client.retainCancelOnDisconnect(firm);
       }
-      if (!isRegistered(firm) || !enabledFirms.contains(firm)) {
-        return false;
-      }
-    } else if (isRegistered(firm)) {
+      return false;
+    }
+    if (isRegistered(firm)) {
       if (!hasRecentStall) {
         registrations.clearUnverifiedRenewal(firm);
       }
@@ -932,7 +964,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
     } else {
       needsSequencer = true;
       registrations.recordEndRequest(firm);
-      enabledFirms.remove(firm);
+      retainedFirms.remove(firm);
       client.disableCancelOnDisconnect(firm);
     }
     unconfirmedChangesByFirm.put(firm, change);
@@ -940,6 +972,7 @@ final class LaneLink implements LaneListener, AutoCloseable {
   }
 
   private void enableFirm(LaneClient client, int firm) {
+    retainedFirms.remove(firm);
     if (enabledFirms.add(firm)) {
       client.setCancelOnDisconnect(
           DISCONNECT_TIMEOUT, enabledFirms.stream().mapToInt(Integer::intValue).toArray());
@@ -948,11 +981,14 @@ final class LaneLink implements LaneListener, AutoCloseable {
 
   private void releaseFirm(LaneClient client, int firm) {
     enabledFirms.remove(firm);
+    retainedFirms.remove(firm);
     client.releaseCancelOnDisconnect(firm);
   }
 
   private boolean isNamed(LaneClient client, int firm) {
-    return enabledFirms.contains(firm) || client.isCancelOnDisconnectPending(firm);
+    return enabledFirms.contains(firm)
+        || retainedFirms.contains(firm)
+        || client.isCancelOnDisconnectPending(firm);
   }
 
   private void confirmRegistrations(LaneClient client) {

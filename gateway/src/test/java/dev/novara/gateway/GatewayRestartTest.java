@@ -28,10 +28,11 @@ import dev.novara.gateway.DisconnectState.Mode;
 import dev.novara.gateway.Store.Table;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.lane.EventFiles;
+import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
+import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.HighResolutionClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -1000,9 +1002,6 @@ final class GatewayRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "until the feed arrives, it equals a registration that is about to time out",
-      withExceptions = AssertionError.class)
   void aStallWithinTheTimeoutChangesNoRegistrationOfAnotherProgram() throws Exception {
     try (var venue = startTwoHosts();
         var subject = new InProcessFirm(directory.resolve("firm"), InProcessFirm.INSTRUMENT)) {
@@ -1011,20 +1010,25 @@ final class GatewayRestartTest {
       var sessions =
           new SessionAgent(
               venue.config, gateway, subject.store, new LaneAgent(), Counters.createInMemory());
-      try (var link = new LaneLink(venue.config, gateway, 1, null, 0, 0, sessions)) {
+      var clock = new CachedNanoClock();
+      try (var link = new LaneLink(venue.config, gateway, 1, null, 0, 0, sessions, clock);
+          var files = EventFiles.openLane(gateway.laneDirectory(), 1)) {
         takeOverFirmDuringStall(venue, subject, sessions, link);
         long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
+        SessionRecord record = files.getSessionRecord(1);
 
         // The link measures a stall of 2 s, however long the two failovers took.
-        Field trackerField = LaneLink.class.getDeclaredField("registrations");
-        trackerField.setAccessible(true);
-        ((RegistrationTracker) trackerField.get(link))
-            .recordPoll(System.nanoTime() - Duration.ofSeconds(2).toNanos());
+        clock.advance(Duration.ofSeconds(2).toNanos());
         for (int pollCount = 0; pollCount < 1000; pollCount++) {
           link.poll();
+          assertThat(record.getDisconnectTimeoutNanos(InProcessFirm.NUMBER))
+              .as("the requested timeout after poll %d", pollCount)
+              .isZero();
+          clock.advance(Duration.ofMillis(10).toNanos());
           Thread.sleep(10);
         }
 
+        assertThat(record.isHeartbeatForFirm(InProcessFirm.NUMBER)).isTrue();
         assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
       }
     }
