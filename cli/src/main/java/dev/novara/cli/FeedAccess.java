@@ -51,6 +51,10 @@ record FeedAccess(
       return load(config, getKeyHolder(config), Duration.ofMillis(timeoutMillis));
     }
 
+    boolean isKeySelected() {
+      return laneIndex != null || keyFirm != null;
+    }
+
     private Principal getKeyHolder(ClusterConfig config) {
       if (laneIndex != null && keyFirm != null) {
         throw new NovaraException("--lane and --key-of-firm exclude each other");

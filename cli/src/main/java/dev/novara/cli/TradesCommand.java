@@ -49,6 +49,9 @@ final class TradesCommand implements Callable<Integer> {
     }
     if (directory == null) {
       printFromFeed(options.loadAccess());
+    } else if (options.isKeySelected()) {
+      throw new NovaraException(
+          "--directory shows every firm and its ids, so it excludes --lane and --key-of-firm");
     } else {
       printFromFiles(ReplicaDirectoryParameter.openLogWithArchive(directory));
     }

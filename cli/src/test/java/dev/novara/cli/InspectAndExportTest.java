@@ -45,6 +45,12 @@ class InspectAndExportTest {
   }
 
   @Test
+  void tradesFromFilesRefusesAKeyThatWouldHideOtherFirms() {
+    runNovara("trades", "--directory", "data", "--key-of-firm", 0).assertUserError("every firm");
+    runNovara("trades", "--directory", "data", "--lane", 0).assertUserError("every firm");
+  }
+
+  @Test
   void readsIntactDirectory() {
     assertThat(runNovara("inspect", directory).assertSuccess())
         .contains(

@@ -109,6 +109,18 @@ class LauncherScriptTest {
   }
 
   @Test
+  void refusesADistributionThatWasUnpackedOntoAnother() throws IOException {
+    Files.delete(installationDirectory.resolve("pom.xml"));
+    writeFile(installationDirectory.resolve("lib/novara-cli-0.5.0.jar"), "");
+    writeFile(installationDirectory.resolve("lib/novara-client-0.5.0.jar"), "");
+    runScript("status").assertSuccess();
+
+    writeFile(installationDirectory.resolve("lib/novara-cli-0.4.0.jar"), "");
+
+    runScript("status").assertUserError("several releases", "empty directory");
+  }
+
+  @Test
   void aDamagedCacheIsRebuiltBeforeTheSequencerUsesIt() throws IOException {
     Files.delete(installationDirectory.resolve("pom.xml"));
     for (String name :
