@@ -19,6 +19,7 @@ import dev.novara.replica.feed.FeedAgents;
 import dev.novara.replica.feed.FeedSettings;
 import dev.novara.replica.storage.BlockLog;
 import dev.novara.replica.storage.Disk;
+import dev.novara.replica.storage.LogArchive;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaBackup;
@@ -251,10 +252,40 @@ final class ReplicaService extends Service {
     }
     try (var reader = directory.getArchive().newReader()) {
       while (finalLog.getLastBlockIndex() < lastBlockIndex) {
-        finalLog.recordBlock(reader.readBlock(finalLog.getLastBlockIndex() + 1), getName());
+        BlockHeader block = findArchivedBlock(reader, finalLog.getLastBlockIndex() + 1);
+        if (block == null) {
+          // This replica installed a snapshot. checkPrunedBlocks covers the blocks that it pruned.
+          return;
+        }
+        finalLog.recordBlock(block, getName());
       }
+    }
+  }
+
+  /** Requires that the archive supplies the blocks from {@code firstIndex} to the log's start. */
+  private void checkPrunedBlocks(ReplicaDirectory directory, long firstIndex) {
+    try (var reader = directory.getArchive().newReader()) {
+      for (long index = firstIndex; index < getLog().getFirstBlockIndex(); index++) {
+        BlockHeader block = findArchivedBlock(reader, index);
+        if (block == null && !disk.hasFlippedBit()) {
+          throw new Violation(
+              Kind.FINAL_CHANGED,
+              "%s has pruned block %d, but its archive lacks it".formatted(getName(), index));
+        }
+        if (block != null && !hasOldDisk && index <= finalLog.getLastBlockIndex()) {
+          finalLog.recordBlock(block, getName());
+        }
+      }
+    }
+  }
+
+  /** Returns null if the archive has no intact copy. */
+  private static @Nullable BlockHeader findArchivedBlock(
+      LogArchive.Reader reader, long blockIndex) {
+    try {
+      return reader.readBlock(blockIndex);
     } catch (MalformedDataException _) {
-      // This replica installed a snapshot, so only another one has the block.
+      return null;
     }
   }
 
@@ -411,12 +442,17 @@ final class ReplicaService extends Service {
   boolean tryPruneLog(long blockIndex) {
     SimulatedProcess process = getProcess();
     // A suspended thread may hold a lock that archiving waits for.
-    return instance != null
-        && process != null
-        && !process.isSuspended()
-        && !host.hasDiskFault()
-        && !hasKnownDamage()
-        && instance.directory.archiveSegments(blockIndex) > 0;
+    if (instance == null
+        || process == null
+        || process.isSuspended()
+        || host.hasDiskFault()
+        || hasKnownDamage()) {
+      return false;
+    }
+    long firstIndex = getLog().getFirstBlockIndex();
+    int segmentCount = instance.directory.archiveSegments(blockIndex);
+    checkPrunedBlocks(instance.directory, firstIndex);
+    return segmentCount > 0;
   }
 
   private void recordDataLoss(String description) {

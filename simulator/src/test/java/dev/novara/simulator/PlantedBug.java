@@ -55,6 +55,10 @@ enum PlantedBug {
   REJOIN_WITHOUT_BARRIER("consensus.Voter", "hasCaughtUp", replaceResult(1)),
   APPLY_BEFORE_INCARNATION_IS_FINAL("consensus.Proposer", "isIncarnationFinal", replaceResult(1)),
   ADMIT_OTHER_INCARNATION("consensus.IncarnationSelector", "isMember", replaceResult(1)),
+  READ_NO_ARCHIVED_BLOCK(
+      "replica.storage.ArchiveReader",
+      "readBlock",
+      replaceCall("searchFiles", code -> code.pop2().pop().aconst_null())),
   RESTORE_UNFINALIZED_STEPS(
       "replica.storage.StoredLog",
       "findFinalBlockIndex",
