@@ -46,6 +46,9 @@ final class FixChecker implements Consumer<LogStep> {
   private final Map<String, Order> ordersByAcceptedId = new HashMap<>();
   private final Set<String> execIds = new HashSet<>();
 
+  /** The requests other than status requests, less their answers without an ExecID. */
+  private final Map<String, Integer> answerBudgetsById = new HashMap<>();
+
   /** The count in the log, less the count in the reports. */
   private final Map<Execution, Integer> executionBalances = new HashMap<>();
 
@@ -102,13 +105,17 @@ final class FixChecker implements Consumer<LogStep> {
     record.requests().stream()
         .filter(request -> !FixRecord.isLogon(request))
         .forEach(request -> requestsById.putIfAbsent(request.get(Tag.CL_ORD_ID), request));
+    record.requests().stream()
+        .filter(request -> !request.getType().equals("H"))
+        .forEach(request -> answerBudgetsById.merge(request.get(Tag.CL_ORD_ID), 1, Integer::sum));
     Set<String> unansweredIds = new HashSet<>(requestsById.keySet());
-    Set<Map<Integer, String>> bodies = new HashSet<>();
+    var repeatFilter = new FixRepeatFilter();
     for (FixMessage message : record.reports()) {
-      if (!bodies.add(message.getBody()) && message.get(Tag.POSS_RESEND).equals("Y")) {
-        // A sequence reset repeats the reports that the firm had not confirmed.
+      if (repeatFilter.consumeRepeat(message)) {
+        findings.addCount("FIX reports repeated after a reset", 1);
         continue;
       }
+      checkAnswerCount(message);
       unansweredIds.remove(message.get(Tag.CL_ORD_ID));
       if (message.getType().equals("8") || message.getType().equals("9")) {
         checkReport(message);
@@ -137,6 +144,14 @@ final class FixChecker implements Consumer<LogStep> {
     findings.addCount("FIX requests", record.requests().size());
     findings.addCount("FIX reports", record.reports().size());
     findings.addCount("FIX resting orders", restingOrders.size());
+  }
+
+  /** A cancel's rejection and a mass cancel report have no ExecID that would show a repeat. */
+  private void checkAnswerCount(FixMessage message) {
+    if ((message.getType().equals("9") || message.getType().equals("r"))
+        && answerBudgetsById.merge(message.get(Tag.CL_ORD_ID), -1, Integer::sum) < 0) {
+      report("the ClOrdID has more answers than requests: " + message);
+    }
   }
 
   private void checkReport(FixMessage message) {

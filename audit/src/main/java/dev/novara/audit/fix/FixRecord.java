@@ -10,10 +10,20 @@ import java.util.List;
  */
 public record FixRecord(
     int firm, List<FixMessage> requests, List<FixMessage> reports, List<String> sessionViolations) {
-  /** Only the marker has these tags. They hold the recorders' clock. */
+  /** What a Logon means for the reports that precede it. */
+  public enum LogonKind {
+    PLAIN,
+    /** It has ResetSeqNumFlag, so the gateway repeats the unconfirmed reports. */
+    RESET,
+    /** Its NextExpectedMsgSeqNum left no gap, which confirms the reports. */
+    CONFIRMING
+  }
+
+  /** Only the marker has these tags. The first two hold the recorders' clock. */
   private static final int LOGON_NANOS_TAG = 9000;
 
   private static final int LOGON_REQUEST_NANOS_TAG = 9001;
+  private static final int LOGON_KIND_TAG = 9002;
 
   public static boolean isLogon(FixMessage message) {
     return message.getType().equals("A");
@@ -27,11 +37,17 @@ public record FixRecord(
     return logon.getLong(LOGON_REQUEST_NANOS_TAG);
   }
 
-  public void addLogon(long requestNanos, long nowNanos) {
+  /** A record of an earlier release has no kinds, so any of its Logons can be a reset. */
+  public static LogonKind getLogonKind(FixMessage logon) {
+    return LogonKind.valueOf(logon.fields().getOrDefault(LOGON_KIND_TAG, LogonKind.RESET.name()));
+  }
+
+  public void addLogon(long requestNanos, long nowNanos, LogonKind kind) {
     FixMessage logon =
         FixMessage.create("A")
             .set(LOGON_NANOS_TAG, nowNanos)
-            .set(LOGON_REQUEST_NANOS_TAG, requestNanos);
+            .set(LOGON_REQUEST_NANOS_TAG, requestNanos)
+            .set(LOGON_KIND_TAG, kind);
     requests.add(logon);
     reports.add(logon);
   }

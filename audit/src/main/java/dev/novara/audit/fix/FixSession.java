@@ -1,5 +1,6 @@
 package dev.novara.audit.fix;
 
+import dev.novara.audit.fix.FixRecord.LogonKind;
 import dev.novara.audit.record.Venue;
 import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -34,11 +34,15 @@ final class FixSession {
     UNCONFIRMED
   }
 
+  interface LogonConsumer {
+    void accept(long requestNanos, long replyNanos, LogonKind kind);
+  }
+
   private final int firm;
   private final Supplier<ClusterConfig.Gateway> gatewaySupplier;
   private final Consumer<FixMessage> reportConsumer;
   private final Consumer<String> violationConsumer;
-  private final BiConsumer<Long, Long> logonConsumer;
+  private final LogonConsumer logonConsumer;
   private final NavigableMap<Long, FixMessage> sentRequests = new TreeMap<>();
   private final Map<Long, FixMessage> receivedReports = new HashMap<>();
   private @Nullable FixConnection connection;
@@ -52,16 +56,19 @@ final class FixSession {
   private long receiveNanos;
   private long logonRequestNanos;
 
+  /** The NextExpectedMsgSeqNum of the last Logon, or 0. */
+  private long logonExpectedNumber;
+
   /**
    * {@code reportConsumer} gets each application message once, in order. {@code logonConsumer} gets
-   * the times of each confirmed Logon and of its reply.
+   * the times of each confirmed Logon and of its reply, and its kind.
    */
   FixSession(
       int firm,
       Supplier<ClusterConfig.Gateway> gatewaySupplier,
       Consumer<FixMessage> reportConsumer,
       Consumer<String> violationConsumer,
-      BiConsumer<Long, Long> logonConsumer) {
+      LogonConsumer logonConsumer) {
     this.logonConsumer = logonConsumer;
     this.firm = firm;
     this.gatewaySupplier = gatewaySupplier;
@@ -113,6 +120,7 @@ final class FixSession {
       // The gateway must then resend without a request.
       gapEndNumber = Long.MAX_VALUE;
     }
+    logonExpectedNumber = logon.getLong(Tag.NEXT_EXPECTED_MSG_SEQ_NUM);
     sendMessage(logon);
   }
 
@@ -183,7 +191,7 @@ final class FixSession {
     switch (type) {
       case "A" -> {
         state = State.LOGGED_ON;
-        logonConsumer.accept(logonRequestNanos, receiveNanos);
+        logonConsumer.accept(logonRequestNanos, receiveNanos, getLogonKind(number));
         reset = Reset.NONE;
         gapEndNumber = Math.min(gapEndNumber, number);
       }
@@ -209,6 +217,13 @@ final class FixSession {
       gapEndNumber = highestReceivedNumber;
       sendResendRequest(nextExpectedNumber, 0);
     }
+  }
+
+  private LogonKind getLogonKind(long replyNumber) {
+    if (reset != Reset.NONE) {
+      return LogonKind.RESET;
+    }
+    return replyNumber == logonExpectedNumber ? LogonKind.CONFIRMING : LogonKind.PLAIN;
   }
 
   private void acceptMessage(FixMessage message, long number) {

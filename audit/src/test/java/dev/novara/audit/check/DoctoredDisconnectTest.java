@@ -121,7 +121,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
   @Test
   void acceptsACancelAfterTheEndOfAFixSession() {
     logOnAndEnterOrder("A", 0);
-    session.addLogon(10, 10);
+    session.addLogon(10, 10, FixRecord.LogonKind.PLAIN);
     addCancelReport("A");
     logOnAndEnterOrder("B", 20);
     assertThat(hasSessionViolation()).isFalse();
@@ -150,7 +150,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
   void rejectsAConfirmationWithoutARegistration(
       long requestNanos, long confirmationNanos, boolean isViolation) {
     history.releaseStartNanos = 0;
-    session.addLogon(requestNanos, confirmationNanos);
+    session.addLogon(requestNanos, confirmationNanos, FixRecord.LogonKind.PLAIN);
     Entry connection = Entry.createMarker(Kind.CONNECTED, confirmationNanos, requestNanos, 0);
     var fixFindings = new Findings();
 
@@ -166,7 +166,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
   void rejectsAConfirmationIfTheLogHasNoRegistration(boolean isLogon) {
     history.releaseStartNanos = 0;
     if (isLogon) {
-      session.addLogon(0, 1);
+      session.addLogon(0, 1, FixRecord.LogonKind.PLAIN);
       history.addFixRecords(List.of(session), 1);
     } else {
       insertAfter(SELL_FINAL, Entry.createMarker(Kind.CONNECTED, 1, 0, 0));
@@ -194,7 +194,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
   }
 
   private void logOnAndEnterOrder(String id, long nowNanos) {
-    session.addLogon(nowNanos, nowNanos);
+    session.addLogon(nowNanos, nowNanos, FixRecord.LogonKind.PLAIN);
     session.requests().add(FixMessage.parse("35=D|54=1|44=100|38=1|11=" + id));
     session
         .reports()

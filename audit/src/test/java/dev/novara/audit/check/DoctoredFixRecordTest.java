@@ -69,9 +69,50 @@ class DoctoredFixRecordTest {
 
   @Test
   void acceptsARepeatedFillOnlyWithPossResend() {
+    reports.add("RESET");
     reports.add(reports.get(1) + "|97=Y");
     assertThat(checkReports()).isEmpty();
     reports.add(reports.get(1));
+    assertThat(checkReports()).containsExactly(Promise.FIX);
+  }
+
+  /** A number repeats that report with PossResend, and a name is the kind of a Logon. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"RESET 0 1 2 3", "PLAIN RESET 3", "RESET 1 RESET 1 2", "RESET 1 CONFIRMING 2 3"})
+  void acceptsTheRepeatsOfAReset(String sequence) {
+    addRepeats(sequence);
+    assertThat(checkReports()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1",
+        "3",
+        "PLAIN 1",
+        "RESET 1 1",
+        "RESET 3 3",
+        "CONFIRMING RESET 1",
+        "RESET 1 CONFIRMING RESET 1",
+        "RESET 35=8|11=X|37=NONE|17=d|150=8|39=8|14=0|151=0 1"
+      })
+  void rejectsAnyOtherRepeatWithPossResend(String sequence) {
+    addRepeats(sequence);
+    assertThat(checkReports()).containsExactly(Promise.FIX);
+  }
+
+  @Test
+  void rejectsARepeatWithoutPossResendAfterAReset() {
+    reports.addAll(List.of("RESET", reports.get(1)));
+    assertThat(checkReports()).containsExactly(Promise.FIX);
+  }
+
+  @Test
+  void rejectsAStaleStatusReportThatAResetRepeats() {
+    reports.add(1, "35=8|11=A|37=1|198=1|17=0|150=I|39=0|14=0|151=10");
+    assertThat(checkReports()).isEmpty();
+    addRepeats("RESET 1");
     assertThat(checkReports()).containsExactly(Promise.FIX);
   }
 
@@ -90,24 +131,29 @@ class DoctoredFixRecordTest {
     assertThat(checkReports()).containsExactly(Promise.FIX);
   }
 
+  private void addRepeats(String sequence) {
+    for (String token : sequence.split(" ", 0)) {
+      reports.add(token.length() == 1 ? reports.get(Integer.parseInt(token)) + "|97=Y" : token);
+    }
+  }
+
   private Set<Promise> checkReports() {
     var findings = new Findings();
-    var checker =
-        new FixChecker(
-            new FixRecord(5, parseMessages(REQUESTS), parseMessages(reports), List.of()),
-            1,
-            lastKeptStep,
-            List.of(),
-            findings);
+    var record = new FixRecord(5, new ArrayList<>(), new ArrayList<>(), List.of());
+    REQUESTS.forEach(text -> record.requests().add(FixMessage.parse(text)));
+    for (String text : reports) {
+      if (text.contains("=")) {
+        record.reports().add(FixMessage.parse(text));
+      } else {
+        record.addLogon(0, 0, FixRecord.LogonKind.valueOf(text));
+      }
+    }
+    var checker = new FixChecker(record, 1, lastKeptStep, List.of(), findings);
     var trade = new Event(Event.TRADE, 0, 1, 5, 1, OrderFlags.BUY, 100, 3);
     checker.accept(
         new LogStep(
             2, 1, CorrectHistory.SELL, new Outcome(ResultCode.FILLED, 3, 0, List.of(trade))));
     checker.finish(restingOrders);
     return findings.getBrokenPromises();
-  }
-
-  private static List<FixMessage> parseMessages(List<String> texts) {
-    return texts.stream().map(FixMessage::parse).toList();
   }
 }

@@ -1,0 +1,10 @@
+# The audit accepted any repeated FIX report with PossResend
+
+- **Finder:** a model that reviewed the audit.
+- **Effect:** `bin/audit --fix` passed with either of two planted bugs. One gateway repeated its unconfirmed reports at every Logon, and the other ignored confirmations.
+- **Cause:** The record did not show which Logon was a reset, so the checker skipped every known report with that flag.
+- **Fix:** The record has each Logon's kind. A reset may repeat each report once, before any report without PossResend. It may repeat no status report, and none that a
+  NextExpectedMsgSeqNum has confirmed. The planted bugs now give 38,004 and 24 violations.
+- **Limits:** A Heartbeat or a closed connection does not count as a confirmation, because the record does not show that the gateway received it in time.
+  The first reset after an upgrade may repeat what a firm confirmed to the earlier release. `record-fix` across an upgrade would report that, though two such runs did not.
+- **Test:** `DoctoredFixRecordTest.rejectsAnyOtherRepeatWithPossResend` and `rejectsAStaleStatusReportThatAResetRepeats`.
