@@ -85,11 +85,15 @@ public record ProcessObservation(
         : this;
   }
 
-  /** Marks a running local sequencer whose lane directory was deleted, or deleted and recreated. */
+  /** Marks a running local sequencer or guard whose lane directory was deleted or replaced. */
   ProcessObservation checkLaneDirectory(ClusterConfig config) {
-    if (member.role() != Role.SEQUENCER
-        || state != ProcessState.RUNNING
-        || isMapped(config.sequencers().get(member.index()).laneDirectory())) {
+    Path laneDirectory =
+        switch (member.role()) {
+          case SEQUENCER -> config.sequencers().get(member.index()).laneDirectory();
+          case GUARD -> config.guards().get(member.index()).laneDirectory();
+          default -> null;
+        };
+    if (laneDirectory == null || state != ProcessState.RUNNING || isMapped(laneDirectory)) {
       return this;
     }
     var marked = new LinkedHashMap<>(counters);

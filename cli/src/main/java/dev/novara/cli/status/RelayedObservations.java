@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 
 /** Adds what the replicas know of a process to what this host can see. */
 final class RelayedObservations {
-  /** Is 1 for a running local sequencer whose counters file or lane directory was deleted. */
+  /** Is 1 for a running local sequencer or guard whose files in shared memory were deleted. */
   static final String FILES_DELETED = "files_deleted";
 
   /** Is 1 for a replica that votes while the repair of its final blocks is deferred. */

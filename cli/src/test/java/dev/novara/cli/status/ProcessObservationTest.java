@@ -60,28 +60,37 @@ final class ProcessObservationTest {
 
   @Test
   void sequencerIsMarkedIfItsLaneDirectoryIsDeletedOrReplaced(@TempDir Path directory) {
+    assertDeletionIsMarked(Role.SEQUENCER, directory);
+  }
+
+  @Test
+  void guardIsMarkedIfItsLaneDirectoryIsDeletedOrReplaced(@TempDir Path directory) {
+    assertDeletionIsMarked(Role.GUARD, directory);
+  }
+
+  private static void assertDeletionIsMarked(Role role, Path directory) {
     ClusterConfig config =
         new LocalClusterOptions(new VenueSettings(1, 4, 1000), CpuLayout.createSleeping())
             .createConfig(directory.resolve("data"), directory.resolve("memory"));
     var settings = new LaneSettings(config.venue(), 1, 5_000, 10_000_000);
     Path lanePath = config.sequencers().getFirst().laneDirectory();
     LaneDirectory.prepare(lanePath, settings);
-    ProcessObservation sequencer;
+    ProcessObservation process;
     try (LaneDirectory lanes = LaneDirectory.openAsClient(lanePath)) {
-      sequencer =
+      process =
           new ProcessObservation(
-              new Member(Role.SEQUENCER, 0),
+              new Member(role, 0),
               "host",
               ProcessState.RUNNING,
               Map.of(CounterNames.LANE_DIRECTORY_ID, lanes.getControl().getGeneration()));
     }
-    assertThat(sequencer.checkLaneDirectory(config)).isEqualTo(sequencer);
+    assertThat(process.checkLaneDirectory(config)).isEqualTo(process);
 
     IoUtil.delete(lanePath.toFile(), false);
-    assertThat(sequencer.checkLaneDirectory(config).counters())
+    assertThat(process.checkLaneDirectory(config).counters())
         .containsKey(RelayedObservations.FILES_DELETED);
     LaneDirectory.prepare(lanePath, settings);
-    assertThat(sequencer.checkLaneDirectory(config).counters())
+    assertThat(process.checkLaneDirectory(config).counters())
         .containsKey(RelayedObservations.FILES_DELETED);
   }
 }

@@ -24,6 +24,7 @@ public final class GuardProcess implements AutoCloseable {
     lanes = ResponderFiles.openLanes(config, settings.host(), directory);
     lock = ProcessLock.acquire(directory.resolve("guard-" + slot + ".lock"), name);
     Counters counters = Counters.create(config.getCountersPath(name));
+    counters.getCounter("lane_directory_id").setRelease(lanes.getControl().getGeneration());
     CommitTrace trace = ResponderFiles.createTrace(config, name);
     RoundWarmUp.runGuard();
     var guard = new Guard(lanes.getControl(), slot, SystemNanoClock.INSTANCE, counters, trace);
