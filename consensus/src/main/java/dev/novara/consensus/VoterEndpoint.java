@@ -280,11 +280,12 @@ public final class VoterEndpoint implements Network.Handler {
   /** After a delay or an election, the quorum may need this replica. The sequencer asks again. */
   private void onRepairRequest(Connection connection) {
     long lostBlockIndex = reader.readFields(repairRequest).lostBlockIndex();
-    long maxAgeNanos = clock.nanoTime() - getLink(connection).heartbeatSendNanos;
+    long sendNanos = getLink(connection).heartbeatSendNanos;
+    long maxAgeNanos = clock.nanoTime() - sendNanos;
     if (lostBlockIndex != 0
         || (connection == voter.getSequencerConnection()
             && maxAgeNanos < settings.getRepairTimeoutNanos())) {
-      storage.permitRepair(lostBlockIndex);
+      storage.permitRepair(lostBlockIndex, sendNanos);
     } else {
       eventLog.log("ignoring an outdated repair request");
     }

@@ -51,6 +51,8 @@ public interface VoterStorage {
    * Lets the storage discard the log from its first damaged block on, so that peers replace it. If
    * {@code lostBlockIndex} is not 0, no peer can: the storage then discards only that block and the
    * later ones, and only if it is unreadable.
+   *
+   * @param sendNanos on this replica's clock: the sequencer sent the request at this time or later
    */
-  void permitRepair(long lostBlockIndex);
+  void permitRepair(long lostBlockIndex, long sendNanos);
 }

@@ -195,9 +195,9 @@ final class DiskVoterStorage implements VoterStorage {
   }
 
   @Override
-  public void permitRepair(long lostBlockIndex) {
+  public void permitRepair(long lostBlockIndex, long sendNanos) {
     if (lostBlockIndex == 0) {
-      flushAgent.requestRepair();
+      flushAgent.requestRepair(sendNanos);
     } else {
       directory.abandonBlock(lostBlockIndex);
     }

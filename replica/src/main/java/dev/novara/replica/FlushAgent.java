@@ -41,7 +41,7 @@ final class FlushAgent implements Agent {
   private final AtomicCounter maxFlushNanos;
   private final AtomicCounter logBytes;
 
-  /** When the open repair request arrived, or null. */
+  /** The earliest send time of the open repair request, or null. */
   private final AtomicReference<@Nullable Long> repairRequestNanos = new AtomicReference<>();
 
   private volatile @Nullable Task task;
@@ -81,9 +81,9 @@ final class FlushAgent implements Agent {
     task = newTask;
   }
 
-  /** The request expires if a blocked flush or a full disk delays it by the repair timeout. */
-  void requestRepair() {
-    repairRequestNanos.set(clock.nanoTime());
+  /** The request expires one repair timeout after {@code sendNanos}, wherever it was delayed. */
+  void requestRepair(long sendNanos) {
+    repairRequestNanos.set(sendNanos);
   }
 
   boolean hasTask() {

@@ -81,9 +81,24 @@ class DiskVoterStorageTest {
   void repairRequestExpiresWhileTheFlushThreadIsBlocked(boolean isExpired) throws Exception {
     try (ReplicaDirectory directory = DamagedDirectory.openDirectory()) {
       FlushAgent flushAgent = createFlushAgent(directory);
-      createStorage(directory, flushAgent).permitRepair(0);
+      createStorage(directory, flushAgent).permitRepair(0, nowNanos);
 
       nowNanos += isExpired ? 10_000 : 9_999;
+      flushAgent.doWork();
+
+      assertThat(flushAgent.isDamageReported()).isEqualTo(!isExpired);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void delaysOfARepairRequestInTheNetworkAndTheFlushThreadAddUp(boolean isExpired)
+      throws Exception {
+    try (ReplicaDirectory directory = DamagedDirectory.openDirectory()) {
+      FlushAgent flushAgent = createFlushAgent(directory);
+      createStorage(directory, flushAgent).permitRepair(0, nowNanos - 6000);
+
+      nowNanos += isExpired ? 4000 : 3999;
       flushAgent.doWork();
 
       assertThat(flushAgent.isDamageReported()).isEqualTo(!isExpired);

@@ -135,7 +135,7 @@ class MemoryStorage implements VoterStorage, FetchHandler {
   }
 
   @Override
-  public void permitRepair(long lostBlockIndex) {
+  public void permitRepair(long lostBlockIndex, long sendNanos) {
     // Blocks in memory are never damaged.
   }
 

@@ -82,7 +82,7 @@ class ForcedElectionTest {
           }
 
           @Override
-          public void permitRepair(long lostBlockIndex) {
+          public void permitRepair(long lostBlockIndex, long sendNanos) {
             throw new AssertionError("the survivor was asked to discard its log");
           }
         };

@@ -191,7 +191,7 @@ class ProgressTest {
           }
 
           @Override
-          public void permitRepair(long lostBlockIndex) {
+          public void permitRepair(long lostBlockIndex, long sendNanos) {
             isRepairPermitted.set(true);
           }
         });
@@ -432,7 +432,7 @@ class ProgressTest {
           }
 
           @Override
-          public void permitRepair(long lostBlockIndex) {
+          public void permitRepair(long lostBlockIndex, long sendNanos) {
             isRepairPermitted = true;
           }
         };

@@ -27,7 +27,7 @@ class StaleMessageTest {
           }
 
           @Override
-          public void permitRepair(long lostBlockIndex) {
+          public void permitRepair(long lostBlockIndex, long sendNanos) {
             isRepairPermitted.set(true);
           }
         });
