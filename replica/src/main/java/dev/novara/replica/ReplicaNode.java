@@ -33,6 +33,7 @@ public final class ReplicaNode implements AutoCloseable {
   private final Voter voter;
   private final VoterAgent voterAgent;
   private final Agent maintenanceAgent;
+  private final ReplicaDirectory directory;
 
   /**
    * Listens on the replica's address, and starts no thread. The caller closes {@code network} and
@@ -53,6 +54,7 @@ public final class ReplicaNode implements AutoCloseable {
       EventLog eventLog) {
     this.settings = settings;
     this.clock = clock;
+    this.directory = directory;
     idleNanos = settings.getHeartbeatIntervalNanos();
     flushSignal = new WakeUpSignal(idleNanos);
     readSignal = new WakeUpSignal(idleNanos);
@@ -110,6 +112,8 @@ public final class ReplicaNode implements AutoCloseable {
     threads.startWithShortSlice(voterAgent, NoOpIdleStrategy.INSTANCE);
     threads.startWithShortSlice(flushAgent, flushSignal);
     threads.start(readAgent, readSignal, CpuAffinity.UNPINNED);
+    Agent cleanupAgent = directory.detachCleanupAgent();
+    threads.start(cleanupAgent, new SleepingIdleStrategy(idleNanos), CpuAffinity.UNPINNED);
     threads.start(maintenanceAgent, new SleepingIdleStrategy(idleNanos), CpuAffinity.UNPINNED);
   }
 

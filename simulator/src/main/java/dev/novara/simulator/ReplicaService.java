@@ -158,7 +158,10 @@ final class ReplicaService extends Service {
     instance = new Instance(directory, node, feed, directory.getLog().newReader());
     process.addExitAction(this::closeInstance);
     node.getAgents().forEach(agent -> startAgent(process, agent));
-    feed.getAgents().forEach(agent -> startAgent(process, agent));
+    // No simulated client sends PRUNE or requests a certificate.
+    feed.getAgents().stream()
+        .filter(agent -> !agent.roleName().equals("feed-archive"))
+        .forEach(agent -> startAgent(process, agent));
   }
 
   /** Loses the unflushed writes and the shared memory. The process must have been killed. */

@@ -64,10 +64,13 @@ public final class FeedAgents implements AutoCloseable {
             clock,
             counters.getCounter(KEYS_UNCONFIRMED_COUNTER));
     for (int index = 0; index < settings.replaySlotCount(); index++) {
-      replayers.add(new Replayer(settings.replayRingCapacity(), venue, directory, clock));
+      replayers.add(
+          new Replayer(
+              settings.replayRingCapacity(), venue, directory, clock, this::hasArchiveReader));
     }
     var scheduler =
-        new ReplayScheduler(settings, applier, replayers, counters.getCounter(REPLAYS_COUNTER));
+        new ReplayScheduler(
+            settings, applier, directory.getLog(), replayers, counters.getCounter(REPLAYS_COUNTER));
     server =
         new FeedServer(
             settings,
@@ -120,7 +123,8 @@ public final class FeedAgents implements AutoCloseable {
 
   /** Returns all agents, for a caller that runs them itself. */
   public List<Agent> getAgents() {
-    List<Agent> agents = new ArrayList<>(List.of(applier, server, queries));
+    List<Agent> agents =
+        new ArrayList<>(List.of(applier, server, queries, queries.createArchiveAgent()));
     agents.addAll(replayers);
     return agents;
   }
@@ -130,6 +134,7 @@ public final class FeedAgents implements AutoCloseable {
     threads.start(applier, new ApplierIdleStrategy(), CpuAffinity.UNPINNED);
     threads.start(server, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
     threads.start(queries, queries.getSignal(), CpuAffinity.UNPINNED);
+    threads.start(queries.createArchiveAgent(), queries.getArchiveSignal(), CpuAffinity.UNPINNED);
     for (Replayer replayer : replayers) {
       threads.start(replayer, replayer.getSignal(), CpuAffinity.UNPINNED);
     }
@@ -142,6 +147,10 @@ public final class FeedAgents implements AutoCloseable {
     replayers.forEach(Replayer::close);
     queries.close();
     applier.close();
+  }
+
+  private boolean hasArchiveReader() {
+    return replayers.stream().anyMatch(Replayer::isReadingArchive);
   }
 
   /** Lets the server send the applier's records as soon as that has caught up. */

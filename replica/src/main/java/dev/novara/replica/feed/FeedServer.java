@@ -106,7 +106,7 @@ final class FeedServer implements Agent, Network.Handler {
       collectSubscription(session);
     }
     if (hasQuery) {
-      queries.getSignal().signal();
+      queries.signalAgents();
     }
     scheduler.assignRings(subscriptions, nowNanos);
     hasSubscription = !subscriptions.isEmpty();

@@ -26,6 +26,10 @@ final class QueryQueue {
     return query;
   }
 
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
   /** Runs the oldest query if it is due, and returns a work count. */
   int runQuery(long appliedStep) {
     Query query = queue.peek();

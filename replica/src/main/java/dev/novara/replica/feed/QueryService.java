@@ -33,21 +33,30 @@ import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Authorizes queries and routes each to the thread that computes it. Queries of the book run on the
- * applier's thread. Those that use the disk or a signature run in this agent's duty cycle.
+ * applier's thread. Those that use the disk or a signature run in this agent's duty cycle, unless
+ * they access the archive: its file system can hang, so they have an agent of their own.
  */
 final class QueryService implements Agent, AutoCloseable {
+  /** Reads the final block of a step. Only the queries of {@code queue} may use it. */
+  private record BlockSource(
+      QueryQueue queue, LongFunction<BlockHeader> reader, BlockDecoder decoder) {}
+
   private final ReplicaDirectory directory;
   private final VoterView voter;
   private final Applier applier;
   private final VoteSigner signer;
   private final QueryQueue diskQueries;
-  private final BlockDecoder decoder = new BlockDecoder();
+  private final QueryQueue archiveQueries;
+  private final BlockSource logSource;
+  private final BlockSource archiveSource;
+  private final WakeUpSignal archiveSignal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
   private final WakeUpSignal signal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
   private final LogArchive.Reader archiveReader;
   private @Nullable LogReader reader;
@@ -64,6 +73,9 @@ final class QueryService implements Agent, AutoCloseable {
     this.signer = signer;
     archiveReader = directory.getArchive().newReader();
     diskQueries = new QueryQueue(clock);
+    archiveQueries = new QueryQueue(clock);
+    logSource = new BlockSource(diskQueries, this::readFinalBlock, new BlockDecoder());
+    archiveSource = new BlockSource(archiveQueries, this::readArchivedBlock, new BlockDecoder());
   }
 
   @Override
@@ -87,6 +99,34 @@ final class QueryService implements Agent, AutoCloseable {
   /** Returns the idle strategy, which the server signals while a query is open. */
   WakeUpSignal getSignal() {
     return signal;
+  }
+
+  /** Returns the agent that prunes, and signs the votes for pruned steps. */
+  Agent createArchiveAgent() {
+    return new Agent() {
+      @Override
+      public int doWork() {
+        return archiveQueries.runQuery(0);
+      }
+
+      @Override
+      public String roleName() {
+        return "feed-archive";
+      }
+    };
+  }
+
+  /** As {@link #getSignal}, for the archive agent. */
+  WakeUpSignal getArchiveSignal() {
+    return archiveSignal;
+  }
+
+  /** For the server's thread, while a query is open. */
+  void signalAgents() {
+    signal.signal();
+    if (!archiveQueries.isEmpty()) {
+      archiveSignal.signal();
+    }
   }
 
   /** Returns whether the replica may expose anything but its status. */
@@ -139,11 +179,13 @@ final class QueryService implements Agent, AutoCloseable {
         // Only the applied steps show whether the key was revoked before this one.
         refuseUnless(
             access.isOperator() || request.step() <= applier.getAppliedStep(), FeedError.NOT_FINAL);
-        yield diskQueries.submitQuery(new Query(0, () -> encodeVote(request.step(), access)));
+        BlockSource source = selectSource(request.step());
+        yield source.queue.submitQuery(
+            new Query(0, () -> encodeVote(source, request.step(), access)));
       }
       case FeedRequest.PRUNE -> {
         refuseUnless(access.isOperator(), FeedError.FORBIDDEN);
-        yield diskQueries.submitQuery(
+        yield archiveQueries.submitQuery(
             new Query(0, () -> pruneSegments(request.argument(), request.step()))
                 .disableThrottling());
       }
@@ -160,7 +202,12 @@ final class QueryService implements Agent, AutoCloseable {
     refuseUnless(isServing(), FeedError.NOT_SYNCED);
     refuseUnless(access.ownsFirm(request.option()), FeedError.FORBIDDEN);
     refuseUnless(request.step() <= applier.getAppliedStep(), FeedError.NOT_FINAL);
-    return new FillSearch(request, diskQueries, this::encodeFillVote);
+    BlockSource source = selectSource(request.step());
+    return new FillSearch(request, source.queue, search -> encodeFillVote(source, search));
+  }
+
+  private BlockSource selectSource(long step) {
+    return directory.getLog().isStepPruned(step) ? archiveSource : logSource;
   }
 
   private ReplicaStatus getStatus() {
@@ -228,9 +275,9 @@ final class QueryService implements Agent, AutoCloseable {
     return result;
   }
 
-  private byte[] encodeVote(long step, FirmAccess access) {
-    BlockHeader block = readFinalBlock(step);
-    StepBatch steps = decoder.decodeTimedSteps(block);
+  private byte[] encodeVote(BlockSource source, long step, FirmAccess access) {
+    BlockHeader block = source.reader.apply(step);
+    StepBatch steps = source.decoder.decodeTimedSteps(block);
     int index = Math.toIntExact(step - block.getFirstStep());
     refuseUnless(
         access.ownsStep(steps.getWords()[index * StepBatch.WORDS_PER_STEP], steps.getPrice(index)),
@@ -254,9 +301,9 @@ final class QueryService implements Agent, AutoCloseable {
     return signStatement(statement);
   }
 
-  private byte[] encodeFillVote(FillSearch search) {
+  private byte[] encodeFillVote(BlockSource source, FillSearch search) {
     FeedEvent trade = search.getTrade();
-    BlockHeader block = readFinalBlock(trade.getStep());
+    BlockHeader block = source.reader.apply(trade.getStep());
     return signStatement(
         new StepStatement(
             signer.getClusterId(),
@@ -293,7 +340,7 @@ final class QueryService implements Agent, AutoCloseable {
     try {
       for (long step = voter.getFinalStep(); step > applier.getSnapshotPosition().lastStep(); ) {
         BlockHeader block = readFinalBlock(step);
-        if (!BookFollower.endsWithDisconnectCancel(decoder.decodeSteps(block))) {
+        if (!BookFollower.endsWithDisconnectCancel(logSource.decoder.decodeSteps(block))) {
           break;
         }
         blockIndex = Math.min(blockIndex, block.getBlockIndex() - 1);
@@ -313,10 +360,8 @@ final class QueryService implements Agent, AutoCloseable {
     if (reader == null) {
       reader = directory.getLog().newReader();
     }
-    if (!reader.seekStep(step)) {
-      refuseUnless(step <= directory.getLog().getFlushedPosition().lastStep(), FeedError.NOT_FINAL);
-      return readArchivedBlock(step);
-    }
+    // If a prune has overtaken the query, the client's retry goes to the archive agent.
+    refuseUnless(reader.seekStep(step), FeedError.NOT_FINAL);
     BlockHeader block = reader.readFinalBlock();
     if (block == null) {
       throw new RequestRefusedException(FeedError.NOT_FINAL);

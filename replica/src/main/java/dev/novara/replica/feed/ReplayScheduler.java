@@ -1,6 +1,7 @@
 package dev.novara.replica.feed;
 
 import dev.novara.protocol.feed.FeedError;
+import dev.novara.replica.storage.BlockLog;
 import java.util.List;
 import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +15,20 @@ import org.jspecify.annotations.Nullable;
 final class ReplayScheduler {
   private final FeedSettings settings;
   private final Applier applier;
+  private final BlockLog log;
   private final FeedRecordRing liveRing;
   private final List<Replayer> replayers;
   private final AtomicCounter replayCount;
 
   ReplayScheduler(
-      FeedSettings settings, Applier applier, List<Replayer> replayers, AtomicCounter replayCount) {
+      FeedSettings settings,
+      Applier applier,
+      BlockLog log,
+      List<Replayer> replayers,
+      AtomicCounter replayCount) {
     this.settings = settings;
     this.applier = applier;
+    this.log = log;
     liveRing = applier.getRing();
     this.replayers = replayers;
     this.replayCount = replayCount;
@@ -89,10 +96,13 @@ final class ReplayScheduler {
       }
       if (replay.isDelivering) {
         if (isNear(replay.ring.getCompleteStep(), step)
+            && !isBehindArchiveRead(replay.ring.getCompleteStep() + 1, step)
             && subscription.tryAttach(replay.ring, Integer.MAX_VALUE, replay)) {
           return replay;
         }
-      } else if (step >= replay.firstStep && isNear(replay.firstStep, step)) {
+      } else if (step >= replay.firstStep
+          && isNear(replay.firstStep, step)
+          && !isBehindArchiveRead(replay.firstStep, step)) {
         subscription.awaitReplay(replay);
         return replay;
       }
@@ -101,7 +111,10 @@ final class ReplayScheduler {
     return null;
   }
 
-  /** Returns a replayer that is idle, or else one whose time slice has ended. */
+  /**
+   * Returns a replayer that is idle, or else one whose time slice has ended. It skips one that a
+   * hung archive may block.
+   */
   private @Nullable Replayer stopUnusedReplays(long nowNanos) {
     Replayer available = null;
     for (int index = 0; index < replayers.size(); index++) {
@@ -109,7 +122,7 @@ final class ReplayScheduler {
       Replay replay = replayer.getReplay();
       if (replay == null || !replay.hasSubscriber) {
         replayer.stopReplay();
-        available = replayer;
+        available = replayer.isReadingArchive() ? available : replayer;
         continue;
       }
       replay.hasSubscriber = false;
@@ -120,7 +133,12 @@ final class ReplayScheduler {
         replay.sliceEndNanos =
             nowNanos + Math.max(settings.replaySliceNanos(), nowNanos - replay.startNanos);
       }
-      if (available == null && replay.isSliceStarted && nowNanos - replay.sliceEndNanos >= 0) {
+      boolean isSliceEnded =
+          replay.isSliceStarted
+              ? nowNanos - replay.sliceEndNanos >= 0
+              : replay.isAwaitingArchive
+                  && nowNanos - replay.startNanos >= settings.replaySliceNanos();
+      if (available == null && isSliceEnded && !replayer.isReadingArchive()) {
         available = replayer;
       }
     }
@@ -132,7 +150,9 @@ final class ReplayScheduler {
     long firstStep = waiter.getNextStep();
     Replay preempted = replayer.getReplay();
     for (Subscription other : subscriptions) {
-      if (other.isWaiting() && isNear(other.getNextStep(), waiter.getNextStep())) {
+      if (other.isWaiting()
+          && isNear(other.getNextStep(), waiter.getNextStep())
+          && !isBehindArchiveRead(other.getNextStep(), waiter.getNextStep())) {
         firstStep = Math.min(firstStep, other.getNextStep());
       } else if (preempted != null && other.getReplay() == preempted) {
         other.detach(nowNanos);
@@ -151,5 +171,10 @@ final class ReplayScheduler {
   /** Returns whether waiting for a replay to reach {@code step} is no slower than a new replay. */
   private boolean isNear(long replayStep, long step) {
     return step - replayStep <= settings.snapshotIntervalSteps();
+  }
+
+  /** Returns whether {@code step} is in the log, but a replay must read the archive to reach it. */
+  private boolean isBehindArchiveRead(long nextReplayStep, long step) {
+    return log.isStepPruned(nextReplayStep) && !log.isStepPruned(step);
   }
 }

@@ -7,6 +7,7 @@ import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.lang.System.Logger.Level;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +26,25 @@ final class Replayer implements Agent, AutoCloseable {
   private final VenueSettings venue;
   private final ReplicaDirectory directory;
   private final NanoClock clock;
+  private final BooleanSupplier hasArchiveReader;
   private final FeedRecordRing ring;
   private final WakeUpSignal signal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
   private volatile @Nullable Replay requestedReplay;
   private @Nullable Replay currentReplay;
   private @Nullable BookFollower follower;
+  private volatile boolean isReadingArchive;
+  private boolean hasReadArchive;
+  private boolean needsArchivedSnapshot;
   private long startPosition;
   private long lastActiveNanos;
 
-  Replayer(int ringCapacity, VenueSettings venue, ReplicaDirectory directory, NanoClock clock) {
+  Replayer(
+      int ringCapacity,
+      VenueSettings venue,
+      ReplicaDirectory directory,
+      NanoClock clock,
+      BooleanSupplier hasArchiveReader) {
+    this.hasArchiveReader = hasArchiveReader;
     this.clock = clock;
     this.venue = venue;
     this.directory = directory;
@@ -48,6 +59,11 @@ final class Replayer implements Agent, AutoCloseable {
   /** For the server's thread. */
   @Nullable Replay getReplay() {
     return requestedReplay;
+  }
+
+  /** Returns whether the thread is in a read of the archive, which can block indefinitely. */
+  boolean isReadingArchive() {
+    return isReadingArchive;
   }
 
   /** For the server's thread, which must have detached the subscribers of the previous run. */
@@ -80,11 +96,18 @@ final class Replayer implements Agent, AutoCloseable {
       follower = new BookFollower(venue, directory, ring);
     }
     try {
-      if (replay == currentReplay) {
+      if (replay != currentReplay) {
+        currentReplay = replay;
+        hasReadArchive = false;
+        needsArchivedSnapshot = !follower.restoreBook(replay.firstStep - 1);
+      } else if (!needsArchivedSnapshot) {
         return continueReplay(replay, follower);
       }
-      currentReplay = replay;
-      if (!follower.restoreBook(replay.firstStep - 1)) {
+      if (needsArchivedSnapshot) {
+        if (!tryBeginArchiveRead(replay)) {
+          return 0;
+        }
+        needsArchivedSnapshot = false;
         restoreFromArchive(replay, follower);
       }
     } catch (LogDamageException exception) {
@@ -135,20 +158,32 @@ final class Replayer implements Agent, AutoCloseable {
     return 1;
   }
 
-  private static void restoreFromArchive(Replay replay, BookFollower source) {
+  /** A replay's first read waits for any other one, so a hung archive leaves this thread usable. */
+  private boolean tryBeginArchiveRead(Replay replay) {
+    hasReadArchive = hasReadArchive || !hasArchiveReader.getAsBoolean();
+    replay.isAwaitingArchive = !hasReadArchive;
+    isReadingArchive = hasReadArchive;
+    return hasReadArchive;
+  }
+
+  private void restoreFromArchive(Replay replay, BookFollower source) {
     try {
       source.restoreArchivedBook(replay.firstStep - 1);
     } catch (NovaraException exception) {
       reportMissingStep(replay, exception);
+    } finally {
+      isReadingArchive = false;
     }
   }
 
-  private static boolean readFromArchive(Replay replay, BookFollower source) {
+  private boolean readFromArchive(Replay replay, BookFollower source) {
     try {
-      return source.readArchivedBlock();
+      return tryBeginArchiveRead(replay) && source.readArchivedBlock();
     } catch (NovaraException exception) {
       reportMissingStep(replay, exception);
       return false;
+    } finally {
+      isReadingArchive = false;
     }
   }
 

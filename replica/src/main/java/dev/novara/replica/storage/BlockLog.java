@@ -235,6 +235,11 @@ public final class BlockLog {
     return view.getState().getFirstBlockIndex();
   }
 
+  /** Returns whether {@code step} precedes the log, so that only the archive can hold it. */
+  public boolean isStepPruned(long step) {
+    return view.getState().findSegmentOfStep(step) < 0;
+  }
+
   public long getFlushedBlockIndex() {
     return getFlushedPosition().blockIndex();
   }

@@ -213,6 +213,14 @@ public final class ReplicaDirectory implements AutoCloseable {
     return log.getMaintenance();
   }
 
+  /**
+   * Returns an agent that takes over the archival and deletion of segments from the maintenance
+   * agent, so that a hung archive does not block that one. Call it once, before either runs.
+   */
+  public Agent detachCleanupAgent() {
+    return log.getMaintenance().detachCleanupAgent();
+  }
+
   /** Returns the highest block that is known to be unreadable or missing, or 0. */
   public long getDamagedBlockIndex() {
     return Math.max(log.getDamagedBlockIndex(), isStartMissing ? log.getFirstBlockIndex() - 1 : 0);

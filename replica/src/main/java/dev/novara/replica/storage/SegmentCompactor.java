@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites closed, final segments that are mostly padding (journal/segment-compaction.md). The copy
- * keeps the name, the salt and the blocks, and replaces the file atomically. The caller excludes
- * archival and deletion during each call.
+ * keeps the name, the salt and the blocks, and replaces the file atomically. A call does not touch
+ * the file of a segment that was pinned, or had left the log, before the call began.
  */
 final class SegmentCompactor {
   /** With these, the size of a segment without padding is rarely underestimated. */
@@ -34,12 +34,18 @@ final class SegmentCompactor {
 
   private long lastListedSequence;
   private @Nullable Copy copy;
+  private volatile long pinnedSequence;
 
   SegmentCompactor(Disk disk, LogView view, GroupCache cache, int maxGroupBytes) {
     this.disk = disk;
     this.view = view;
     this.cache = cache;
     groupBytes = Math.min(MAX_GROUP_BYTES, maxGroupBytes);
+  }
+
+  /** Postpones the compaction of one segment, or of none if {@code sequence} is 0. Thread-safe. */
+  void setPinnedSequence(long sequence) {
+    pinnedSequence = sequence;
   }
 
   /** Examines one segment or copies one group, and returns false if there is nothing to do. */
@@ -49,7 +55,10 @@ final class SegmentCompactor {
       if (current == null) {
         return startCopy();
       }
-      if (!current.end.equals(findFinalEnd(current.segment)) || !current.copyGroup()) {
+      if (current.segment.sequence() == pinnedSequence) {
+        candidates.add(current.segment);
+        deleteCopy(current);
+      } else if (!current.end.equals(findFinalEnd(current.segment)) || !current.copyGroup()) {
         deleteCopy(current);
       } else if (current.isComplete()) {
         current.replaceSegment();
@@ -97,6 +106,10 @@ final class SegmentCompactor {
     Segment segment = candidates.peekLast();
     if (segment == null) {
       return false;
+    }
+    if (segment.sequence() == pinnedSequence) {
+      candidates.addFirst(candidates.removeLast());
+      return candidates.size() > 1;
     }
     LogPosition end = findFinalEnd(segment);
     LogPrefix start = end == null ? null : readStartIfSparse(segment, end);

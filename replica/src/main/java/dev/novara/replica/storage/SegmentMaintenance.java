@@ -33,10 +33,17 @@ final class SegmentMaintenance implements Agent {
   private final AtomicLong lastSequence;
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
   private final Queue<Runnable> cleanupTasks = new ConcurrentLinkedQueue<>();
+
+  /** Is held during access to the archive, which can block indefinitely. */
   private final ReentrantLock cleanupLock = new ReentrantLock();
+
+  /** Guards the compactor. Its holder neither accesses the archive nor takes cleanupLock. */
+  private final ReentrantLock compactionLock = new ReentrantLock();
+
   private final Map<Long, String> archivedNames = new ConcurrentHashMap<>();
   private long nextWorkNanos;
   private long nextArchivalNanos;
+  private boolean isCleanupDetached;
 
   SegmentMaintenance(Disk disk, NanoClock clock, long lastSequence, SegmentCompactor compactor) {
     this.disk = disk;
@@ -57,12 +64,19 @@ final class SegmentMaintenance implements Agent {
     nextWorkNanos = nowNanos + INTERVAL_NANOS;
 
     try {
-      return tryDueCleanupTask(nowNanos) || prepareSpare() || tryCompactPart() ? 1 : 0;
+      boolean hasCleanedUp = !isCleanupDetached && tryDueCleanupTask(nowNanos);
+      return hasCleanedUp || prepareSpare() || tryCompactPart() ? 1 : 0;
     } catch (DiskFullException exception) {
       // The log reports a full disk when it needs the space itself.
       nextWorkNanos = nowNanos + DISK_FULL_INTERVAL_NANOS;
       return 0;
     }
+  }
+
+  /** See {@link ReplicaDirectory#detachCleanupAgent}. */
+  Agent detachCleanupAgent() {
+    isCleanupDetached = true;
+    return new CleanupAgent();
   }
 
   /** The archive can be another file system, so even a full one must not stop the other work. */
@@ -147,16 +161,30 @@ final class SegmentMaintenance implements Agent {
    */
   String addToArchive(long sequence) {
     String name = FileNames.formatSegmentName(sequence);
-    // A compaction would replace the content that the name identifies.
     cleanupLock.lock();
     try {
+      // A compaction would replace the content that the name identifies.
+      pinSegment(sequence);
       String archivedName = StoredFile.computeArchivedName(disk, name);
       disk.addToArchive(name, archivedName);
       archivedNames.put(sequence, archivedName);
       return archivedName;
     } finally {
+      compactor.setPinnedSequence(0);
       cleanupLock.unlock();
     }
+  }
+
+  private void pinSegment(long sequence) {
+    compactor.setPinnedSequence(sequence);
+    awaitCompactionPart();
+  }
+
+  /** Later parts skip each segment that is pinned or has left the log by now. */
+  @SuppressWarnings("LockNotBeforeTry") // No statement runs under the lock.
+  private void awaitCompactionPart() {
+    compactionLock.lock();
+    compactionLock.unlock();
   }
 
   /** Runs all scheduled tasks in the calling thread. */
@@ -173,7 +201,7 @@ final class SegmentMaintenance implements Agent {
 
   /** Compacts the waiting segments in the calling thread, as far as the disk has space. */
   void completeCompaction() {
-    cleanupLock.lock();
+    compactionLock.lock();
     try {
       int partCount = 0;
       while (partCount < MAX_SYNCHRONOUS_PARTS && compactor.compactPart()) {
@@ -182,7 +210,7 @@ final class SegmentMaintenance implements Agent {
     } catch (DiskFullException exception) {
       // Archiving is how an operator frees space, so it proceeds with the padded files.
     } finally {
-      cleanupLock.unlock();
+      compactionLock.unlock();
     }
   }
 
@@ -216,6 +244,7 @@ final class SegmentMaintenance implements Agent {
     try {
       Runnable task = cleanupTasks.peek();
       if (task != null) {
+        awaitCompactionPart();
         task.run();
         cleanupTasks.remove();
       }
@@ -226,13 +255,13 @@ final class SegmentMaintenance implements Agent {
   }
 
   private boolean tryCompactPart() {
-    if (!cleanupLock.tryLock()) {
+    if (!compactionLock.tryLock()) {
       return false;
     }
     try {
       return compactor.compactPart();
     } finally {
-      cleanupLock.unlock();
+      compactionLock.unlock();
     }
   }
 
@@ -242,5 +271,24 @@ final class SegmentMaintenance implements Agent {
     }
     spare.set(createSpare());
     return true;
+  }
+
+  private final class CleanupAgent implements Agent {
+    private long nextTaskNanos = clock.nanoTime();
+
+    @Override
+    public int doWork() {
+      long nowNanos = clock.nanoTime();
+      if (nowNanos - nextTaskNanos < 0) {
+        return 0;
+      }
+      nextTaskNanos = nowNanos + INTERVAL_NANOS;
+      return tryDueCleanupTask(nowNanos) ? 1 : 0;
+    }
+
+    @Override
+    public String roleName() {
+      return "log-cleanup";
+    }
   }
 }

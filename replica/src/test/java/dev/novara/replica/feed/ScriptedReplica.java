@@ -7,13 +7,17 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.RevocationList;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.Disk;
+import dev.novara.replica.storage.ForwardingDisk;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
@@ -34,6 +38,10 @@ final class ScriptedReplica implements VoterView {
   boolean isPaused;
   boolean isReplayBlocked;
   boolean isApplierBlocked;
+
+  /** Runs inside each access to the archive. Duty cycles that it runs skip the accessing agent. */
+  Runnable onArchiveAccess = () -> {};
+
   FeedSettings settings;
   VoteSigner signer;
   ReplicaDirectory directory;
@@ -44,6 +52,7 @@ final class ScriptedReplica implements VoterView {
   private final NanoClock clock;
   private final ReplicaIdentity identity;
   private final List<Agent> agents = new ArrayList<>();
+  private final Set<Agent> runningAgents = new HashSet<>();
 
   ScriptedReplica(
       int replicaIndex,
@@ -61,7 +70,30 @@ final class ScriptedReplica implements VoterView {
   }
 
   void start() {
-    directory = ReplicaDirectory.open(disk, identity, StorageSettings.SMALL, clock);
+    var observedDisk =
+        new ForwardingDisk(disk) {
+          @Override
+          public void addToArchive(String name, String archivedName) {
+            onArchiveAccess.run();
+            super.addToArchive(name, archivedName);
+          }
+
+          @Override
+          public Disk openArchive() {
+            onArchiveAccess.run();
+            Disk archive = super.openArchive();
+            return archive == null
+                ? null
+                : new ForwardingDisk(archive) {
+                  @Override
+                  public File open(String name, Mode mode) {
+                    onArchiveAccess.run();
+                    return super.open(name, mode);
+                  }
+                };
+          }
+        };
+    directory = ReplicaDirectory.open(observedDisk, identity, StorageSettings.SMALL, clock);
     counters = Counters.createInMemory();
     finalStep = 0;
     feed =
@@ -116,8 +148,13 @@ final class ScriptedReplica implements VoterView {
       }
       for (Agent agent : isPaused ? List.<Agent>of() : agents) {
         if (!(isReplayBlocked && agent.roleName().equals("feed-replayer"))
-            && !(isApplierBlocked && agent.roleName().equals("applier"))) {
-          agent.doWork();
+            && !(isApplierBlocked && agent.roleName().equals("applier"))
+            && runningAgents.add(agent)) {
+          try {
+            agent.doWork();
+          } finally {
+            runningAgents.remove(agent);
+          }
         }
       }
     } catch (Exception exception) {

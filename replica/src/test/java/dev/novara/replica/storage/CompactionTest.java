@@ -1,6 +1,7 @@
 package dev.novara.replica.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -12,7 +13,9 @@ import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +66,46 @@ class CompactionTest {
     runMaintenance();
 
     assertThat(sumSegmentBytes()).isLessThan(1000L * positions.size());
+  }
+
+  @Test
+  void aHungCopyToTheArchivePostponesOnlyThatSegmentsCompaction() throws Exception {
+    // Each count leaves the compactor in another state when the copy begins.
+    for (int cycleCount = 0; cycleCount < 8; cycleCount++) {
+      openWithHungArchive();
+      BlockLog log = directory.getLog();
+      for (int cycle = 0; cycle < cycleCount; cycle++) {
+        directory.getMaintenanceAgent().doWork();
+      }
+      Segment segment =
+          log.getSegments().stream()
+              .filter(other -> other.base().lastStep() < 8 * SEGMENT_STEPS)
+              .toList()
+              .getLast();
+
+      log.getMaintenance().addToArchive(segment.sequence());
+
+      assertThat(StoredFile.listArchivedFiles(disk))
+          .hasSize(1)
+          .noneMatch(StoredFile::hasWrongDigest);
+      runMaintenance();
+      assertThat(sumSegmentBytes()).isLessThan(400L * positions.size());
+      assertRecoversAllBlocks();
+    }
+  }
+
+  @Test
+  void aHungCleanupTaskDoesNotStopCompaction() throws Exception {
+    openWithHungArchive();
+    Agent cleanupAgent = directory.detachCleanupAgent();
+    BlockLog log = directory.getLog();
+    log.getMaintenance().scheduleArchival(log.getSegments().getFirst().sequence());
+    directory.getMaintenanceAgent().doWork();
+    assertThat(StoredFile.listArchivedFiles(disk)).isEmpty();
+
+    cleanupAgent.doWork();
+
+    assertThat(StoredFile.listArchivedFiles(disk)).hasSize(1);
   }
 
   @Test
@@ -144,6 +187,26 @@ class CompactionTest {
     }
     log.requestRoll();
     log.rollIfRequested();
+  }
+
+  /** A write to the archive returns only after another thread has compacted most of the log. */
+  private void openWithHungArchive() throws Exception {
+    writeLog(8 * SEGMENT_STEPS);
+    disk.crashProcess();
+    var hungDisk =
+        new ForwardingDisk(disk) {
+          @Override
+          public void addToArchive(String name, String archivedName) {
+            CompletableFuture.runAsync(
+                    () -> assertThatCode(() -> runMaintenance()).doesNotThrowAnyException(),
+                    task -> Thread.ofPlatform().start(task))
+                .join();
+            assertThat(sumSegmentBytes()).isLessThan(1000L * positions.size());
+            super.addToArchive(name, archivedName);
+          }
+        };
+    directory = BlockChain.openDirectory(hungDisk, SETTINGS);
+    directory.getLog().advanceFinalBlockIndex(Long.MAX_VALUE);
   }
 
   private void openDirectory() {

@@ -1,0 +1,12 @@
+# A hung archive stopped certificates, snapshots and compaction
+
+- **Found by:** an independent model tester of the operator's tools. The cases other than `prune` were found by reading.
+- **Symptom:** After a `prune` on a frozen archive file system, `certificate` and `snapshot` failed and the log grew by 14 KiB a step, while `status` was HEALTHY.
+- **Cause:** Access to the archive shared threads and a lock with work on the log. The thread that signs votes pruned, and read archived blocks. A copy held the compactor's lock.
+  The thread that compacts and prepares segments archived those that a repair or a peer's snapshot had replaced. A subscriber of unpruned steps could join a blocked replay, or be given a blocked replayer.
+- **Fix:** `feed-archive` prunes and signs for pruned steps, and `log-cleanup` archives and deletes replaced segments. A copy postpones only its own segment's compaction.
+  A replayer that is reading the archive gets no new replay, and another replay's first read waits for it and can be preempted. A subscriber of unpruned steps joins no replay of pruned ones.
+- **Cost:** Two threads. A vote that a prune overtakes is retried by the client. The simulator runs the cleanup in the maintenance agent, so its seeds keep their schedules.
+- **Open:** If both replayers are already replaying pruned steps when reads begin to hang, that replica replays nothing until they return. Its subscribers move to another replica. A replayer that is reserved for the log was not tried: it needs a third book.
+- **Tests:** `HungArchiveTest` and `CompactionTest.aHung*`, which fail with the fix taken out. `twoRunningReplaysOfPrunedStepsBlockNoReplayOfTheLog` is expected to fail.
+- **Reproduction:** On real processes with `fsfreeze`, both commands fail on 87f325c8, and a log has up to 1,041 MiB after six minutes. Now they succeed, and each log has 19 MiB. Hung reads ran only in the tests.
