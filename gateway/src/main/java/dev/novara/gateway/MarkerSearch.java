@@ -10,6 +10,7 @@ import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.lang.System.Logger.Level;
+import java.util.BitSet;
 
 /** Finds the latest {@link LogMarker} in the feed of a lane, without opening the lane. */
 final class MarkerSearch implements FeedListener {
@@ -17,6 +18,10 @@ final class MarkerSearch implements FeedListener {
 
   private final ClusterConfig config;
   private final int lane;
+
+  /** Each probe tries the replicas in the same order, and skips those that timed out before. */
+  private final BitSet timedOutAttempts = new BitSet();
+
   private long latestMarkerMillis;
   private String lastFailure = "";
 
@@ -97,7 +102,11 @@ final class MarkerSearch implements FeedListener {
       try {
         while (feed.getCompleteStep() + 1 < endStep
             && (isRetrying || feed.getFailureCount() < config.replicas().size())) {
-          feed.poll(FeedClient.DEFAULT_TIMEOUT_NANOS);
+          if (isRetrying || feed.getCompleteStep() >= firstStep) {
+            feed.poll(FeedClient.DEFAULT_TIMEOUT_NANOS);
+          } else {
+            probeReplica(feed, firstStep);
+          }
         }
       } catch (FeedException exception) {
         if (exception.isKeyRevoked()) {
@@ -106,6 +115,24 @@ final class MarkerSearch implements FeedListener {
         lastFailure = String.valueOf(exception.getMessage());
       }
       return Math.min(endStep, feed.getCompleteStep() + 1);
+    }
+  }
+
+  /** Polls until the feed's current replica has served {@code step}, or is left. */
+  private void probeReplica(FeedClient feed, long step) {
+    int attemptIndex = feed.getFailureCount();
+    long startNanos = System.nanoTime();
+    if (timedOutAttempts.get(attemptIndex)) {
+      feed.poll(0);
+      feed.leaveReplica();
+      return;
+    }
+    while (feed.getFailureCount() == attemptIndex && feed.getCompleteStep() < step) {
+      feed.poll(FeedClient.DEFAULT_TIMEOUT_NANOS);
+    }
+    if (feed.getFailureCount() > attemptIndex
+        && System.nanoTime() - startNanos >= FeedClient.DEFAULT_TIMEOUT_NANOS) {
+      timedOutAttempts.set(attemptIndex);
     }
   }
 

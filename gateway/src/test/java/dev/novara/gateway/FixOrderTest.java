@@ -279,20 +279,27 @@ final class FixOrderTest {
     assertThat(venue.countRestingOrders(maker.firm)).isZero();
   }
 
+  /** On the gateway's manual clock, a slow host makes no order of the burst stale. */
   @Test
   void deliversReportsOnceAcrossReconnectsAndResets(@TempDir Path directory) throws Exception {
+    try (var gateway = new InProcessGateway(venue, directory);
+        var burstMaker = gateway.createClient(27).logOn("");
+        var burstTaker = gateway.createClient(30).logOn("")) {
+      assertReportsAreDeliveredOnce(burstMaker, burstTaker);
+      burstMaker.exchange("35=F 11=b 41=a 54=2", "150=4");
+    }
+  }
+
+  private static void assertReportsAreDeliveredOnce(FixClient maker, FixClient taker)
+      throws Exception {
     maker.exchange("35=D 11=a 54=2 44=100 38=300", "150=0");
     maker.logOut();
-    // On that gateway's manual clock, a slow host makes no order of the burst stale.
-    try (var gateway = new InProcessGateway(venue, directory);
-        var burstTaker = gateway.createClient(30).logOn("")) {
-      for (int index = 0; index < 300; index++) {
-        burstTaker.send("35=D 54=1 44=100 38=1 11=" + index);
-      }
-      for (int index = 0; index < 300; index++) {
-        burstTaker.expect("150=0");
-        burstTaker.expect("150=F");
-      }
+    for (int index = 0; index < 300; index++) {
+      taker.send("35=D 54=1 44=100 38=1 11=" + index);
+    }
+    for (int index = 0; index < 300; index++) {
+      taker.expect("150=0");
+      taker.expect("150=F");
     }
     maker.logOn(" 141=Y");
     for (String possibleDuplicateFlag : List.of("", "Y")) {

@@ -3,15 +3,19 @@ package dev.novara.gateway;
 import static dev.novara.gateway.GatewayCluster.GATEWAY;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.novara.cluster.config.ClusterFile;
+import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.protocol.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search for the markers of a later store does not stop the latest one. */
 final class UnheldLanesTest {
@@ -54,7 +58,47 @@ final class UnheldLanesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a marker names no store, so the store equals a copy from before an added lane",
+      withExceptions = AssertionError.class)
+  void theLatestStoreGetsARetiredGatewaysLaneAtAReboot() throws Exception {
+    var options = GatewayCluster.createOptions().setGatewayLanes(List.of(2));
+    try (var venue = new GatewayCluster(LocalCluster.start(options));
+        var client = venue.createClient(1)) {
+      Path file = venue.cluster.getConfigFile();
+      String text = Files.readString(file);
+      waitUntil(venue::hasGatewayCommit);
+      venue.cluster.kill(GATEWAY);
+      Files.writeString(
+          file, text.replace("lanes = [2]", "lanes = [1]").replace("gateway0", "other"));
+      venue.restartGateway();
+      try (var otherClient = new FixClient(ClusterFile.read(file).gateways().getFirst(), 1)) {
+        otherClient.logOn("").exchange(ORDER, "150=0");
+        waitUntil(() -> venue.runCommand("tail", "--from", 1).contains(",cancel,1,1,"));
+      }
+      Files.writeString(file, text.replace("lanes = [2]", "lanes = [1, 2]"));
+      venue.cluster.kill(GATEWAY);
+      Files.delete(venue.config.countersDirectory().resolve("gateway0.commit-marker"));
+
+      venue.cluster.restart(GATEWAY);
+
+      var process = venue.cluster.getProcess(GATEWAY);
+      waitUntil(() -> !process.isAlive() || catchThrowable(() -> client.logOn(" 141=Y")) == null);
+      assertThat(venue.readGatewayLog()).doesNotContain("is an old copy");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the only gateway's store equals a copy from before an added lane",
+      withExceptions = AssertionError.class)
   void aStoreOfRelease4SearchesNoLaneThatItNeverHad(@TempDir Path directory) throws Exception {
+    assertThat(isNewLaneSearchedAfterUpgrade(directory, false)).isFalse();
+  }
+
+  @Test
+  void aStoreOfRelease4SearchesNoNewLaneBesideAnotherGateway(@TempDir Path directory)
+      throws Exception {
     assertThat(isNewLaneSearchedAfterUpgrade(directory, true)).isFalse();
   }
 
