@@ -4,6 +4,8 @@
 - **Symptom:** A firm whose reader was stuck sent a Logout, and closed TLS 0.65 s later. Its next Logon had a reset, and the fill was never reported.
 - **Cause:** A close within 0.25 s of the reply to a Logout confirms the reports, unless the connection is reset. But TLS ends with an alert, which precedes that reset.
 - **Fix:** The gateway waits for the end of the TCP connection. A close after a Logout whose gap timed out confirms nothing, because those 2 s are also a usual timeout of engines.
+- **Failed attempt:** One more read of the TCP socket. An independent model tester of that fix showed two faults: TLS 1.2 consumes the reset when it writes its own alert, and TLS shuts the input down after a close without an alert,
+  which then confirmed nothing. `MonitoredSocket` now records both below TLS.
 - **Cost:** An engine that ignores the TestRequest and closes with the gateway's own TLS alert unread gets flagged repeats after a reset.
 - **Remainder:** An engine that discards its input or half-closes in that interval sends the same segments as one that has read the Logout. So does one whose input is still in the network.
   Without the rule, each firm that follows 0.4.0's manual and answers nothing after its Logout would get its last fills twice. `aCloseThatDiscardsTheOutputConfirmsNothing` is expected to fail.

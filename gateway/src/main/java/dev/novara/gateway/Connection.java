@@ -10,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSocket;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.NanoClock;
@@ -92,16 +93,12 @@ final class Connection implements Responder {
   }
 
   /**
-   * The reading thread calls it at the end of the TLS input. That precedes the peer's close, which
-   * resets the connection if output is unread, so it waits for that until the close timeout.
+   * The reading thread calls it at the end of the TLS input. That can precede the peer's close,
+   * which resets the connection if output is unread. The close timeout ends the wait of {@code
+   * isOrderly}.
    */
-  void recordOrderlyClose() {
-    try {
-      isClosedInReply =
-          clock.nanoTime() - closeDeadlineNanos < 0 && tcpSocket.getInputStream().read() < 0;
-    } catch (IOException _) {
-      isClosedInReply = false;
-    }
+  void recordClose(BooleanSupplier isOrderly) {
+    isClosedInReply = clock.nanoTime() - closeDeadlineNanos < 0 && isOrderly.getAsBoolean();
   }
 
   /** Returns whether the peer has read all output, and made the close of {@link #awaitClose}. */

@@ -10,7 +10,6 @@ import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -54,7 +53,7 @@ final class FixAcceptor implements AutoCloseable {
   private final SSLContext tlsContext;
   private final Passwords passwords;
   private final SessionAgent sessions;
-  private final ServerSocket serverSocket;
+  private final MonitoredSocket.Listener serverSocket;
 
   /** It leaves most file descriptors to the sessions, the store and the lanes. */
   private final long maxUnauthenticatedCount =
@@ -78,7 +77,7 @@ final class FixAcceptor implements AutoCloseable {
     this.passwords = passwords;
     this.sessions = sessions;
     try {
-      serverSocket = new ServerSocket();
+      serverSocket = new MonitoredSocket.Listener();
       serverSocket.bind(address, MAX_UNAUTHENTICATED_COUNT);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot listen on " + address, exception);
@@ -107,7 +106,7 @@ final class FixAcceptor implements AutoCloseable {
   private void acceptConnections() {
     while (!serverSocket.isClosed()) {
       try {
-        Socket socket = serverSocket.accept();
+        MonitoredSocket socket = serverSocket.accept();
         addUnauthenticatedSocket(socket);
         Future<?> logonTimeout = scheduleClose(socket, LOGON_TIMEOUT);
         Thread.startVirtualThread(() -> serveSocket(socket, logonTimeout));
@@ -184,7 +183,7 @@ final class FixAcceptor implements AutoCloseable {
     logons.put(connection, logon);
   }
 
-  private void serveSocket(Socket socket, Future<?> logonTimeout) {
+  private void serveSocket(MonitoredSocket socket, Future<?> logonTimeout) {
     try (socket) {
       socket.setTcpNoDelay(true);
       var tlsSocket = (SSLSocket) tlsContext.getSocketFactory().createSocket(socket, null, true);
@@ -203,7 +202,7 @@ final class FixAcceptor implements AutoCloseable {
       var connection = new Connection(socket, tlsSocket);
       addConnection(connection, logon);
       removeUnauthenticatedSocket(socket);
-      serveSession(connection, logon, input);
+      serveSession(connection, logon, socket, input);
     } catch (ProtocolException exception) {
       logWarning("refused " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
     } catch (SSLException exception) {
@@ -216,7 +215,8 @@ final class FixAcceptor implements AutoCloseable {
     }
   }
 
-  private void serveSession(Connection connection, Logon logon, InputStream input) {
+  private void serveSession(
+      Connection connection, Logon logon, MonitoredSocket socket, InputStream input) {
     String reason = "the reading thread failed";
     Thread.startVirtualThread(connection::runWriter);
     try {
@@ -239,7 +239,7 @@ final class FixAcceptor implements AutoCloseable {
     } catch (IOException exception) {
       reason = String.valueOf(exception.getMessage());
       if (exception instanceof EOFException) {
-        connection.recordOrderlyClose();
+        connection.recordClose(socket::waitForOrderlyEnd);
       }
     } finally {
       logons.remove(connection);

@@ -4,82 +4,132 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Which ends of the TCP connection confirm the output, once the TLS input has ended. */
+/** Which ends of a TLS connection confirm the output that precedes the reply to a Logout. */
 final class LogoutCloseTest {
-  /** Ignores the close timeout of the connection, which runs on the real clock. */
-  private static final class GatewaySocket extends Socket {
-    @Override
-    public void close() {}
+  private static SSLContext gatewayContext;
+  private static SSLContext firmContext;
 
-    void closeDescriptor() throws IOException {
-      super.close();
-    }
-  }
+  /** The end of TLS sends only its alert. */
+  private final Socket firmSocket =
+      new Socket() {
+        @Override
+        public void shutdownOutput() {}
+      };
 
-  private final GatewaySocket gatewaySocket = new GatewaySocket();
   private long nowNanos;
-  private final Connection connection = new Connection(gatewaySocket, null, () -> nowNanos);
-  private Socket firmSocket;
+  private final Connection connection = new Connection(new Socket(), null, () -> nowNanos);
+  private MonitoredSocket gatewaySocket;
+  private SSLSocket gatewayTls;
+  private SSLSocket firmTls;
 
-  @BeforeEach
-  void sendLogout() throws IOException {
-    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      gatewaySocket.connect(listener.getLocalSocketAddress());
-      firmSocket = listener.accept();
+  @BeforeAll
+  static void createContexts(@TempDir Path directory) throws Exception {
+    gatewayContext = TlsFiles.loadContext(directory, "localhost");
+    var trustStore = KeyStore.getInstance("PKCS12");
+    trustStore.load(null, null);
+    try (var input = Files.newInputStream(directory.resolve("tls.crt"))) {
+      trustStore.setCertificateEntry(
+          "gateway", CertificateFactory.getInstance("X.509").generateCertificate(input));
     }
-    connection.awaitClose();
-    connection.disconnect();
-    connection.prepareFlush().run();
-    gatewaySocket.getOutputStream().write(5);
+    var trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers.init(trustStore);
+    firmContext = SSLContext.getInstance("TLS");
+    firmContext.init(null, trustManagers.getTrustManagers(), null);
   }
 
   @AfterEach
-  void closeSockets() throws IOException {
-    firmSocket.close();
-    gatewaySocket.closeDescriptor();
+  void closeSockets() {
+    CloseHelper.closeAll(firmSocket, gatewaySocket);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TLSv1.2, true", "TLSv1.2, false", "TLSv1.3, true", "TLSv1.3, false"})
+  void aCloseAfterAllOutputWasReadConfirmsIt(String protocol, boolean sendsAlert) throws Exception {
+    sendLogout(protocol);
+    assertThat(firmTls.getInputStream().read()).isEqualTo(5);
+    if (sendsAlert) {
+      firmTls.shutdownOutput();
+    }
+    assertThat(closeAndCheckConfirmation()).isTrue();
   }
 
   @Test
-  void aCloseAfterAllOutputWasReadConfirmsIt() throws IOException {
-    assertThat(firmSocket.getInputStream().read()).isEqualTo(5);
-    firmSocket.close();
-    assertThat(isOutputConfirmed()).isTrue();
-  }
-
-  @Test
-  void aLateCloseConfirmsNothing() throws IOException {
-    assertThat(firmSocket.getInputStream().read()).isEqualTo(5);
+  void aLateCloseConfirmsNothing() throws Exception {
+    sendLogout("TLSv1.3");
+    assertThat(firmTls.getInputStream().read()).isEqualTo(5);
     nowNanos = 250_000_000;
-    firmSocket.close();
-    assertThat(isOutputConfirmed()).isFalse();
+    assertThat(closeAndCheckConfirmation()).isFalse();
   }
 
-  @Test
-  void aResetThatFollowsTheEndOfTlsConfirmsNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void aResetThatFollowsTheEndOfTlsConfirmsNothing(String protocol) throws Exception {
+    sendLogout(protocol);
+    firmTls.shutdownOutput();
     firmSocket.setSoLinger(true, 0);
-    firmSocket.close();
-    assertThat(isOutputConfirmed()).isFalse();
+    assertThat(closeAndCheckConfirmation()).isFalse();
   }
 
   @Test
   @ExpectedToFail(
       value = "the gateway receives the same segments as after a close in reply",
       withExceptions = AssertionError.class)
-  void aCloseThatDiscardsTheOutputConfirmsNothing() throws IOException {
-    firmSocket.getInputStream().skipNBytes(1);
-    firmSocket.close();
-    assertThat(isOutputConfirmed()).isFalse();
+  void aCloseThatDiscardsTheOutputConfirmsNothing() throws Exception {
+    sendLogout("TLSv1.3");
+    firmTls.getInputStream().skipNBytes(1);
+    assertThat(closeAndCheckConfirmation()).isFalse();
   }
 
-  private boolean isOutputConfirmed() {
-    connection.recordOrderlyClose();
+  private void sendLogout(String protocol) throws Exception {
+    try (var listener = new MonitoredSocket.Listener()) {
+      listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      firmSocket.connect(listener.getLocalSocketAddress());
+      firmSocket.setTcpNoDelay(true);
+      gatewaySocket = listener.accept();
+    }
+    gatewayTls =
+        (SSLSocket) gatewayContext.getSocketFactory().createSocket(gatewaySocket, null, true);
+    firmTls =
+        (SSLSocket) firmContext.getSocketFactory().createSocket(firmSocket, "localhost", 1, false);
+    firmTls.setEnabledProtocols(new String[] {protocol});
+    var writer =
+        new FutureTask<Void>(
+            () -> {
+              gatewayTls.getOutputStream().write(5);
+              return null;
+            });
+    Thread.startVirtualThread(writer);
+    firmTls.startHandshake();
+    writer.get();
+    connection.awaitClose();
+    connection.disconnect();
+    connection.prepareFlush().run();
+  }
+
+  private boolean closeAndCheckConfirmation() throws IOException {
+    firmSocket.close();
+    assertThat(gatewayTls.getInputStream().read()).isNegative();
+    connection.recordClose(gatewaySocket::waitForOrderlyEnd);
     return connection.isClosedInReply();
   }
 }

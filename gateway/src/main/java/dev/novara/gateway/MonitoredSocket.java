@@ -1,0 +1,75 @@
+package dev.novara.gateway;
+
+import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.ServerSocket;
+import java.net.Socket;
+
+/**
+ * A TCP socket that records how its peer ended the connection. The TLS socket above it hides that:
+ * the kernel reports a reset only once, and TLS ignores a failure to write its closing alert.
+ */
+final class MonitoredSocket extends Socket {
+  /** Accepts sockets of this class. */
+  static final class Listener extends ServerSocket {
+    Listener() throws IOException {}
+
+    @Override
+    public MonitoredSocket accept() throws IOException {
+      var socket = new MonitoredSocket();
+      implAccept(socket);
+      return socket;
+    }
+  }
+
+  private volatile boolean hasFailed;
+  private volatile boolean hasOrderlyEnd;
+
+  /**
+   * Returns whether the input ends without more bytes or a reset. It blocks until that is known.
+   */
+  boolean waitForOrderlyEnd() {
+    try {
+      return hasOrderlyEnd || (getInputStream().read(new byte[1]) < 0 && hasOrderlyEnd);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public InputStream getInputStream() throws IOException {
+    return new FilterInputStream(super.getInputStream()) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        try {
+          int byteCount = in.read(bytes, offset, length);
+          if (byteCount < 0 && !hasFailed) {
+            hasOrderlyEnd = true;
+          }
+          return byteCount;
+        } catch (IOException exception) {
+          hasFailed = true;
+          throw exception;
+        }
+      }
+    };
+  }
+
+  @Override
+  public OutputStream getOutputStream() throws IOException {
+    return new FilterOutputStream(super.getOutputStream()) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        try {
+          out.write(bytes, offset, length);
+        } catch (IOException exception) {
+          hasFailed = true;
+          throw exception;
+        }
+      }
+    };
+  }
+}
