@@ -4,5 +4,7 @@
 - **Symptom:** A firm with timestamps in whole seconds reset its numbers, and reused a ClOrdID in the same second. That order was lost with the connection. Its resend was not executed, and was reported as Filled.
 - **Cause:** An OrigSendingTime that equals the reset's time counted as before the reset.
 - **Fix:** Such an order is new if it fills a gap in the new sequence numbers. The same holds if only OrigSendingTime is in whole seconds. It costs nothing.
+- **Correction:** An independent model tester of the fix found that an order from before the reset was executed again if it only waited behind a gap. `anOrderOfTheTimeOfAResetThatWaitsBehindAGapIsNotExecutedAgain` failed before that was excluded.
+  One that a firm sends in place of a missing number equals a new order.
 - **Test:** `ResentOrderTest.anOrderOfTheTimeOfAResetThatFillsAGapIsNew`, which failed before the fix.
 - **Reproduction:** It passes.

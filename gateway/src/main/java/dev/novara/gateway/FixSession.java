@@ -715,7 +715,8 @@ final class FixSession {
         return;
       }
       Duration age = firmClock.getAge(message);
-      boolean isPossibleResend = firmClock.isPossibleResend(message, gapBuffer.hasGap());
+      boolean isPossibleResend =
+          firmClock.isPossibleResend(message, gapBuffer.isExpectedMessageMissing());
       Command command =
           CommandParser.parse(message, instrument, isPossibleResend, FirmClock.isStale(age));
       unreadRequestCount += store.hasUnsentReports() ? 1 : 0;

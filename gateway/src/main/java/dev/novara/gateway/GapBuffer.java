@@ -31,6 +31,9 @@ final class GapBuffer {
   /** The highest number that arrived after a gap. */
   private int highestNumber;
 
+  /** The number of the last message that has left this buffer. */
+  private int removedNumber;
+
   // The first missing number, and since when it has been missing or requested.
   private int missingNumber;
   private long missingNanos;
@@ -59,7 +62,14 @@ final class GapBuffer {
     return true;
   }
 
-  boolean hasGap() {
+  /**
+   * Returns whether the message that is being processed fills a gap, and did not wait behind one.
+   */
+  boolean isExpectedMessageMissing() {
+    return hasGap() && store.getNextTargetMsgSeqNum() != removedNumber;
+  }
+
+  private boolean hasGap() {
     return store.getNextTargetMsgSeqNum() <= highestNumber;
   }
 
@@ -84,6 +94,7 @@ final class GapBuffer {
       var entry = textsByNumber.pollFirstEntry();
       if (entry.getKey() == store.getNextTargetMsgSeqNum()) {
         if (!entry.getValue().equals(PROCESSED)) {
+          removedNumber = entry.getKey();
           return Objects.requireNonNull(MessageReader.parseMessage(entry.getValue()));
         }
         store.incrNextTargetMsgSeqNum();
@@ -96,6 +107,7 @@ final class GapBuffer {
     textsByNumber.clear();
     requestedNumber = 0;
     highestNumber = 0;
+    removedNumber = 0;
     missingNumber = 0;
   }
 }

@@ -55,6 +55,15 @@ final class ResentOrderTest {
   }
 
   @Test
+  void anOrderOfTheTimeOfAResetThatWaitsBehindAGapIsNotExecutedAgain() throws Exception {
+    completeOrderAndDisconnect();
+    String time = formatTime(-1);
+    subject.logOn("34=1 141=Y 52=" + time, "35=A", "97=Y", "97=Y");
+    subject.receive(ORDER + " 34=3 43=Y 122=" + time, "35=2 7=2");
+    subject.receive("35=4 34=2 36=3 123=Y 43=Y 122=" + time, "150=I 39=2");
+  }
+
+  @Test
   void aDelayedLogonOfAClockThatIsAheadMakesNoResentOrderFresh() throws Exception {
     String firstTime = formatTime(18);
     subject.logOn("34=1", "35=A");

@@ -8,7 +8,7 @@ import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -25,17 +25,19 @@ public final class ProcessLock implements AutoCloseable {
   private static final Set<Path> HELD_PATHS = ConcurrentHashMap.newKeySet();
 
   // Channels that must stay open, because this process holds the lock by another path or class
-  // loader. The next attempt closes one whose file is no longer locked here.
-  private static final Map<Path, FileChannel> RETAINED_CHANNELS = new ConcurrentHashMap<>();
+  // loader. The next attempt closes one whose file is no longer locked here. Unlike a
+  // FileChannel, this kind stays open if its class loader is collected.
+  private static final Map<Path, AsynchronousFileChannel> RETAINED_CHANNELS =
+      new ConcurrentHashMap<>();
 
   private static final long RETRY_NANOS = 5_000_000;
   private static final int RETRY_COUNT = 2000;
   private static final long MAX_RETRY_NANOS = 2_000_000_000;
 
   private final Path path;
-  private final FileChannel channel;
+  private final AsynchronousFileChannel channel;
 
-  private ProcessLock(Path path, FileChannel channel) {
+  private ProcessLock(Path path, AsynchronousFileChannel channel) {
     this.path = path;
     this.channel = channel;
   }
@@ -92,7 +94,7 @@ public final class ProcessLock implements AutoCloseable {
     }
     ProcessLock lock = null;
     try {
-      FileChannel retainedChannel = RETAINED_CHANNELS.remove(absolutePath);
+      AsynchronousFileChannel retainedChannel = RETAINED_CHANNELS.remove(absolutePath);
       if (retainedChannel != null && tryLockChannel(absolutePath, retainedChannel, false)) {
         retainedChannel.close();
       }
@@ -100,7 +102,8 @@ public final class ProcessLock implements AutoCloseable {
         var permissions =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
         var options = isShared ? Set.of(CREATE, WRITE, READ) : Set.of(CREATE, WRITE);
-        FileChannel channel = FileChannel.open(path, options, permissions);
+        AsynchronousFileChannel channel =
+            AsynchronousFileChannel.open(path, options, null, permissions);
         if (tryLockChannel(absolutePath, channel, isShared)) {
           lock = new ProcessLock(absolutePath, channel);
         }
@@ -116,8 +119,8 @@ public final class ProcessLock implements AutoCloseable {
   }
 
   /** Closes or retains {@code channel} if the lock is held. */
-  private static boolean tryLockChannel(Path path, FileChannel channel, boolean isShared)
-      throws IOException {
+  private static boolean tryLockChannel(
+      Path path, AsynchronousFileChannel channel, boolean isShared) throws IOException {
     try {
       if (channel.tryLock(0, Long.MAX_VALUE, isShared) != null) {
         return true;

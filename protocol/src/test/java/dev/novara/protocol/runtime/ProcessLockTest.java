@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,26 @@ final class ProcessLockTest {
     try (var _ = ProcessLock.waitForSharedLock(alias, "the lane")) {
       System.gc();
       assertThat(isLockedInKernel(path)).isTrue();
+    }
+  }
+
+  @Test
+  void anAttemptOfAClassLoaderThatIsThenCollectedKeepsTheLock() throws Exception {
+    Path path = directory.resolve("lock");
+    try (var _ = ProcessLock.acquire(path, "the lane")) {
+      assertThat(tryAcquireInNewClassLoader(path)).isNull();
+      for (int count = 0; count < 10; count++) {
+        System.gc();
+        assertThat(isLockedInKernel(path)).isTrue();
+      }
+    }
+  }
+
+  private static Object tryAcquireInNewClassLoader(Path path) throws Exception {
+    URL[] urls = {ProcessLock.class.getProtectionDomain().getCodeSource().getLocation()};
+    try (var loader = new URLClassLoader(urls, ClassLoader.getPlatformClassLoader())) {
+      Class<?> type = loader.loadClass(ProcessLock.class.getName());
+      return type.getMethod("tryAcquire", Path.class).invoke(null, path);
     }
   }
 
