@@ -140,7 +140,7 @@ public final class ReplicaDirectory implements AutoCloseable {
           log.getEpochHistory()
               .findLastCommonBlock(
                   log.getFlushedBlockIndex(), snapshot.history(), snapshotBlockIndex));
-      snapshots.setFirstBlockIndexSupplier(log::getFirstBlockIndex);
+      snapshots.setBlockIndexSuppliers(log::getFirstBlockIndex, log::getFlushedBlockIndex);
       LogBounds actual = log.getBounds();
       // Metadata before version 3 has no start, and must not take a damaged one for a pruned one.
       long firstIndex = Math.max(1, actual.firstBlockIndex() - (isStartDropped ? 1 : 0));

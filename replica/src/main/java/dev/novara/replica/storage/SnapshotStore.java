@@ -35,6 +35,7 @@ public final class SnapshotStore {
       new AtomicReference<>(LogPrefix.EMPTY);
   private final Queue<LogPrefix> unreadPrefixes = new ConcurrentLinkedQueue<>();
   private volatile LongSupplier firstBlockIndexSupplier = () -> 1;
+  private volatile LongSupplier flushedBlockIndexSupplier = () -> Long.MAX_VALUE;
 
   /** A store without {@code clusterId} reads any cluster's snapshots, and writes none. */
   SnapshotStore(Disk disk, @Nullable Long clusterId, StorageSettings settings) {
@@ -131,15 +132,20 @@ public final class SnapshotStore {
   /**
    * Keeps the newest two, the oldest that an archived log continues, and between them so few that
    * the gaps grow with age. The count is logarithmic in the log's length. Those before the log
-   * belong to archived segments, and stay until a prune archives them too.
+   * belong to archived segments, and stay until a prune archives them too. Those after the log
+   * stay, because the log may be about to restart after one of them.
    */
   void deleteRedundantSnapshots() {
+    // Read before the base, which a concurrent restart of the log raises to its snapshot.
+    long flushedBlockIndex = flushedBlockIndexSupplier.getAsLong();
     long baseBlockIndex = firstBlockIndexSupplier.getAsLong() - 1;
     List<Long> indexes = listSnapshots().stream().filter(index -> index >= baseBlockIndex).toList();
     for (int rank = 2, newerRank = 1; rank < indexes.size(); rank++) {
       long newer = indexes.get(newerRank);
       long older = rank + 1 < indexes.size() ? indexes.get(rank + 1) : 0;
-      if (older >= baseBlockIndex && newer - older <= indexes.getFirst() - newer) {
+      if (indexes.get(rank) <= flushedBlockIndex
+          && older >= baseBlockIndex
+          && newer - older <= indexes.getFirst() - newer) {
         disk.delete(formatName(indexes.get(rank)));
       } else {
         newerRank = rank;
@@ -147,8 +153,9 @@ public final class SnapshotStore {
     }
   }
 
-  void setFirstBlockIndexSupplier(LongSupplier supplier) {
-    firstBlockIndexSupplier = supplier;
+  void setBlockIndexSuppliers(LongSupplier firstSupplier, LongSupplier flushedSupplier) {
+    firstBlockIndexSupplier = firstSupplier;
+    flushedBlockIndexSupplier = flushedSupplier;
   }
 
   long getClusterId() {

@@ -66,6 +66,20 @@ class SnapshotStoreTest {
   }
 
   @Test
+  void keepsAPeersSnapshotThatPrecedesTheSnapshotsOfATruncatedLog() throws Exception {
+    chain.appendGroups(directory, 100);
+    for (int index : List.of(10, 30, 60)) {
+      BlockChain.writeSnapshot(store, chain.getPrefix(index));
+    }
+    directory.getLog().truncate(15);
+
+    BlockChain.writeSnapshot(store, chain.getPrefix(20));
+    directory.restartLogAfter(chain.getPrefix(20));
+
+    assertThat(store.listSnapshots()).contains(20L);
+  }
+
+  @Test
   void readsContentInPartsOfAnyLength() throws Exception {
     chain.appendGroups(directory, 3);
     BlockChain.writeSnapshot(store, chain.getPrefix(3));
