@@ -1,6 +1,7 @@
 package dev.novara.replica.storage;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
@@ -9,10 +10,12 @@ import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only view of a directory's log that tolerates damage. It takes no lock. */
@@ -55,7 +58,8 @@ public final class StoredLog {
 
   /**
    * Opens the log with its archive. A directory without metadata, such as a copy of an archive, is
-   * read as a set of archived files. Its history is that of the latest final step among them.
+   * read as a set of archived files. Its history is that of the latest final step among them,
+   * except for incarnations that the files show as replaced.
    */
   public static StoredLog openWithArchive(Disk disk) {
     if (ReplicaMetadata.readCopies(disk) != null) {
@@ -334,20 +338,49 @@ public final class StoredLog {
 
   /** Returns a directory with the segment that holds the latest final step, or {@code fallback}. */
   private static Disk findNewestSegment(List<StoredFile> files, Disk fallback) {
-    record Ends(Disk disk, LogPosition finalEnd, LogPosition end) {}
+    record Ends(Disk disk, LogPosition finalEnd, LogPosition end, List<Long> incarnations) {}
     // Epochs do not order the histories of two restores, but the times of their steps do.
     Comparator<LogPosition> order =
         Comparator.comparingLong(LogPosition::lastTimeMicros)
             .thenComparingInt(LogPosition::epoch)
             .thenComparingLong(LogPosition::blockIndex);
-    return files.stream()
-        .filter(StoredFile::isSegment)
-        .map(file -> new StoredLog(file.openAsDirectory()))
-        .filter(log -> !log.chain.segments().isEmpty())
-        .map(log -> new Ends(log.disk, log.findFinalEnd(), log.findEnd()))
+    List<Ends> segments =
+        files.stream()
+            .filter(StoredFile::isSegment)
+            .map(file -> new StoredLog(file.openAsDirectory()))
+            .filter(log -> !log.chain.segments().isEmpty())
+            .map(
+                log -> {
+                  LogPosition finalEnd = log.findFinalEnd();
+                  return new Ends(
+                      log.disk, finalEnd, log.findEnd(), log.listIncarnations(finalEnd));
+                })
+            .toList();
+    var replacedIncarnations = new HashSet<Long>();
+    for (Ends ends : segments) {
+      replacedIncarnations.addAll(ends.incarnations.subList(0, ends.incarnations.size() - 1));
+    }
+    return segments.stream()
+        .filter(ends -> !replacedIncarnations.contains(ends.incarnations.getLast()))
         .max(Comparator.comparing(Ends::finalEnd, order).thenComparing(Ends::end, order))
         .map(Ends::disk)
         .orElse(fallback);
+  }
+
+  /** Returns the ids of the incarnations through {@code end}, oldest first. It is never empty. */
+  private List<Long> listIncarnations(LogPosition end) {
+    int generation = Incarnations.getGeneration(end.epoch());
+    EpochHistory history =
+        generation <= Incarnations.getGeneration(getBase().epoch())
+            ? readBaseHistory()
+            : LogRecovery.findIntactPrefix(disk, Long.MAX_VALUE, 0).end().history();
+    return Stream.concat(
+            Stream.of(0L),
+            history.entries().stream()
+                .filter(entry -> entry.firstBlockIndex() <= end.blockIndex())
+                .map(entry -> history.getIncarnation(entry.epoch())))
+        .distinct()
+        .toList();
   }
 
   /** Returns the start of the log if no group shows that the base is final. */

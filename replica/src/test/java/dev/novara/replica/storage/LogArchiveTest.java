@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -25,6 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -376,6 +378,68 @@ final class LogArchiveTest {
 
     files.keySet().removeAll(listSegments(otherFiles));
     assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The generations of the epochs of each history, and the time of the lost one's last step.
+    "0 0, 0 1, 9000",
+    "0 1 1, 0 1 2, 9000",
+    "0 0, 0 1 2, 9000",
+    // A second restore of the first backup has a lower generation than the history that it
+    // replaces.
+    "0 1 2, 0 1, 2000"
+  })
+  void copyOfAnArchiveSelectsTheRestoredHistory(
+      String lostGenerations, String generations, long lostTimeMicros) {
+    int lostEpochId = lostTimeMicros < 5000 ? 2 : 1;
+    SortedMap<String, byte[]> files = createArchive(lostGenerations, lostEpochId, lostTimeMicros);
+    files.putAll(createArchive(generations, 1, 5000));
+
+    assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findEnd().lastTimeMicros())
+        .isEqualTo(5000);
+  }
+
+  @Test
+  @ExpectedToFail("Only the times of their steps order two restores of one backup")
+  void copyOfAnArchiveSelectsTheSecondRestoreOfABackupDespiteAnEarlierClock() {
+    SortedMap<String, byte[]> files = createArchive("0 1", 2, 9000);
+    files.putAll(createArchive("0 1", 1, 5000));
+
+    assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findEnd().lastTimeMicros())
+        .isEqualTo(5000);
+  }
+
+  /** Returns the archived files of a log with one epoch and one step for each generation. */
+  private static SortedMap<String, byte[]> createArchive(
+      String generations, int restoredEpochId, long lastTimeMicros) {
+    SimulatedDisk pruned = BlockChain.createFormattedDisk(1);
+    var encoder = new BlockEncoder(1);
+    var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(1)]);
+    var steps = new StepBatch(1);
+    steps.add(0, OrderType.LIMIT, 0, 1, 1, 1, 0);
+    int[] numbers = Arrays.stream(generations.split(" ")).mapToInt(Integer::parseInt).toArray();
+    try (ReplicaDirectory target = BlockChain.openDirectory(pruned)) {
+      BlockLog log = target.getLog();
+      for (int index = 0; index < numbers.length; index++) {
+        int epoch = Incarnations.getInitialPromise(numbers[index]) + index + 1;
+        long timeMicros = index == numbers.length - 1 ? lastTimeMicros : 1000;
+        encoder.encodeEpochStart(
+            epoch, numbers[index] == 0 ? 0 : restoredEpochId, BlockChain.VENUE, buffer, 0);
+        BlockChain.appendBlock(log, new BlockHeader().wrap(buffer, 0));
+        encoder.encodeSteps(steps, 0, 1, _ -> timeMicros, buffer, 0);
+        BlockChain.appendBlock(log, new BlockHeader().wrap(buffer, 0));
+      }
+      log.flush();
+      log.advanceFinalBlockIndex(log.getFlushedBlockIndex());
+      log.sealTail();
+      log.requestRoll();
+      log.rollIfRequested();
+      BlockChain.writeSnapshot(
+          target.getSnapshots(), new LogPrefix(log.getFlushedPosition(), log.getEpochHistory()));
+      assertThat(target.archiveSegments(Long.MAX_VALUE)).isPositive();
+    }
+    return StoredBytes.readFiles(pruned.openArchive());
   }
 
   @Test
