@@ -19,6 +19,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -38,6 +40,10 @@ public final class FileSystemDisk implements Disk {
   private static final Set<String> UNLISTED_NAMES =
       Set.of(LOCK_NAME, ARCHIVE_NAME, SPARE_ARCHIVE_NAME);
   private static final OpenOption DIRECT = loadDirectOption();
+
+  /** An existing directory may admit every user. The umask applies too. */
+  private static final FileAttribute<?> FILE_PERMISSIONS =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----"));
 
   private final Path directory;
   private final boolean isDirectPreferred;
@@ -141,7 +147,7 @@ public final class FileSystemDisk implements Disk {
     try {
       if (mode == Mode.CREATE) {
         // A separate step, because open(2) creates the file even when it then refuses O_DIRECT.
-        FileChannel.open(path, CREATE_NEW, WRITE).close();
+        FileChannel.open(path, Set.of(CREATE_NEW, WRITE), FILE_PERMISSIONS).close();
       }
       return new ChannelFile(path, openChannel(path, mode != Mode.READ));
     } catch (IOException exception) {

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,15 @@ class FileSystemDiskTest {
       new ReplicaIdentity(1, 0, new VenueSettings(1, 1, 1));
 
   @TempDir private Path path;
+
+  @Test
+  void createsFilesWithoutPermissionsForOtherUsers() throws IOException {
+    new FileSystemDisk(path).open("file", Disk.Mode.CREATE).close();
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path.resolve("file"))))
+        .startsWith("rw-")
+        .endsWith("---");
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
