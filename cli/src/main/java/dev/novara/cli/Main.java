@@ -151,7 +151,12 @@ public final class Main {
   private static int reportInvalidArguments(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
     String name = command.getCommandSpec().qualifiedName();
-    command.getErr().println("novara: " + exception.getMessage() + " (see '" + name + " --help')");
+    // picocli wraps the exception of an option's setter in a message that names the method.
+    String message =
+        exception.getCause() instanceof NovaraException cause
+            ? cause.getMessage()
+            : exception.getMessage();
+    command.getErr().println("novara: " + message + " (see '" + name + " --help')");
     return EXIT_USER_ERROR;
   }
 

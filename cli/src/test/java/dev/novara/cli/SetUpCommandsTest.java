@@ -26,6 +26,13 @@ class SetUpCommandsTest {
   @TempDir private Path directory;
 
   @Test
+  void invalidLimitIsReportedWithoutTheSetterMethod() {
+    runNovara("set-limits", "--min-price", -5).assertUserError("novara: --min-price must be");
+    runNovara("firm", "set-limits", "--firm", 1, "--max-quantity", "x")
+        .assertUserError("novara: --max-quantity must be an integer");
+  }
+
+  @Test
   void formatsOneMachineAtATimeAndNeverOverwrites() {
     Path file = directory.resolve("cluster.toml");
     runNovara("init", "--config", file, "--sleep", "--lanes", 2).assertSuccess();
