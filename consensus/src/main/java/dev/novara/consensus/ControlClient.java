@@ -24,6 +24,9 @@ public final class ControlClient implements Network.Handler {
    */
   public record Result(long step, int resultCode) {}
 
+  /** The election timeout does not bound the round trip from the operator's host. */
+  private static final long MIN_CONNECT_TIMEOUT_NANOS = 5_000_000_000L;
+
   private final ReplicaSession[] sessions = new ReplicaSession[Limits.REPLICA_COUNT];
   private final NanoClock clock;
   private final long resendIntervalNanos;
@@ -45,6 +48,7 @@ public final class ControlClient implements Network.Handler {
     resendIntervalNanos = settings.getStatusIntervalNanos();
     for (int index = 0; index < sessions.length; index++) {
       sessions[index] = new ReplicaSession(settings, index, network, clock.nanoTime());
+      sessions[index].setMinConnectTimeoutNanos(MIN_CONNECT_TIMEOUT_NANOS);
     }
   }
 

@@ -41,6 +41,7 @@ public final class ReplicaSession {
   private long lastMessageNanos;
   private long connectNanos;
   private long retryDelayNanos;
+  private long minConnectTimeoutNanos;
 
   /**
    * By how much the replica's election timeout, and so its status interval, exceeds the own one.
@@ -99,13 +100,23 @@ public final class ReplicaSession {
         historySender = new HistorySender(connection, settings.getBatchBytes());
         historyReceiver = new HistoryReceiver();
       }
-    } else if (nowNanos - lastMessageNanos > timeoutFactor * settings.getConnectionTimeoutNanos()) {
+    } else if (nowNanos - lastMessageNanos > getConnectionTimeoutNanos()) {
       disconnect(nowNanos);
     } else if (probe.pollReachability(
         nowNanos - lastMessageNanos, getPresenceTimeoutNanos(), nowNanos)) {
       disconnect(nowNanos);
       connectNanos = nowNanos;
     }
+  }
+
+  /** Sets the time that a new connection has at least for its handshake and first status. */
+  void setMinConnectTimeoutNanos(long timeoutNanos) {
+    minConnectTimeoutNanos = timeoutNanos;
+  }
+
+  private long getConnectionTimeoutNanos() {
+    long timeoutNanos = (long) (timeoutFactor * settings.getConnectionTimeoutNanos());
+    return hasStatus ? timeoutNanos : Math.max(timeoutNanos, minConnectTimeoutNanos);
   }
 
   /** On a slow link, one frame can delay the statuses for many election timeouts. */

@@ -130,6 +130,32 @@ class ReplicaSessionTest {
     assertThat(follower.getSource().getReplicaIndex()).isEqualTo(expectedSourceIndex);
   }
 
+  @Test
+  void aControlClientWaitsForASlowHandshakeAtAShortElectionTimeout() {
+    var shortSettings =
+        new ConsensusSettings(
+            settings.venue(),
+            settings.replicaAddresses(),
+            2,
+            50_000_000,
+            0,
+            TIMEOUT_NANOS,
+            0,
+            1,
+            settings.tailBytes());
+    connections.clear();
+    var client = new ControlClient(shortSettings, new FakeNetwork(), () -> nowNanos);
+    client.doWork();
+
+    nowNanos = 4_000_000_000L;
+    client.doWork();
+    assertThat(connections.getFirst().isClosed).isFalse();
+
+    nowNanos = 6_000_000_000L;
+    client.doWork();
+    assertThat(connections.getFirst().isClosed).isTrue();
+  }
+
   private void runTimeouts(int timeoutCount) {
     for (int count = 0; count < 100 * timeoutCount; count++) {
       nowNanos += TIMEOUT_NANOS / 100;
