@@ -43,17 +43,20 @@ public final class VoterEndpoint implements Network.Handler {
     final HistoryReceiver historyReceiver = new HistoryReceiver();
     long reportNanos;
 
+    /** Runs while this connection reports, and another one with its key leads. */
+    final BackOffTimer sharedKeyTimer;
+
     /** On this replica's clock: the sequencer sent its last heartbeat at this time or later. */
     long heartbeatSendNanos;
 
-    SequencerLink(long nowNanos) {
+    SequencerLink(long nowNanos, long sharedKeyDelayNanos) {
+      sharedKeyTimer = new BackOffTimer(sharedKeyDelayNanos);
       heartbeatSendNanos = nowNanos;
       reportNanos = nowNanos;
     }
   }
 
   private final ConsensusSettings settings;
-  private final BackOffTimer sharedKeyTimer = new BackOffTimer(0);
   private final NanoClock clock;
   private final EventLog eventLog;
   private final FetchHandler fetchHandler;
@@ -141,7 +144,8 @@ public final class VoterEndpoint implements Network.Handler {
   public void onConnected(Connection connection) {
     if (connection.getPeer().role() == Role.SEQUENCER) {
       closeAbandonedConnections(connection);
-      sequencerLinks.put(connection, new SequencerLink(clock.nanoTime()));
+      sequencerLinks.put(
+          connection, new SequencerLink(clock.nanoTime(), settings.getProgressTimeoutNanos()));
     }
     connections.add(connection);
     if (connection.getPeer().role() == Role.REPLICA) {
@@ -171,14 +175,17 @@ public final class VoterEndpoint implements Network.Handler {
 
   private void onReport(Connection connection) {
     long nowNanos = clock.nanoTime();
-    getLink(connection).reportNanos = nowNanos;
+    SequencerLink link = getLink(connection);
+    link.reportNanos = nowNanos;
     relayReport(reports.onReport(reader, nowNanos), nowNanos);
     Connection active = voter.getSequencerConnection();
-    if (active != null
-        && active != connection
-        && voter.isFollowing(active)
-        && active.getPeer().equals(connection.getPeer())
-        && sharedKeyTimer.isDue(true, nowNanos)) {
+    boolean isKeyShared =
+        active != null
+            && active != connection
+            && voter.isFollowing(active)
+            && active.getPeer().equals(connection.getPeer());
+    // After a partition, the old and the new connection of one process overlap briefly.
+    if (link.sharedKeyTimer.isDue(isKeyShared, nowNanos)) {
       eventLog.log(
           "two processes use the key of sequencer%d: one leads epoch %d, and the other is fenced; stop the one on the replaced host",
           connection.getPeer().index(), voter.getPromisedEpoch());

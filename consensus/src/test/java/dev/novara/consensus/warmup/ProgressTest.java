@@ -10,10 +10,13 @@ import dev.novara.consensus.MessageWriter;
 import dev.novara.consensus.Proposer;
 import dev.novara.consensus.SequencerReports;
 import dev.novara.consensus.Voter;
+import dev.novara.consensus.codec.MessageHeaderEncoder;
+import dev.novara.consensus.codec.ReportEncoder;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;
+import dev.novara.protocol.net.Principal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +97,26 @@ class ProgressTest {
     cluster.runTimeouts(400);
 
     assertThat(standby.isServing()).isTrue();
+  }
+
+  @Test
+  void aLateReportOnAnAbandonedConnectionIsNoSecondProcess() {
+    var report =
+        new UnsafeBuffer(
+            new byte[MessageHeaderEncoder.ENCODED_LENGTH + ReportEncoder.BLOCK_LENGTH]);
+    new ReportEncoder().wrapAndApplyHeader(report, 0, new MessageHeaderEncoder());
+    Connection abandoned =
+        cluster
+            .sequencers
+            .get(0)
+            .network()
+            .connect(cluster.settings.replicaAddresses().getFirst(), Principal.ofReplica(0));
+
+    abandoned.send(report, 0, report.capacity());
+    abandoned.close();
+    cluster.runTimeouts(30);
+
+    assertThat(cluster.messages).noneMatch(message -> message.startsWith("two processes"));
   }
 
   @Test
