@@ -238,7 +238,7 @@ final class ScriptedVenue implements AutoCloseable {
   void tick() {
     clock.advance(TICK_NANOS);
     if (hosts[activeHost].isRunning && !isSequencerStopped) {
-      controller.poll(clock.nanoTime(), history.getLastEpoch(), finalStep);
+      controller.poll(clock.nanoTime(), history.getLastEpoch(), finalStep, history);
       engine.doWork();
       steps.setCount(0);
       events.setCount(0);
@@ -259,7 +259,7 @@ final class ScriptedVenue implements AutoCloseable {
 
   /** Runs the replication thread's controller with a clock reading from before a preemption. */
   void pollController(long nowNanos) {
-    controller.poll(nowNanos, history.getLastEpoch(), finalStep);
+    controller.poll(nowNanos, history.getLastEpoch(), finalStep, history);
   }
 
   /** Makes {@code step} final on the replicas, without telling any seat. */

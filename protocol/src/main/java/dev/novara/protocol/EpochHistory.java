@@ -145,6 +145,12 @@ public record EpochHistory(List<Entry> entries) {
     return count == 0 ? 0 : entries.get(count - 1).epoch;
   }
 
+  /** Returns the epoch that owns {@code step}, or 0. The last epoch has no end. */
+  public int getEpochOfStep(long step) {
+    int count = countEntriesUpTo(Entry::firstStep, step);
+    return count == 0 ? 0 : entries.get(count - 1).epoch;
+  }
+
   /**
    * Returns the index of the last block that two logs share, or 0. This history's log ends at
    * {@code lastBlockIndex}, and the log of {@code other} at {@code otherLastBlockIndex}.

@@ -5,6 +5,7 @@ import dev.novara.consensus.PollReport;
 import dev.novara.consensus.QuorumBarrier;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
@@ -68,9 +69,10 @@ final class DisconnectMonitor {
   /** By firm: the last final step that a scan has seen register it. */
   private final long[] registrationSteps = new long[Limits.MAX_FIRMS];
 
-  /** The firms for which this epoch has submitted a registration. */
-  private final BitSet submittedFirms = new BitSet(Limits.MAX_FIRMS);
+  /** By firm: the last epoch in which this process submitted a registration, or 0. */
+  private final int[] submissionEpochs = new int[Limits.MAX_FIRMS];
 
+  private EpochHistory finalHistory = EpochHistory.EMPTY;
   private boolean isRebuilding;
   private boolean isIsolated;
   private long lastScanNanos;
@@ -161,11 +163,15 @@ final class DisconnectMonitor {
   void resetRegistrations() {
     openLanes = 0;
     dueFirms.clear();
-    submittedFirms.clear();
     for (LaneWatch watch : lanes) {
       watch.controlStep = 0;
       watch.confirmationStep = -1;
     }
+  }
+
+  /** {@code finalHistory} must cover the {@code finalStep} of the next {@link #poll}. */
+  void setFinalHistory(EpochHistory finalHistory) {
+    this.finalHistory = finalHistory;
   }
 
   /** A book that is being rebuilt shows earlier registrations, which must reset no silence. */
@@ -218,7 +224,7 @@ final class DisconnectMonitor {
     do {
       nextLane = (nextLane + 1) % lanes.length;
     } while ((openLanes & 1L << nextLane) == 0);
-    return continuePass(nextLane, finalStep);
+    return continuePass(nextLane, epoch, finalStep);
   }
 
   private void scanLane(int lane, long elapsedNanos, int epoch, long finalStep) {
@@ -254,7 +260,7 @@ final class DisconnectMonitor {
         returningFirms.set(firm);
       }
       // The submitter of a step has seen the poll itself, and the step can follow a long stall.
-      boolean isPollLogged = pollRegistrationStep(firm, finalStep) && !submittedFirms.get(firm);
+      boolean isPollLogged = pollRegistrationStep(firm, finalStep) && !isOwnRegistration(firm);
       wasJustConnected[firm] =
           !wasRegistered[firm]
               || isPollLogged
@@ -282,7 +288,7 @@ final class DisconnectMonitor {
   }
 
   /** Requests the next step that a firm of the lane needs, and returns 1 if it was accepted. */
-  private int continuePass(int lane, long finalStep) {
+  private int continuePass(int lane, int epoch, long finalStep) {
     LaneWatch watch = lanes[lane];
     for (int endFirm = getEndFirm(); watch.nextFirm < endFirm; watch.nextFirm += lanes.length) {
       int firm = watch.nextFirm;
@@ -292,7 +298,7 @@ final class DisconnectMonitor {
       long requestedNanos = readRequestedNanos(watch, firm);
       if (differsFromLog(firm, requestedNanos)) {
         if (watch.hasClient) {
-          return tryRegister(watch, firm, Math.max(requestedNanos, 0)) ? 1 : 0;
+          return tryRegister(watch, firm, epoch, Math.max(requestedNanos, 0)) ? 1 : 0;
         }
         watch.isPassComplete = false;
       }
@@ -333,6 +339,11 @@ final class DisconnectMonitor {
     return true;
   }
 
+  /** A step can become final after its epoch has ended, or be replaced by another epoch's. */
+  private boolean isOwnRegistration(int firm) {
+    return finalHistory.getEpochOfStep(registrationSteps[firm]) == submissionEpochs[firm];
+  }
+
   private boolean differsFromLog(int firm, long requestedNanos) {
     return requestedNanos != 0
         && (Math.max(requestedNanos, 0) != controls.getDisconnectTimeoutNanos(firm)
@@ -369,14 +380,14 @@ final class DisconnectMonitor {
     return true;
   }
 
-  private boolean tryRegister(LaneWatch watch, int firm, long timeoutNanos) {
+  private boolean tryRegister(LaneWatch watch, int firm, int epoch, long timeoutNanos) {
     var control = new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, firm, 0, timeoutNanos);
     if (!submitter.trySubmit(control, watch)) {
       return false;
     }
     // The record may have changed since the scan, whose silence was of the previous timeout.
     restartSilence(firm);
-    submittedFirms.set(firm);
+    submissionEpochs[firm] = epoch;
     dueFirms.clear(firm);
     returningFirms.clear(firm);
     watch.nextFirm += lanes.length;

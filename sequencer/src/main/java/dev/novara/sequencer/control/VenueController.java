@@ -5,6 +5,7 @@ import dev.novara.consensus.ControlHandler;
 import dev.novara.consensus.PollReport;
 import dev.novara.consensus.QuorumBarrier;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
@@ -90,7 +91,8 @@ public final class VenueController implements ControlHandler {
    * @param activeEpoch the epoch that the round engine serves, if {@code finalStep} belongs to that
    *     epoch's log and its start is final; otherwise 0
    */
-  public int poll(long nowNanos, int activeEpoch, long finalStep) {
+  public int poll(long nowNanos, int activeEpoch, long finalStep, EpochHistory finalHistory) {
+    disconnectMonitor.setFinalHistory(finalHistory);
     int newEpoch = initialLimits.isComplete(activeEpoch) ? activeEpoch : 0;
     if (newEpoch != epoch) {
       epoch = newEpoch;

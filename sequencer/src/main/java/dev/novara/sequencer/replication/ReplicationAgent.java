@@ -158,7 +158,11 @@ public final class ReplicationAgent implements Agent {
       controller.onSkippedSteps();
     }
     workCount +=
-        controller.poll(nowNanos, activeEpoch == finalEpoch ? activeEpoch : 0, log.getFinalStep());
+        controller.poll(
+            nowNanos,
+            activeEpoch == finalEpoch ? activeEpoch : 0,
+            log.getFinalStep(),
+            log.getFinalHistory());
     if (isSampleDue) {
       counters.publishState(
           endpoint,

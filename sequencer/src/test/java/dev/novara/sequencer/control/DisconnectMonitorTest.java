@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.book.OrderBook;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.lang.foreign.Arena;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class DisconnectMonitorTest {
   private static final VenueSettings VENUE = new VenueSettings(1, 2, 10);
@@ -50,5 +54,55 @@ final class DisconnectMonitorTest {
       assertThat(book.getControls().getFirmCount()).isEqualTo(3);
       assertThat(readCount).isBetween(3, 20);
     }
+  }
+
+  /** If epoch 2 starts at step 1, another sequencer's registration has replaced the own one. */
+  @ParameterizedTest
+  @CsvSource({"2, 200", "1, 302"})
+  void registrationThatIsFinalAfterItsEpochRestartsTheTimeoutOnlyIfForeign(
+      long secondEpochFirstStep, long expectedCancelMillis) {
+    try (var arena = Arena.ofConfined();
+        var book = new OrderBook(VENUE)) {
+      var files = EventFiles.allocate(arena, new EventSettings(1, 1, 64, 8));
+      var submitter = new ControlSubmitter(book.getControls(), words -> applySteps(book, words));
+      var monitor =
+          new DisconnectMonitor(
+              files,
+              new LaneSettings(VENUE, 1, 5000, 10_000_000),
+              book.getControls(),
+              new RegistrationGate(),
+              submitter,
+              null,
+              Counters.createInMemory());
+      SessionRecord record = files.getSessionRecord(0);
+      record.publishDisconnectTimeout(100_000_000);
+      record.setCancelOnDisconnect(0, true);
+      record.publishHeartbeat(1);
+      EpochHistory history = EpochHistory.EMPTY.withEpoch(1, 1, 1);
+      monitor.setFinalHistory(history);
+      monitor.poll(1_000_000, 1, 0);
+      assertThat(book.getControls().getRegistrationStep(0)).isOne();
+
+      submitter.reset();
+      monitor.resetRegistrations();
+      long nowMillis = 1;
+      while (nowMillis < 199) {
+        monitor.poll(++nowMillis * 1_000_000, 0, 0);
+      }
+      monitor.setFinalHistory(history.withEpoch(2, secondEpochFirstStep, 3).withEpoch(3, 2, 5));
+      while (book.getControls().getDisconnectTimeoutNanos(0) != 0 && nowMillis < 1000) {
+        monitor.poll(++nowMillis * 1_000_000, 3, 1);
+      }
+
+      assertThat(nowMillis).isEqualTo(expectedCancelMillis);
+    }
+  }
+
+  private static boolean applySteps(OrderBook book, long[] words) {
+    for (int index = 0; index < words.length; index += 4) {
+      book.apply(words[index], words[index + 1], words[index + 2], words[index + 3]);
+      book.commit();
+    }
+    return true;
   }
 }
