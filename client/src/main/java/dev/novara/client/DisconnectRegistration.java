@@ -112,6 +112,7 @@ final class DisconnectRegistration {
       }
       releasedFirms.clear();
     }
+    restoreRetainedFirms();
     record.publishHeartbeat(startNanos);
     if (isRegistered && hasExpired(clock.nanoTime())) {
       publishRequest(enabledFirms);
@@ -213,6 +214,17 @@ final class DisconnectRegistration {
       firmSet.set(firm);
     }
     return firmSet;
+  }
+
+  /** The repair of a damaged lane file erases them, and they have no request id that shows it. */
+  private void restoreRetainedFirms() {
+    for (int firm = retainedFirms.nextSetBit(0);
+        firm >= 0;
+        firm = retainedFirms.nextSetBit(firm + 1)) {
+      if (!record.isHeartbeatForFirm(firm)) {
+        record.markFirmReleased(firm);
+      }
+    }
   }
 
   private void releaseFirm(int firm) {

@@ -445,6 +445,22 @@ final class LaneClientTest extends MakerTakerFixture {
   }
 
   @Test
+  void retainedFirmKeepsItsOrdersAfterItsSessionRecordIsErased() {
+    LaneClient client = maker.getClient();
+    client.setCancelOnDisconnect(Duration.ofNanos(2L * FINALITY_BOUND_NANOS), 0);
+    confirmRegistration();
+    send(maker, createOrder(1, SELL));
+    client.retainCancelOnDisconnect(0);
+    long lastStep = venue.log.getLastStep();
+
+    venue.getEventFiles().getSessionRecord(0).clearFirms();
+    runTicks(10 * BOUND_TICKS, maker);
+
+    assertThat(venue.log.getRestingOrderCount()).isOne();
+    assertThat(venue.log.getLastStep()).isEqualTo(lastStep);
+  }
+
+  @Test
   void heartbeatWithoutAPollKeepsTheOrders() {
     maker.getClient().setCancelOnDisconnect(Duration.ofNanos(FINALITY_BOUND_NANOS), 0);
     confirmRegistration();
