@@ -9,7 +9,7 @@
   is unchanged. If a new epoch's feed shows a cancel or a takeover, it also gives the session thread 1 s to read the end of the input. Heartbeats resume 0.5 s before a running timeout would end.
   A renewal that is logged all the same ends no takeover, unless its session outlives that second. A registration of another program is inherited whenever the firm has no session and no pending cancel.
 - **Cost:** After a stall with a failover and a cancel by the venue, a surviving session's first order was accepted after 1.07 s instead of 0.06 s.
-- **Later:** A stall of under 3 s needed [another fix](short-stall-changes-registration.md).
+- **Later:** A stall of under 3 s needed [another fix](short-stall-changes-registration.md), and heartbeats now [resume at once](second-stall-cancels-orders.md).
 - **Test:** `CancelOnDisconnectTest.aRenewalForAnEndedSessionDoesNotEndAnotherProgramsRegistration` and `GatewayRestartTest.aResumedGatewayRenewsNoRegistrationOfAnEndedSession`, which failed before the fix,
   and `RegistrationTrackerTest.anUnverifiedRenewalEndsATakeoverOnlyIfItsSessionStillRuns`.
 - **Reproduction:** Rebuilt on real processes. Its one run on 0a17f885 showed the renewal, but neither the end of the registration nor the cancel. With the fix the gateway logs no step for the ended session.

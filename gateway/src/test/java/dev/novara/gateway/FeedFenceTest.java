@@ -39,7 +39,14 @@ final class FeedFenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 2400, false", "true, 2600, true", "true, 3100, false", "false, 2600, false"})
+  @CsvSource({
+    "true, 0, true",
+    "true, 1300, true",
+    "true, 2400, true",
+    "true, 2600, true",
+    "true, 3100, false",
+    "false, 2600, false"
+  })
   void aWaitForTheFenceEndsBeforeARegistrationTimesOut(
       boolean needsHeartbeats, long silentMillis, boolean isDue) {
     var deferral = new DeferredRegistration(1, 0, needsHeartbeats);
