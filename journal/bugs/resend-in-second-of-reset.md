@@ -5,6 +5,7 @@
 - **Cause:** An OrigSendingTime that equals the reset's time counted as before the reset.
 - **Fix:** Such an order is new if it fills a gap in the new sequence numbers. The same holds if only OrigSendingTime is in whole seconds. It costs nothing.
 - **Correction:** An independent model tester of the fix found that an order from before the reset was executed again if it only waited behind a gap. `anOrderOfTheTimeOfAResetThatWaitsBehindAGapIsNotExecutedAgain` failed before that was excluded.
-  One that a firm sends in place of a missing number equals a new order.
+  The next tester found that this also excluded a missing order behind a garbled resend. The buffer now records which messages were missing; `aMissingOrderOfTheTimeOfAResetIsNewAlsoBehindAGarbledResend` failed before that.
+- **Remainder:** An order from before the reset that has the reset's time and a missing number equals a new order. See also [a restart](resend-after-reset-and-restart.md).
 - **Test:** `ResentOrderTest.anOrderOfTheTimeOfAResetThatFillsAGapIsNew`, which failed before the fix.
 - **Reproduction:** It passes.

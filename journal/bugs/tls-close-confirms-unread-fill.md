@@ -6,8 +6,10 @@
 - **Fix:** The gateway waits for the end of the TCP connection. A close after a Logout whose gap timed out confirms nothing, because those 2 s are also a usual timeout of engines.
 - **Failed attempt:** One more read of the TCP socket. An independent model tester of that fix showed two faults: TLS 1.2 consumes the reset when it writes its own alert, and TLS shuts the input down after a close without an alert,
   which then confirmed nothing. `MonitoredSocket` now records both below TLS.
-- **Cost:** An engine that ignores the TestRequest and closes with the gateway's own TLS alert unread gets flagged repeats after a reset.
-- **Remainder:** An engine that discards its input or half-closes in that interval sends the same segments as one that has read the Logout. So does one whose input is still in the network.
+- **Correction:** The next tester lost 99-190 of 300 fills with QuickFIX for C++, a slow application and `LogoutTimeout=1`. That engine sends a FIN before its reset, and only a write then shows the reset.
+  The gateway now writes one urgent byte 2 ms after the FIN. `aResetThatFollowsTheFinConfirmsNothing` failed before that.
+- **Cost:** An engine that ignores the TestRequest gets flagged repeats after a sequence reset, if it ends TLS 1.2 with an alert and does not wait for the gateway's.
+- **Remainder:** An engine that discards its input in that interval, or closes over 2 ms after its FIN, sends the same segments as one that has read the Logout. So does one whose input is still in the network.
   Without the rule, each firm that follows 0.4.0's manual and answers nothing after its Logout would get its last fills twice. `aCloseThatDiscardsTheOutputConfirmsNothing` is expected to fail.
 - **Test:** `LogoutCloseTest.aResetThatFollowsTheEndOfTlsConfirmsNothing` and `ReportDeliveryTest.aCloseAfterALogoutWhoseGapTimedOutConfirmsNothing`, which failed before the fix.
 - **Reproduction:** It passes.

@@ -46,7 +46,7 @@ final class Connection implements Responder {
   private final StringBuilder stagedOutput = new StringBuilder();
   private int processedInputCount;
   private boolean isDisconnected;
-  private boolean isCloseAwaited;
+  private volatile boolean isCloseAwaited;
   private volatile long closeDeadlineNanos;
   private volatile boolean isClosedInReply;
   private volatile boolean isInputRefused;

@@ -200,6 +200,7 @@ final class FixAcceptor implements AutoCloseable {
         throw new ProtocolException("the lane of firm " + logon.firm() + " is not available");
       }
       var connection = new Connection(socket, tlsSocket);
+      socket.setEndCondition(connection::isCloseAwaited);
       addConnection(connection, logon);
       removeUnauthenticatedSocket(socket);
       serveSession(connection, logon, socket, input);

@@ -21,9 +21,11 @@ final class GapBuffer {
   /** How long a gap may remain unchanged before its messages are requested again. */
   static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private record BufferedMessage(String text, boolean wasMissing) {}
+
   private final SessionStore store;
   private final NanoClock clock;
-  private final TreeMap<Integer, String> textsByNumber = new TreeMap<>();
+  private final TreeMap<Integer, BufferedMessage> messagesByNumber = new TreeMap<>();
 
   /** The last missing number when the latest ResendRequest was sent. */
   private int requestedNumber;
@@ -31,8 +33,8 @@ final class GapBuffer {
   /** The highest number that arrived after a gap. */
   private int highestNumber;
 
-  /** The number of the last message that has left this buffer. */
-  private int removedNumber;
+  /** The number of the last message that has left this buffer and was never missing. */
+  private int inOrderNumber;
 
   // The first missing number, and since when it has been missing or requested.
   private int missingNumber;
@@ -45,9 +47,11 @@ final class GapBuffer {
 
   /** Keeps {@code message}, or only its {@code number} if it is null, until the gap is filled. */
   void addMessage(int number, @Nullable Message message) {
+    boolean wasMissing = number <= highestNumber;
     highestNumber = Math.max(highestNumber, number);
-    if (textsByNumber.size() < MAX_MESSAGE_COUNT) {
-      textsByNumber.put(number, message == null ? PROCESSED : message.toRawString());
+    if (messagesByNumber.size() < MAX_MESSAGE_COUNT) {
+      String text = message == null ? PROCESSED : message.toRawString();
+      messagesByNumber.put(number, new BufferedMessage(text, wasMissing));
     }
   }
 
@@ -62,11 +66,9 @@ final class GapBuffer {
     return true;
   }
 
-  /**
-   * Returns whether the message that is being processed fills a gap, and did not wait behind one.
-   */
+  /** Returns whether the message that is being processed arrived after a later one. */
   boolean isExpectedMessageMissing() {
-    return hasGap() && store.getNextTargetMsgSeqNum() != removedNumber;
+    return hasGap() && store.getNextTargetMsgSeqNum() != inOrderNumber;
   }
 
   private boolean hasGap() {
@@ -90,12 +92,13 @@ final class GapBuffer {
 
   /** Removes and returns the message with the expected sequence number, or null. */
   @Nullable Message removeNextMessage() {
-    while (!textsByNumber.isEmpty() && textsByNumber.firstKey() <= store.getNextTargetMsgSeqNum()) {
-      var entry = textsByNumber.pollFirstEntry();
+    while (!messagesByNumber.isEmpty()
+        && messagesByNumber.firstKey() <= store.getNextTargetMsgSeqNum()) {
+      var entry = messagesByNumber.pollFirstEntry();
       if (entry.getKey() == store.getNextTargetMsgSeqNum()) {
-        if (!entry.getValue().equals(PROCESSED)) {
-          removedNumber = entry.getKey();
-          return Objects.requireNonNull(MessageReader.parseMessage(entry.getValue()));
+        if (!entry.getValue().text().equals(PROCESSED)) {
+          inOrderNumber = entry.getValue().wasMissing() ? 0 : entry.getKey();
+          return Objects.requireNonNull(MessageReader.parseMessage(entry.getValue().text()));
         }
         store.incrNextTargetMsgSeqNum();
       }
@@ -104,10 +107,10 @@ final class GapBuffer {
   }
 
   void clear() {
-    textsByNumber.clear();
+    messagesByNumber.clear();
     requestedNumber = 0;
     highestNumber = 0;
-    removedNumber = 0;
+    inOrderNumber = 0;
     missingNumber = 0;
   }
 }

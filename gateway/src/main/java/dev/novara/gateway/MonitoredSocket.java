@@ -7,6 +7,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * A TCP socket that records how its peer ended the connection. The TLS socket above it hides that:
@@ -25,8 +27,17 @@ final class MonitoredSocket extends Socket {
     }
   }
 
+  /** A peer that shuts its socket down and then closes it sends its reset right after the FIN. */
+  private static final long RESET_DELAY_NANOS = 2_000_000;
+
+  private volatile BooleanSupplier isEndAwaited = () -> false;
   private volatile boolean hasFailed;
   private volatile boolean hasOrderlyEnd;
+
+  /** An end is examined, and can be orderly, only while {@code condition} holds. */
+  void setEndCondition(BooleanSupplier condition) {
+    isEndAwaited = condition;
+  }
 
   /**
    * Returns whether the input ends without more bytes or a reset. It blocks until that is known.
@@ -39,6 +50,17 @@ final class MonitoredSocket extends Socket {
     }
   }
 
+  /** After a FIN, only a write reports a reset. An urgent byte is no part of the TLS stream. */
+  private void checkReset() {
+    try {
+      TimeUnit.NANOSECONDS.sleep(RESET_DELAY_NANOS);
+      sendUrgentData(0);
+      hasOrderlyEnd = true;
+    } catch (IOException | InterruptedException _) {
+      hasFailed = true;
+    }
+  }
+
   @Override
   public InputStream getInputStream() throws IOException {
     return new FilterInputStream(super.getInputStream()) {
@@ -46,8 +68,8 @@ final class MonitoredSocket extends Socket {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         try {
           int byteCount = in.read(bytes, offset, length);
-          if (byteCount < 0 && !hasFailed) {
-            hasOrderlyEnd = true;
+          if (byteCount < 0 && !hasFailed && !hasOrderlyEnd && isEndAwaited.getAsBoolean()) {
+            checkReset();
           }
           return byteCount;
         } catch (IOException exception) {

@@ -30,12 +30,16 @@ final class LogoutCloseTest {
   private static SSLContext firmContext;
 
   /** The end of TLS sends only its alert. */
-  private final Socket firmSocket =
-      new Socket() {
-        @Override
-        public void shutdownOutput() {}
-      };
+  private static final class FirmSocket extends Socket {
+    @Override
+    public void shutdownOutput() {}
 
+    void sendFin() throws IOException {
+      super.shutdownOutput();
+    }
+  }
+
+  private final FirmSocket firmSocket = new FirmSocket();
   private long nowNanos;
   private final Connection connection = new Connection(new Socket(), null, () -> nowNanos);
   private MonitoredSocket gatewaySocket;
@@ -62,8 +66,9 @@ final class LogoutCloseTest {
     CloseHelper.closeAll(firmSocket, gatewaySocket);
   }
 
+  /** TLS 1.2 answers an alert with its own, which a closed socket resets. */
   @ParameterizedTest
-  @CsvSource({"TLSv1.2, true", "TLSv1.2, false", "TLSv1.3, true", "TLSv1.3, false"})
+  @CsvSource({"TLSv1.2, false", "TLSv1.3, true", "TLSv1.3, false"})
   void aCloseAfterAllOutputWasReadConfirmsIt(String protocol, boolean sendsAlert) throws Exception {
     sendLogout(protocol);
     assertThat(firmTls.getInputStream().read()).isEqualTo(5);
@@ -86,6 +91,19 @@ final class LogoutCloseTest {
   void aResetThatFollowsTheEndOfTlsConfirmsNothing(String protocol) throws Exception {
     sendLogout(protocol);
     firmTls.shutdownOutput();
+    firmSocket.setSoLinger(true, 0);
+    assertThat(closeAndCheckConfirmation()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TLSv1.2, true", "TLSv1.2, false", "TLSv1.3, true", "TLSv1.3, false"})
+  void aResetThatFollowsTheFinConfirmsNothing(String protocol, boolean sendsAlert)
+      throws Exception {
+    sendLogout(protocol);
+    if (sendsAlert) {
+      firmTls.shutdownOutput();
+    }
+    firmSocket.sendFin();
     firmSocket.setSoLinger(true, 0);
     assertThat(closeAndCheckConfirmation()).isFalse();
   }
@@ -121,6 +139,7 @@ final class LogoutCloseTest {
     Thread.startVirtualThread(writer);
     firmTls.startHandshake();
     writer.get();
+    gatewaySocket.setEndCondition(connection::isCloseAwaited);
     connection.awaitClose();
     connection.disconnect();
     connection.prepareFlush().run();

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the OrigSendingTime of a resent order shows, on a manual monotonic clock. */
 final class ResentOrderTest {
@@ -61,6 +62,30 @@ final class ResentOrderTest {
     subject.logOn("34=1 141=Y 52=" + time, "35=A", "97=Y", "97=Y");
     subject.receive(ORDER + " 34=3 43=Y 122=" + time, "35=2 7=2");
     subject.receive("35=4 34=2 36=3 123=Y 43=Y 122=" + time, "150=I 39=2");
+  }
+
+  @Test
+  void aMissingOrderOfTheTimeOfAResetIsNewAlsoBehindAGarbledResend() throws Exception {
+    completeOrderAndDisconnect();
+    String time = formatTime(-1);
+    subject.logOn("34=1 141=Y 52=" + time, "35=A", "97=Y", "97=Y");
+    subject.receive("35=0 34=4 52=" + time, "35=2 7=2");
+    subject.receive(ORDER + " 34=3 43=Y 52=" + time + " 122=" + time);
+    subject.receive("35=4 34=2 36=3 123=Y 43=Y 52=" + time + " 122=" + time);
+    assertThat(subject.requests).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the store lacks the reset's time", withExceptions = AssertionError.class)
+  void anOrderFromBeforeAResetIsNotExecutedAgainAfterARestart() throws Exception {
+    completeOrderAndDisconnect();
+    String firstTime = formatTime(-1);
+    String time = " 52=" + formatTime(0);
+    subject.logOn("34=1 141=Y" + time, "35=A", "97=Y", "97=Y");
+    subject.close();
+    openFirm();
+    subject.logOn("34=2" + time, "35=A");
+    subject.receive(ORDER + " 34=3 43=Y 122=" + firstTime + time, "150=I 39=2");
   }
 
   @Test

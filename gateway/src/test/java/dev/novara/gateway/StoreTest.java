@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class StoreTest {
   private static final Instrument INSTRUMENT = new Instrument("NOVARA", "EUR", BigDecimal.ONE);
@@ -201,6 +202,25 @@ final class StoreTest {
     tearValue(Files.readAllBytes(directory.resolve(LOG_FILE)), "b");
 
     assertOnlyFirstCommitIsRecovered(new byte[0]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-20, -8, -1})
+  void damageBeforeTheLastCommitsStoreIdIsRefused(int relativeOffset) throws Exception {
+    writeCommits("a", "b");
+    Path file = directory.resolve(LOG_FILE);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[new String(bytes, ISO_8859_1).lastIndexOf(",\"storeId\"") + relativeOffset] ^= 1;
+    Files.write(file, bytes);
+
+    assertThatThrownBy(this::openStore).hasMessageContaining("is damaged at byte");
+    assertThat(file).hasBinaryContent(bytes);
+  }
+
+  @Test
+  @ExpectedToFail(value = "only that record shows a commit", withExceptions = AssertionError.class)
+  void damageToTheLastCommitsStoreIdIsRefused() throws Exception {
+    damageBeforeTheLastCommitsStoreIdIsRefused(3);
   }
 
   /** The cleaner moves the identity into the last file, which has no intact commit. */
