@@ -3,12 +3,14 @@ package dev.novara.replica.storage;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -58,8 +60,8 @@ public final class StoredLog {
 
   /**
    * Opens the log with its archive. A directory without metadata, such as a copy of an archive, is
-   * read as a set of archived files. Its history is that of the latest final step among them,
-   * except for incarnations that the files show as replaced.
+   * read as a set of archived files. Its history is that of the latest final step among them, and
+   * it is refused if the files show that history as replaced.
    */
   public static StoredLog openWithArchive(Disk disk) {
     if (ReplicaMetadata.readCopies(disk) != null) {
@@ -338,33 +340,35 @@ public final class StoredLog {
 
   /** Returns a directory with the segment that holds the latest final step, or {@code fallback}. */
   private static Disk findNewestSegment(List<StoredFile> files, Disk fallback) {
-    record Ends(Disk disk, LogPosition finalEnd, LogPosition end, List<Long> incarnations) {}
+    record Ends(StoredFile file, LogPosition finalEnd, LogPosition end, long incarnation) {}
     // Epochs do not order the histories of two restores, but the times of their steps do.
     Comparator<LogPosition> order =
         Comparator.comparingLong(LogPosition::lastTimeMicros)
             .thenComparingInt(LogPosition::epoch)
             .thenComparingLong(LogPosition::blockIndex);
-    List<Ends> segments =
-        files.stream()
-            .filter(StoredFile::isSegment)
-            .map(file -> new StoredLog(file.openAsDirectory()))
-            .filter(log -> !log.chain.segments().isEmpty())
-            .map(
-                log -> {
-                  LogPosition finalEnd = log.findFinalEnd();
-                  return new Ends(
-                      log.disk, finalEnd, log.findEnd(), log.listIncarnations(finalEnd));
-                })
-            .toList();
+    var segments = new ArrayList<Ends>();
     var replacedIncarnations = new HashSet<Long>();
-    for (Ends ends : segments) {
-      replacedIncarnations.addAll(ends.incarnations.subList(0, ends.incarnations.size() - 1));
+    for (StoredFile file : files.stream().filter(StoredFile::isSegment).toList()) {
+      var log = new StoredLog(file.openAsDirectory());
+      if (!log.chain.segments().isEmpty()) {
+        LogPosition finalEnd = log.findFinalEnd();
+        List<Long> incarnations = log.listIncarnations(finalEnd);
+        replacedIncarnations.addAll(incarnations.subList(0, incarnations.size() - 1));
+        segments.add(new Ends(file, finalEnd, log.findEnd(), incarnations.getLast()));
+      }
     }
-    return segments.stream()
-        .filter(ends -> !replacedIncarnations.contains(ends.incarnations.getLast()))
-        .max(Comparator.comparing(Ends::finalEnd, order).thenComparing(Ends::end, order))
-        .map(Ends::disk)
-        .orElse(fallback);
+    if (segments.isEmpty()) {
+      return fallback;
+    }
+    Ends newest =
+        Collections.max(
+            segments, Comparator.comparing(Ends::finalEnd, order).thenComparing(Ends::end, order));
+    if (replacedIncarnations.contains(newest.incarnation)) {
+      throw new NovaraException(
+          "the files hold two histories: %s has the latest step time, but others show that a restore or forced election replaced its history; move the files of the abandoned one away"
+              .formatted(newest.file.getLocation()));
+    }
+    return newest.file.openAsDirectory();
   }
 
   /** Returns the ids of the incarnations through {@code end}, oldest first. It is never empty. */

@@ -380,20 +380,26 @@ final class LogArchiveTest {
     assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isNotEmpty();
   }
 
+  /** Its clock was ahead, or it has continued beside a rehearsed restore. */
   @ParameterizedTest
-  @CsvSource({
-    // The generations of the epochs of each history, and the time of the lost one's last step.
-    "0 0, 0 1, 9000",
-    "0 1 1, 0 1 2, 9000",
-    "0 0, 0 1 2, 9000",
-    // A second restore of the first backup has a lower generation than the history that it
-    // replaces.
-    "0 1 2, 0 1, 2000"
-  })
+  @CsvSource({"0 0, 0 1", "0 1 1, 0 1 2", "0 0, 0 1 2"})
+  void copyOfAnArchiveIsRefusedIfAReplacedHistoryHasLaterTimes(
+      String replacedGenerations, String generations) {
+    SortedMap<String, byte[]> files = createArchive(replacedGenerations, 1, 9000);
+    files.putAll(createArchive(generations, 1, 5000));
+
+    assertThatThrownBy(() -> StoredLog.openWithArchive(StoredBytes.createDisk(files)))
+        .hasMessageContaining("two histories");
+  }
+
+  /**
+   * A second restore of the first backup has a lower generation than the history that it replaces.
+   */
+  @ParameterizedTest
+  @CsvSource({"0 0, 0 1, 1", "0 1 2, 0 1, 2"})
   void copyOfAnArchiveSelectsTheRestoredHistory(
-      String lostGenerations, String generations, long lostTimeMicros) {
-    int lostEpochId = lostTimeMicros < 5000 ? 2 : 1;
-    SortedMap<String, byte[]> files = createArchive(lostGenerations, lostEpochId, lostTimeMicros);
+      String lostGenerations, String generations, int lostEpochId) {
+    SortedMap<String, byte[]> files = createArchive(lostGenerations, lostEpochId, 2000);
     files.putAll(createArchive(generations, 1, 5000));
 
     assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findEnd().lastTimeMicros())
