@@ -122,7 +122,7 @@ final class LaneCommand {
   private static void endGrant(ClusterConfig config, LaneOptions options) {
     LaneGrant current = LaneGrant.read(config.keyDirectory(), options.lane);
     LaneGrant grant =
-        current != null ? current : openGrants(config).recoverEndedGrant(options.lane);
+        current != null ? current : LaneGrant.readEnded(config.keyDirectory(), options.lane);
     if (grant == null) {
       throw new NovaraException("lane " + options.lane + " is not granted on this host");
     }
@@ -150,7 +150,7 @@ final class LaneCommand {
               .formatted(grant.lane(), outcome, exception.getMessage()),
           exception);
     }
-    grant.markRevoked(config.keyDirectory());
+    grant.deleteEnded(config.keyDirectory());
   }
 
   /** Waits until no sequencer of this host maps a replaced file of the lane. */

@@ -22,9 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The record that a lane belongs to a user of this host. It is the properties file {@code
- * laneN.grant} in the key directory, which unlike the lane directory outlives a reboot. A
- * revocation leaves that file empty, so that a copy of the directory overwrites an older one's
- * grant.
+ * laneN.grant} in the key directory, which unlike the lane directory outlives a reboot.
  *
  * @param firms the user's own firms, which are the only ones that may exist on the lane
  */
@@ -46,17 +44,9 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     return readFile(getEndedPath(keyDirectory, lane), lane);
   }
 
-  /** Returns the last grant whose revocation was completed in {@code keyDirectory}, or null. */
-  static @Nullable LaneGrant readRevoked(Path keyDirectory, int lane) {
-    return readFile(getRevokedPath(keyDirectory, lane), lane);
-  }
-
   private static @Nullable LaneGrant readFile(Path path, int lane) {
     try {
       Properties properties = loadProperties(path);
-      if (properties.isEmpty()) {
-        return null;
-      }
       int version = Integer.parseInt(properties.getProperty("version", ""));
       if (version != VERSION) {
         throw new UnsupportedVersionException(path.toString(), version, VERSION);
@@ -87,6 +77,12 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
   /** Creates or replaces the file, atomically and durably. */
   void write(Path keyDirectory) throws IOException {
     writeFile(keyDirectory, getPath(keyDirectory, lane), new Properties());
+    if (isRevoked(keyDirectory)) {
+      // Unlike a deletion, an empty file overwrites the record in an older copy of keyDirectory.
+      Path emptyFile = Files.createTempFile(keyDirectory, ".", ".tmp");
+      Files.move(emptyFile, getRevokedPath(keyDirectory, lane), ATOMIC_MOVE);
+      syncDirectory(keyDirectory);
+    }
   }
 
   private void writeFile(Path keyDirectory, Path path, Properties properties) throws IOException {
@@ -104,21 +100,25 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
 
   /** Returns whether the lane still has a grant, without the allocations of {@link #read}. */
   boolean hasFile(Path keyDirectory) {
-    return getPath(keyDirectory, lane).toFile().length() > 0;
+    return Files.exists(getPath(keyDirectory, lane));
+  }
+
+  /**
+   * Returns whether the lane's last change was a revocation. The grant's file exists nevertheless
+   * if a newer key directory was copied onto {@code keyDirectory}.
+   */
+  boolean isRevoked(Path keyDirectory) throws IOException {
+    try {
+      return Files.size(getRevokedPath(keyDirectory, lane)) > 0;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   void markEnded(Path keyDirectory) throws IOException {
-    if (hasFile(keyDirectory)) {
-      Files.move(getPath(keyDirectory, lane), getEndedPath(keyDirectory, lane), ATOMIC_MOVE);
-    }
-    Path emptyFile = Files.createTempFile(keyDirectory, ".", ".tmp");
-    Files.move(emptyFile, getPath(keyDirectory, lane), ATOMIC_MOVE);
+    writeFile(keyDirectory, getRevokedPath(keyDirectory, lane), new Properties());
+    Files.move(getPath(keyDirectory, lane), getEndedPath(keyDirectory, lane), ATOMIC_MOVE);
     syncDirectory(keyDirectory);
-  }
-
-  /** Records this grant as ended, with an incomplete revocation. */
-  void writeEnded(Path keyDirectory) throws IOException {
-    writeFile(keyDirectory, getEndedPath(keyDirectory, lane), new Properties());
   }
 
   /** Records in the file of this ended grant that its user's key is revoked. */
@@ -143,14 +143,14 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     }
   }
 
-  /** Completes the revocation of an ended grant. Call it once its user has no access left. */
-  public void markRevoked(Path keyDirectory) {
+  /** Deletes the record of an ended grant. Call it once its user has no access left. */
+  public void deleteEnded(Path keyDirectory) {
     try {
-      Files.move(getEndedPath(keyDirectory, lane), getRevokedPath(keyDirectory, lane), ATOMIC_MOVE);
+      Files.deleteIfExists(getEndedPath(keyDirectory, lane));
       syncDirectory(keyDirectory);
     } catch (IOException exception) {
       throw IoErrors.createException(
-          "cannot rename " + getEndedPath(keyDirectory, lane), exception);
+          "cannot delete " + getEndedPath(keyDirectory, lane), exception);
     }
   }
 

@@ -29,7 +29,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
-import org.jspecify.annotations.Nullable;
 
 /** Gives the user of each {@link LaneGrant} of this host access to that lane's files and key. */
 public final class LaneGrants {
@@ -151,9 +150,18 @@ public final class LaneGrants {
     try (var _ = lockGrant(laneDirectory, grant, LaneGrants::acquireStartLock)) {
       boolean isCurrent = grant.equals(LaneGrant.read(keyDirectory, grant.lane()));
       if (isCurrent) {
+        checkNotRevoked(keyDirectory, grant);
         restoreGrant(keyDirectory, laneDirectory, grant, userId);
       }
       return isCurrent;
+    }
+  }
+
+  private static void checkNotRevoked(Path keyDirectory, LaneGrant grant) throws IOException {
+    if (grant.isRevoked(keyDirectory)) {
+      throw new NovaraException(
+          "%s gets no access to new files of lane %d, because %s records both a grant and a revocation; run 'novara lane revoke', or repeat 'novara lane grant'"
+              .formatted(grant.userName(), grant.lane(), keyDirectory));
     }
   }
 
@@ -207,6 +215,7 @@ public final class LaneGrants {
   public void reapplyGrant(LaneGrant grant) {
     try (var _ = lockAllGrants()) {
       if (grant.equals(LaneGrant.read(keyDirectory, grant.lane()))) {
+        checkNotRevoked(keyDirectory, grant);
         setAccess(grant, true, true);
       }
     } catch (IOException exception) {
@@ -239,7 +248,9 @@ public final class LaneGrants {
               .anyMatch(other -> other.userId() == grant.userId());
       List<Path> directories = listPreparedDirectories();
       removeAccess(grant, directories, hasOtherLane, locks);
-      grant.markEnded(keyDirectory);
+      if (grant.hasFile(keyDirectory)) {
+        grant.markEnded(keyDirectory);
+      }
       // A start that has prepared its directory meanwhile can have read the grant before its end.
       List<Path> newDirectories =
           listPreparedDirectories().stream().filter(path -> !directories.contains(path)).toList();
@@ -251,30 +262,6 @@ public final class LaneGrants {
     } finally {
       CloseHelper.closeAll(locks);
     }
-  }
-
-  /**
-   * Returns the lane's ended grant whose revocation is incomplete on this host, or null. A copy of
-   * another host's key directory can record it as complete; this corrects that record.
-   */
-  public @Nullable LaneGrant recoverEndedGrant(int lane) {
-    LaneGrant ended = LaneGrant.readEnded(keyDirectory, lane);
-    LaneGrant revoked = ended == null ? LaneGrant.readRevoked(keyDirectory, lane) : null;
-    if (revoked == null) {
-      return ended;
-    }
-    try {
-      for (Path directory : listPreparedDirectories()) {
-        Path path = LaneDirectory.getLanePath(directory, lane, "requests");
-        if (AccessControlLists.getUserPermissions(path, revoked.userId()) != NONE) {
-          revoked.writeEnded(keyDirectory);
-          return revoked;
-        }
-      }
-    } catch (IOException exception) {
-      throw IoErrors.createException("cannot revoke lane " + lane, exception);
-    }
-    return null;
   }
 
   /** Excludes other commands, also for other lanes: a user's grants share list entries. */

@@ -112,13 +112,39 @@ class LaneFileReplacementTest {
     Path copy = Files.createDirectory(root.resolve("copy"));
     copyKeyFiles(copy);
     grants.removeGrant(grant);
-    grant.markRevoked(root.resolve("keys"));
+    copyKeyFiles(copy);
+
+    LaneGrants.restoreGrants(copy, directory, 2);
+    assertThatThrownBy(() -> new LaneGrants(copy, List.of(directory)).reapplyGrant(grant))
+        .hasMessageContaining("both a grant and a revocation");
+
+    assertThat(getUserPermissions(directory.resolve("lane-1.requests"), grant.userId())).isZero();
+    assertThat(getUserPermissions(copy.resolve("lane1.key"), grant.userId())).isZero();
+  }
+
+  @Test
+  void copiedRevocationKeepsAnotherHostsRecordOfItsGrant() throws IOException {
+    Path otherKeys = Files.createDirectory(root.resolve("other"));
+    copyKeyFiles(otherKeys);
+    grants.removeGrant(grant);
+
+    copyKeyFiles(otherKeys);
+
+    assertThat(LaneGrant.read(otherKeys, 1)).isEqualTo(grant);
+  }
+
+  @Test
+  void grantThatIsCopiedOverAnOlderRevocationIsRestored() throws IOException {
+    Path copy = Files.createDirectory(root.resolve("copy"));
+    grants.removeGrant(grant);
+    copyKeyFiles(copy);
+    grant.write(root.resolve("keys"));
     copyKeyFiles(copy);
 
     LaneGrants.restoreGrants(copy, directory, 2);
 
-    assertThat(getUserPermissions(directory.resolve("lane-1.requests"), grant.userId())).isZero();
-    assertThat(getUserPermissions(copy.resolve("lane1.key"), grant.userId())).isZero();
+    assertThat(getUserPermissions(directory.resolve("lane-1.requests"), grant.userId()))
+        .isEqualTo(AccessControlLists.READ_WRITE);
   }
 
   private void copyKeyFiles(Path target) throws IOException {
