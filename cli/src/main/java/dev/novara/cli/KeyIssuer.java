@@ -210,11 +210,17 @@ final class KeyIssuer {
     updateKeyFile();
   }
 
-  /** Logs the last revocation in this host's key directory, unless the replicas have it. */
+  /**
+   * Logs the last revocation if the log may lack it. After a restore, the replicas can have it only
+   * from their public file. A key step that is a time can be logged again without effect.
+   */
   void publishRevocation() {
-    long keyStep = findRecordedKeyStep();
+    long recordedKeyStep = findRecordedKeyStep();
     try (FeedQueries queries = access.openQueries()) {
-      if (queries.getKeyStep(holder) < keyStep) {
+      long replicaKeyStep = queries.getKeyStep(holder);
+      long keyStep = Math.max(recordedKeyStep, replicaKeyStep);
+      if (replicaKeyStep < keyStep
+          || (keyStep >= MIN_TIME_KEY_STEP && findFirstRestoredStep().isPresent())) {
         queryKeyStepsAfter(control.submitControl(createRevocation(keyStep)));
       }
     }

@@ -155,6 +155,27 @@ class RestoredKeysTest {
     }
   }
 
+  /** A replica that is down has only the log to learn the revocation from. */
+  @Test
+  void firmAddLogsARevocationThatTheReplicasHaveOnlyFromThePublicFile() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    KeyDirectory.open(directory.resolve("data/keys")).issueKeys(List.of(Principal.ofFirm(8)), 0);
+    restoreBackup();
+    Path oldKeyHost;
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("key confirm").assertSuccess();
+      oldKeyHost = copyKeyDirectory();
+      runCommand("key revoke --firm 8").assertSuccess();
+      runCommand("firm add --firm 8").assertSuccess();
+      cluster.stopInOrder();
+    }
+
+    try (var _ = LocalCluster.start(oldKeyHost, directory)) {
+      runNovara("book", "--key-of-firm=8", "-c", oldKeyHost).assertUserError("revoked");
+      runCommand("book --key-of-firm 8").assertSuccess();
+    }
+  }
+
   @Test
   void firmThatIsAddedAgainGetsNoKeyOfTheLostHistory() throws IOException {
     configFile = StoredCluster.VERSION_2.unpackFiles(directory);
