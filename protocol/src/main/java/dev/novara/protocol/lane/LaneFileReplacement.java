@@ -65,15 +65,27 @@ public final class LaneFileReplacement {
    * cannot prevent this: a sequencer attaches the lane once it can allocate their pages.
    */
   static void replaceFiles(Path directory, int lane) throws IOException {
-    try (LaneDirectory lanes = LaneDirectory.openAsClient(directory)) {
-      replaceFile(
-          LaneDirectory.getLanePath(directory, lane, "requests"),
-          LaneLayout.getSizeBytes(lanes.getControl().getSettings()));
-    }
+    replaceFile(getRequestPath(directory, lane), readRequestFileBytes(directory));
     linkEventFile(directory, lane);
     replaceFile(getEventPath(directory, lane), EventFiles.readLaneFileBytes(directory));
     replaceFile(LaneDirectory.getLanePath(directory, lane, "lock"), 0);
     completeReplacement(directory, lane);
+  }
+
+  /** Creates the lane's deleted files, because a revocation changes and links the old ones. */
+  static void createMissingFiles(Path directory, int lane) throws IOException {
+    if (Files.notExists(getRequestPath(directory, lane))) {
+      replaceFile(getRequestPath(directory, lane), readRequestFileBytes(directory));
+    }
+    if (Files.notExists(getEventPath(directory, lane))) {
+      replaceFile(getEventPath(directory, lane), EventFiles.readLaneFileBytes(directory));
+    }
+  }
+
+  private static long readRequestFileBytes(Path directory) {
+    try (LaneDirectory lanes = LaneDirectory.openAsClient(directory)) {
+      return LaneLayout.getSizeBytes(lanes.getControl().getSettings());
+    }
   }
 
   /** First completes an interrupted replacement, whose link is the only name of its old file. */
@@ -115,6 +127,10 @@ public final class LaneFileReplacement {
     } finally {
       Files.deleteIfExists(temporary);
     }
+  }
+
+  private static Path getRequestPath(Path directory, int lane) {
+    return LaneDirectory.getLanePath(directory, lane, "requests");
   }
 
   private static Path getEventPath(Path directory, int lane) {

@@ -278,6 +278,7 @@ public final class LaneGrants {
       // A sequencer could not open the new files of another user.
       PrivateDirectories.checkOwnership(directory);
       locks.add(lockGrant(directory, grant, ProcessLock::waitForLock));
+      LaneFileReplacement.createMissingFiles(directory, grant.lane());
     }
     setAccess(grant, false, hasOtherLane);
     for (Path directory : directories) {

@@ -155,6 +155,20 @@ class LaneFileReplacementTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lane-1.requests", "lane-1.events"})
+  void revocationReplacesADeletedFile(String fileName) throws IOException {
+    Path path = directory.resolve(fileName);
+    long sizeBytes = Files.size(path);
+    Files.delete(path);
+
+    grants.removeGrant(grant);
+
+    assertThat(path).hasSize(sizeBytes);
+    assertThat(replacement.consumeReplacement()).isTrue();
+    assertThat(LaneGrant.read(root.resolve("keys"), 1)).isNull();
+  }
+
   @Test
   void revocationCreatesANewPrivateLockFile() throws IOException {
     Path lockPath = directory.resolve("lane-1.lock");
