@@ -9,7 +9,9 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.PageCache;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -22,6 +24,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +141,9 @@ public final class FileSystemDisk implements Disk {
           .toList();
     } catch (IOException exception) {
       throw translateException("list", directory, exception);
+    } catch (UncheckedIOException exception) {
+      // The stream wraps a failure to read or close the directory.
+      throw translateException("list", directory, Objects.requireNonNull(exception.getCause()));
     }
   }
 
@@ -149,7 +155,7 @@ public final class FileSystemDisk implements Disk {
         // A separate step, because open(2) creates the file even when it then refuses O_DIRECT.
         FileChannel.open(path, Set.of(CREATE_NEW, WRITE), FILE_PERMISSIONS).close();
       }
-      return new ChannelFile(path, openChannel(path, mode != Mode.READ));
+      return new ChannelFile(path, openChannel(path, mode != Mode.READ), mode);
     } catch (IOException exception) {
       throw translateException("open", path, exception);
     }
@@ -303,7 +309,21 @@ public final class FileSystemDisk implements Disk {
         IoErrors.formatMessage("cannot " + operation + " " + path, exception), exception);
   }
 
-  private record ChannelFile(Path path, FileChannel channel) implements File {
+  /** With {@link Mode#READ}, a failure loses no data, and Linux still releases the descriptor. */
+  static void closeChannel(Path path, Closeable channel, Mode mode) {
+    try {
+      channel.close();
+    } catch (IOException exception) {
+      NovaraException failure = translateException("close", path, exception);
+      if (mode != Mode.READ) {
+        throw failure;
+      }
+      System.getLogger(FileSystemDisk.class.getName())
+          .log(System.Logger.Level.WARNING, String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private record ChannelFile(Path path, FileChannel channel, Mode mode) implements File {
     @Override
     public long getSize() {
       try {
@@ -352,11 +372,7 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public void close() {
-      try {
-        channel.close();
-      } catch (IOException exception) {
-        throw translateException("close", path, exception);
-      }
+      closeChannel(path, channel, mode);
     }
   }
 }
