@@ -56,7 +56,7 @@ final class DiskTransfer implements AutoCloseable {
       snapshot =
           isForReplica
               ? directory.getSnapshots().openOldestFile(minBlockIndex)
-              : directory.getSnapshots().openNewestFile();
+              : directory.getSnapshots().openRecentFile(minBlockIndex);
     }
     if (snapshot != null && snapshot.getPrefix().position().blockIndex() < firstBlockIndex) {
       closeSnapshot();

@@ -24,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Byte 60 of the first page is in the prefix's block hash, and byte 1,000 is in the content. */
@@ -45,7 +46,11 @@ final class SnapshotMisreadTest {
   @BeforeEach
   void writeSnapshot() {
     new SplittableRandom(1).nextBytes(content);
-    try (SnapshotWriter writer = directory.getSnapshots().beginSnapshot(PREFIX)) {
+    storeSnapshot(PREFIX);
+  }
+
+  private void storeSnapshot(LogPrefix prefix) {
+    try (SnapshotWriter writer = directory.getSnapshots().beginSnapshot(prefix)) {
       writer.write(content, 0, content.length);
       while (!writer.writeNextChunk()) {
         Thread.onSpinWait();
@@ -127,10 +132,33 @@ final class SnapshotMisreadTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, false"})
+  void standbyGetsTheVerifiedSnapshotWhileItIsRecent(int newerCount, boolean isReused) {
+    byte[] originalMessages = transferSnapshot();
+    try (var abandoned = new DiskTransfer(directory, content.length, false)) {
+      assertThat(abandoned.openSnapshot(1, true)).isTrue();
+    }
+    for (long index = 1; index <= newerCount; index++) {
+      storeSnapshot(
+          new LogPrefix(
+              new LogPosition(5 + index, 9 + index, 1, BlockHash.ZERO, 0), PREFIX.history()));
+    }
+
+    byte[] messages = transferSnapshot(false);
+
+    assertThat(messages).isNotEmpty();
+    assertThat(Arrays.equals(messages, originalMessages)).isEqualTo(isReused);
+  }
+
   /** Returns the messages of the prefix and the content, or no bytes if the transfer is aborted. */
   private byte[] transferSnapshot() {
+    return transferSnapshot(true);
+  }
+
+  private byte[] transferSnapshot(boolean isForReplica) {
     var messages = new ByteArrayOutputStream();
-    try (var transfer = new DiskTransfer(directory, content.length, true)) {
+    try (var transfer = new DiskTransfer(directory, content.length, isForReplica)) {
       if (!transfer.openSnapshot(1, true)) {
         return new byte[0];
       }

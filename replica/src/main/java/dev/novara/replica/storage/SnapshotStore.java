@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotStore {
   private static final int MAX_UNREAD_COUNT = 4;
+  private static final int RECENT_SNAPSHOT_COUNT = 3;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   /**
@@ -69,6 +70,26 @@ public final class SnapshotStore {
   /** Opens the newest intact snapshot, or returns null. Verifying it reads the whole file. */
   public @Nullable SnapshotFile openNewestFile() {
     return listCandidates().openFirst(_ -> true, unreadPrefixes::remove);
+  }
+
+  /**
+   * As {@link #openNewestFile}, but prefers a recent one that includes {@code blockIndex} and is
+   * already verified. On a slow disk, a newer one can exist by the end of each verification.
+   */
+  public @Nullable SnapshotFile openRecentFile(long blockIndex) {
+    List<StoredFile> verifiedFiles =
+        listCandidates().files().stream()
+            .limit(RECENT_SNAPSHOT_COUNT)
+            .filter(file -> file.number() >= blockIndex && isUnread(file.number()))
+            .toList();
+    SnapshotFile verified =
+        new SnapshotCandidates(verifiedFiles, clusterId)
+            .openFirst(_ -> true, unreadPrefixes::remove);
+    return verified != null ? verified : openNewestFile();
+  }
+
+  private boolean isUnread(long blockIndex) {
+    return unreadPrefixes.stream().anyMatch(prefix -> prefix.position().blockIndex() == blockIndex);
   }
 
   /** As {@link #openNewestFile}, for the oldest one that includes {@code blockIndex}. */
