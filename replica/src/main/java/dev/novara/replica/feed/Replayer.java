@@ -61,7 +61,7 @@ final class Replayer implements Agent, AutoCloseable {
     return requestedReplay;
   }
 
-  /** Returns whether the thread is in a read of the archive, which can block indefinitely. */
+  /** Returns whether the thread reads or closes an archived file, which can block indefinitely. */
   boolean isReadingArchive() {
     return isReadingArchive;
   }
@@ -84,7 +84,7 @@ final class Replayer implements Agent, AutoCloseable {
     Replay replay = requestedReplay;
     if (replay == null) {
       if (follower != null && clock.nanoTime() - lastActiveNanos >= BOOK_RETENTION_NANOS) {
-        closeFollower();
+        closeIdleFollower();
       }
       return 0;
     }
@@ -194,6 +194,22 @@ final class Replayer implements Agent, AutoCloseable {
             Level.WARNING,
             "cannot replay from step " + replay.firstStep + ": " + cause.getMessage());
     replay.error = FeedError.PRUNED;
+  }
+
+  /** The close of an archived file can block as a read does, so it waits for any other access. */
+  private void closeIdleFollower() {
+    if (hasArchiveReader.getAsBoolean()) {
+      return;
+    }
+    isReadingArchive = true;
+    try {
+      // The server may have assigned a replay before isReadingArchive was set.
+      if (requestedReplay == null) {
+        closeFollower();
+      }
+    } finally {
+      isReadingArchive = false;
+    }
   }
 
   private void closeFollower() {

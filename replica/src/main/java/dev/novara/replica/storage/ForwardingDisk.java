@@ -18,6 +18,9 @@ public abstract class ForwardingDisk implements Disk {
   /** Runs before each flush of the file {@code name}. */
   protected void beforeFlush(String name) {}
 
+  /** Runs before each close of the file {@code name}. */
+  protected void beforeClose(String name) {}
+
   /** Flushes {@code file}, whose name is {@code name}. */
   protected void flushFile(String name, File file) {
     beforeFlush(name);
@@ -101,6 +104,7 @@ public abstract class ForwardingDisk implements Disk {
 
       @Override
       public void close() {
+        beforeClose(name);
         file.close();
       }
     };

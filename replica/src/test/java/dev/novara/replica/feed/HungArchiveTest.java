@@ -5,7 +5,13 @@ import static dev.novara.protocol.net.Principal.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.novara.protocol.runtime.AgentThreads;
+import dev.novara.protocol.runtime.CpuAffinity;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.YieldingIdleStrategy;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +52,11 @@ class HungArchiveTest extends FeedFixture {
     applyLog();
     // Every certificate then needs the vote of replica 0.
     replicas.subList(3, replicas.size()).forEach(ScriptedReplica::stop);
+  }
+
+  @AfterEach
+  void unblockArchive() {
+    replica.onArchiveAccess = () -> {};
   }
 
   @Test
@@ -91,6 +102,96 @@ class HungArchiveTest extends FeedFixture {
     runUntil(() -> !second.rows.isEmpty());
     runDuringArchiveAccess(
         () -> {}, () -> runDuringArchiveAccess(() -> {}, this::assertReplaysLog));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closeOfAnIdleReplayersArchivedFileBlocksNoReplayOfTheLog(boolean usesBothReplayers) {
+    RecordingSubscriber first = subscribe(OPERATOR, prunedStep, ALL);
+    runUntil(() -> first.rows.size() > 256);
+    if (usesBothReplayers) {
+      RecordingSubscriber second = subscribe(OPERATOR, 1, ALL);
+      runUntil(() -> !second.rows.isEmpty());
+      second.client.unsubscribe();
+    }
+    first.client.unsubscribe();
+    runUntil(() -> replica.getCounter(FeedAgents.CONNECTIONS_COUNTER) == 0);
+    runCycles(20);
+    runDuringArchiveAccess(() -> clock.advance(31_000_000_000L), this::assertReplaysLog);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the preceding snapshot is archived",
+      withExceptions = AssertionError.class)
+  void stepsBeforeTheOldestSnapshotOfTheLogNeedNoArchive() {
+    log.addRandomBlocks(30);
+    applyLog();
+    replica.directory.getLog().requestRoll();
+    runCycles(20);
+    log.addRandomBlocks(3);
+    applyLog();
+    long snapshotStep = log.getLastStep();
+    // As under load, the snapshot's segment holds later blocks too.
+    log.addRandomBlocks(300);
+    replica.flushBlocks(log);
+    openQueries(OPERATOR).requestSnapshot(0, snapshotStep);
+    runUntil(() -> replica.feed.getApplier().getSnapshotPosition().lastStep() == snapshotStep);
+    applyLog();
+    openQueries(OPERATOR).pruneSegments(0, snapshotStep);
+    while (replica.directory.getLog().isStepPruned(unprunedStep)) {
+      unprunedStep++;
+    }
+    var accessCount = new AtomicInteger();
+    replica.onArchiveAccess = accessCount::incrementAndGet;
+
+    assertReplaysLog();
+
+    assertThat(accessCount).as("archive accesses").hasValue(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "AgentThreads.close joins without a timeout",
+      withExceptions = AssertionError.class)
+  void shutdownDoesNotWaitIndefinitelyForAPrune() throws InterruptedException {
+    var accessStarted = new CompletableFuture<Boolean>();
+    var accessReleased = new CompletableFuture<Boolean>();
+    replica.onArchiveAccess =
+        () -> {
+          accessStarted.complete(true);
+          accessReleased.join();
+        };
+    var pruneAgent =
+        new Agent() {
+          @Override
+          public int doWork() {
+            int segmentCount = replica.directory.getArchive().copySegments(Long.MAX_VALUE);
+            accessStarted.completeExceptionally(new IllegalStateException("no archive access"));
+            return segmentCount;
+          }
+
+          @Override
+          public String roleName() {
+            return "feed-archive";
+          }
+        };
+    var threads = new AgentThreads();
+    threads.start(pruneAgent, YieldingIdleStrategy.INSTANCE, CpuAffinity.UNPINNED);
+    Thread closer = Thread.ofPlatform().unstarted(threads::close);
+    try {
+      accessStarted.join();
+      closer.start();
+      Thread.State state;
+      do {
+        state = closer.getState();
+      } while (state == Thread.State.RUNNABLE || state == Thread.State.BLOCKED);
+      assertThat(state).as("state of the closing thread").isNotEqualTo(Thread.State.WAITING);
+    } finally {
+      accessReleased.complete(true);
+      threads.close();
+      closer.join();
+    }
   }
 
   private void assertAnswersQueries() {

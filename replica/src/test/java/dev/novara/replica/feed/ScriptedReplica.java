@@ -90,6 +90,11 @@ final class ScriptedReplica implements VoterView {
                     onArchiveAccess.run();
                     return super.open(name, mode);
                   }
+
+                  @Override
+                  protected void beforeClose(String name) {
+                    onArchiveAccess.run();
+                  }
                 };
           }
         };
