@@ -97,6 +97,24 @@ The runs waited 0.2 to 98 s for their virtual CPUs; those over 10 s have a *. Th
 | 4 | 10.1M/s, 74.5%, 1,029, 17 µs, 0 | 9.11M/s, 76.9%, 2,691, 41 µs, 0 |
 | 5 | 7.71M/s, 80.4%, 1,309, 52 µs, 0 | 7.83M/s, 80.0%, 692, 40 µs, 0 |
 
+| Pair | 4f839d1 | 5b657ae |
+|---|---|---|
+| Warm-up | 6.85M/s, 82.3%, 2,875, 46 µs, 66,411 | 6.38M/s, 83.5%, 885, 55 µs, 25,851 |
+| 1 | 5.92M/s, 84.4%, 1,511, 202 µs, 153,444 | 6.10M/s, 83.6%, 1,928, 839 µs, 433,144 |
+| 2 | 8.67M/s, 77.7%, 377, 58 µs, 0 | 8.17M/s, 79.1%, 1,074, 51 µs, 63,366 |
+| 3 | 7.62M/s, 80.6%, 2,103, 140 µs, 7,014 | 6.61M/s, 82.9%, 689, 171 µs, 3,086 |
+| 4 | 5.97M/s, 84.4%, 1,203, 1,022 µs, 134,383 | 5.89M/s, 84.7%, 1,157, 149 µs, 88,551 |
+| 5 | 8.29M/s, 78.8%, 1,312, 40 µs, 0 | 6.61M/s, 83.0%, 1,388, 39 µs, 32,992 |
+
+| Pair | 4f839d1 | 6dc1849, which also checks retained firms in the client's poll |
+|---|---|---|
+| Warm-up | 5.99M/s, 84.4%, 1,474, 50 µs, 93,308 | 4.64M/s, 86.4%, 1,672, 1,181 µs, 1,049,396 |
+| 1 | 2.37M/s, 90.1%, 984, 88 µs, 2,814,351 | 3.30M/s, 89.5%, 1,223, 57 µs, 1,293,870 |
+| 2 | 3.92M/s, 87.8%, 2,321, 57 µs, 1,493,240 | 5.61M/s, 85.4%, 493, 76 µs, 24,961 |
+| 3 | 6.42M/s, 83.3%, 586, 54 µs, 5,171 | 5.56M/s, 85.4%, 952, 82 µs, 68,412 |
+| 4 | 6.75M/s, 82.6%, 880, 49 µs, 24,454 | 6.59M/s, 83.1%, 1,065, 43 µs, 2,112 |
+| 5 | 9.66M/s, 75.4%, 1,079, 41 µs, 0 | 5.99M/s, 84.5%, 1,604, 162 µs, 1,094 |
+
 ## The open of 0.4.0
 
 The flow of `open.toml`, with a burst of 4 s, of which the generator offered 38.8-39.9M/s. A step takes about 3.0 bytes. Commit `cfd1069`.
