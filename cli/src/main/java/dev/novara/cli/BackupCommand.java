@@ -46,7 +46,8 @@ final class BackupCommand implements Runnable {
     FileSystemDisk replica = directory.openDisk();
     ReplicaBackup.Finality finality = queryFinality(replica);
     ReplicaBackup.Contents contents =
-        ReplicaBackup.createBackup(replica, new FileSystemDisk(outputDirectory), finality);
+        ReplicaBackup.createBackup(
+            replica, FileSystemDisk.openBackupTarget(outputDirectory), finality);
     System.out.println(
         "Copied the log up to step " + contents.finalStep() + " to " + outputDirectory + ".");
   }

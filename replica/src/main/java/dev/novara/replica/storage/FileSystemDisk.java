@@ -44,12 +44,9 @@ public final class FileSystemDisk implements Disk {
       Set.of(LOCK_NAME, ARCHIVE_NAME, SPARE_ARCHIVE_NAME);
   private static final OpenOption DIRECT = loadDirectOption();
 
-  /** An existing directory may admit every user. The umask applies too. */
-  private static final FileAttribute<?> FILE_PERMISSIONS =
-      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----"));
-
   private final Path directory;
   private final boolean isDirectPreferred;
+  private final FileAttribute<?> filePermissions;
   private final BufferPool bufferPool = new BufferPool();
 
   /** Does not access the file system. */
@@ -58,8 +55,20 @@ public final class FileSystemDisk implements Disk {
   }
 
   FileSystemDisk(Path directory, boolean isDirectPreferred) {
+    this(directory, isDirectPreferred, "rw-rw-rw-");
+  }
+
+  /** The umask applies to {@code fileMode}. */
+  private FileSystemDisk(Path directory, boolean isDirectPreferred, String fileMode) {
     this.directory = directory.toAbsolutePath();
     this.isDirectPreferred = isDirectPreferred;
+    filePermissions =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(fileMode));
+  }
+
+  /** Its new files are closed to other users, whom an existing {@code directory} may admit. */
+  public static FileSystemDisk openBackupTarget(Path directory) {
+    return new FileSystemDisk(directory, true, "rw-rw----");
   }
 
   @Override
@@ -153,7 +162,7 @@ public final class FileSystemDisk implements Disk {
     try {
       if (mode == Mode.CREATE) {
         // A separate step, because open(2) creates the file even when it then refuses O_DIRECT.
-        FileChannel.open(path, Set.of(CREATE_NEW, WRITE), FILE_PERMISSIONS).close();
+        FileChannel.open(path, Set.of(CREATE_NEW, WRITE), filePermissions).close();
       }
       return new ChannelFile(path, openChannel(path, mode != Mode.READ), mode);
     } catch (IOException exception) {

@@ -32,8 +32,16 @@ class FileSystemDiskTest {
   @TempDir private Path path;
 
   @Test
-  void createsFilesWithoutPermissionsForOtherUsers() throws IOException {
+  void createsAReplicasFilesWithTheDefaultPermissions() throws IOException {
     new FileSystemDisk(path).open("file", Disk.Mode.CREATE).close();
+
+    assertThat(Files.getPosixFilePermissions(path.resolve("file")))
+        .isEqualTo(Files.getPosixFilePermissions(Files.createFile(path.resolve("reference"))));
+  }
+
+  @Test
+  void createsFilesWithoutPermissionsForOtherUsers() throws IOException {
+    FileSystemDisk.openBackupTarget(path).open("file", Disk.Mode.CREATE).close();
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path.resolve("file"))))
         .startsWith("rw-")
