@@ -8,7 +8,8 @@
   which then confirmed nothing. `MonitoredSocket` now records both below TLS.
 - **Correction:** The next tester lost 99-190 of 300 fills with QuickFIX for C++, a slow application and `LogoutTimeout=1`. That engine sends a FIN before its reset, and only a write then shows the reset.
   The gateway now writes one urgent byte 2 ms after the FIN. `aResetThatFollowsTheFinConfirmsNothing` failed before that.
-- **Cost:** An engine that ignores the TestRequest gets flagged repeats after a sequence reset, if it ends TLS 1.2 with an alert and does not wait for the gateway's.
+  A third tester found that this write always failed after the gateway's own alert. That alert is now delayed too, and serves as the write; `aCloseAfterBothAlertsConfirmsTheOutput` failed before that.
+- **Cost:** An engine that ignores the TestRequest gets flagged repeats if its Logon with a reset arrives within 2 ms of its close.
 - **Remainder:** An engine that discards its input in that interval, or closes over 2 ms after its FIN, sends the same segments as one that has read the Logout. So does one whose input is still in the network.
   Without the rule, each firm that follows 0.4.0's manual and answers nothing after its Logout would get its last fills twice. `aCloseThatDiscardsTheOutputConfirmsNothing` is expected to fail.
 - **Test:** `LogoutCloseTest.aResetThatFollowsTheEndOfTlsConfirmsNothing` and `ReportDeliveryTest.aCloseAfterALogoutWhoseGapTimedOutConfirmsNothing`, which failed before the fix.

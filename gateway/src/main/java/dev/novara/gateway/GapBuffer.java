@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
+import quickfix.field.OrigSendingTime;
 
 /**
  * The received messages that follow a sequence gap. QuickFIX/J never sees one early, because its
@@ -47,7 +48,11 @@ final class GapBuffer {
 
   /** Keeps {@code message}, or only its {@code number} if it is null, until the gap is filled. */
   void addMessage(int number, @Nullable Message message) {
-    boolean wasMissing = number <= highestNumber;
+    // A resend that replaces a buffered original is as certain as one of a missing message.
+    boolean isOriginal = message != null && !message.getHeader().isSetField(OrigSendingTime.FIELD);
+    BufferedMessage previous = messagesByNumber.get(number);
+    boolean wasMissing =
+        previous == null ? number <= highestNumber || isOriginal : previous.wasMissing();
     highestNumber = Math.max(highestNumber, number);
     if (messagesByNumber.size() < MAX_MESSAGE_COUNT) {
       String text = message == null ? PROCESSED : message.toRawString();

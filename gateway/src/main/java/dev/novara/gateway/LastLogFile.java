@@ -120,13 +120,13 @@ final class LastLogFile {
 
   /**
    * Each transaction has it once, except in store version 1. A firm's text has escaped quotes,
-   * except for a ClOrdID in a key, which is too short to hold it with a random cluster id. Either
-   * that id or the text before it may be damaged.
+   * except for a ClOrdID in a key, which is too short to hold it with a random cluster id. That id
+   * may be damaged.
    */
   private static Pattern createIdentityPattern(long clusterId) {
     return Pattern.compile(
-        "(?s:\\{\"version\":[0-9]+,\"clusterId\":.{%s}|%s),\"storeId\":(-?[0-9]{1,19}),\"commitCount\":([0-9]{1,18})[,}]"
-            .formatted(Long.toString(clusterId).length(), clusterId));
+        "(?s:\\{\"version\":[0-9]+,\"clusterId\":.{%s}),\"storeId\":(-?[0-9]{1,19}),\"commitCount\":([0-9]{1,18})[,}]"
+            .formatted(Long.toString(clusterId).length()));
   }
 
   private long findIntactCount(Pattern pattern) {

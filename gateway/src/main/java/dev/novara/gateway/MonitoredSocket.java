@@ -50,12 +50,17 @@ final class MonitoredSocket extends Socket {
     }
   }
 
-  /** After a FIN, only a write reports a reset. An urgent byte is no part of the TLS stream. */
-  private void checkReset() {
+  /**
+   * After a FIN, only a write reports a reset. That is the closing alert of TLS, which then shuts
+   * the output down, or else an urgent byte, which is no part of the TLS stream.
+   */
+  private void checkReset(boolean isFin) {
     try {
       TimeUnit.NANOSECONDS.sleep(RESET_DELAY_NANOS);
-      sendUrgentData(0);
-      hasOrderlyEnd = true;
+      if (isFin && !isOutputShutdown()) {
+        sendUrgentData(0);
+      }
+      hasOrderlyEnd = isFin;
     } catch (IOException | InterruptedException _) {
       hasFailed = true;
     }
@@ -68,8 +73,8 @@ final class MonitoredSocket extends Socket {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         try {
           int byteCount = in.read(bytes, offset, length);
-          if (byteCount < 0 && !hasFailed && !hasOrderlyEnd && isEndAwaited.getAsBoolean()) {
-            checkReset();
+          if (!hasFailed && !hasOrderlyEnd && isEndAwaited.getAsBoolean()) {
+            checkReset(byteCount < 0);
           }
           return byteCount;
         } catch (IOException exception) {

@@ -66,9 +66,21 @@ final class LogoutCloseTest {
     CloseHelper.closeAll(firmSocket, gatewaySocket);
   }
 
-  /** TLS 1.2 answers an alert with its own, which a closed socket resets. */
   @ParameterizedTest
-  @CsvSource({"TLSv1.2, false", "TLSv1.3, true", "TLSv1.3, false"})
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void aCloseAfterBothAlertsConfirmsTheOutput(String protocol) throws Exception {
+    sendLogout(protocol);
+    assertThat(firmTls.getInputStream().read()).isEqualTo(5);
+    firmTls.shutdownOutput();
+    assertThat(gatewayTls.getInputStream().read()).isNegative();
+    gatewayTls.shutdownOutput();
+    assertThat(firmTls.getInputStream().read()).isNegative();
+    firmSocket.close();
+    assertThat(gatewaySocket.waitForOrderlyEnd()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TLSv1.2, true", "TLSv1.2, false", "TLSv1.3, true", "TLSv1.3, false"})
   void aCloseAfterAllOutputWasReadConfirmsIt(String protocol, boolean sendsAlert) throws Exception {
     sendLogout(protocol);
     assertThat(firmTls.getInputStream().read()).isEqualTo(5);

@@ -55,12 +55,17 @@ final class ResentOrderTest {
     subject.receive(ORDER + " 43=Y 122=" + firstTime, "150=I 39=2");
   }
 
-  @Test
-  void anOrderOfTheTimeOfAResetThatWaitsBehindAGapIsNotExecutedAgain() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void anOrderOfTheTimeOfAResetThatWaitsBehindAGapIsNotExecutedAgain(boolean arrivesTwice)
+      throws Exception {
     completeOrderAndDisconnect();
     String time = formatTime(-1);
     subject.logOn("34=1 141=Y 52=" + time, "35=A", "97=Y", "97=Y");
     subject.receive(ORDER + " 34=3 43=Y 122=" + time, "35=2 7=2");
+    if (arrivesTwice) {
+      subject.receive(ORDER + " 34=3 43=Y 122=" + time);
+    }
     subject.receive("35=4 34=2 36=3 123=Y 43=Y 122=" + time, "150=I 39=2");
   }
 

@@ -204,13 +204,22 @@ final class StoreTest {
     assertOnlyFirstCommitIsRecovered(new byte[0]);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {-20, -8, -1})
-  void damageBeforeTheLastCommitsStoreIdIsRefused(int relativeOffset) throws Exception {
-    writeCommits("a", "b");
+  @Test
+  void damageToTheLastCommitsClusterIdIsRefused() throws Exception {
+    try (var store = openStore()) {
+      String clOrdId = InProcessFirm.CLUSTER_ID + ",\"storeId\":1,\"commitCount\":999,";
+      store.putValue(Table.HISTORY, 9, clOrdId, "c");
+      commitLetter(store, "a");
+      commitLetter(store, "b");
+    }
+    assertDamageNearStoreIdIsRefused(-1);
+  }
+
+  private void assertDamageNearStoreIdIsRefused(int relativeOffset) throws Exception {
     Path file = directory.resolve(LOG_FILE);
     byte[] bytes = Files.readAllBytes(file);
-    bytes[new String(bytes, ISO_8859_1).lastIndexOf(",\"storeId\"") + relativeOffset] ^= 1;
+    String text = new String(bytes, ISO_8859_1);
+    bytes[text.indexOf(",\"storeId\"", text.lastIndexOf("clusterId")) + relativeOffset] ^= 1;
     Files.write(file, bytes);
 
     assertThatThrownBy(this::openStore).hasMessageContaining("is damaged at byte");
@@ -220,7 +229,8 @@ final class StoreTest {
   @Test
   @ExpectedToFail(value = "only that record shows a commit", withExceptions = AssertionError.class)
   void damageToTheLastCommitsStoreIdIsRefused() throws Exception {
-    damageBeforeTheLastCommitsStoreIdIsRefused(3);
+    writeCommits("a", "b");
+    assertDamageNearStoreIdIsRefused(3);
   }
 
   /** The cleaner moves the identity into the last file, which has no intact commit. */
