@@ -199,6 +199,11 @@ final class LaneCommand {
     int lane = config.venue().getLane(firm);
     checkNoRevocationIsPending(config, lane);
     LaneGrant grant = LaneGrant.read(config.keyDirectory(), lane);
+    if (grant != null && grant.isRevoked(config.keyDirectory())) {
+      throw new NovaraException(
+          "firm %d would be on lane %d, for which %s records both a grant and a revocation; run 'novara lane revoke', or repeat 'novara lane grant'"
+              .formatted(firm, lane, config.keyDirectory()));
+    }
     if (grant != null && !grant.firms().contains(firm)) {
       throw new NovaraException(
           "firm %d would be on lane %d, whose user %s could act as it; choose another number, or list it in 'novara lane grant --firms'"

@@ -245,6 +245,21 @@ class IsolationCommandsTest {
     assertThat(getPermissions(config.sequencers().getFirst().laneDirectory())).isEmpty();
   }
 
+  /** The key directory of a host that has run the command was copied over this host's. */
+  @Test
+  void laneRevokeRemovesAccessThatAnotherHostsFilesRecordAsRevoked() throws IOException {
+    grantLaneZero(cluster.getConfigFile());
+    Path keys = config.keyDirectory();
+    Files.write(
+        keys.resolve("lane0.revoked-grant"), Files.readAllBytes(keys.resolve("lane0.grant")));
+    runCommand("firm", "add", "--firm=0").assertUserError("both a grant and a revocation");
+
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+
+    assertThat(getPermissions(config.sequencers().getFirst().laneDirectory())).isEmpty();
+    runCommand("lane", "revoke", "--lane=0").assertUserError("not granted");
+  }
+
   @Test
   void keyReplaceOpensNothingToAnIdThatTheGrantsUserNoLongerHas() throws IOException {
     Path file = copyKeyDirectory("other-ids");

@@ -107,11 +107,14 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
    * Returns whether the lane's last change was a revocation. The grant's file exists nevertheless
    * if a newer key directory was copied onto {@code keyDirectory}.
    */
-  boolean isRevoked(Path keyDirectory) throws IOException {
+  public boolean isRevoked(Path keyDirectory) {
     try {
       return Files.size(getRevokedPath(keyDirectory, lane)) > 0;
     } catch (NoSuchFileException _) {
       return false;
+    } catch (IOException exception) {
+      throw IoErrors.createException(
+          "cannot read " + getRevokedPath(keyDirectory, lane), exception);
     }
   }
 

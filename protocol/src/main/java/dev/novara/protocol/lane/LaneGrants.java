@@ -157,7 +157,7 @@ public final class LaneGrants {
     }
   }
 
-  private static void checkNotRevoked(Path keyDirectory, LaneGrant grant) throws IOException {
+  private static void checkNotRevoked(Path keyDirectory, LaneGrant grant) {
     if (grant.isRevoked(keyDirectory)) {
       throw new NovaraException(
           "%s gets no access to new files of lane %d, because %s records both a grant and a revocation; run 'novara lane revoke', or repeat 'novara lane grant'"
@@ -246,6 +246,7 @@ public final class LaneGrants {
               .mapToObj(lane -> LaneGrant.read(keyDirectory, lane))
               .filter(Objects::nonNull)
               .anyMatch(other -> other.userId() == grant.userId());
+      checkControlFiles(grant);
       List<Path> directories = listPreparedDirectories();
       removeAccess(grant, directories, hasOtherLane, locks);
       if (grant.hasFile(keyDirectory)) {
@@ -283,6 +284,21 @@ public final class LaneGrants {
     setAccess(grant, false, hasOtherLane);
     for (Path directory : directories) {
       LaneFileReplacement.replaceFiles(directory, grant.lane());
+    }
+  }
+
+  /** A user gets access only after the directory's preparation, which ends with that file. */
+  private void checkControlFiles(LaneGrant grant) throws IOException {
+    for (Path directory : laneDirectories) {
+      Path controlPath = LaneDirectory.getControlPath(directory);
+      Path requestsPath = LaneDirectory.getLanePath(directory, grant.lane(), "requests");
+      if (Files.exists(requestsPath)
+          && AccessControlLists.hasUserPermissions(requestsPath, grant.userId(), READ_WRITE)
+          && Files.notExists(controlPath)) {
+        throw new NovaraException(
+            "cannot revoke lane %d, because %s was deleted; stop this host's sequencers and guards, delete that directory, start them, and repeat"
+                .formatted(grant.lane(), controlPath));
+      }
     }
   }
 

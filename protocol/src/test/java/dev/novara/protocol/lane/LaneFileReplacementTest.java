@@ -170,6 +170,14 @@ class LaneFileReplacementTest {
   }
 
   @Test
+  void revocationIsRefusedIfTheControlFileWasDeleted() throws IOException {
+    Files.delete(LaneDirectory.getControlPath(directory));
+
+    assertThatThrownBy(() -> grants.removeGrant(grant)).hasMessageContaining("was deleted");
+    assertThat(LaneGrant.read(root.resolve("keys"), 1)).isNotNull();
+  }
+
+  @Test
   void revocationCreatesANewPrivateLockFile() throws IOException {
     Path lockPath = directory.resolve("lane-1.lock");
     Path oldLockPath = Files.createLink(root.resolve("old.lock"), lockPath);
