@@ -3,6 +3,7 @@ package dev.novara.audit.check;
 import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Entry.Kind;
 import dev.novara.audit.record.Venue;
+import dev.novara.client.Response;
 import dev.novara.client.ResponseStatus;
 import dev.novara.protocol.ResultCode;
 import java.util.ArrayDeque;
@@ -351,7 +352,9 @@ final class LaneChecker {
           .ifPresent(undelayedResults::remove);
     }
     // An offer is recorded before it is staged, so a kill can leave offers that were never sent.
-    unansweredOffers.removeIf(offer -> offer.sequence() >= open.sequence());
+    long sentCount = open.sequence() & Response.SEQUENCE_COUNT_MASK;
+    unansweredOffers.removeIf(
+        offer -> (offer.sequence() & Response.SEQUENCE_COUNT_MASK) >= sentCount);
     entries.subList((int) open.detail(), index).stream()
         .filter(entry -> entry.kind() == Kind.REVOKED || entry.kind() == Kind.EVENT_REVOKED)
         .forEach(entry -> interruptedRevocations.add(entry.copyAs(entry.kind(), 0)));

@@ -348,6 +348,16 @@ class DoctoredRecordTest extends CorrectHistory {
     assertThat(checkHistory()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requiresAResponseOnlyToASentOfferIfTheSequenceNumbersSkip(boolean wasSent) {
+    long nextSequence = (1L << 36) + (wasSent ? 6 : 5);
+    appendTwoOffers(
+        Entry.createBusyRange(0, 4, 1),
+        Entry.createOpen(0, nextSequence, 0, entries.indexOf(BUY_FINAL) + 1, false));
+    assertThat(checkHistory()).containsExactlyElementsOf(wasSent ? List.of(Promise.P1) : List.of());
+  }
+
   @Test
   void rejectsTheRepeatOfACompletePoll() {
     insertAfter(
