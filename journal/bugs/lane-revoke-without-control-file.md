@@ -5,3 +5,4 @@
 - **Cause:** The directory counted as not yet prepared, so no file was replaced.
 - **Fix:** The command refuses, and names the remedy, if the user has access to the lane's file there. It costs nothing. Without `finality` it already failed.
 - **Test:** `LaneFileReplacementTest.revocationIsRefusedIfTheControlFileWasDeleted`, which failed before the fix.
+- **Reproduction:** The script still reports the requests that follow, because a refused command ends no access.

@@ -29,7 +29,7 @@ final class InspectCommand implements Callable<Integer> {
   @Override
   public Integer call() throws JsonProcessingException {
     DirectoryInspection inspection =
-        DirectoryInspection.inspect(directory.openDisk(), isArchiveCopy);
+        DirectoryInspection.inspect(directory.openDiskWithArchive(), isArchiveCopy);
     if (printsJson) {
       JsonOutput.print(inspection);
     } else {

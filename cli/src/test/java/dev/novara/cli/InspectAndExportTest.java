@@ -51,6 +51,12 @@ class InspectAndExportTest {
   }
 
   @Test
+  void inspectRefusesAnArchiveThatItCannotAccess() throws IOException {
+    Files.createSymbolicLink(directory.resolve("archive"), clusterDirectory.resolve("unmounted"));
+    runNovara("inspect", directory).assertUserError("cannot access", "archive");
+  }
+
+  @Test
   void readsIntactDirectory() {
     assertThat(runNovara("inspect", directory).assertSuccess())
         .contains(
