@@ -24,6 +24,11 @@ class SimulationTest {
   }
 
   @Test
+  void replicaUnderRepairSendsNoRecordOfAnUnannouncedEpoch() {
+    assertThat(Simulation.runSeeds(4417, 1, 1, _ -> {}).violations()).isEmpty();
+  }
+
+  @Test
   void checkerReadsAnAdoptedBlockThatOnlyAnArchiveHolds() {
     assertThat(Simulation.runSeeds(15600, 1, 1, _ -> {}).violations()).isEmpty();
   }

@@ -248,9 +248,12 @@ final class FeedServer implements Agent, Network.Handler {
     }
   }
 
+  /** The rings keep their records after damage has cut the log, whose epochs are then unknown. */
   private int countFinalEpochs() {
     long finalBlockIndex = log.getFinalBlockIndex();
-    return log.getEpochHistory().getPrefix(finalBlockIndex).entries().size();
+    int epochCount = log.getEpochHistory().getPrefix(finalBlockIndex).entries().size();
+    boolean isCut = voter.getFinalStep() > log.getFlushedPosition().lastStep();
+    return isCut || !queries.isServing() ? Integer.MAX_VALUE : epochCount;
   }
 
   private int serveSubscriptions(long nowNanos) {
