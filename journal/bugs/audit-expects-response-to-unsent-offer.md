@@ -5,3 +5,4 @@
 - **Cause:** A power loss ended the recorder in between. The checker drops such offers by the next client's first sequence number, but that had skipped a multiple of 2^36 after the reboot.
 - **Fix:** It compares the counts without the skips.
 - **Test:** `DoctoredRecordTest.requiresAResponseOnlyToASentOfferIfTheSequenceNumbersSkip`, which failed before the fix. It also requires the violation for a sent offer.
+- **Review:** An independent model reviewer found it as strict for sent requests, except that it now trusts the client's count of them after a reboot too, as it already did after a kill.
