@@ -8,6 +8,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>platform</module>
     <module>book</module>
     <module>consensus</module>
     <module>client</module>

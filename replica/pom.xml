@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.novara</groupId>
+      <artifactId>novara-platform</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
       <artifactId>novara-book</artifactId>
       <version>${project.version}</version>
     </dependency>

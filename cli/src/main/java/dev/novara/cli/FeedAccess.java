@@ -20,11 +20,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A cluster's feed ports, and the identity with which a command uses them. */
-record FeedAccess(
+public record FeedAccess(
     ClusterConfig config, KeyDirectory keys, Credentials credentials, Duration timeout) {
 
   /** The options of the commands that a firm or lane can use as well as the operator. */
-  static final class Options {
+  public static final class Options {
     @Mixin private ConfigOption configOption = new ConfigOption();
 
     @Option(
@@ -45,13 +45,13 @@ record FeedAccess(
         description = "How long to wait for each replica. Default: ${DEFAULT-VALUE}.")
     private int timeoutMillis = 5000;
 
-    FeedAccess loadAccess() {
+    public FeedAccess loadAccess() {
       ClusterConfig config = configOption.readConfig();
       Ranges.checkMinimum("--timeout-ms", timeoutMillis, 1);
       return load(config, getKeyHolder(config), Duration.ofMillis(timeoutMillis));
     }
 
-    boolean isKeySelected() {
+    public boolean isKeySelected() {
       return laneIndex != null || keyFirm != null;
     }
 
@@ -71,21 +71,21 @@ record FeedAccess(
     }
   }
 
-  static FeedAccess load(ClusterConfig config, Principal self, Duration timeout) {
+  public static FeedAccess load(ClusterConfig config, Principal self, Duration timeout) {
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     return new FeedAccess(config, keys, keys.loadCredentials(self), timeout);
   }
 
-  FeedAccess withTimeout(Duration newTimeout) {
+  public FeedAccess withTimeout(Duration newTimeout) {
     return new FeedAccess(config, keys, credentials, newTimeout);
   }
 
-  FeedQueries openQueries() {
+  public FeedQueries openQueries() {
     return FeedQueries.create(credentials, config.getFeedAddresses(), timeout);
   }
 
   /** Refuses a firm that neither the cluster file nor a final step has created. */
-  void checkFirmExists(FeedQueries queries, int firm) {
+  public void checkFirmExists(FeedQueries queries, int firm) {
     if (firm >= config.venue().firmCount() && !queries.getFirms(0).contains(firm)) {
       throw new NovaraException(
           "--firm %d is not one of the cluster's %d firms, nor an added firm that this key may use"
@@ -93,12 +93,12 @@ record FeedAccess(
     }
   }
 
-  FeedClient openClient(FeedListener listener) {
+  public FeedClient openClient(FeedListener listener) {
     return FeedClient.create(credentials, config.getFeedAddresses(), listener);
   }
 
   /** Opens a client that tries {@code firstReplicaIndex} first, and uses {@link #timeout}. */
-  FeedClient openClient(int firstReplicaIndex, FeedListener listener) {
+  public FeedClient openClient(int firstReplicaIndex, FeedListener listener) {
     return new FeedClient(
         new TcpNetwork(credentials, TcpSettings.FEED_CLIENT),
         SystemNanoClock.INSTANCE,

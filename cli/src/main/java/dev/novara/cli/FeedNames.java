@@ -9,10 +9,10 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 
 /** The printed names of the codes in feed records. */
-final class FeedNames {
+public final class FeedNames {
   private FeedNames() {}
 
-  static String getTypeName(int type) {
+  public static String getTypeName(int type) {
     return switch (type) {
       case OrderType.DISCONNECT_CANCEL -> "disconnect_cancel";
       case OrderType.CONTROL -> "control";
@@ -20,16 +20,16 @@ final class FeedNames {
     };
   }
 
-  static String getSideName(int flags) {
+  public static String getSideName(int flags) {
     return (flags & OrderFlags.SELL) == 0 ? "buy" : "sell";
   }
 
   /** Returns an empty string for a type that has no side of its own. */
-  static String getRequestSideName(int type, int flags) {
+  public static String getRequestSideName(int type, int flags) {
     return type >= OrderType.LIMIT && type <= OrderType.POST_ONLY ? getSideName(flags) : "";
   }
 
-  static String getResultName(int resultCode) {
+  public static String getResultName(int resultCode) {
     return switch (resultCode) {
       case ResultCode.ACCEPTED -> "accepted";
       case ResultCode.RESTING -> "resting";
@@ -39,7 +39,7 @@ final class FeedNames {
     };
   }
 
-  static String getEventName(int kind) {
+  public static String getEventName(int kind) {
     return switch (kind) {
       case EventBatch.TRADE -> "trade";
       case EventBatch.CANCEL -> "removal";

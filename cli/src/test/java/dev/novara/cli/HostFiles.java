@@ -7,11 +7,11 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** Creates the files of a further host of a local cluster. */
-final class HostFiles {
+public final class HostFiles {
   private HostFiles() {}
 
   /** Returns the cluster file of a host with its own copy of the key directory. */
-  static Path copyKeyDirectory(Path configFile, Path outputDirectory, String hostName)
+  public static Path copyKeyDirectory(Path configFile, Path outputDirectory, String hostName)
       throws IOException {
     Path directory = Files.createDirectory(outputDirectory.resolve(hostName + "-keys"));
     try (Stream<Path> files = Files.list(ClusterFile.read(configFile).keyDirectory())) {

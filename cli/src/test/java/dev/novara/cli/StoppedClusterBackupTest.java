@@ -3,8 +3,8 @@ package dev.novara.cli;
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.replica.storage.FileSystemDisk;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.disk.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

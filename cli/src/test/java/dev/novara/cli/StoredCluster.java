@@ -14,7 +14,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /** The files that a release wrote, and what its commands printed for them. They never change. */
-enum StoredCluster {
+public enum StoredCluster {
   /** Release 0.1.0: the cluster file, keys, replicas and a certificate for 20 steps in 3 epochs. */
   VERSION_1("cluster-v1"),
   /**
@@ -36,7 +36,7 @@ enum StoredCluster {
   }
 
   /** Returns the cluster file, in which only the ports and the shared memory are replaced. */
-  Path unpackFiles(Path directory) throws IOException {
+  public Path unpackFiles(Path directory) throws IOException {
     try (var archive = new ZipFile(getPath("files.zip").toFile())) {
       for (ZipEntry entry : Collections.list(archive.entries())) {
         Path file = directory.resolve(entry.getName());

@@ -1,5 +1,7 @@
 package dev.novara.client;
 
+import dev.novara.client.lane.BusyCauseReader;
+import dev.novara.client.recovery.ClientState;
 import java.util.function.Consumer;
 
 /**
@@ -13,12 +15,12 @@ public final class BusyResponses {
   private long nextSequence;
   private long endSequence;
 
-  BusyResponses(ClientState state, BusyCauseReader causeReader) {
+  public BusyResponses(ClientState state, BusyCauseReader causeReader) {
     this.state = state;
     response = new Response(causeReader);
   }
 
-  BusyResponses wrap(long firstSequence, long endSequence) {
+  public BusyResponses wrap(long firstSequence, long endSequence) {
     this.firstSequence = firstSequence;
     this.endSequence = endSequence;
     nextSequence = firstSequence;
@@ -26,7 +28,7 @@ public final class BusyResponses {
   }
 
   /** Makes this run empty, and its response that of {@code entry}. */
-  void detach(long entry) {
+  public void detach(long entry) {
     wrap(0, 0);
     response.wrap(entry);
   }

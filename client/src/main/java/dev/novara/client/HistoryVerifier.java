@@ -1,6 +1,7 @@
 package dev.novara.client;
 
 import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.client.recovery.KnownHistory;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.lane.FinalityRecord;
 import java.nio.ByteBuffer;

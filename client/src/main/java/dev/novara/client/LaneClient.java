@@ -1,7 +1,18 @@
 package dev.novara.client;
 
-import dev.novara.client.FinalityView.Outcome;
+import dev.novara.client.events.CallbackDispatcher;
+import dev.novara.client.events.EventReceiver;
+import dev.novara.client.events.FinalityView;
+import dev.novara.client.events.FinalityView.Outcome;
 import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.client.lane.DisconnectRegistration;
+import dev.novara.client.lane.LaneAttachment;
+import dev.novara.client.lane.LaneFiles;
+import dev.novara.client.lane.LaneSession;
+import dev.novara.client.lane.RequestChannel;
+import dev.novara.client.recovery.ClientState;
+import dev.novara.client.recovery.RequestRecovery;
+import dev.novara.client.recovery.StateFlusher;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneDirectory;

@@ -10,13 +10,13 @@ public final class LaneClientOptions {
   /** Holds one finality bound of results at 6.5M requests/s, in a state file of 7 MiB. */
   public static final int DEFAULT_OPEN_CAPACITY = 1 << 16;
 
-  @Nullable Path stateFile;
+  public @Nullable Path stateFile;
   @Nullable ReplicaFeed feed;
   @Nullable ResumePoint resumePoint;
   int openCapacity = DEFAULT_OPEN_CAPACITY;
-  long disconnectTimeoutNanos;
-  int[] unregisteredFirms = {};
-  int[] disconnectFirms = {};
+  public long disconnectTimeoutNanos;
+  public int[] unregisteredFirms = {};
+  public int[] disconnectFirms = {};
 
   /**
    * Sets the file that holds the cursors and the open results. The default, {@code lane-N.state} in

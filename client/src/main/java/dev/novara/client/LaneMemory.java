@@ -1,5 +1,6 @@
 package dev.novara.client;
 
+import dev.novara.client.recovery.ClientState;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;

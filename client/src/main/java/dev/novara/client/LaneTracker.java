@@ -1,5 +1,7 @@
 package dev.novara.client;
 
+import dev.novara.client.recovery.Futures;
+import dev.novara.client.trading.Checkpoint;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.ArrayDeque;

@@ -1,5 +1,6 @@
 package dev.novara.client;
 
+import dev.novara.client.recovery.OpenQueue;
 import dev.novara.protocol.lane.EventWords;
 import org.agrona.UnsafeApi;
 
@@ -9,16 +10,16 @@ import org.agrona.UnsafeApi;
  */
 public final class OrderEvent {
   // An entry of the state file. The header word is an EventWords header.
-  static final int ENTRY_BYTES = 48;
-  static final int SEQUENCE_OFFSET = 24;
-  static final int ORDER_ID_OFFSET = 32;
-  static final int PRICE_QUANTITY_OFFSET = 40;
+  public static final int ENTRY_BYTES = 48;
+  public static final int SEQUENCE_OFFSET = 24;
+  public static final int ORDER_ID_OFFSET = 32;
+  public static final int PRICE_QUANTITY_OFFSET = 40;
 
   private long address;
 
-  OrderEvent() {}
+  public OrderEvent() {}
 
-  OrderEvent wrap(long address) {
+  public OrderEvent wrap(long address) {
     this.address = address;
     return this;
   }

@@ -4,7 +4,7 @@ import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedStep;
 
 /** What a final request from the feed did to its firm's orders, apart from its events. */
-record RefilledRequest(
+public record RefilledRequest(
     int epoch,
     long step,
     int firm,
@@ -17,7 +17,7 @@ record RefilledRequest(
     boolean createsOrder,
     boolean isPending) {
 
-  static RefilledRequest copyOf(FeedStep step) {
+  public static RefilledRequest copyOf(FeedStep step) {
     int code = step.getResultCode();
     return new RefilledRequest(
         step.getEpoch(),

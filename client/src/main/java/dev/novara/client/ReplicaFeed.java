@@ -1,5 +1,6 @@
 package dev.novara.client;
 
+import dev.novara.client.events.FeedClientAdapter;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;

@@ -1,5 +1,9 @@
 package dev.novara.client;
 
+import dev.novara.client.lane.DisconnectRegistration;
+import dev.novara.client.lane.RequestChannel;
+import dev.novara.client.recovery.ClientState;
+import dev.novara.client.recovery.OpenQueue;
 import dev.novara.protocol.StepBatch;
 import org.agrona.concurrent.NanoClock;
 

@@ -1,5 +1,8 @@
 package dev.novara.client;
 
+import dev.novara.client.lane.BusyCauseReader;
+import dev.novara.client.recovery.ClientState;
+import dev.novara.client.recovery.OpenQueue;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -19,14 +22,14 @@ public final class Response {
 
   // An entry of the state file. The header word is a StepBatch header with the result code in bits
   // 24-31 and the epoch in bits 32-63.
-  static final int ENTRY_BYTES = 64;
-  static final int SEQUENCE_OFFSET = 24;
-  static final int CLIENT_ORDER_ID_OFFSET = 32;
-  static final int TARGET_ORDER_ID_OFFSET = 40;
-  static final int PRICE_QUANTITY_OFFSET = 48;
-  static final int DETAIL_OFFSET = 56;
-  static final int REQUEST_HEADER_MASK = 0xFF_FFFF;
-  static final int CODE_SHIFT = 24;
+  public static final int ENTRY_BYTES = 64;
+  public static final int SEQUENCE_OFFSET = 24;
+  public static final int CLIENT_ORDER_ID_OFFSET = 32;
+  public static final int TARGET_ORDER_ID_OFFSET = 40;
+  public static final int PRICE_QUANTITY_OFFSET = 48;
+  public static final int DETAIL_OFFSET = 56;
+  public static final int REQUEST_HEADER_MASK = 0xFF_FFFF;
+  public static final int CODE_SHIFT = 24;
 
   /** The entry of a result, or for BUSY the saved request of {@link ClientState}. */
   private long address;
@@ -36,11 +39,11 @@ public final class Response {
 
   private final BusyCauseReader busyCauseReader;
 
-  Response(BusyCauseReader busyCauseReader) {
+  public Response(BusyCauseReader busyCauseReader) {
     this.busyCauseReader = busyCauseReader;
   }
 
-  Response wrap(long entryAddress) {
+  public Response wrap(long entryAddress) {
     address = entryAddress;
     isBusy = false;
     return this;

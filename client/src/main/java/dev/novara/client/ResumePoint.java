@@ -1,5 +1,6 @@
 package dev.novara.client;
 
+import dev.novara.client.recovery.KnownHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
@@ -12,27 +13,27 @@ import java.util.Arrays;
  * and whether the venue was formatted again. It is immutable.
  */
 public final class ResumePoint {
-  static final long UNKNOWN_INCARNATION = -1;
+  public static final long UNKNOWN_INCARNATION = -1;
 
   private static final byte FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
 
   /** The id of the cluster, or 0 if it is unknown. */
-  final long clusterId;
+  public final long clusterId;
 
   /** A result of {@link KnownHistory#encode}, or empty if the history is unknown. */
-  final byte[] history;
+  public final byte[] history;
 
   /** Without a history, the incarnation in which the firm saw the earlier steps, if it is known. */
-  final long incarnation;
+  public final long incarnation;
 
   private final long step;
 
-  ResumePoint(long step, long clusterId, byte[] history) {
+  public ResumePoint(long step, long clusterId, byte[] history) {
     this(step, clusterId, history, UNKNOWN_INCARNATION);
   }
 
-  ResumePoint(long step, long clusterId, long incarnation) {
+  public ResumePoint(long step, long clusterId, long incarnation) {
     this(step, clusterId, new byte[0], incarnation);
     Ranges.checkMinimum("the incarnation", incarnation, 0);
   }

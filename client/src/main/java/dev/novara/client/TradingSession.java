@@ -2,6 +2,10 @@ package dev.novara.client;
 
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.client.recovery.Futures;
+import dev.novara.client.trading.Checkpoint;
+import dev.novara.client.trading.CheckpointWriter;
+import dev.novara.client.trading.HeartbeatNetwork;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.OpenOrders;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.client.recovery.ClientState;
+import dev.novara.client.trading.Checkpoint;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.feed.FeedStep;

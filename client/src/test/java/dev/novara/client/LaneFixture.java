@@ -1,6 +1,8 @@
 package dev.novara.client;
 
 import dev.novara.book.OrderBook;
+import dev.novara.client.lane.RequestChannel;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -8,7 +10,6 @@ import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.AdmissionGate;
 import dev.novara.sequencer.round.Guard;
 import dev.novara.sequencer.round.RoundEngine;
@@ -20,25 +21,25 @@ import java.util.List;
 import org.agrona.concurrent.CachedNanoClock;
 
 /** Lanes in private memory, with production clients, sequencers and a guard on a manual clock. */
-final class LaneFixture {
-  static final int BOUND_NANOS = 5000;
+public final class LaneFixture {
+  public static final int BOUND_NANOS = 5000;
   static final long START_NANOS = 1_000_000_000_000L;
 
-  final CachedNanoClock clock = new CachedNanoClock();
-  final ControlBlock control;
+  public final CachedNanoClock clock = new CachedNanoClock();
+  public final ControlBlock control;
   final Guard guard;
   final long[] laneAddresses;
-  final List<MemorySegment> laneSegments = new ArrayList<>();
+  public final List<MemorySegment> laneSegments = new ArrayList<>();
   private final MemorySegment controlSegment;
 
   /** A delivered first response. */
-  record Answer(long clientOrderId, int type, int code, int epoch, long step, long detail) {
+  public record Answer(long clientOrderId, int type, int code, int epoch, long step, long detail) {
     boolean isBusy() {
       return code == RequestChannel.BUSY;
     }
   }
 
-  LaneFixture(SharedMemory memory, LaneSettings settings) {
+  public LaneFixture(SharedMemory memory, LaneSettings settings) {
     Arena arena = Arena.ofAuto();
     clock.update(START_NANOS);
     controlSegment = arena.allocate(ControlBlock.SIZE_BYTES, Long.BYTES);
@@ -54,20 +55,20 @@ final class LaneFixture {
   }
 
   /** Lets the bound pass, and the guard answer. Its first attempt may only learn the last word. */
-  void expireBound() {
+  public void expireBound() {
     clock.advance(control.getSettings().boundNanos());
     guard.doWork();
     guard.doWork();
   }
 
   /** A lane's client, which records its responses. */
-  final class Client {
-    final List<Answer> answers = new ArrayList<>();
-    final RequestChannel channel;
+  public final class Client {
+    public final List<Answer> answers = new ArrayList<>();
+    public final RequestChannel channel;
     private final int laneIndex;
     long lastOrderId;
 
-    Client(int laneIndex, long firstUndelivered) {
+    public Client(int laneIndex, long firstUndelivered) {
       this.laneIndex = laneIndex;
       channel = new RequestChannel(control, laneIndex, laneAddresses[laneIndex], firstUndelivered);
     }
@@ -94,7 +95,7 @@ final class LaneFixture {
       }
     }
 
-    List<Answer> poll() {
+    public List<Answer> poll() {
       channel.poll(
           clock.nanoTime(),
           (sequence, code, epoch, step, detail) -> {
@@ -113,13 +114,13 @@ final class LaneFixture {
   }
 
   /** A sequencer's round thread, with an open gate. */
-  final class Sequencer {
+  public final class Sequencer {
     final Counters counters = Counters.createInMemory();
     final AdmissionGate gate = new AdmissionGate();
     final StepQueue queue;
-    final RoundEngine engine;
+    public final RoundEngine engine;
 
-    Sequencer(int seat, OrderBook book, int queueCapacity) {
+    public Sequencer(int seat, OrderBook book, int queueCapacity) {
       queue = new StepQueue(queueCapacity);
       engine =
           new RoundEngine(control, laneAddresses, seat, book, queue, gate, clock, counters, null);
@@ -135,7 +136,7 @@ final class LaneFixture {
     }
 
     /** Returns the client order ids of the steps that reached replication since the last call. */
-    List<Long> drainOrderIds() {
+    public List<Long> drainOrderIds() {
       var steps = new StepBatch(64);
       List<Long> orderIds = new ArrayList<>();
       while (queue.drain(steps, new EventBatch(64)) > 0) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.book.OrderBook;
 import dev.novara.client.CallbackChecker.SimulatedCrash;
+import dev.novara.client.trading.Checkpoint;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.lane.EventWords;

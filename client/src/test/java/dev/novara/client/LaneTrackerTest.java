@@ -7,6 +7,7 @@ import static dev.novara.client.Side.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.client.trading.Checkpoint;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.ResultCode;

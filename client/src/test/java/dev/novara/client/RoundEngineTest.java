@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.book.OrderBook;
 import dev.novara.client.LaneFixture.Answer;
+import dev.novara.client.lane.RequestChannel;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;

@@ -1,7 +1,8 @@
 package dev.novara.client;
 
 import dev.novara.book.OrderBook;
-import dev.novara.consensus.QuorumBarrier;
+import dev.novara.consensus.proposer.QuorumBarrier;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.EventBatch;
@@ -14,7 +15,6 @@ import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.control.VenueController;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;

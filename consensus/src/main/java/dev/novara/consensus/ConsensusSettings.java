@@ -112,17 +112,17 @@ public record ConsensusSettings(
   }
 
   /** Returns the bytes that a replica may have been sent and not have flushed. */
-  int getMaxInFlightBytes() {
+  public int getMaxInFlightBytes() {
     return tailBytes / 16;
   }
 
   /** Returns how long a silent replica still counts as present. */
-  long getPresenceTimeoutNanos() {
+  public long getPresenceTimeoutNanos() {
     return 2 * electionTimeoutNanos;
   }
 
   /** Returns how long an election, a recovery or a fetch may make no progress. */
-  long getProgressTimeoutNanos() {
+  public long getProgressTimeoutNanos() {
     return 10 * electionTimeoutNanos;
   }
 
@@ -132,7 +132,7 @@ public record ConsensusSettings(
   }
 
   /** Returns how long a connection may be silent before it is replaced. */
-  long getConnectionTimeoutNanos() {
+  public long getConnectionTimeoutNanos() {
     return 20 * electionTimeoutNanos;
   }
 
@@ -146,7 +146,7 @@ public record ConsensusSettings(
   }
 
   /** Returns the lowest epoch above {@code epoch} for which a sequencer is a candidate. */
-  int getNextEpoch(int epoch, int sequencerIndex) {
+  public int getNextEpoch(int epoch, int sequencerIndex) {
     int nextEpoch = Math.addExact(epoch, 1 + Math.floorMod(sequencerIndex - epoch, sequencerCount));
     return Incarnations.isInitialPromise(nextEpoch) ? nextEpoch + sequencerCount : nextEpoch;
   }

@@ -2,6 +2,10 @@ package dev.novara.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.consensus.catchup.LogFollower;
+import dev.novara.consensus.log.SequencerLog;
+import dev.novara.consensus.messages.MessageWriter;
+import dev.novara.consensus.session.ReplicaSession;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;

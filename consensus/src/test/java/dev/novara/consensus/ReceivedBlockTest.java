@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.consensus.codec.AppendDecoder;
 import dev.novara.consensus.codec.AppendEncoder;
 import dev.novara.consensus.codec.MessageHeaderEncoder;
+import dev.novara.consensus.messages.MessageReader;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;

@@ -1,8 +1,28 @@
 package dev.novara.gateway;
 
-import dev.novara.gateway.FinalStep.Event;
-import dev.novara.gateway.ProvisionalNotices.ResultName;
-import dev.novara.gateway.Store.Counter;
+import dev.novara.gateway.lane.RegistrationTracker;
+import dev.novara.gateway.orders.CancelCause;
+import dev.novara.gateway.orders.Command;
+import dev.novara.gateway.orders.CommandHandler;
+import dev.novara.gateway.orders.DisconnectState;
+import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.orders.FinalStep.Event;
+import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.orders.LaneRequest;
+import dev.novara.gateway.orders.Order;
+import dev.novara.gateway.orders.OrderTable;
+import dev.novara.gateway.orders.PendingRequests;
+import dev.novara.gateway.orders.ProvisionalNotices;
+import dev.novara.gateway.orders.ProvisionalNotices.ResultName;
+import dev.novara.gateway.orders.Reports;
+import dev.novara.gateway.orders.ResultHandler;
+import dev.novara.gateway.orders.TickSizes;
+import dev.novara.gateway.orders.UpgradedOrders;
+import dev.novara.gateway.session.FixSession;
+import dev.novara.gateway.session.SessionStore;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.store.Store.Counter;
+import dev.novara.gateway.transport.Logon;
 import java.time.Duration;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +30,14 @@ import quickfix.Message;
 import quickfix.field.ClOrdID;
 
 /** Joins one firm's session, orders and notices. The session thread alone uses it. */
-final class Firm implements FixSession.Listener {
-  final FixSession session;
-  final SessionStore sessionStore;
-  final OrderTable orders;
-  final PendingRequests pendingRequests;
-  final ResultHandler results;
-  final ProvisionalNotices notices;
-  final UpgradedOrders upgradedOrders;
+public final class Firm implements FixSession.Listener {
+  public final FixSession session;
+  public final SessionStore sessionStore;
+  public final OrderTable orders;
+  public final PendingRequests pendingRequests;
+  public final ResultHandler results;
+  public final ProvisionalNotices notices;
+  public final UpgradedOrders upgradedOrders;
 
   private final CommandHandler commands;
   private final DisconnectState disconnectState;
@@ -38,7 +58,7 @@ final class Firm implements FixSession.Listener {
   private final Counter appliedPartCount;
 
   /** What the lane thread must know of the firm's latest Logon. */
-  record Options(DisconnectState.Change registration, boolean hasProvisionalResults) {}
+  public record Options(DisconnectState.Change registration, boolean hasProvisionalResults) {}
 
   /** The firm's lane. It gets requests and options after the next commit. */
   interface Lane {
@@ -82,12 +102,12 @@ final class Firm implements FixSession.Listener {
   }
 
   /** Returns the last step of which the firm has had a report, or 0. */
-  long getAppliedStep() {
+  public long getAppliedStep() {
     return appliedStep.getValue();
   }
 
   /** Passes the options to the lane if they have changed. */
-  void publishOptions() {
+  public void publishOptions() {
     var options = new Options(disconnectState.updateMode(), hasProvisionalResults);
     if (!options.equals(publishedOptions)) {
       publishedOptions = options;
@@ -96,7 +116,7 @@ final class Firm implements FixSession.Listener {
   }
 
   /** Returns true if only another program can have ended the last session's registration. */
-  boolean hasNoEndRequest() {
+  public boolean hasNoEndRequest() {
     return disconnectState.hasNoEndRequest();
   }
 
@@ -117,18 +137,18 @@ final class Firm implements FixSession.Listener {
     disconnectState.setInherited(isInherited);
   }
 
-  void confirmRegistration(DisconnectState.Change change) {
+  public void confirmRegistration(DisconnectState.Change change) {
     disconnectState.confirmChange(change);
   }
 
-  void announceResponse(ResultName name, LaneRequest request, boolean isRejected) {
+  public void announceResponse(ResultName name, LaneRequest request, boolean isRejected) {
     Order order = orders.findOpenOrder(request);
     if (hasProvisionalResults && order != null && !request.command().clOrdId().isEmpty()) {
       notices.announceResponse(name, order, request, isRejected);
     }
   }
 
-  void announceEvent(ResultName name, Event event) {
+  public void announceEvent(ResultName name, Event event) {
     if (hasProvisionalResults) {
       Order order = pendingRequests.findOrder(event.bookOrderId());
       notices.announceEvent(name, order == null ? Order.createForeign(event) : order, event);
@@ -182,7 +202,7 @@ final class Firm implements FixSession.Listener {
   }
 
   /** Revokes a notice that an earlier lane client left open, and returns true if none is left. */
-  boolean continueRecovery() {
+  public boolean continueRecovery() {
     if (notices.revokeNextNotice()) {
       return false;
     }

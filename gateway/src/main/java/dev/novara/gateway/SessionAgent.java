@@ -2,14 +2,25 @@ package dev.novara.gateway;
 
 import dev.novara.client.ResumePoint;
 import dev.novara.client.feed.FeedQueries;
-import dev.novara.gateway.Store.Table;
+import dev.novara.gateway.lane.LaneAgent;
+import dev.novara.gateway.lane.LaneLink;
+import dev.novara.gateway.lane.UnheldLanes;
+import dev.novara.gateway.orders.DisconnectState;
+import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.orders.LaneRequest;
+import dev.novara.gateway.store.LogMarker;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.store.Store.Table;
+import dev.novara.gateway.transport.Connection;
+import dev.novara.gateway.transport.Logon;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
-import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -42,7 +53,7 @@ import quickfix.Message;
  * messages and lane requests are released only after its own flush. So whatever another process has
  * seen of the gateway is in the store. The {@code post} methods are for other threads.
  */
-final class SessionAgent implements Agent {
+public final class SessionAgent implements Agent {
   private static final System.Logger LOGGER = System.getLogger(SessionAgent.class.getName());
 
   /** A transaction reports this many results, and more for each message, so that they keep pace. */
@@ -254,7 +265,7 @@ final class SessionAgent implements Agent {
    * Opens the lane of {@code firm}, if this is its first logon, and waits until the lane has read
    * the steps that it missed. Returns false after {@code timeout}.
    */
-  boolean waitForLane(int firm, Duration timeout) throws InterruptedException {
+  public boolean waitForLane(int firm, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!tryQueryHistory(getLane(firm), deadlineNanos)) {
       Thread.sleep(QUERY_RETRY_INTERVAL);
@@ -275,7 +286,7 @@ final class SessionAgent implements Agent {
    * Queries which firms of {@code lane} are registered at {@code minStep} or later, and blocks for
    * that. Returns false if the query fails.
    */
-  boolean tryQueryRegistrations(int lane, long minStep) {
+  public boolean tryQueryRegistrations(int lane, long minStep) {
     try (var queries = createQueries(lane, MAX_QUERY_TIMEOUT_NANOS)) {
       queries.getControlState(minStep).firms().forEach(this::postInheritedRegistration);
       return true;
@@ -285,16 +296,16 @@ final class SessionAgent implements Agent {
     }
   }
 
-  boolean isServed(int firm) {
+  public boolean isServed(int firm) {
     return firm < Limits.MAX_FIRMS && laneStates.containsKey(getLane(firm));
   }
 
   /** Returns whether {@code lane} must pass on no further results for now. */
-  boolean isBacklogFull(int lane) {
+  public boolean isBacklogFull(int lane) {
     return getLaneState(lane).backlogSize.get() > MAX_LANE_BACKLOG;
   }
 
-  void postConnect(Connection connection, Logon logon) {
+  public void postConnect(Connection connection, Logon logon) {
     tasks.add(
         () -> {
           connections.add(connection);
@@ -302,27 +313,27 @@ final class SessionAgent implements Agent {
         });
   }
 
-  void postMessage(int firm, Connection connection, Message message) {
+  public void postMessage(int firm, Connection connection, Message message) {
     tasks.add(() -> getFirm(firm).session.addInput(connection, message));
   }
 
-  void postEndOfInput(int firm, Connection connection, String reason) {
+  public void postEndOfInput(int firm, Connection connection, String reason) {
     tasks.add(() -> getFirm(firm).session.endInput(connection, reason));
   }
 
   /** Sends a Logout to every firm, and refuses further logons. */
-  void postShutdown() {
+  public void postShutdown() {
     tasks.add(() -> firms.values().forEach(firm -> firm.session.logOut("the gateway is stopping")));
   }
 
   /** Runs {@code action} after the firm's earlier results, and again until it returns true. */
-  void postResult(int firm, Predicate<Firm> action) {
+  public void postResult(int firm, Predicate<Firm> action) {
     getLaneState(getLane(firm)).backlogSize.incrementAndGet();
     tasks.add(() -> addResult(firm, getEndStep(getLane(firm)), 1, action));
   }
 
   /** Reports a request that is not in the final log, and never will be. */
-  void postFailure(LaneRequest request) {
+  public void postFailure(LaneRequest request) {
     postResult(
         request.firm(),
         firm -> {
@@ -333,7 +344,7 @@ final class SessionAgent implements Agent {
   }
 
   /** Reports all final steps of {@code lane} from its previous resume point to {@code point}. */
-  void postFinalSteps(int lane, List<FinalStep> steps, ResumePoint point) {
+  public void postFinalSteps(int lane, List<FinalStep> steps, ResumePoint point) {
     LaneState state = getLaneState(lane);
     steps.forEach(step -> state.backlogSize.addAndGet(step.getPartCount()));
     tasks.add(
@@ -358,18 +369,18 @@ final class SessionAgent implements Agent {
         });
   }
 
-  void postRegistration(int firm, DisconnectState.Change change) {
+  public void postRegistration(int firm, DisconnectState.Change change) {
     tasks.add(() -> getFirm(firm).confirmRegistration(change));
   }
 
   /** Reports a close that follows the steps that {@code lane} has passed on. */
-  void postClose(int lane) {
+  public void postClose(int lane) {
     tasks.add(
         () -> listFirms(lane).forEach(number -> getFirm(number).upgradedOrders.handleClose()));
   }
 
   /** Reports that {@code lane} has passed on the steps that were final when its client opened. */
-  void postCatchUp(int lane) {
+  public void postCatchUp(int lane) {
     LaneState state = getLaneState(lane);
     tasks.add(
         () -> {
@@ -390,12 +401,12 @@ final class SessionAgent implements Agent {
   }
 
   /** Reports that {@code lane} has passed on every result of its earlier clients. */
-  void postEarlierResults(int lane) {
+  public void postEarlierResults(int lane) {
     tasks.add(() -> addResultToFirms(lane, Firm::continueRecovery));
   }
 
   /** Logs the firms of {@code lane} out. Their logons wait for its next catch-up. */
-  void postKeyRevocation(int lane) {
+  public void postKeyRevocation(int lane) {
     tasks.add(
         () -> {
           LaneState state = getLaneState(lane);
@@ -409,12 +420,12 @@ final class SessionAgent implements Agent {
   }
 
   /** Reports that a lane has lost its feed or its key, or has them again. */
-  void postFeedChange(boolean lacksFeed) {
+  public void postFeedChange(boolean lacksFeed) {
     tasks.add(() -> absentFeedCount.getAndAddRelease(lacksFeed ? 1 : -1));
   }
 
   /** Reports that {@code lane} can send requests. */
-  void postRecovery(int lane) {
+  public void postRecovery(int lane) {
     tasks.add(
         () -> {
           getLaneState(lane).isRecovered = true;

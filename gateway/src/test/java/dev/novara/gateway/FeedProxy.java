@@ -15,15 +15,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.agrona.CloseHelper;
 
 /** A TCP proxy for each replica's feed port, with a variable delay. */
-final class FeedProxy implements AutoCloseable {
+public final class FeedProxy implements AutoCloseable {
   /** The venue's configuration, with the proxy's ports as feed ports. */
-  final ClusterConfig config;
+  public final ClusterConfig config;
 
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile Duration oneWayDelay = Duration.ZERO;
 
-  FeedProxy(GatewayCluster venue) throws IOException {
+  public FeedProxy(GatewayCluster venue) throws IOException {
     Path configFile = venue.cluster.getConfigFile();
     String text = Files.readString(configFile);
     for (InetSocketAddress address : venue.config.getFeedAddresses()) {
@@ -37,7 +37,7 @@ final class FeedProxy implements AutoCloseable {
     config = ClusterFile.read(Files.writeString(configFile.resolveSibling("proxy.toml"), text));
   }
 
-  void setRoundTripTime(Duration roundTripTime) {
+  public void setRoundTripTime(Duration roundTripTime) {
     oneWayDelay = roundTripTime.dividedBy(2);
   }
 

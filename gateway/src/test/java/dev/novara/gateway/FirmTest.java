@@ -9,7 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.EventKind;
 import dev.novara.client.Side;
-import dev.novara.gateway.FinalStep.Event;
+import dev.novara.gateway.orders.Command;
+import dev.novara.gateway.orders.CommandParser;
+import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.orders.FinalStep.Event;
+import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.orders.LaneRequest;
+import dev.novara.gateway.orders.PendingRequests;
+import dev.novara.gateway.session.FixSession;
+import dev.novara.gateway.transport.Connection;
+import dev.novara.gateway.transport.Logon;
+import dev.novara.gateway.transport.MessageReader;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;

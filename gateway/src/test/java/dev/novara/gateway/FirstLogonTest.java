@@ -4,8 +4,10 @@ import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.gateway.lane.LaneAgent;
+import dev.novara.gateway.store.Store;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.runtime.Counters;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;

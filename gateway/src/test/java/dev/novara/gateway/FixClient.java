@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.gateway.transport.MessageReader;
 import dev.novara.protocol.ClusterConfig;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -33,7 +34,7 @@ import quickfix.Message;
  * A blocking FIX initiator that validates what it receives against the standard dictionary. It
  * keeps its sequence numbers across connections, and fills gaps in both directions.
  */
-final class FixClient implements AutoCloseable {
+public final class FixClient implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 60_000;
   private static final DataDictionary LENIENT_DICTIONARY =
       new DataDictionary(FixMessages.DICTIONARY);
@@ -42,7 +43,7 @@ final class FixClient implements AutoCloseable {
     LENIENT_DICTIONARY.setCheckUserDefinedFields(false);
   }
 
-  final int firm;
+  public final int firm;
 
   private final ClusterConfig.Gateway gateway;
   private final List<Message> sentMessages = new ArrayList<>();
@@ -53,7 +54,7 @@ final class FixClient implements AutoCloseable {
   private SSLSocket tlsSocket;
   private InputStream input;
 
-  FixClient(ClusterConfig.Gateway gateway, int firm) {
+  public FixClient(ClusterConfig.Gateway gateway, int firm) {
     this.gateway = gateway;
     this.firm = firm;
   }
@@ -63,7 +64,7 @@ final class FixClient implements AutoCloseable {
   }
 
   /** Opens a connection, and verifies the gateway's certificate and host name. */
-  FixClient connect() throws Exception {
+  public FixClient connect() throws Exception {
     close();
     var trustStore = KeyStore.getInstance("PKCS12");
     trustStore.load(null, null);
@@ -91,7 +92,7 @@ final class FixClient implements AutoCloseable {
   }
 
   /** Connects and logs on. {@code extraFields} is empty or starts with a space. */
-  FixClient logOn(String extraFields) throws Exception {
+  public FixClient logOn(String extraFields) throws Exception {
     connect();
     receivedMessages.clear();
     if (extraFields.contains("141=Y")) {
@@ -120,7 +121,7 @@ final class FixClient implements AutoCloseable {
   }
 
   /** Sends the messages in one write. */
-  void sendTogether(String... messages) throws IOException {
+  public void sendTogether(String... messages) throws IOException {
     var text = new StringBuilder();
     for (String fields : messages) {
       sentMessages.add(
@@ -131,7 +132,7 @@ final class FixClient implements AutoCloseable {
   }
 
   /** Sends a message whose {@code fields} include MsgSeqNum, and reads {@code expectedReplies}. */
-  void exchangeRaw(String fields, String... expectedReplies) throws Exception {
+  public void exchangeRaw(String fields, String... expectedReplies) throws Exception {
     writeText(createMessage(fields + " 49=FIRM" + firm).toString());
     for (String expectedFields : expectedReplies) {
       assertFields(readMessage(), expectedFields);
@@ -139,11 +140,11 @@ final class FixClient implements AutoCloseable {
   }
 
   /** Returns the fields of a Logon, without MsgSeqNum. */
-  String getLogonFields() throws IOException {
+  public String getLogonFields() throws IOException {
     return "35=A 98=0 108=120 554=" + Files.readString(getPasswordFile()).strip();
   }
 
-  void writeText(String text) throws IOException {
+  public void writeText(String text) throws IOException {
     tlsSocket.getOutputStream().write(text.getBytes(ISO_8859_1));
   }
 
@@ -154,7 +155,7 @@ final class FixClient implements AutoCloseable {
   }
 
   /** Returns the next application message, Reject or Logout. */
-  Message receive() throws Exception {
+  public Message receive() throws Exception {
     while (true) {
       Message message = receivedMessages.remove(expectedNumber);
       if (message == null) {
@@ -173,19 +174,19 @@ final class FixClient implements AutoCloseable {
     }
   }
 
-  Message expect(String expectedFields) throws Exception {
+  public Message expect(String expectedFields) throws Exception {
     return assertFields(receive(), expectedFields);
   }
 
   /** Sends {@code fields}, and expects the next messages to be {@code expectedReplies}. */
-  void exchange(String fields, String... expectedReplies) throws Exception {
+  public void exchange(String fields, String... expectedReplies) throws Exception {
     send(fields);
     for (String expectedFields : expectedReplies) {
       expect(expectedFields);
     }
   }
 
-  void assertDisconnected() {
+  public void assertDisconnected() {
     assertThatThrownBy(this::readMessage)
         .isInstanceOf(IOException.class)
         .isNotInstanceOf(SocketTimeoutException.class);
@@ -197,7 +198,7 @@ final class FixClient implements AutoCloseable {
   }
 
   /** Returns the next message of any type, without regard to its sequence number. */
-  Message readMessage() throws Exception {
+  public Message readMessage() throws Exception {
     Message message = Objects.requireNonNull(MessageReader.readMessage(input), "garbled message");
     (allowsUserDefinedFields ? LENIENT_DICTIONARY : FixMessages.DICTIONARY).validate(message);
     return message;

@@ -5,6 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.RequestType;
+import dev.novara.gateway.orders.Command;
+import dev.novara.gateway.orders.CommandParser;
+import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.orders.Rejection;
+import dev.novara.gateway.orders.Reports;
+import dev.novara.gateway.session.SessionStore;
+import dev.novara.gateway.transport.Logon;
+import dev.novara.gateway.transport.MessageReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;

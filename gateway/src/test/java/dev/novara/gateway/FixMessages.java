@@ -2,6 +2,8 @@ package dev.novara.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.gateway.session.Dictionaries;
+import dev.novara.gateway.transport.MessageReader;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import quickfix.ConfigError;
@@ -15,13 +17,13 @@ import quickfix.field.TransactTime;
 import quickfix.field.converter.UtcTimestampConverter;
 
 /** Creates and compares messages that are written as {@code tag=value} pairs between spaces. */
-final class FixMessages {
+public final class FixMessages {
   static final DataDictionary DICTIONARY = loadStandardDictionary();
 
   private FixMessages() {}
 
   /** Returns a message with {@code fields}, and with the fields that its type always needs. */
-  static Message createMessage(String fields) {
+  public static Message createMessage(String fields) {
     var message = new Message();
     var now = LocalDateTime.now(ZoneOffset.UTC);
     message.getHeader().setUtcTimeStamp(SendingTime.FIELD, now, true);
@@ -43,18 +45,18 @@ final class FixMessages {
   }
 
   /** Returns a message as the gateway reads it. */
-  static Message createReceivedMessage(String fields) {
+  public static Message createReceivedMessage(String fields) {
     return MessageReader.parseMessage(createMessage(fields).toString());
   }
 
   /** Returns the time {@code seconds} from now as a FIX timestamp. */
-  static String formatTime(int seconds) {
+  public static String formatTime(int seconds) {
     return UtcTimestampConverter.convert(
         LocalDateTime.now(ZoneOffset.UTC).plusSeconds(seconds), UtcTimestampPrecision.MILLIS);
   }
 
   /** Returns the value of {@code tag}, or an empty string. */
-  static String getValue(Message message, int tag) {
+  public static String getValue(Message message, int tag) {
     return selectFields(message, tag).getOptionalString(tag).orElse("");
   }
 
@@ -63,7 +65,7 @@ final class FixMessages {
   }
 
   /** Asserts each pair of {@code expectedFields}. A Text is compared up to its colon. */
-  static Message assertFields(Message message, String expectedFields) {
+  public static Message assertFields(Message message, String expectedFields) {
     for (String field : expectedFields.split(" ", -1)) {
       String[] parts = field.split("=", 2);
       assertThat(getValue(message, Integer.parseInt(parts[0])).split(":", -1)[0])

@@ -4,6 +4,7 @@ import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.gateway.transport.MessageReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;

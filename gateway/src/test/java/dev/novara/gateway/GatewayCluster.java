@@ -12,11 +12,13 @@ import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.gateway.lane.LeaderLocation;
+import dev.novara.gateway.store.CommitMarker;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
-import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,25 +33,25 @@ import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
 /** A local cluster whose gateway owns lanes 1 and 2 of 3. */
-final class GatewayCluster implements AutoCloseable {
-  static final Member GATEWAY = new Member(Role.GATEWAY, 0);
+public final class GatewayCluster implements AutoCloseable {
+  public static final Member GATEWAY = new Member(Role.GATEWAY, 0);
 
-  final LocalCluster cluster;
-  final ClusterConfig config;
+  public final LocalCluster cluster;
+  public final ClusterConfig config;
 
   private int lastFirm;
 
-  GatewayCluster() {
+  public GatewayCluster() {
     this(LocalCluster.start(createOptions()));
   }
 
-  GatewayCluster(LocalCluster cluster) {
+  public GatewayCluster(LocalCluster cluster) {
     this.cluster = cluster;
     config = cluster.getConfig();
   }
 
   /** Gives the tests in which no process fails one cluster, as a constructor parameter. */
-  static final class Shared implements ParameterResolver {
+  public static final class Shared implements ParameterResolver {
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
       return parameter.getParameter().getType() == GatewayCluster.class;
@@ -64,13 +66,13 @@ final class GatewayCluster implements AutoCloseable {
     }
   }
 
-  static LocalClusterOptions createOptions() {
+  public static LocalClusterOptions createOptions() {
     return new LocalClusterOptions(new VenueSettings(3, 90, 100_000), CpuLayout.createSleeping())
         .setGatewayLanes(List.of(1, 2));
   }
 
   /** Writes a cluster file in which sequencer 1 and guard 1 have a lane directory of their own. */
-  static Path writeTwoHosts(LocalClusterOptions options, Path directory) throws IOException {
+  public static Path writeTwoHosts(LocalClusterOptions options, Path directory) throws IOException {
     Path file = directory.resolve("cluster.toml");
     ClusterFileWriter.write(file, options.createConfig(directory, directory));
     String text = Files.readString(file);
@@ -81,22 +83,22 @@ final class GatewayCluster implements AutoCloseable {
     return Files.writeString(file, text);
   }
 
-  static void waitUntil(Callable<Boolean> condition) {
+  public static void waitUntil(Callable<Boolean> condition) {
     await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(20)).until(condition);
   }
 
   /** Returns a client of a firm that no test has used, on the gateway's lanes in turn. */
-  FixClient createClient() {
+  public FixClient createClient() {
     lastFirm += lastFirm % 3 == 2 ? 2 : 1;
     return createClient(lastFirm);
   }
 
-  FixClient createClient(int firm) {
+  public FixClient createClient(int firm) {
     return new FixClient(config.gateways().getFirst(), firm);
   }
 
   /** Runs a command of the operator that must succeed, and returns its output. */
-  String runCommand(Object... arguments) {
+  public String runCommand(Object... arguments) {
     Object[] allArguments =
         Stream.concat(Stream.of(arguments), Stream.of("-c", cluster.getConfigFile())).toArray();
     return CommandResult.runNovara(allArguments).assertSuccess();
@@ -115,7 +117,7 @@ final class GatewayCluster implements AutoCloseable {
         .toList();
   }
 
-  String readGatewayLog() throws IOException {
+  public String readGatewayLog() throws IOException {
     return Files.readString(cluster.getDirectory().resolve("gateway0.log"));
   }
 
@@ -123,13 +125,13 @@ final class GatewayCluster implements AutoCloseable {
     return cluster.readCounters(GATEWAY).map(counters -> counters.getValue(name)).orElse(-1L);
   }
 
-  void restartGateway() {
+  public void restartGateway() {
     cluster.restart(GATEWAY);
     waitUntil(() -> readGatewayCounter(Counters.READY) == 1);
   }
 
   /** Adds a gateway for {@code lane} to the cluster file, and does not start it. */
-  void addGatewayTable(int lane) throws IOException {
+  public void addGatewayTable(int lane) throws IOException {
     String text = Files.readString(cluster.getConfigFile());
     String table =
         text.substring(text.lastIndexOf("[[gateway]]"))
@@ -139,7 +141,7 @@ final class GatewayCluster implements AutoCloseable {
     Files.writeString(cluster.getConfigFile(), text + table);
   }
 
-  boolean hasGatewayCommit() {
+  public boolean hasGatewayCommit() {
     Path file = config.gateways().getFirst().directory().resolve("commit-marker");
     try (var marker = new CommitMarker(file)) {
       return marker.isUsed();
@@ -150,7 +152,7 @@ final class GatewayCluster implements AutoCloseable {
    * Prunes a halted venue's log, deletes the archives, and restarts the replicas, which empties
    * their rings.
    */
-  void pruneWithoutArchive() {
+  public void pruneWithoutArchive() {
     List.of("snapshot", "prune").forEach(this::runCommand);
     List<Member> replicas = Members.listByRole(config, Role.REPLICA);
     replicas.forEach(cluster::kill);
@@ -162,7 +164,7 @@ final class GatewayCluster implements AutoCloseable {
         () -> CommandResult.runNovara("resume", "-c", cluster.getConfigFile()).exitCode() == 0);
   }
 
-  void waitForMarkerAsLastStep() {
+  public void waitForMarkerAsLastStep() {
     var leaders = new LeaderLocation(config, config.gateways().getFirst());
     waitUntil(() -> runCommand("tail", "--from", leaders.queryFinalStep(1)).contains(",cancel,"));
   }

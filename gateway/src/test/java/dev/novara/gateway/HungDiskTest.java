@@ -4,10 +4,14 @@ import static dev.novara.gateway.FixMessages.createReceivedMessage;
 import static dev.novara.gateway.GatewayCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.gateway.lane.LaneAgent;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.transport.Connection;
+import dev.novara.gateway.transport.Logon;
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.runtime.AgentThreads;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.CpuAffinity;
 import java.math.BigDecimal;
 import java.net.Socket;
 import java.nio.file.Path;

@@ -8,6 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.client.EventKind;
 import dev.novara.client.RequestType;
 import dev.novara.client.Side;
+import dev.novara.gateway.orders.Command;
+import dev.novara.gateway.orders.CommandParser;
+import dev.novara.gateway.orders.FinalStep;
+import dev.novara.gateway.orders.Instrument;
+import dev.novara.gateway.orders.LaneRequest;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.transport.Connection;
+import dev.novara.gateway.transport.Logon;
+import dev.novara.gateway.transport.MessageReader;
 import dev.novara.protocol.ResultCode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,27 +30,28 @@ import java.util.List;
 import quickfix.Message;
 
 /** One firm on a real store. The test plays its lane, and reads its unsent reports. */
-final class InProcessFirm implements Firm.Lane, AutoCloseable {
-  static final int NUMBER = 1;
-  static final long CLUSTER_ID = 7;
-  static final Instrument INSTRUMENT = new Instrument("NOVARA", "EUR", new BigDecimal("0.05"));
+public final class InProcessFirm implements Firm.Lane, AutoCloseable {
+  public static final int NUMBER = 1;
+  public static final long CLUSTER_ID = 7;
+  public static final Instrument INSTRUMENT =
+      new Instrument("NOVARA", "EUR", new BigDecimal("0.05"));
 
-  final List<LaneRequest> requests = new ArrayList<>();
-  final Store store;
-  final Firm firm;
+  public final List<LaneRequest> requests = new ArrayList<>();
+  public final Store store;
+  public final Firm firm;
 
-  Connection connection;
-  Firm.Options options;
+  public Connection connection;
+  public Firm.Options options;
 
   /** While it is not null, it collects the actions that wait for earlier results. */
-  List<Runnable> waitingActions;
+  public List<Runnable> waitingActions;
 
   long nowNanos = 1_000_000_000;
   long lastAgeNanos;
   private long lastStep;
 
   /** Opens {@code directory}/store, with the commit markers beside it. */
-  InProcessFirm(Path directory, Instrument instrument) throws IOException {
+  public InProcessFirm(Path directory, Instrument instrument) throws IOException {
     Path storeDirectory = Files.createDirectories(directory.resolve("store"));
     store =
         new Store(
@@ -58,17 +68,17 @@ final class InProcessFirm implements Firm.Lane, AutoCloseable {
     }
   }
 
-  static Command parseCommand(String fields) throws Exception {
+  public static Command parseCommand(String fields) throws Exception {
     return CommandParser.parse(createMessage(fields), INSTRUMENT, false, false);
   }
 
   /** Executes a command, and expects exactly {@code expectedReports} at once. */
-  void exchange(String fields, String... expectedReports) throws Exception {
+  public void exchange(String fields, String... expectedReports) throws Exception {
     firm.onCommand(parseCommand(fields), Duration.ZERO);
     expectReports(expectedReports);
   }
 
-  void expectReports(String... expectedReports) {
+  public void expectReports(String... expectedReports) {
     for (String expectedFields : expectedReports) {
       assertFields(firm.sessionStore.removeUnsentReport(), expectedFields);
     }
@@ -82,7 +92,7 @@ final class InProcessFirm implements Firm.Lane, AutoCloseable {
    * Returns the next step, in which {@code request} has {@code code} and removes {@code
    * removedQuantity}.
    */
-  FinalStep createStep(LaneRequest request, int code, long removedQuantity) {
+  public FinalStep createStep(LaneRequest request, int code, long removedQuantity) {
     var step = new FinalStep(NUMBER, 1, ++lastStep, 1);
     long targetId = request.hasTarget() ? request.bookOrderId() : 0;
     boolean isAmend = request.type() == RequestType.REPLACE;
@@ -102,17 +112,17 @@ final class InProcessFirm implements Firm.Lane, AutoCloseable {
   }
 
   /** Makes the oldest request final with {@code code}. */
-  void completeRequest(int code, String... expectedReports) {
+  public void completeRequest(int code, String... expectedReports) {
     applyStep(createStep(requests.removeFirst(), code, 0), expectedReports);
   }
 
-  void applyStep(FinalStep step, String... expectedReports) {
+  public void applyStep(FinalStep step, String... expectedReports) {
     while (!firm.continueStep(step)) {}
     expectReports(expectedReports);
   }
 
   /** Opens a connection, on which {@code fields} extend the Logon. */
-  void logOn(String fields, String... expectedMessages) throws Exception {
+  public void logOn(String fields, String... expectedMessages) throws Exception {
     connection = new Connection(new Socket(), null);
     firm.session.connect(
         connection,
@@ -121,25 +131,25 @@ final class InProcessFirm implements Firm.Lane, AutoCloseable {
   }
 
   /** Delivers a message on the connection, and expects exactly {@code expectedMessages}. */
-  List<Message> receive(String fields, String... expectedMessages) throws IOException {
+  public List<Message> receive(String fields, String... expectedMessages) throws IOException {
     firm.session.addInput(connection, createReceivedMessage(fields + " 49=FIRM1"));
     return expectMessages(expectedMessages);
   }
 
-  void disconnect() {
+  public void disconnect() {
     firm.session.endInput(connection, "closed");
     firm.session.renewBudgets();
     firm.session.processInput();
   }
 
-  List<Message> advanceClock(long millis, String... expectedMessages) throws IOException {
+  public List<Message> advanceClock(long millis, String... expectedMessages) throws IOException {
     nowNanos += millis * 1_000_000;
     firm.session.checkTimers();
     return expectMessages(expectedMessages);
   }
 
   /** Runs one cycle of the session, and checks all that it has sent. */
-  List<Message> expectMessages(String... expectedMessages) throws IOException {
+  public List<Message> expectMessages(String... expectedMessages) throws IOException {
     firm.session.renewBudgets();
     firm.session.processInput();
     firm.session.sendBacklog();
@@ -157,7 +167,7 @@ final class InProcessFirm implements Firm.Lane, AutoCloseable {
   }
 
   /** Applies a step of another program in which the order {@code id} has a fill as the maker. */
-  void fillOrder(long id, Side side, int quantity, String... expectedReports) {
+  public void fillOrder(long id, Side side, int quantity, String... expectedReports) {
     var step = new FinalStep(NUMBER, 1, ++lastStep, 1);
     step.events.add(new FinalStep.Event(EventKind.MAKER_FILL, 1, id, side, 1800, quantity));
     applyStep(step, expectedReports);

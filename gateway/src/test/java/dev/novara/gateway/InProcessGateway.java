@@ -1,9 +1,14 @@
 package dev.novara.gateway;
 
+import dev.novara.gateway.lane.LaneAgent;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.transport.FixAcceptor;
+import dev.novara.gateway.transport.Passwords;
+import dev.novara.gateway.transport.TlsFiles;
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.runtime.AgentThreads;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.CpuAffinity;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -20,10 +25,10 @@ import org.agrona.concurrent.SleepingMillisIdleStrategy;
  * A gateway for lane 0 of a running cluster. Its sessions have a manual clock, so a slow host
  * causes no TestRequest, repeated ResendRequest or timeout of a Logout.
  */
-final class InProcessGateway implements AutoCloseable {
+public final class InProcessGateway implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
 
-  final CachedNanoClock clock = new CachedNanoClock();
+  public final CachedNanoClock clock = new CachedNanoClock();
 
   private final GatewayCluster venue;
   private final Path directory;
@@ -35,7 +40,7 @@ final class InProcessGateway implements AutoCloseable {
   /** Other tests use the lane's first firms. */
   private int lastFirm = 30;
 
-  InProcessGateway(GatewayCluster venue, Path directory) throws IOException {
+  public InProcessGateway(GatewayCluster venue, Path directory) throws IOException {
     this.venue = venue;
     this.directory = directory;
     var store =
@@ -58,7 +63,7 @@ final class InProcessGateway implements AutoCloseable {
   }
 
   /** Returns a client of a firm that no test has used. */
-  FixClient createClient() throws IOException {
+  public FixClient createClient() throws IOException {
     lastFirm += venue.config.venue().laneCount();
     return createClient(lastFirm);
   }
@@ -68,7 +73,7 @@ final class InProcessGateway implements AutoCloseable {
     return new FixClient(createConfig(acceptor.getPort()), firm);
   }
 
-  long getSessionCount() {
+  public long getSessionCount() {
     return counters.getCounter("fix_sessions").get();
   }
 

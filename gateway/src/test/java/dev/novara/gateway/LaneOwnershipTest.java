@@ -4,9 +4,9 @@ import static dev.novara.cli.CommandResult.runNovara;
 
 import dev.novara.cluster.config.ClusterFile;
 import dev.novara.cluster.launch.ClusterFormatter;
+import dev.novara.platform.grant.LaneGrant;
+import dev.novara.platform.grant.LaneGrants;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.lane.LaneGrant;
-import dev.novara.protocol.lane.LaneGrants;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

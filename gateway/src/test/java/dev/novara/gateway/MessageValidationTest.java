@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.gateway.transport.MessageReader;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;

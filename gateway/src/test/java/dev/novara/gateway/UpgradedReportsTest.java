@@ -4,7 +4,7 @@ import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static dev.novara.gateway.InProcessFirm.NUMBER;
 
-import dev.novara.gateway.Store.Table;
+import dev.novara.gateway.store.Store.Table;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.novara.protocol;
 
-import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
@@ -40,6 +39,8 @@ public record ClusterConfig(
     List<Sequencer> sequencers,
     List<Guard> guards,
     List<Gateway> gateways) {
+  /** In place of a CPU index: the thread keeps the affinity that it inherited. */
+  public static final int UNPINNED = -1;
 
   public static final int DEFAULT_BOUND_NANOS = 5_000;
   public static final int DEFAULT_FINALITY_BOUND_NANOS = 10_000_000;
@@ -67,11 +68,11 @@ public record ClusterConfig(
    */
   public record Sequencer(String host, Path laneDirectory, List<Integer> cpus) {
     public int getRoundCpu() {
-      return cpus.isEmpty() ? CpuAffinity.UNPINNED : cpus.getFirst();
+      return cpus.isEmpty() ? UNPINNED : cpus.getFirst();
     }
   }
 
-  /** A guard. Its {@code cpu} may be {@link CpuAffinity#UNPINNED}. */
+  /** A guard. Its {@code cpu} may be {@link #UNPINNED}. */
   public record Guard(String host, Path laneDirectory, int cpu) {}
 
   /**

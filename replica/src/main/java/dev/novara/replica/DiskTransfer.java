@@ -1,14 +1,14 @@
 package dev.novara.replica;
 
-import dev.novara.consensus.BookSnapshot;
-import dev.novara.consensus.MessageWriter;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
-import dev.novara.replica.storage.LogDamageException;
-import dev.novara.replica.storage.LogPrefix;
-import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
-import dev.novara.replica.storage.SnapshotFile;
+import dev.novara.replica.storage.log.LogDamageException;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.LogReader;
+import dev.novara.replica.storage.snapshot.SnapshotFile;
 import java.util.List;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -1,17 +1,17 @@
 package dev.novara.replica;
 
-import dev.novara.consensus.BookSnapshot;
-import dev.novara.consensus.LogTail;
-import dev.novara.consensus.VoterStorage;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.voter.VoterStorage;
+import dev.novara.platform.thread.WakeUpSignal;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
-import dev.novara.protocol.runtime.WakeUpSignal;
-import dev.novara.replica.storage.BlockLog;
-import dev.novara.replica.storage.LogPrefix;
 import dev.novara.replica.storage.ReplicaDirectory;
-import dev.novara.replica.storage.SnapshotWriter;
+import dev.novara.replica.storage.log.BlockLog;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.snapshot.SnapshotWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

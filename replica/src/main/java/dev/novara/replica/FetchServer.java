@@ -1,8 +1,8 @@
 package dev.novara.replica;
 
-import dev.novara.consensus.FetchHandler;
-import dev.novara.consensus.LogTail;
-import dev.novara.consensus.MessageWriter;
+import dev.novara.consensus.catchup.FetchHandler;
+import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.ReplicaDirectory;

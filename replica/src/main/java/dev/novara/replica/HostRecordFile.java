@@ -2,7 +2,7 @@ package dev.novara.replica;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.novara.consensus.HostRecord;
+import dev.novara.consensus.voter.HostRecord;
 import dev.novara.protocol.runtime.MappedFile;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;

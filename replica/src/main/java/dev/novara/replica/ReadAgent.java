@@ -1,6 +1,6 @@
 package dev.novara.replica;
 
-import dev.novara.protocol.runtime.WakeUpSignal;
+import dev.novara.platform.thread.WakeUpSignal;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;

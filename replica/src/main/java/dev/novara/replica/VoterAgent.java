@@ -1,12 +1,12 @@
 package dev.novara.replica;
 
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.Voter;
-import dev.novara.consensus.VoterEndpoint;
+import dev.novara.consensus.voter.Voter;
+import dev.novara.consensus.voter.VoterEndpoint;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Network;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.replica.feed.VoterView;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.Agent;

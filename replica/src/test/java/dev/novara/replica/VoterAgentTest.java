@@ -5,12 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.HostRecord;
+import dev.novara.consensus.voter.HostRecord;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;

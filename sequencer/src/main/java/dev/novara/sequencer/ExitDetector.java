@@ -1,10 +1,10 @@
 package dev.novara.sequencer;
 
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.process.ProcessMonitor;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.ProcessMonitor;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import java.nio.file.Path;
 import java.util.function.IntFunction;

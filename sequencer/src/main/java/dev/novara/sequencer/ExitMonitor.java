@@ -1,7 +1,8 @@
 package dev.novara.sequencer;
 
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.ExitReportSender;
+import dev.novara.consensus.session.ExitReportSender;
+import dev.novara.platform.thread.AgentThreads;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.ControlBlock;
@@ -12,7 +13,6 @@ import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
-import dev.novara.protocol.runtime.AgentThreads;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.control.PollReporter;
 import dev.novara.sequencer.round.ResponderFiles;

@@ -1,15 +1,15 @@
 package dev.novara.sequencer;
 
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.SequencerReport;
-import dev.novara.consensus.SequencerReports;
 import dev.novara.consensus.codec.SequencerState;
+import dev.novara.consensus.messages.SequencerReport;
+import dev.novara.consensus.messages.SequencerReports;
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.process.ProcessMonitor;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.FinalityRecord;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.ProcessMonitor;
 import dev.novara.sequencer.replication.FailureDetector;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import dev.novara.sequencer.replication.RoundAgent;

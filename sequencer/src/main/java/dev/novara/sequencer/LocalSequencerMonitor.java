@@ -1,7 +1,7 @@
 package dev.novara.sequencer;
 
+import dev.novara.platform.process.ProcessMonitor;
 import dev.novara.protocol.lane.FinalityRecord;
-import dev.novara.protocol.runtime.ProcessMonitor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;

@@ -2,7 +2,7 @@ package dev.novara.sequencer;
 
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.EventLog;
-import dev.novara.consensus.QuorumClock;
+import dev.novara.consensus.proposer.QuorumClock;
 import dev.novara.consensus.warmup.ElectionWarmUp;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;

@@ -2,12 +2,12 @@ package dev.novara.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.novara.simulator;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
-import dev.novara.replica.storage.ReplicaBackup;
+import dev.novara.replica.storage.archive.ReplicaBackup;
 import dev.novara.simulator.Violation.Kind;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.novara.simulator;
 
-import dev.novara.protocol.runtime.Counters;
+import dev.novara.platform.process.Counters;
 import dev.novara.sequencer.round.Guard;
 
 /** A production guard. */

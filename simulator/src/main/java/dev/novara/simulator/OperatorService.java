@@ -1,7 +1,7 @@
 package dev.novara.simulator;
 
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.ControlClient;
+import dev.novara.consensus.session.ControlClient;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;

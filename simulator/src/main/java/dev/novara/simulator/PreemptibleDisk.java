@@ -2,8 +2,8 @@ package dev.novara.simulator;
 
 import static dev.novara.simulator.SimulatedProcess.WRITE_WEIGHT;
 
-import dev.novara.replica.storage.Disk;
-import dev.novara.replica.storage.ForwardingDisk;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.ForwardingDisk;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 

@@ -1,7 +1,7 @@
 package dev.novara.simulator;
 
-import dev.novara.consensus.LogTail;
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.net.Principal;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.LaneSeat;
 import dev.novara.sequencer.SequencerNode;
 import dev.novara.sequencer.publish.RingDamage;

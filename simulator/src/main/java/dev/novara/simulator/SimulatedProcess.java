@@ -1,8 +1,8 @@
 package dev.novara.simulator;
 
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.replica.storage.DiskFailureException;
-import dev.novara.replica.storage.DiskFullException;
+import dev.novara.replica.storage.disk.DiskFailureException;
+import dev.novara.replica.storage.disk.DiskFullException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;

@@ -3,7 +3,7 @@ package dev.novara.simulator;
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.simulator.FinalLog.Input;

@@ -14,34 +14,36 @@ import java.util.function.Consumer;
 /** Protocol bugs, each an edit of the bytecode of production methods. */
 enum PlantedBug {
   VOTE_BEFORE_FLUSH(
-      "consensus.Voter",
+      "consensus.voter.Voter",
       "getVotePosition",
       replaceCall("getFlushedPosition", PlantedBug::loadTailPosition)),
   COUNT_OLD_EPOCH_VOTES(
-      "consensus.Replicator",
+      "consensus.proposer.Replicator",
       "isCounted",
       replaceField("epochStartIndex", code -> code.pop().lconst_0())),
   ELECT_BY_LOG_LENGTH(
-      "consensus.LogSummary",
+      "consensus.messages.LogSummary",
       "isAheadOf",
       replaceCall("getLastEpoch", code -> code.pop().iconst_0())),
   WIPED_REPLICA_VOTES(
-      "consensus.Voter", "getBootState", replaceField("EMPTY", PlantedBug::loadSyncedState)),
+      "consensus.voter.Voter", "getBootState", replaceField("EMPTY", PlantedBug::loadSyncedState)),
   RESTARTED_REPLICA_VOTES(
-      "consensus.Voter", "getBootState", replaceField("RESTARTED", PlantedBug::loadSyncedState)),
+      "consensus.voter.Voter",
+      "getBootState",
+      replaceField("RESTARTED", PlantedBug::loadSyncedState)),
   GRANT_BEFORE_PROMISE_FLUSH(
-      "consensus.Voter",
+      "consensus.voter.Voter",
       "isGrantReady",
       // The log counts as not durable while any write is pending, that of the promise included.
       replaceCall("isPromiseDurable", code -> code.pop().iconst_1())
           .andThen(replaceCall("isLogDurable", code -> code.pop().iconst_1()))),
-  IGNORE_PROMISE("consensus.Voter", "isFenced", replaceResult(0)),
+  IGNORE_PROMISE("consensus.voter.Voter", "isFenced", replaceResult(0)),
   COUNT_EMPTY_GRANTS(
-      "consensus.ElectionQuorum",
+      "consensus.election.ElectionQuorum",
       "isSafe",
       replaceField("emptyCount", code -> code.pop().iconst_0())),
   COUNT_ONE_ROLLBACK(
-      "consensus.ElectionQuorum",
+      "consensus.election.ElectionQuorum",
       "isSafe",
       replaceCall(
           "min",
@@ -52,11 +54,12 @@ enum PlantedBug {
                       ClassDesc.of("java.lang.Math"),
                       "min",
                       MethodTypeDesc.ofDescriptor("(II)I")))),
-  REJOIN_WITHOUT_BARRIER("consensus.Voter", "hasCaughtUp", replaceResult(1)),
-  APPLY_BEFORE_INCARNATION_IS_FINAL("consensus.Proposer", "isIncarnationFinal", replaceResult(1)),
-  ADMIT_OTHER_INCARNATION("consensus.IncarnationSelector", "isMember", replaceResult(1)),
+  REJOIN_WITHOUT_BARRIER("consensus.voter.Voter", "hasCaughtUp", replaceResult(1)),
+  APPLY_BEFORE_INCARNATION_IS_FINAL(
+      "consensus.proposer.Proposer", "isIncarnationFinal", replaceResult(1)),
+  ADMIT_OTHER_INCARNATION("consensus.election.IncarnationSelector", "isMember", replaceResult(1)),
   READ_NO_ARCHIVED_BLOCK(
-      "replica.storage.ArchiveReader",
+      "replica.storage.archive.ArchiveReader",
       "readBlock",
       replaceCall("searchFiles", code -> code.pop2().pop().aconst_null())),
   RESTORE_UNFINALIZED_STEPS(
@@ -64,38 +67,40 @@ enum PlantedBug {
       "findFinalBlockIndex",
       replaceCall("findFinalBlockIndex", code -> code.pop2().loadConstant(Long.MAX_VALUE))),
   KEEP_REVOKED_STEPS(
-      "consensus.LogFollower", "discardAfter", replaceCall("restartAfter", CodeBuilder::pop2)),
+      "consensus.catchup.LogFollower",
+      "discardAfter",
+      replaceCall("restartAfter", CodeBuilder::pop2)),
   SKIP_BOOK_ROLLBACK(
       "sequencer.round.RoundEngine", "commit", replaceCall("rollback", CodeBuilder::pop)),
   /** The client's check is disabled too, so that the simulator's own must find the reused step. */
   KEEP_ROLLED_BACK_RESPONSES(
       new Edit(
           "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
-      new Edit("client.SlotChecker", "isNextResponse", replaceResult(1))),
+      new Edit("client.lane.SlotChecker", "isNextResponse", replaceResult(1))),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
   CUTOFF_FAR_AHEAD_OF_CLOCK(
       "sequencer.round.DecisionWriter", "tryCommit", replaceCall("min", CodeBuilder::pop2)),
-  COUNT_REPLICA_WITH_HUNG_DISK("consensus.Replicator", "isVoteOverdue", replaceResult(0)),
+  COUNT_REPLICA_WITH_HUNG_DISK("consensus.proposer.Replicator", "isVoteOverdue", replaceResult(0)),
   FIXED_ELECTION_TIMEOUT(
-      "consensus.Candidacy",
+      "consensus.election.Candidacy",
       "getAttemptTimeoutNanos",
       replaceField("timeoutFactor", code -> code.pop().iconst_1())),
   /** The wait for a silent peer then outlasts each epoch, whose end resets the count of peers. */
   FORGET_FAILED_PEERS(
       new Edit(
-          "consensus.PeerCatchUp",
+          "consensus.catchup.PeerCatchUp",
           "doWork",
           replaceCall("getConnectionTimeoutNanos", code -> code.pop().lconst_0())),
       new Edit(
-          "consensus.Candidacy",
+          "consensus.election.Candidacy",
           "getAttemptTimeoutNanos",
           replaceField("timeoutFactor", code -> code.pop().iconst_1()))),
   /** The client's check is disabled too, because the sequencer's alone decides few requests. */
   ORDERS_WITHOUT_REGISTRATION(
       new Edit("sequencer.round.RegistrationGate", "isRegistrationMissing", replaceResult(0)),
-      new Edit("client.DisconnectRegistration", "isRequestBlocked", replaceResult(0))),
+      new Edit("client.lane.DisconnectRegistration", "isRequestBlocked", replaceResult(0))),
   CONNECTED_WITHOUT_REGISTRATION(
-      "client.DisconnectRegistration", "isInitialRequestPending", replaceResult(0)),
+      "client.lane.DisconnectRegistration", "isInitialRequestPending", replaceResult(0)),
   NO_CANCEL_ON_DISCONNECT(
       "sequencer.control.DisconnectMonitor", "isDisconnected", replaceResult(0)),
   EARLY_CANCEL_ON_DISCONNECT(
@@ -141,7 +146,9 @@ enum PlantedBug {
       "addRequest",
       replaceCall("get", code -> code.pop2().aconst_null())),
   FINAL_BY_STEP_ALONE(
-      "client.FinalityView", "getOutcome", replaceCall("getFinalStep", PlantedBug::loadFinalStep));
+      "client.events.FinalityView",
+      "getOutcome",
+      replaceCall("getFinalStep", PlantedBug::loadFinalStep));
 
   /** {@code className} is relative to {@code dev.novara}. */
   record Edit(String className, String methodName, CodeTransform transform) {}
@@ -187,9 +194,9 @@ enum PlantedBug {
   }
 
   private static void loadTailPosition(CodeBuilder code) {
-    ClassDesc tail = describeClass("consensus.LogTail");
+    ClassDesc tail = describeClass("consensus.log.LogTail");
     code.invokeinterface(
-            describeClass("consensus.VoterStorage"), "getTail", MethodTypeDesc.of(tail))
+            describeClass("consensus.voter.VoterStorage"), "getTail", MethodTypeDesc.of(tail))
         .invokevirtual(
             tail, "getPosition", MethodTypeDesc.of(describeClass("protocol.block.LogPosition")));
   }
@@ -202,7 +209,7 @@ enum PlantedBug {
   private static void loadFinalStep(CodeBuilder code) {
     code.pop()
         .invokevirtual(
-            describeClass("client.FinalityView"),
+            describeClass("client.events.FinalityView"),
             "getFinalStep",
             MethodTypeDesc.ofDescriptor("()J"));
   }

@@ -3,9 +3,9 @@ package dev.novara.simulator;
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.feed.ReplicaState;
-import dev.novara.replica.storage.Disk;
+import dev.novara.replica.storage.disk.Disk;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;

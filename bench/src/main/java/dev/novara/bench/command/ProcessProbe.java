@@ -2,8 +2,8 @@ package dev.novara.bench.command;
 
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import dev.novara.bench.report.Report.ProcessMemory;
 import dev.novara.bench.report.RunMonitor;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.launch.LocalCluster;
-import dev.novara.protocol.runtime.Counters;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.runtime.IdleMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -3,7 +3,7 @@ package dev.novara.bench.command;
 import dev.novara.bench.load.RecordingRing;
 import dev.novara.bench.load.Witness;
 import dev.novara.cluster.command.ExtensionCommand;
-import dev.novara.protocol.runtime.AgentThreads;
+import dev.novara.platform.thread.AgentThreads;
 import dev.novara.protocol.runtime.IdleMode;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

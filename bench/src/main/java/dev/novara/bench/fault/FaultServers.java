@@ -10,7 +10,7 @@ import dev.novara.cluster.launch.JvmRole;
 import dev.novara.cluster.launch.ServerCommands;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Network;
-import dev.novara.replica.storage.Disk;
+import dev.novara.replica.storage.disk.Disk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -7,8 +7,8 @@ import dev.novara.protocol.UnsupportedVersionException;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.runtime.MappedFile;
-import dev.novara.replica.storage.Disk;
-import dev.novara.replica.storage.ForwardingDisk;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.ForwardingDisk;
 import java.nio.file.Path;
 
 /**

@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
-import dev.novara.replica.storage.FileSystemDisk;
-import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.disk.FileSystemDisk;
+import dev.novara.replica.storage.log.LogReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

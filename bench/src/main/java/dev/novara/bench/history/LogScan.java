@@ -4,9 +4,9 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
 import dev.novara.protocol.block.ChainCursor;
-import dev.novara.replica.storage.Disk;
-import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.log.LogReader;
 import org.agrona.collections.LongArrayList;
 
 /** Verifies the hash chain of one replica's stored log, in as many passes as the caller needs. */

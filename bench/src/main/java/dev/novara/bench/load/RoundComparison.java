@@ -1,6 +1,6 @@
 package dev.novara.bench.load;
 
-import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.platform.thread.CpuAffinity;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

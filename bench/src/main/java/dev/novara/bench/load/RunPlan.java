@@ -5,7 +5,7 @@ import dev.novara.bench.workload.Workload.Arrivals;
 import dev.novara.bench.workload.Workload.Burst;
 import dev.novara.bench.workload.Workload.Phase;
 import dev.novara.bench.workload.Workload.Sweep;
-import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import java.util.ArrayList;
 import java.util.Collections;

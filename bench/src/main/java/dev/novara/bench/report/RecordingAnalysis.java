@@ -5,7 +5,7 @@ import dev.novara.bench.history.HistoryDigests;
 import dev.novara.bench.history.LaneHistory;
 import dev.novara.bench.history.Violations;
 import dev.novara.bench.load.RecordingRing;
-import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.platform.thread.CpuAffinity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -3,8 +3,8 @@ package dev.novara.bench.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.feed.FeedQueries.StatusResult;
-import dev.novara.consensus.ClusterObserver.ReplicaFault;
-import dev.novara.consensus.ClusterObserver.View;
+import dev.novara.consensus.session.ClusterObserver.ReplicaFault;
+import dev.novara.consensus.session.ClusterObserver.View;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.bench.load.RunPlan.ThreadPlan;
 import dev.novara.bench.workload.Workload;
 import dev.novara.bench.workload.Workloads;
-import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,8 +1,8 @@
 package dev.novara.cli.doctor;
 
 import dev.novara.protocol.NovaraException;
-import dev.novara.replica.storage.Disk;
-import dev.novara.replica.storage.FileSystemDisk;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.FileSystemDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package dev.novara.cli.doctor;
 
 import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.platform.thread.CpuList;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.runtime.CpuList;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,6 @@
 package dev.novara.cli.doctor;
 
-import dev.novara.protocol.runtime.CpuList;
+import dev.novara.platform.thread.CpuList;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.novara.cli.doctor;
 
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.runtime.CpuAffinity;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.cli.doctor.StallProbe.Interval;
-import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.platform.thread.CpuAffinity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

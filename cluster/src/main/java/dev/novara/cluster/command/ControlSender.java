@@ -1,7 +1,7 @@
 package dev.novara.cluster.command;
 
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.ControlClient;
+import dev.novara.consensus.session.ControlClient;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;

@@ -1,13 +1,13 @@
 package dev.novara.cluster.command;
 
+import dev.novara.platform.file.AccessControlLists;
+import dev.novara.platform.grant.LaneGrant;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.lane.LaneGrant;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
-import dev.novara.protocol.runtime.AccessControlLists;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package dev.novara.cluster.command;
 import dev.novara.cluster.config.Role;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.replica.ReplicaProcess;
-import dev.novara.replica.storage.Disk;
+import dev.novara.replica.storage.disk.Disk;
 import picocli.CommandLine.Command;
 
 @Command(

@@ -3,7 +3,7 @@ package dev.novara.cluster.command;
 import static java.util.Objects.requireNonNull;
 
 import dev.novara.cluster.config.Role;
-import dev.novara.consensus.KeptStepSelector;
+import dev.novara.consensus.election.KeptStepSelector;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.sequencer.SequencerProcess;

@@ -2,6 +2,7 @@ package dev.novara.cluster.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -9,7 +10,6 @@ import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
-import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import java.math.BigDecimal;
 import java.nio.file.Path;

@@ -5,11 +5,11 @@ import static dev.novara.cluster.config.ClusterFile.NANOS_PER_MILLI;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.novara.cluster.command.EnumNames;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueLimit;
-import dev.novara.protocol.runtime.CpuAffinity;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package dev.novara.cluster.config;
 
 import dev.novara.cluster.command.EnumNames;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
-import dev.novara.protocol.runtime.CpuAffinity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;

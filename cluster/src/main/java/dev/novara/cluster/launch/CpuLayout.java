@@ -1,7 +1,7 @@
 package dev.novara.cluster.launch;
 
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package dev.novara.cluster.launch;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.novara.platform.thread.CpuList;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.runtime.CpuList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;

@@ -3,7 +3,7 @@ package dev.novara.cluster.launch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.protocol.runtime.ProcessStat;
+import dev.novara.platform.process.ProcessStat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package dev.novara.cluster.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.platform.thread.CpuList;
 import dev.novara.protocol.ClusterConfig;
-import dev.novara.protocol.runtime.CpuList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.novara.consensus.warmup;
 
 import dev.novara.consensus.EventLog;
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.warmup.MemoryCluster.Sequencer;
 import dev.novara.protocol.Limits;
 

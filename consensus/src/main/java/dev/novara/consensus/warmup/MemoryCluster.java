@@ -2,11 +2,11 @@ package dev.novara.consensus.warmup;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
-import dev.novara.consensus.HostRecord;
-import dev.novara.consensus.Proposer;
-import dev.novara.consensus.ProposerEndpoint;
-import dev.novara.consensus.VoterEndpoint;
 import dev.novara.consensus.codec.Stall;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.proposer.ProposerEndpoint;
+import dev.novara.consensus.voter.HostRecord;
+import dev.novara.consensus.voter.VoterEndpoint;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.net.Principal;

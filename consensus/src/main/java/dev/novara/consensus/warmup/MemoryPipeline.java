@@ -1,7 +1,7 @@
 package dev.novara.consensus.warmup;
 
-import dev.novara.consensus.BookSnapshot;
-import dev.novara.consensus.StepPipeline;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.proposer.StepPipeline;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockEncoder;

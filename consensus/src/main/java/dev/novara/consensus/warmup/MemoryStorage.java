@@ -1,10 +1,10 @@
 package dev.novara.consensus.warmup;
 
-import dev.novara.consensus.BookSnapshot;
-import dev.novara.consensus.FetchHandler;
-import dev.novara.consensus.LogTail;
-import dev.novara.consensus.MessageWriter;
-import dev.novara.consensus.VoterStorage;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.catchup.FetchHandler;
+import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.messages.MessageWriter;
+import dev.novara.consensus.voter.VoterStorage;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;

@@ -2,11 +2,11 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.ClusterObserver;
-import dev.novara.consensus.ClusterObserver.ReplicaFault;
-import dev.novara.consensus.ClusterObserver.Report;
-import dev.novara.consensus.ClusterObserver.View;
 import dev.novara.consensus.codec.SequencerState;
+import dev.novara.consensus.session.ClusterObserver;
+import dev.novara.consensus.session.ClusterObserver.ReplicaFault;
+import dev.novara.consensus.session.ClusterObserver.Report;
+import dev.novara.consensus.session.ClusterObserver.View;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.net.Principal;
 import java.time.Duration;

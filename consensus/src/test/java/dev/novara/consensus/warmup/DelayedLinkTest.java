@@ -2,7 +2,7 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.Voter;
+import dev.novara.consensus.voter.Voter;
 import org.junit.jupiter.api.Test;
 
 /** A replica whose stream is delayed receives heartbeats, and flushes each block that it knows. */

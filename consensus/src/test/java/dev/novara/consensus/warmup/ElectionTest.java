@@ -3,8 +3,8 @@ package dev.novara.consensus.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import dev.novara.consensus.Proposer;
-import dev.novara.consensus.Proposer.Role;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.proposer.Proposer.Role;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.BlockEncoder;

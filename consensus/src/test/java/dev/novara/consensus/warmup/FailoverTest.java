@@ -2,9 +2,9 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.ExitReportSender;
-import dev.novara.consensus.Proposer;
-import dev.novara.consensus.Proposer.Role;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.proposer.Proposer.Role;
+import dev.novara.consensus.session.ExitReportSender;
 import dev.novara.protocol.net.Principal;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

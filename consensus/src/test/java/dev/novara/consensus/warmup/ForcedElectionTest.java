@@ -3,8 +3,8 @@ package dev.novara.consensus.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.consensus.BlockBuffer;
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.log.BlockBuffer;
+import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.List;

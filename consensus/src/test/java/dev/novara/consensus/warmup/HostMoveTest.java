@@ -2,8 +2,8 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.HostRecord;
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.voter.HostRecord;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

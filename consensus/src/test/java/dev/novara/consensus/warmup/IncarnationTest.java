@@ -3,9 +3,9 @@ package dev.novara.consensus.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.consensus.ControlClient;
-import dev.novara.consensus.KeptStepSelector;
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.election.KeptStepSelector;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.session.ControlClient;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;

@@ -2,8 +2,8 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.Proposer;
 import dev.novara.consensus.codec.Stall;
+import dev.novara.consensus.proposer.Proposer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -2,7 +2,7 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.Proposer;
+import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.Limits;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;

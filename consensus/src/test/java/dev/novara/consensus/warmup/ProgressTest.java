@@ -2,17 +2,17 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.BlockBuffer;
-import dev.novara.consensus.BookSnapshot;
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.LogTail;
-import dev.novara.consensus.MessageWriter;
-import dev.novara.consensus.Proposer;
-import dev.novara.consensus.SequencerReports;
-import dev.novara.consensus.Voter;
+import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.codec.MessageHeaderEncoder;
 import dev.novara.consensus.codec.ReportEncoder;
 import dev.novara.consensus.codec.Stall;
+import dev.novara.consensus.log.BlockBuffer;
+import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.messages.MessageWriter;
+import dev.novara.consensus.messages.SequencerReports;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.voter.Voter;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;

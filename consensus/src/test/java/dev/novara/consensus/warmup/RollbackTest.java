@@ -2,8 +2,8 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.Proposer;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.proposer.Proposer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,9 +1,9 @@
 package dev.novara.consensus.warmup;
 
-import dev.novara.consensus.KeptStepSelector;
-import dev.novara.consensus.Proposer;
-import dev.novara.consensus.Voter;
 import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.election.KeptStepSelector;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.voter.Voter;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Principal;

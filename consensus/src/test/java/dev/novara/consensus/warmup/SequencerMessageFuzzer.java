@@ -1,6 +1,6 @@
 package dev.novara.consensus.warmup;
 
-import dev.novara.consensus.ProposerEndpoint;
+import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.List;

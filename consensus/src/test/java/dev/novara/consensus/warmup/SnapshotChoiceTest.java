@@ -2,9 +2,9 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.BlockBuffer;
-import dev.novara.consensus.BookSnapshot;
-import dev.novara.consensus.MessageWriter;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.log.BlockBuffer;
+import dev.novara.consensus.messages.MessageWriter;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.ArrayList;

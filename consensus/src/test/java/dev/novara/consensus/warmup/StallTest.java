@@ -2,9 +2,9 @@ package dev.novara.consensus.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.Proposer;
 import dev.novara.consensus.codec.JoinDecoder;
 import dev.novara.consensus.codec.MessageHeaderDecoder;
+import dev.novara.consensus.proposer.Proposer;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package dev.novara.consensus.warmup;
 import static dev.novara.protocol.runtime.AllocationAssertions.assertSteadyStateAllocatesNothing;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.ProposerEndpoint;
 import dev.novara.consensus.codec.MessageHeaderDecoder;
 import dev.novara.consensus.codec.ReplicaStatusDecoder;
+import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import java.util.ArrayList;

@@ -248,7 +248,7 @@ public final class EventFiles implements AutoCloseable {
         + settings.seatCount() * EventRing.getSizeBytes(settings.ringCapacity());
   }
 
-  static Path getFinalityPath(Path directory) {
+  public static Path getFinalityPath(Path directory) {
     return directory.resolve("finality");
   }
 

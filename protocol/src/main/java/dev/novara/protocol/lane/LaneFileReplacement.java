@@ -64,7 +64,7 @@ public final class LaneFileReplacement {
    * The new files are empty, unlocked and private. They are sparse, so that a full file system
    * cannot prevent this: a sequencer attaches the lane once it can allocate their pages.
    */
-  static void replaceFiles(Path directory, int lane) throws IOException {
+  public static void replaceFiles(Path directory, int lane) throws IOException {
     replaceFile(getRequestPath(directory, lane), readRequestFileBytes(directory));
     linkEventFile(directory, lane);
     replaceFile(getEventPath(directory, lane), EventFiles.readLaneFileBytes(directory));
@@ -73,7 +73,7 @@ public final class LaneFileReplacement {
   }
 
   /** Creates the lane's deleted files, because a revocation changes and links the old ones. */
-  static void createMissingFiles(Path directory, int lane) throws IOException {
+  public static void createMissingFiles(Path directory, int lane) throws IOException {
     if (Files.notExists(getRequestPath(directory, lane))) {
       replaceFile(getRequestPath(directory, lane), readRequestFileBytes(directory));
     }

@@ -14,7 +14,7 @@ public final class Libc {
     return Linker.nativeLinker().downcallHandle(findAddress(name), descriptor, options);
   }
 
-  static MemorySegment findAddress(String name) {
+  public static MemorySegment findAddress(String name) {
     return Linker.nativeLinker().defaultLookup().findOrThrow(name);
   }
 }

@@ -1,11 +1,11 @@
 package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.LogPosition;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.log.LogDamageException;
 import java.lang.System.Logger.Level;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;

@@ -10,11 +10,11 @@ import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.ChainCursor;
 import dev.novara.protocol.block.LogPosition;
-import dev.novara.replica.storage.LogArchive;
-import dev.novara.replica.storage.LogDamageException;
-import dev.novara.replica.storage.LogPrefix;
-import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.archive.LogArchive;
+import dev.novara.replica.storage.log.LogDamageException;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.LogReader;
 import org.jspecify.annotations.Nullable;
 
 /** A book that follows the final blocks of the log and writes their records to a ring. */

@@ -1,5 +1,8 @@
 package dev.novara.replica.feed;
 
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.certificate.VoteSigner;
@@ -9,9 +12,6 @@ import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.RevocationList;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
-import dev.novara.protocol.runtime.AgentThreads;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.CpuAffinity;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.ArrayList;
 import java.util.List;

@@ -13,7 +13,7 @@ import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
 import dev.novara.protocol.net.Principal.Role;
-import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.log.BlockLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

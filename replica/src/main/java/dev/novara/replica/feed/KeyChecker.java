@@ -11,7 +11,7 @@ import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.RevocationList;
-import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.log.BlockLog;
 import java.util.function.LongFunction;
 import org.agrona.collections.Object2LongHashMap;
 import org.agrona.concurrent.NanoClock;

@@ -2,8 +2,8 @@ package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.PriceLevel;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.OrderFlags;
-import dev.novara.protocol.runtime.Counters;
 import java.util.List;
 import org.agrona.concurrent.status.AtomicCounter;
 

@@ -1,8 +1,8 @@
 package dev.novara.replica.feed;
 
 import dev.novara.protocol.feed.FeedError;
-import dev.novara.replica.storage.DiskFullException;
-import dev.novara.replica.storage.LogDamageException;
+import dev.novara.replica.storage.disk.DiskFullException;
+import dev.novara.replica.storage.log.LogDamageException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.novara.replica.feed;
 
 import dev.novara.protocol.feed.FeedError;
-import dev.novara.replica.storage.BlockLog;
+import dev.novara.replica.storage.log.BlockLog;
 import java.util.List;
 import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.novara.replica.feed;
 
+import dev.novara.platform.thread.WakeUpSignal;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.FeedError;
-import dev.novara.protocol.runtime.WakeUpSignal;
-import dev.novara.replica.storage.LogDamageException;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.log.LogDamageException;
 import java.lang.System.Logger.Level;
 import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.Agent;

@@ -3,6 +3,10 @@ package dev.novara.replica.storage;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.replica.storage.archive.ReplicaBackup;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.FileNames;
+import dev.novara.replica.storage.log.LogContinuation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

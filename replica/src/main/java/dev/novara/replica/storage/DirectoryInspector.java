@@ -8,6 +8,19 @@ import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
 import dev.novara.protocol.block.ChainCursor;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
+import dev.novara.replica.storage.archive.ArchivedRange;
+import dev.novara.replica.storage.archive.BackupVerifier;
+import dev.novara.replica.storage.archive.ReplicaBackup;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFailureException;
+import dev.novara.replica.storage.disk.FileNames;
+import dev.novara.replica.storage.disk.FileSystemDisk;
+import dev.novara.replica.storage.log.Segment;
+import dev.novara.replica.storage.log.SegmentChain;
+import dev.novara.replica.storage.log.SegmentReader;
+import dev.novara.replica.storage.log.SegmentScan;
+import dev.novara.replica.storage.snapshot.SnapshotCandidates;
+import dev.novara.replica.storage.snapshot.SnapshotFile;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,8 +28,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one {@link DirectoryInspection}. */
-final class DirectoryInspector implements StoredLog.Visitor {
-  static final String INTERRUPTION_DEFECT = "a backup or restore into it was interrupted";
+public final class DirectoryInspector implements StoredLog.Visitor {
+  public static final String INTERRUPTION_DEFECT = "a backup or restore into it was interrupted";
 
   private final Disk disk;
   private final BlockValidator validator = new BlockValidator();
@@ -36,7 +49,7 @@ final class DirectoryInspector implements StoredLog.Visitor {
   }
 
   /** Verifies what a backup or a restore copies. */
-  static DirectoryInspection inspectLog(Disk disk) {
+  public static DirectoryInspection inspectLog(Disk disk) {
     return new DirectoryInspector(disk).inspectDirectory();
   }
 

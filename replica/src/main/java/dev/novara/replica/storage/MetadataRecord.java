@@ -4,6 +4,8 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.replica.storage.disk.RecordFrame;
+import dev.novara.replica.storage.log.LogBounds;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * 56  i64  first block index, last segment sequence, last block index: the bounds, from version 3
  * </pre>
  */
-record MetadataRecord(
+public record MetadataRecord(
     long revision,
     ReplicaIdentity identity,
     int promisedEpoch,
@@ -37,7 +39,7 @@ record MetadataRecord(
   private static final int UNBOUNDED_BYTES = 54;
   private static final int LAST_UNBOUNDED_VERSION = 2;
 
-  MetadataRecord(
+  public MetadataRecord(
       long revision,
       ReplicaIdentity identity,
       int promisedEpoch,
@@ -48,7 +50,7 @@ record MetadataRecord(
         revision, identity, promisedEpoch, promisedCandidateId, isEmpty, hasLog, LogBounds.UNKNOWN);
   }
 
-  MetadataRecord withBounds(LogBounds newBounds) {
+  public MetadataRecord withBounds(LogBounds newBounds) {
     return new MetadataRecord(
         revision, identity, promisedEpoch, promisedCandidateId, isEmpty, hasLog, newBounds);
   }

@@ -2,7 +2,8 @@ package dev.novara.replica.storage;
 
 /** What recovery found. {@code description} is one line for the operator. */
 public record RecoveryReport(Outcome outcome, String description) {
-  static final RecoveryReport INTACT = new RecoveryReport(Outcome.INTACT, "the log is intact");
+  public static final RecoveryReport INTACT =
+      new RecoveryReport(Outcome.INTACT, "the log is intact");
 
   /** In ascending order of severity. The last two set the empty flag. */
   public enum Outcome {
@@ -18,7 +19,7 @@ public record RecoveryReport(Outcome outcome, String description) {
   }
 
   /** Returns the more severe of this report and the given one. */
-  RecoveryReport combine(Outcome otherOutcome, String otherDescription) {
+  public RecoveryReport combine(Outcome otherOutcome, String otherDescription) {
     return otherOutcome.compareTo(outcome) > 0
         ? new RecoveryReport(otherOutcome, otherDescription)
         : this;

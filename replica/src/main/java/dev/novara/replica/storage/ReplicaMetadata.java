@@ -1,7 +1,13 @@
 package dev.novara.replica.storage;
 
-import static dev.novara.replica.storage.Disk.PAGE_BYTES;
+import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFailureException;
+import dev.novara.replica.storage.disk.DiskFullException;
+import dev.novara.replica.storage.disk.FileNames;
+import dev.novara.replica.storage.disk.PageBuffer;
+import dev.novara.replica.storage.log.LogBounds;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +23,7 @@ public final class ReplicaMetadata {
   private static final int FILE_BYTES = SLOT_STRIDE_BYTES + SLOT_BYTES;
 
   /** The newest valid copy, its slot, and whether a second copy equals it. */
-  record StoredCopies(MetadataRecord newest, int slotIndex, boolean isRedundant) {}
+  public record StoredCopies(MetadataRecord newest, int slotIndex, boolean isRedundant) {}
 
   private final Disk.File file;
   private final PageBuffer buffer;
@@ -38,7 +44,7 @@ public final class ReplicaMetadata {
   }
 
   /** Returns null if the file is absent or has no valid copy. */
-  static @Nullable StoredCopies readCopies(Disk disk) {
+  public static @Nullable StoredCopies readCopies(Disk disk) {
     if (!disk.listFiles().contains(FileNames.METADATA)) {
       return null;
     }
@@ -63,7 +69,7 @@ public final class ReplicaMetadata {
     return createFile(disk, new MetadataRecord(1, identity, 0, 0, isEmpty, false));
   }
 
-  static StoredCopies createFile(Disk disk, MetadataRecord initial) {
+  public static StoredCopies createFile(Disk disk, MetadataRecord initial) {
     var buffer = new PageBuffer(disk, FILE_BYTES);
     encodeSlot(initial, buffer);
     String temporaryName = FileNames.METADATA + FileNames.TEMPORARY_SUFFIX;
@@ -106,7 +112,7 @@ public final class ReplicaMetadata {
         current.bounds());
   }
 
-  LogBounds getBounds() {
+  public LogBounds getBounds() {
     return current.bounds();
   }
 

@@ -1,5 +1,8 @@
 package dev.novara.replica.storage;
 
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.log.GroupHeader;
+
 /**
  * Sizes of a replica's storage. Each is a multiple of {@link Disk#PAGE_BYTES}.
  *
@@ -8,7 +11,7 @@ package dev.novara.replica.storage;
  * @param cacheBytes memory for recent flush groups, at least twice {@code maxGroupBytes}
  * @param minVerifiedBytes how much of the log's end recovery verifies even if a snapshot covers it
  * @param hasWriteGaps whether zeros separate each flush group from the next, and the last one from
- *     the end of the file; see {@link Disk#WRITE_GAP_BYTES} and {@link SegmentReserve}
+ *     the end of the file; see {@link Disk#WRITE_GAP_BYTES} and {@code SegmentReserve}
  */
 public record StorageSettings(
     int segmentBytes,

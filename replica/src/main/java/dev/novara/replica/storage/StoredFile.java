@@ -1,6 +1,12 @@
 package dev.novara.replica.storage;
 
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.FileNames;
+import dev.novara.replica.storage.disk.ForwardingDisk;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.SegmentReader;
+import dev.novara.replica.storage.snapshot.SnapshotFile;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -22,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param number the segment's sequence, or the snapshot's block index
  * @param digest the digest in the name, or null if the name has none
  */
-record StoredFile(Disk disk, String name, long number, String suffix, @Nullable String digest) {
+public record StoredFile(
+    Disk disk, String name, long number, String suffix, @Nullable String digest) {
   private static final Pattern ORIGINAL_NAME =
       Pattern.compile("0([0-9]{18})(\\.[a-z]+)(?:\\.[0-9]+)?");
   private static final Pattern ARCHIVED_NAME =
@@ -30,7 +37,7 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
   private static final int DIGEST_BYTES = 8;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-  static List<StoredFile> listFiles(Disk disk) {
+  public static List<StoredFile> listFiles(Disk disk) {
     return disk.listFiles().stream()
         .map(name -> parseName(disk, name))
         .filter(Objects::nonNull)
@@ -39,13 +46,13 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
   }
 
   /** Returns the files of the archive subdirectory of {@code directory}. */
-  static List<StoredFile> listArchivedFiles(Disk directory) {
+  public static List<StoredFile> listArchivedFiles(Disk directory) {
     Disk archive = directory.openArchive();
     return archive == null ? List.of() : listFiles(archive);
   }
 
   /** Reads the whole file {@code name}, which may be damaged or of any kind. */
-  static String computeArchivedName(Disk disk, String name) {
+  public static String computeArchivedName(Disk disk, String name) {
     StoredFile file = parseName(disk, name);
     String digest = computeDigest(disk, name);
     return file == null
@@ -55,28 +62,28 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
   }
 
   /** Returns the {@code STEP} of a segment's or snapshot's archived name. */
-  static long parseFirstStep(String archivedName) {
+  public static long parseFirstStep(String archivedName) {
     return Long.parseLong(archivedName.substring(0, archivedName.indexOf('-')));
   }
 
-  boolean isSegment() {
+  public boolean isSegment() {
     return suffix.equals(FileNames.SEGMENT_SUFFIX);
   }
 
-  boolean isSnapshot() {
+  public boolean isSnapshot() {
     return suffix.equals(FileNames.SNAPSHOT_SUFFIX);
   }
 
-  boolean exists() {
+  public boolean exists() {
     return disk.listFiles().contains(name);
   }
 
-  String getLocation() {
+  public String getLocation() {
     return disk.getLocation() + "/" + name;
   }
 
   /** Returns whether the content differs from that which the file was archived with. */
-  boolean hasWrongDigest() {
+  public boolean hasWrongDigest() {
     return digest != null && !digest.equals(computeDigest(disk, name));
   }
 
@@ -90,7 +97,7 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
   }
 
   /** Returns a read-only directory that holds only this file, under its original name. */
-  Disk openAsDirectory() {
+  public Disk openAsDirectory() {
     return new ForwardingDisk(disk) {
       @Override
       public List<String> listFiles() {
@@ -105,14 +112,14 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
   }
 
   /** Returns null if the segment's first group is invalid. */
-  SegmentReader.@Nullable Head readSegmentHead() {
+  public SegmentReader.@Nullable Head readSegmentHead() {
     try (var reader = new SegmentReader(openAsDirectory(), null)) {
       return reader.readHead(number);
     }
   }
 
   /** Returns null if the snapshot's header is invalid. It does not verify the checksum. */
-  @Nullable LogPrefix readSnapshotPrefix() {
+  public @Nullable LogPrefix readSnapshotPrefix() {
     try (SnapshotFile snapshot = openSnapshot(null)) {
       return snapshot.getPrefix();
     } catch (MalformedDataException _) {
@@ -121,7 +128,7 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
   }
 
   /** Verifies only the header. A null {@code clusterId} accepts any cluster. */
-  SnapshotFile openSnapshot(@Nullable Long clusterId) {
+  public SnapshotFile openSnapshot(@Nullable Long clusterId) {
     return new SnapshotFile(disk, disk.open(name, Disk.Mode.READ), clusterId, number);
   }
 
@@ -147,7 +154,7 @@ record StoredFile(Disk disk, String name, long number, String suffix, @Nullable 
     return prefix == null ? 0 : prefix.position().lastStep() + 1;
   }
 
-  static String computeDigest(Disk disk, String name) {
+  public static String computeDigest(Disk disk, String name) {
     ByteBuffer buffer = disk.allocateBuffer(MAX_CHUNK_BYTES);
     try (Disk.File file = disk.open(name, Disk.Mode.READ)) {
       MessageDigest sha256 = MessageDigest.getInstance("SHA-256");

@@ -9,6 +9,29 @@ import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
+import dev.novara.replica.storage.archive.ArchiveFallbackDisk;
+import dev.novara.replica.storage.archive.ArchiveReader;
+import dev.novara.replica.storage.archive.ArchivedRange;
+import dev.novara.replica.storage.archive.BackupManifest;
+import dev.novara.replica.storage.archive.BackupVerifier;
+import dev.novara.replica.storage.archive.ReplicaBackup;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.FileNames;
+import dev.novara.replica.storage.disk.PageBuffer;
+import dev.novara.replica.storage.disk.RecordFrame;
+import dev.novara.replica.storage.log.GroupHeader;
+import dev.novara.replica.storage.log.LogContinuation;
+import dev.novara.replica.storage.log.LogDamageException;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.LogReader;
+import dev.novara.replica.storage.log.LogRecovery;
+import dev.novara.replica.storage.log.LogState;
+import dev.novara.replica.storage.log.LogView;
+import dev.novara.replica.storage.log.Segment;
+import dev.novara.replica.storage.log.SegmentChain;
+import dev.novara.replica.storage.log.SegmentReader;
+import dev.novara.replica.storage.snapshot.SnapshotCandidates;
+import dev.novara.replica.storage.snapshot.SnapshotStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -218,7 +241,7 @@ public final class StoredLog {
     return findLastStepOfBlock(findKnownFinalBlockIndex());
   }
 
-  long findKnownFinalBlockIndex() {
+  public long findKnownFinalBlockIndex() {
     BackupManifest manifest = BackupManifest.read(disk);
     long lastIndex = findEnd().blockIndex();
     long blockIndex =
@@ -241,7 +264,7 @@ public final class StoredLog {
                 end.position().blockIndex(), snapshot.history(), snapshot.position().blockIndex()));
   }
 
-  long findLastStepOfBlock(long blockIndex) {
+  public long findLastStepOfBlock(long blockIndex) {
     return findPosition(blockIndex).lastStep();
   }
 
@@ -334,7 +357,7 @@ public final class StoredLog {
     return archivedFiles.get();
   }
 
-  long findFinalBlockIndex() {
+  public long findFinalBlockIndex() {
     return SegmentChain.findFinalBlockIndex(disk, chain.segments());
   }
 
@@ -397,7 +420,7 @@ public final class StoredLog {
     }
   }
 
-  LogPosition findPosition(long blockIndex) {
+  public LogPosition findPosition(long blockIndex) {
     if (blockIndex <= getBase().blockIndex()) {
       return getBase();
     }
@@ -409,7 +432,7 @@ public final class StoredLog {
   }
 
   /** Returns the end of the last readable block. */
-  LogPosition findEnd() {
+  public LogPosition findEnd() {
     if (chain.segments().isEmpty()) {
       return LogPosition.START;
     }
@@ -494,7 +517,7 @@ public final class StoredLog {
     return chain;
   }
 
-  LogReader newReader() {
+  public LogReader newReader() {
     var view = new LogView(new LogState(chain.segments(), LogState.UNKNOWN_END, Long.MAX_VALUE));
     view.getFinalBlockIndex().set(Long.MAX_VALUE);
     return new LogReader(disk, view, null);

@@ -1,17 +1,17 @@
 package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.replica.storage.BlockLog;
-import dev.novara.replica.storage.FileSystemDisk;
-import dev.novara.replica.storage.LogReader;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
+import dev.novara.replica.storage.disk.FileSystemDisk;
+import dev.novara.replica.storage.log.BlockLog;
+import dev.novara.replica.storage.log.LogReader;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Principal;
-import dev.novara.replica.storage.LogPrefix;
-import dev.novara.replica.storage.SnapshotWriter;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

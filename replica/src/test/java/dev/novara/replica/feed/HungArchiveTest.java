@@ -5,8 +5,8 @@ import static dev.novara.protocol.net.Principal.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.novara.protocol.runtime.AgentThreads;
-import dev.novara.protocol.runtime.CpuAffinity;
+import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.CpuAffinity;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.Agent;

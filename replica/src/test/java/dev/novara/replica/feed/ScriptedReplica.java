@@ -1,17 +1,17 @@
 package dev.novara.replica.feed;
 
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.certificate.VoteSigner;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.RevocationList;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.replica.storage.BlockLog;
-import dev.novara.replica.storage.Disk;
-import dev.novara.replica.storage.ForwardingDisk;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.ForwardingDisk;
+import dev.novara.replica.storage.log.BlockLog;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashSet;

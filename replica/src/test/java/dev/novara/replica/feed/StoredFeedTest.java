@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.replica.feed.GeneratedLog.Row;
-import dev.novara.replica.storage.BlockLog;
-import dev.novara.replica.storage.Disk;
-import dev.novara.replica.storage.ForwardingDisk;
 import dev.novara.replica.storage.StoredLog;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.ForwardingDisk;
+import dev.novara.replica.storage.log.BlockLog;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;

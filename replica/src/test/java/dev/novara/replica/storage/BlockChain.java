@@ -11,6 +11,12 @@ import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.log.BlockLog;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.LogReader;
+import dev.novara.replica.storage.snapshot.SnapshotStore;
+import dev.novara.replica.storage.snapshot.SnapshotWriter;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +25,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** An in-memory chain of random blocks: what a log is expected to hold. */
-final class BlockChain {
-  static final VenueSettings VENUE = new VenueSettings(2, 10, 100);
-  static final ReplicaIdentity IDENTITY = new ReplicaIdentity(0x1122334455667788L, 3, VENUE);
-  static final StorageSettings SETTINGS = new StorageSettings(16 << 10, 8 << 10, 16 << 10, 0);
+public final class BlockChain {
+  public static final VenueSettings VENUE = new VenueSettings(2, 10, 100);
+  public static final ReplicaIdentity IDENTITY = new ReplicaIdentity(0x1122334455667788L, 3, VENUE);
+  public static final StorageSettings SETTINGS =
+      new StorageSettings(16 << 10, 8 << 10, 16 << 10, 0);
   private static final int MAX_STEPS = 200;
 
   private final SplittableRandom random;
@@ -32,26 +39,26 @@ final class BlockChain {
   private int lastEpoch;
   private int epochId;
 
-  BlockChain(long seed) {
+  public BlockChain(long seed) {
     random = new SplittableRandom(seed);
   }
 
-  static ReplicaDirectory openDirectory(Disk disk) {
+  public static ReplicaDirectory openDirectory(Disk disk) {
     return openDirectory(disk, SETTINGS);
   }
 
-  static ReplicaDirectory openDirectory(Disk disk, StorageSettings settings) {
+  public static ReplicaDirectory openDirectory(Disk disk, StorageSettings settings) {
     var nanos = new AtomicLong();
     return ReplicaDirectory.open(disk, IDENTITY, settings, () -> nanos.addAndGet(1_000_000_000));
   }
 
-  static SimulatedDisk createFormattedDisk(long seed) {
+  public static SimulatedDisk createFormattedDisk(long seed) {
     var disk = new SimulatedDisk(seed);
     ReplicaDirectory.format(disk, IDENTITY);
     return disk;
   }
 
-  static List<LogPosition> readPositions(LogReader reader) {
+  public static List<LogPosition> readPositions(LogReader reader) {
     try (reader) {
       var positions = new ArrayList<LogPosition>();
       var validator = new BlockValidator();
@@ -65,13 +72,13 @@ final class BlockChain {
     }
   }
 
-  static void appendBlock(BlockLog log, BlockHeader block) {
+  public static void appendBlock(BlockLog log, BlockHeader block) {
     while (!log.append(block.getBuffer(), 0, block.getLength())) {
       log.flush();
     }
   }
 
-  static void writeSnapshot(SnapshotStore store, LogPrefix prefix) {
+  public static void writeSnapshot(SnapshotStore store, LogPrefix prefix) {
     try (SnapshotWriter writer = store.beginSnapshot(prefix)) {
       byte[] content = createContent(prefix);
       writer.write(content, 0, content.length);
@@ -81,7 +88,7 @@ final class BlockChain {
     }
   }
 
-  static byte[] createContent(LogPrefix prefix) {
+  public static byte[] createContent(LogPrefix prefix) {
     var contentRandom = new SplittableRandom(prefix.position().hash().word0());
     byte[] content = new byte[contentRandom.nextInt(20_000)];
     contentRandom.nextBytes(content);
@@ -89,7 +96,7 @@ final class BlockChain {
   }
 
   /** Adds a block. After a truncation it is the start of a new epoch. */
-  BlockHeader addBlock() {
+  public BlockHeader addBlock() {
     var buffer = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(MAX_STEPS)]);
     if (lastEpoch == 0 || encoder.getCursor().getEpoch() != lastEpoch || random.nextInt(12) == 0) {
       encoder.encodeEpochStart(++lastEpoch, epochId, VENUE, buffer, 0);
@@ -112,7 +119,7 @@ final class BlockChain {
   }
 
   /** Appends and flushes {@code groupCount} groups of one to three blocks. */
-  void appendGroups(ReplicaDirectory directory, int groupCount) throws Exception {
+  public void appendGroups(ReplicaDirectory directory, int groupCount) throws Exception {
     for (int group = 0; group < groupCount; group++) {
       for (int count = random.nextInt(3); count >= 0; count--) {
         appendBlock(directory.getLog(), addBlock());
@@ -123,34 +130,34 @@ final class BlockChain {
   }
 
   /** Makes the next block start an epoch of {@code generation}. */
-  void startGeneration(int generation) {
+  public void startGeneration(int generation) {
     lastEpoch = Math.max(lastEpoch, Incarnations.getInitialPromise(generation));
   }
 
   /** Sets the id of all later epochs. */
-  void setEpochId(int id) {
+  public void setEpochId(int id) {
     epochId = id;
   }
 
-  void truncate(long lastBlockIndex) {
+  public void truncate(long lastBlockIndex) {
     blocks.subList((int) lastBlockIndex, blocks.size()).clear();
     encoder.getCursor().setPosition(getPrefix(lastBlockIndex).position());
     lastEpoch++;
   }
 
-  int getBlockCount() {
+  public int getBlockCount() {
     return blocks.size();
   }
 
-  BlockHeader getBlock(long blockIndex) {
+  public BlockHeader getBlock(long blockIndex) {
     return blocks.get((int) blockIndex - 1);
   }
 
-  List<LogPosition> getPositions() {
+  public List<LogPosition> getPositions() {
     return blocks.stream().map(BlockHeader::getPosition).toList();
   }
 
-  LogPrefix getPrefix(long blockIndex) {
+  public LogPrefix getPrefix(long blockIndex) {
     EpochHistory history = EpochHistory.EMPTY;
     for (BlockHeader block : blocks) {
       if (block.isEpochStart()) {

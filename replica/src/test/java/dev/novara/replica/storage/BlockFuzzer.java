@@ -10,6 +10,7 @@ import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
+import dev.novara.replica.storage.log.LogReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

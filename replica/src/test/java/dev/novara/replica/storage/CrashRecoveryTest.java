@@ -3,6 +3,9 @@ package dev.novara.replica.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFailureException;
+import dev.novara.replica.storage.disk.ForwardingDisk;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;

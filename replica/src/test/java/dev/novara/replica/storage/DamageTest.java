@@ -1,12 +1,19 @@
 package dev.novara.replica.storage;
 
-import static dev.novara.replica.storage.Disk.PAGE_BYTES;
+import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFullException;
+import dev.novara.replica.storage.log.BlockLog;
+import dev.novara.replica.storage.log.LogDamageException;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.LogReader;
+import dev.novara.replica.storage.log.Segment;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashSet;

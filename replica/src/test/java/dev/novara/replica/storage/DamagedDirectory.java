@@ -2,6 +2,7 @@ package dev.novara.replica.storage;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.replica.storage.log.LogDamageException;
 import dev.novara.simulator.disk.SimulatedDisk;
 
 /** A fixture for tests outside this package. */

@@ -1,6 +1,6 @@
 package dev.novara.replica.storage;
 
-import static dev.novara.replica.storage.Disk.PAGE_BYTES;
+import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.NovaraException;
@@ -10,6 +10,9 @@ import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.BlockValidator;
 import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
+import dev.novara.replica.storage.log.BlockLog;
+import dev.novara.replica.storage.log.LogDamageException;
+import dev.novara.replica.storage.log.LogReader;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.io.InputStream;
 import java.util.Arrays;

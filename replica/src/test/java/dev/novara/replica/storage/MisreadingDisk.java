@@ -1,5 +1,7 @@
 package dev.novara.replica.storage;
 
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.ForwardingDisk;
 import java.nio.ByteBuffer;
 
 /** Flips one bit in the result of one read of a file. The stored bytes stay intact. */
@@ -13,7 +15,7 @@ public final class MisreadingDisk extends ForwardingDisk {
     this(delegate, ".snapshot");
   }
 
-  MisreadingDisk(Disk delegate, String suffix) {
+  public MisreadingDisk(Disk delegate, String suffix) {
     super(delegate);
     this.suffix = suffix;
   }

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFullException;
+import dev.novara.replica.storage.log.BlockLog;
+import dev.novara.replica.storage.log.LogBounds;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.snapshot.SnapshotWriter;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;

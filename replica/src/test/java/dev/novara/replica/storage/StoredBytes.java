@@ -1,8 +1,9 @@
 package dev.novara.replica.storage;
 
-import static dev.novara.replica.storage.Disk.PAGE_BYTES;
+import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.novara.replica.storage.disk.Disk;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +18,7 @@ import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Access to stored files by their documented layout, independent of the production parsers. */
-final class StoredBytes {
+public final class StoredBytes {
   private static final int GROUP_HEADER_BYTES = 68;
   private static final int SNAPSHOT_HEADER_BYTES = 32;
 
@@ -40,7 +41,7 @@ final class StoredBytes {
     return files;
   }
 
-  static SortedMap<String, byte[]> readFiles(Disk disk) {
+  public static SortedMap<String, byte[]> readFiles(Disk disk) {
     var files = new TreeMap<String, byte[]>();
     for (String name : disk.listFiles()) {
       try (Disk.File file = disk.open(name, Disk.Mode.READ)) {
@@ -52,7 +53,7 @@ final class StoredBytes {
     return files;
   }
 
-  static SimulatedDisk createDisk(Map<String, byte[]> files) {
+  public static SimulatedDisk createDisk(Map<String, byte[]> files) {
     var disk = new SimulatedDisk(1);
     files.forEach(
         (name, content) -> {

@@ -2,6 +2,9 @@ package dev.novara.replica.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.FileSystemDisk;
+import dev.novara.replica.storage.disk.ForwardingDisk;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,8 +1,9 @@
 package dev.novara.sequencer.control;
 
 import dev.novara.book.VenueControls;
-import dev.novara.consensus.PollReport;
-import dev.novara.consensus.QuorumBarrier;
+import dev.novara.consensus.messages.PollReport;
+import dev.novara.consensus.proposer.QuorumBarrier;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
@@ -10,7 +11,6 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.util.BitSet;
 import org.agrona.concurrent.status.AtomicCounter;

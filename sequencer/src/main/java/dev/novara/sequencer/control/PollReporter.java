@@ -1,6 +1,6 @@
 package dev.novara.sequencer.control;
 
-import dev.novara.consensus.PollReport;
+import dev.novara.consensus.messages.PollReport;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;

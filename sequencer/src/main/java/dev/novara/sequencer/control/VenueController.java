@@ -1,15 +1,15 @@
 package dev.novara.sequencer.control;
 
 import dev.novara.book.VenueControls;
-import dev.novara.consensus.ControlHandler;
-import dev.novara.consensus.PollReport;
-import dev.novara.consensus.QuorumBarrier;
+import dev.novara.consensus.messages.PollReport;
+import dev.novara.consensus.proposer.ControlHandler;
+import dev.novara.consensus.proposer.QuorumBarrier;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.util.Map;
 import org.agrona.concurrent.status.AtomicCounter;

@@ -1,18 +1,18 @@
 package dev.novara.sequencer.lanefile;
 
+import dev.novara.platform.file.AddressRange;
+import dev.novara.platform.file.BusErrors;
+import dev.novara.platform.file.DetachableMapping;
+import dev.novara.platform.file.ModificationWatcher;
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.WakeUpSignal;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneFileReplacement;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
-import dev.novara.protocol.runtime.AddressRange;
-import dev.novara.protocol.runtime.AgentThreads;
-import dev.novara.protocol.runtime.BusErrors;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.DetachableMapping;
-import dev.novara.protocol.runtime.ModificationWatcher;
 import dev.novara.protocol.runtime.ResourceStack;
-import dev.novara.protocol.runtime.WakeUpSignal;
 import dev.novara.sequencer.publish.RingDamage;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;

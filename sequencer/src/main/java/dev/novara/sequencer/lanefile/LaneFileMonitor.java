@@ -1,7 +1,7 @@
 package dev.novara.sequencer.lanefile;
 
-import dev.novara.protocol.runtime.BusErrors;
-import dev.novara.protocol.runtime.ModificationWatcher;
+import dev.novara.platform.file.BusErrors;
+import dev.novara.platform.file.ModificationWatcher;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2IntHashMap;

@@ -1,9 +1,9 @@
 package dev.novara.sequencer.lanefile;
 
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneFileReplacement;
-import dev.novara.protocol.runtime.Counters;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package dev.novara.sequencer.lanefile;
 
+import dev.novara.platform.file.DetachableMapping;
 import dev.novara.protocol.lane.EventRing;
 import dev.novara.protocol.lane.LaneLayout;
-import dev.novara.protocol.runtime.DetachableMapping;
 import dev.novara.sequencer.publish.RingDamage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;

@@ -1,6 +1,6 @@
 package dev.novara.sequencer.replication;
 
-import dev.novara.consensus.BookSnapshot;
+import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.protocol.StepBatch;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;

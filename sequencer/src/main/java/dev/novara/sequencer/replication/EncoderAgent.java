@@ -1,7 +1,7 @@
 package dev.novara.sequencer.replication;
 
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.QuorumClock;
+import dev.novara.consensus.proposer.QuorumClock;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockEncoder;

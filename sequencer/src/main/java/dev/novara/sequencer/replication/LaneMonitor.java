@@ -1,9 +1,9 @@
 package dev.novara.sequencer.replication;
 
 import dev.novara.consensus.codec.Stall;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RoundCounters;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
 package dev.novara.sequencer.replication;
 
-import dev.novara.consensus.BookSnapshot;
+import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.protocol.block.BlockDecoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;

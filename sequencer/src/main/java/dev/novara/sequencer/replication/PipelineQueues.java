@@ -1,8 +1,8 @@
 package dev.novara.sequencer.replication;
 
-import dev.novara.consensus.BookSnapshot;
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.StepPipeline;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.proposer.StepPipeline;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package dev.novara.sequencer.replication;
 
-import dev.novara.consensus.PollReport;
-import dev.novara.consensus.Proposer;
-import dev.novara.consensus.ProposerEndpoint;
-import dev.novara.consensus.SequencerReports;
+import dev.novara.consensus.messages.PollReport;
+import dev.novara.consensus.messages.SequencerReports;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.sequencer.LaneSeat;

@@ -1,7 +1,7 @@
 package dev.novara.sequencer.replication;
 
 import dev.novara.book.OrderBook;
-import dev.novara.consensus.BookSnapshot;
+import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.StepBatch;

@@ -1,15 +1,15 @@
 package dev.novara.sequencer.replication;
 
-import dev.novara.consensus.BlockBuffer;
 import dev.novara.consensus.ConsensusSettings;
-import dev.novara.consensus.Proposer;
-import dev.novara.consensus.ProposerEndpoint;
-import dev.novara.consensus.ReplicaSession;
-import dev.novara.consensus.SequencerLog;
-import dev.novara.consensus.SequencerReport;
 import dev.novara.consensus.codec.SequencerState;
+import dev.novara.consensus.log.BlockBuffer;
+import dev.novara.consensus.log.SequencerLog;
+import dev.novara.consensus.messages.SequencerReport;
+import dev.novara.consensus.proposer.Proposer;
+import dev.novara.consensus.proposer.ProposerEndpoint;
+import dev.novara.consensus.session.ReplicaSession;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.Limits;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import java.util.Arrays;
 import org.agrona.concurrent.status.AtomicCounter;

@@ -1,6 +1,6 @@
 package dev.novara.sequencer.replication;
 
-import dev.novara.consensus.QuorumClock;
+import dev.novara.consensus.proposer.QuorumClock;
 import dev.novara.protocol.StepBatch;
 import java.util.function.LongUnaryOperator;
 import org.agrona.concurrent.EpochMicroClock;

@@ -1,9 +1,9 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
-import dev.novara.protocol.runtime.Counters;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.runtime.Counters;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.status.AtomicCounter;

@@ -1,10 +1,10 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.thread.AgentThreads;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.LaneDirectory;
-import dev.novara.protocol.runtime.AgentThreads;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ProcessLock;
 import java.nio.file.Path;

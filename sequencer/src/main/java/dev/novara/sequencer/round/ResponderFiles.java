@@ -1,9 +1,9 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.platform.grant.LaneGrants;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.LaneDirectory;
-import dev.novara.protocol.lane.LaneGrants;
 import dev.novara.protocol.lane.LaneSettings;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

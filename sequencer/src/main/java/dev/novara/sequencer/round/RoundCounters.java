@@ -1,7 +1,7 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.lane.SheddingCause;
-import dev.novara.protocol.runtime.Counters;
 import org.agrona.concurrent.status.AtomicCounter;
 
 /** The round thread's counters. They are kept in fields, and published a few at a time. */

@@ -2,12 +2,12 @@ package dev.novara.sequencer.round;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepRecords;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.CommitTrace;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.SheddingCause;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RoundCounters.BusyCause;
 import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.concurrent.Agent;

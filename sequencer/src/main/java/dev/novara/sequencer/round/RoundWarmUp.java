@@ -1,11 +1,11 @@
 package dev.novara.sequencer.round;
 
 import dev.novara.book.OrderBook;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
-import dev.novara.protocol.runtime.Counters;
 import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;

@@ -3,6 +3,7 @@ package dev.novara.sequencer.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.book.OrderBook;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
@@ -12,7 +13,6 @@ import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.runtime.Counters;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.lang.foreign.Arena;
 import org.junit.jupiter.api.Test;

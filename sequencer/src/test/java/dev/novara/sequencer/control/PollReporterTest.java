@@ -3,12 +3,12 @@ package dev.novara.sequencer.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.novara.consensus.PollReport;
+import dev.novara.consensus.messages.PollReport;
+import dev.novara.platform.grant.LaneGrant;
+import dev.novara.platform.grant.LaneGrants;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
-import dev.novara.protocol.lane.LaneGrant;
-import dev.novara.protocol.lane.LaneGrants;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.lane.SessionRecordReader;

@@ -2,10 +2,10 @@ package dev.novara.sequencer.lanefile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.platform.file.AddressRange;
+import dev.novara.platform.file.BusErrors;
+import dev.novara.platform.file.DetachableMapping;
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.runtime.AddressRange;
-import dev.novara.protocol.runtime.BusErrors;
-import dev.novara.protocol.runtime.DetachableMapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

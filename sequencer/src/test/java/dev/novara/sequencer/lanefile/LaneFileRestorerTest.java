@@ -2,13 +2,13 @@ package dev.novara.sequencer.lanefile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.platform.file.AddressRange;
+import dev.novara.platform.file.DetachableMapping;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventRing;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneFileReplacement;
-import dev.novara.protocol.runtime.AddressRange;
-import dev.novara.protocol.runtime.Counters;
-import dev.novara.protocol.runtime.DetachableMapping;
 import dev.novara.protocol.runtime.MappedFile;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.publish.RingDamage;

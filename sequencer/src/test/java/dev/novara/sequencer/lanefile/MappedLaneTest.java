@@ -2,12 +2,12 @@ package dev.novara.sequencer.lanefile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.platform.file.AddressRange;
+import dev.novara.platform.file.DetachableMapping;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.runtime.AddressRange;
-import dev.novara.protocol.runtime.DetachableMapping;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.publish.RingDamage;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package dev.novara.sequencer.replication;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.novara.consensus.BookSnapshot;
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;

@@ -3,7 +3,7 @@ package dev.novara.sequencer.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.EventLog;
-import dev.novara.consensus.QuorumClock;
+import dev.novara.consensus.proposer.QuorumClock;
 import dev.novara.protocol.StepBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

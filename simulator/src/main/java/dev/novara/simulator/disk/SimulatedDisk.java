@@ -1,9 +1,9 @@
 package dev.novara.simulator.disk;
 
 import dev.novara.protocol.NovaraException;
-import dev.novara.replica.storage.Disk;
-import dev.novara.replica.storage.DiskFailureException;
-import dev.novara.replica.storage.DiskFullException;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFailureException;
+import dev.novara.replica.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

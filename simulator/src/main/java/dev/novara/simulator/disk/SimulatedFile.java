@@ -1,6 +1,6 @@
 package dev.novara.simulator.disk;
 
-import static dev.novara.replica.storage.Disk.PAGE_BYTES;
+import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

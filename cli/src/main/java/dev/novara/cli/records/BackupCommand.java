@@ -1,0 +1,104 @@
+package dev.novara.cli.records;
+
+import dev.novara.cli.FeedAccess;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.command.ConfigOption;
+import dev.novara.cluster.config.Members;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.ReplicaStatus;
+import dev.novara.protocol.net.Principal;
+import dev.novara.replica.storage.archive.ReplicaBackup;
+import dev.novara.replica.storage.disk.FileSystemDisk;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "backup",
+    description = {
+      "Copies a replica's log and snapshots, and verifies the copy. It never overwrites.",
+      "It asks the running replicas, with this replica's key, and refuses if the copy could lack a final step.",
+      "For a stopped cluster, all five replicas must be on this host, and four directories intact.",
+      "The archive, the keys and the cluster file are not copied."
+    })
+public final class BackupCommand implements Runnable {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  @Mixin private ConfigOption configOption = new ConfigOption();
+  @Mixin private ReplicaDirectoryParameter directory = new ReplicaDirectoryParameter();
+
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "DIRECTORY",
+      required = true,
+      description = "The directory of the backup, which is created.")
+  private Path outputDirectory = Path.of("");
+
+  @Override
+  public void run() {
+    FileSystemDisk replica = directory.openDisk();
+    ReplicaBackup.Finality finality = queryFinality(replica);
+    ReplicaBackup.Contents contents =
+        ReplicaBackup.createBackup(
+            replica, FileSystemDisk.openBackupTarget(outputDirectory), finality);
+    System.out.println(
+        "Copied the log up to step " + contents.finalStep() + " to " + outputDirectory + ".");
+  }
+
+  private ReplicaBackup.Finality queryFinality(FileSystemDisk replica) {
+    ReplicaBackup.Origin origin = ReplicaBackup.readOrigin(replica);
+    ClusterConfig config = configOption.readConfig();
+    FeedAccess access =
+        FeedAccess.load(
+            config, Principal.ofReplica(origin.identity().replicaIndex()), STATUS_TIMEOUT);
+    if (access.keys().getClusterId() != origin.identity().clusterId()) {
+      throw new NovaraException(
+          "%s belongs to another cluster than the keys of %s"
+              .formatted(replica.getLocation(), configOption.getFile()));
+    }
+    var evaluator = new BackupFinality(origin);
+    try (FeedQueries queries = access.openQueries()) {
+      if (!replica.isLocked()) {
+        Map<Integer, ReplicaStatus> statuses = queryStatuses(queries);
+        for (int index = 0; index < config.replicas().size(); index++) {
+          ClusterConfig.Replica peer = config.replicas().get(index);
+          if (Members.isLocalHost(peer.host())) {
+            statuses.computeIfAbsent(
+                index,
+                key -> evaluator.readStoredStatus(new FileSystemDisk(peer.directory()), key));
+          }
+        }
+        return evaluator.evaluateStopped(statuses);
+      }
+      // An idle replica learns of finality from a heartbeat.
+      long deadlineNanos =
+          System.nanoTime() + CATCH_UP_TIMEOUT.toNanos() + config.electionTimeoutNanos();
+      do {
+        ReplicaBackup.Finality finality = evaluator.evaluateRunning(queryStatuses(queries));
+        if (finality != null) {
+          return finality;
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      } while (System.nanoTime() - deadlineNanos < 0);
+    }
+    throw new NovaraException("cannot back up: " + evaluator.getFailure());
+  }
+
+  private static Map<Integer, ReplicaStatus> queryStatuses(FeedQueries queries) {
+    var statuses = new HashMap<Integer, ReplicaStatus>();
+    for (FeedQueries.StatusResult result : queries.getStatuses()) {
+      if (result.status() != null) {
+        statuses.put(result.replicaIndex(), result.status());
+      }
+    }
+    return statuses;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.novara.cli.records;
+
+import dev.novara.cli.FeedAccess;
+import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedListener;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.feed.FeedEvent;
+import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.feed.FeedStep;
+import dev.novara.replica.feed.StoredFeed;
+import dev.novara.replica.storage.StoredLog;
+import java.util.function.Consumer;
+
+/**
+ * Prints the records of a range of steps as CSV, from a feed or from files. No cell needs quotes.
+ */
+abstract class RecordPrinter implements FeedListener {
+  private static final long WAIT_NANOS = 100_000_000;
+  private static final int FLUSH_CHARS = 1 << 16;
+
+  final StringBuilder rows = new StringBuilder();
+  final StepTimeFormat timeFormat = new StepTimeFormat();
+  final long firstStep;
+  final long lastStep;
+
+  RecordPrinter(String header, long firstStep, long lastStep) {
+    this.firstStep = firstStep;
+    this.lastStep = lastStep;
+    rows.append(header).append('\n');
+  }
+
+  static String formatFirm(int firm) {
+    return firm == FeedRecord.HIDDEN_FIRM ? "" : Integer.toString(firm);
+  }
+
+  static String formatNonzero(long value) {
+    return value == 0 ? "" : Long.toString(value);
+  }
+
+  /** The subscription may also deliver records after {@link #lastStep}. */
+  final void printSubscription(FeedAccess access, FeedFilter filter, boolean isRetrying) {
+    int maxFailureCount = 2 * access.config().replicas().size();
+    try (FeedClient client = access.openClient(this)) {
+      client.subscribe(firstStep, filter, FeedClient.ANY_INCARNATION);
+      boolean hasWarned = false;
+      while (flushRows() && client.getCompleteStep() < lastStep) {
+        client.poll(WAIT_NANOS);
+        boolean isUnavailable = client.getFailureCount() >= maxFailureCount;
+        if (isUnavailable && !hasWarned) {
+          String message =
+              "no replica serves step %d: %s"
+                  .formatted(client.getCompleteStep() + 1, client.getLastFailure());
+          if (!isRetrying) {
+            throw new NovaraException(message);
+          }
+          System.err.println("novara: " + message + "; retrying");
+        }
+        hasWarned = isUnavailable;
+      }
+    }
+  }
+
+  final void printStoredRecords(StoredLog log, Consumer<String> defectListener) {
+    try (var feed = new StoredFeed(log)) {
+      feed.readRecords(firstStep, lastStep, this::printRecord, defectListener);
+    } finally {
+      flushRows();
+    }
+  }
+
+  /** Fails if any row could not be written, as on a full disk. */
+  final void checkOutput() {
+    if (!flushRows()) {
+      throw new NovaraException("cannot write to standard output, so the rows are incomplete");
+    }
+  }
+
+  private boolean printRecord(FeedRecord feedRecord) {
+    switch (feedRecord) {
+      case FeedStep step -> onStep(step);
+      case FeedEvent event -> onEvent(event);
+    }
+    return rows.length() < FLUSH_CHARS || flushRows();
+  }
+
+  /** Returns false if the output is closed. */
+  private boolean flushRows() {
+    System.out.append(rows);
+    rows.setLength(0);
+    return !System.out.checkError();
+  }
+}

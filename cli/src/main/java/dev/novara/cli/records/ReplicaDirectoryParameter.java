@@ -1,0 +1,54 @@
+package dev.novara.cli.records;
+
+import dev.novara.protocol.NovaraException;
+import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.StoredLog;
+import dev.novara.replica.storage.disk.FileSystemDisk;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import picocli.CommandLine.Parameters;
+
+/** The replica directory that an offline command reads, as a picocli mixin. */
+final class ReplicaDirectoryParameter {
+  /** The exit code of a command that found damage. */
+  static final int EXIT_DAMAGED = 1;
+
+  @Parameters(
+      paramLabel = "DIRECTORY",
+      description = "A replica's directory. The replica may be running.")
+  private Path directory = Path.of("");
+
+  FileSystemDisk openDisk() {
+    return openDisk(directory);
+  }
+
+  /** Refuses an archive on a failed or unmounted file system, which would read as none. */
+  FileSystemDisk openDiskWithArchive() {
+    FileSystemDisk disk = openDisk();
+    Path archive = directory.resolve(FileSystemDisk.ARCHIVE_NAME);
+    if (disk.openArchive() == null && !Files.notExists(archive, LinkOption.NOFOLLOW_LINKS)) {
+      throw new NovaraException("cannot access " + archive + "; check its file system");
+    }
+    return disk;
+  }
+
+  StoredLog openLogWithArchive() {
+    return openLogWithArchive(directory);
+  }
+
+  static StoredLog openLogWithArchive(Path directory) {
+    return StoredLog.openWithArchive(openDisk(directory));
+  }
+
+  static FileSystemDisk openDisk(Path directory) {
+    if (!Files.isDirectory(directory)) {
+      throw new NovaraException(directory + " is not a directory");
+    }
+    var disk = new FileSystemDisk(directory);
+    if (!ReplicaDirectory.hasReplicaState(disk)) {
+      throw new NovaraException(directory + " holds no replica metadata, segment or snapshot");
+    }
+    return disk;
+  }
+}

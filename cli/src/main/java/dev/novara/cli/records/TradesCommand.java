@@ -1,0 +1,131 @@
+package dev.novara.cli.records;
+
+import dev.novara.cli.FeedAccess;
+import dev.novara.cli.FeedNames;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.OrderFlags;
+import dev.novara.protocol.Ranges;
+import dev.novara.protocol.feed.FeedEvent;
+import dev.novara.protocol.feed.FeedFilter;
+import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.net.Principal;
+import dev.novara.replica.storage.StoredLog;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "trades",
+    description = {
+      "Prints the final trades as CSV, from the running replicas or from one replica's files.",
+      "It fails unless it can read every step of the range."
+    })
+public final class TradesCommand implements Callable<Integer> {
+  private static final String HEADER =
+      "step,time,price,quantity,taker_side,taker_firm,taker_order_id,maker_firm,maker_order_id,trade_id";
+
+  @Mixin private FeedAccess.Options options = new FeedAccess.Options();
+  @Mixin private StepRange range = new StepRange();
+
+  @Option(names = "--firm", paramLabel = "N", description = "Prints only this firm's trades.")
+  private @Nullable Integer firm;
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "Reads this replica directory and its archive. It needs no cluster file or key.")
+  private @Nullable Path directory;
+
+  @Override
+  public Integer call() {
+    range.checkOptions();
+    if (firm != null) {
+      Ranges.checkRange("--firm", firm, 0, Limits.MAX_FIRMS - 1);
+    }
+    if (directory == null) {
+      printFromFeed(options.loadAccess());
+    } else if (options.isKeySelected()) {
+      throw new NovaraException(
+          "--directory shows every firm and its ids, so it excludes --lane and --key-of-firm");
+    } else {
+      printFromFiles(ReplicaDirectoryParameter.openLogWithArchive(directory));
+    }
+    return 0;
+  }
+
+  private void printFromFeed(FeedAccess access) {
+    Principal self = access.credentials().getSelf();
+    if (firm != null && !self.coversFirm(firm, access.config().venue())) {
+      throw new NovaraException("the key of " + self + " does not cover firm " + firm);
+    }
+    long finalStep;
+    try (FeedQueries queries = access.openQueries()) {
+      finalStep = queries.getFinalStep(range.getMaxStep());
+    }
+    var printer =
+        new TradePrinter(range.getFirstStep(), range.getLastStep(finalStep, "final step"));
+    printer.printSubscription(access, firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE, false);
+    printer.checkOutput();
+  }
+
+  private void printFromFiles(StoredLog log) {
+    long firstStep = range.getFirstStoredStep(log);
+    String lossDefect = range.hasLastStep() ? null : log.findLossDefect();
+    if (lossDefect != null) {
+      throw new NovaraException(
+          "the files are not intact: " + lossDefect + "; read another replica, or give --to");
+    }
+    String lastName = "last step that the files show as final";
+    long lastStep;
+    if (log.recordsFinality()) {
+      lastStep = range.getLastStep(log.findFinalStep(), lastName);
+    } else if (range.hasLastStep()) {
+      lastStep = range.getLastStep(log.findLastStep(), "last stored step");
+    } else {
+      throw new NovaraException(
+          "files of version 1 do not show whether steps %d to %d became final or were revoked: choose the last step with --to"
+              .formatted(log.findFinalStep() + 1, log.findLastStep()));
+    }
+    var printer = new TradePrinter(firstStep, lastStep);
+    printer.printStoredRecords(
+        log,
+        defect -> {
+          throw new NovaraException(defect + "; read another replica");
+        });
+    printer.checkOutput();
+    range.printEndOfFiles(lastStep, lastName);
+  }
+
+  private final class TradePrinter extends RecordPrinter {
+    TradePrinter(long firstStep, long lastStep) {
+      super(HEADER, firstStep, lastStep);
+    }
+
+    @Override
+    public void onEvent(FeedEvent event) {
+      if (event.getKind() == EventBatch.TRADE
+          && event.getStep() <= lastStep
+          && (firm == null || firm == event.getTakerFirm() || firm == event.getMakerFirm())) {
+        rows.append(event.getStep()).append(',');
+        rows.append(timeFormat.formatTime(event.getTimeMicros())).append(',');
+        rows.append(event.getPrice()).append(',').append(event.getQuantity()).append(',');
+        rows.append(FeedNames.getSideName(event.getMakerSide() ^ OrderFlags.SELL)).append(',');
+        rows.append(formatFirm(event.getTakerFirm())).append(',');
+        rows.append(formatNonzero(event.getTakerOrderId())).append(',');
+        rows.append(formatFirm(event.getMakerFirm())).append(',');
+        rows.append(formatNonzero(event.getMakerOrderId())).append(',');
+        rows.append(
+            FeedRecord.formatRecordId(
+                event.getStep(), event.getRecordIndex(), event.getTimeMicros()));
+        rows.append('\n');
+      }
+    }
+  }
+}

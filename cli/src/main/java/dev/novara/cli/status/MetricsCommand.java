@@ -1,0 +1,62 @@
+package dev.novara.cli.status;
+
+import dev.novara.cluster.command.ConfigOption;
+import dev.novara.cluster.command.ShutdownSignal;
+import dev.novara.cluster.config.Members;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "metrics",
+    description = "Serves the counters of this host's processes to Prometheus.")
+public final class MetricsCommand implements Callable<Integer> {
+  @Mixin private ConfigOption configOption = new ConfigOption();
+
+  @Option(names = "--host", description = "The address to listen on. Default: ${DEFAULT-VALUE}.")
+  private String host = "127.0.0.1";
+
+  @Option(
+      names = "--port",
+      description = "The port to listen on; 0 selects a free one. Default: ${DEFAULT-VALUE}.")
+  private int port = 9470;
+
+  @Option(
+      names = "--per-lane",
+      description =
+          "Serves a series for each lane. Whoever reaches the port can then tell who sent a step.")
+  private boolean exposesLanes;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ClusterConfig config = configOption.readConfig();
+    Members.leavePinnedCpus(config);
+    var registry = new PrometheusRegistry();
+    registry.register(new CountersCollector(config, exposesLanes));
+    HTTPServer server = startServer(registry);
+    ShutdownSignal.registerStopAction(server::close);
+    System.out.println("Serving http://" + host + ":" + server.getPort() + "/metrics");
+    ShutdownSignal.waitForExit();
+    return 0;
+  }
+
+  private HTTPServer startServer(PrometheusRegistry registry) {
+    try {
+      return HTTPServer.builder()
+          .inetAddress(InetAddress.getByName(host))
+          .port(port)
+          .registry(registry)
+          .buildAndStart();
+    } catch (IOException | IllegalArgumentException exception) {
+      throw new NovaraException(
+          "cannot listen on " + host + ":" + port + ": " + exception.getMessage(), exception);
+    }
+  }
+}

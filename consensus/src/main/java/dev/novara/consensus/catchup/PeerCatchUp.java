@@ -1,0 +1,252 @@
+package dev.novara.consensus.catchup;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.EventLog;
+import dev.novara.consensus.codec.FetchMode;
+import dev.novara.consensus.log.LogTail;
+import dev.novara.consensus.messages.MessageWriter;
+import dev.novara.consensus.voter.Voter;
+import dev.novara.consensus.voter.VoterStorage;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Network.Connection;
+import dev.novara.protocol.net.Principal;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the blocks that the sequencer does not stream from one peer at a time, at the rate that
+ * the sequencer allows. It moves to the next peer when one fails, is slow or has no usable block.
+ */
+public final class PeerCatchUp implements LogFetcher.Listener {
+  /** A peer's rate is measured over this many progress timeouts. */
+  private static final int RATE_INTERVAL_TIMEOUTS = 10;
+
+  /**
+   * A peer's offer defers newer ones until this many transfers of it have failed, and then ranks
+   * last.
+   */
+  private static final int MAX_TRANSFER_COUNT = 3;
+
+  private final ConsensusSettings settings;
+  private final int replicaIndex;
+  private final Network network;
+  private final Voter voter;
+  private final VoterStorage storage;
+  private final EventLog eventLog;
+  private final LogFetcher fetcher;
+
+  /** By peer, the last block of the snapshot that it offered on its last connection, or 0. */
+  private final long[] offeredBlockIndexes = new long[Limits.REPLICA_COUNT];
+
+  /** By peer, the transfers of a snapshot that began since the last usable response. */
+  private final int[] transferCounts = new int[Limits.REPLICA_COUNT];
+
+  private int peerIndex;
+
+  /**
+   * Whether this peer made an offer on its previous connection. All others have been tried since.
+   */
+  private boolean isOfferRepeated;
+
+  private @Nullable Connection connection;
+  private boolean isConnected;
+  private long activityNanos;
+  private long catchUpNanos;
+  private long nextRequestNanos;
+  private long rateNanos;
+  private long rateByteCount;
+  private boolean isStartLogged;
+
+  public PeerCatchUp(
+      ConsensusSettings settings,
+      int replicaIndex,
+      Network network,
+      Voter voter,
+      VoterStorage storage,
+      MessageWriter writer,
+      EventLog eventLog,
+      long nowNanos) {
+    this.settings = settings;
+    this.replicaIndex = replicaIndex;
+    this.network = network;
+    this.voter = voter;
+    this.storage = storage;
+    this.eventLog = eventLog;
+    fetcher = new LogFetcher(settings, writer, this);
+    peerIndex = (replicaIndex + 1) % Limits.REPLICA_COUNT;
+    nextRequestNanos = nowNanos;
+  }
+
+  public LogFetcher getFetcher() {
+    return fetcher;
+  }
+
+  /** Returns whether a request waits only for its time. */
+  public boolean isPacing() {
+    return voter.getCatchUpBytesPerSecond() > 0 && fetcher.getSource() == null;
+  }
+
+  public void onConnected(Connection opened) {
+    isConnected |= opened == connection;
+  }
+
+  public void onClosed(Connection closed, long nowNanos) {
+    if (closed == connection) {
+      selectNextPeer(nowNanos);
+    }
+  }
+
+  public void doWork(long nowNanos) {
+    if (voter.getCatchUpBytesPerSecond() > 0) {
+      catchUpNanos = nowNanos;
+    }
+    if (fetcher.getSource() != null) {
+      if (fetcher.checkTimeout(nowNanos)) {
+        selectNextPeer(nowNanos);
+      }
+    } else if (voter.getCatchUpBytesPerSecond() == 0) {
+      isStartLogged = false;
+      // The offers outlast the pause between two attempts to start an epoch.
+      if (nowNanos - catchUpNanos > settings.getConnectionTimeoutNanos()) {
+        clearOffers();
+      }
+      if (connection != null
+          && !isConnected
+          && nowNanos - activityNanos > settings.getProgressTimeoutNanos()) {
+        selectNextPeer(nowNanos);
+      } else if (nowNanos - activityNanos > settings.getProgressTimeoutNanos()) {
+        disconnect();
+      }
+    } else if (nowNanos - nextRequestNanos >= 0) {
+      requestBlocks(nowNanos);
+    }
+  }
+
+  private void requestBlocks(long nowNanos) {
+    LogTail tail = storage.getTail();
+    if (connection == null) {
+      activityNanos = nowNanos;
+      rateNanos = nowNanos;
+      rateByteCount = 0;
+      isOfferRepeated = offeredBlockIndexes[peerIndex] > 0;
+      offeredBlockIndexes[peerIndex] = 0;
+      connection =
+          network.connect(
+              settings.replicaAddresses().get(peerIndex), Principal.ofReplica(peerIndex));
+    } else if (!isConnected) {
+      if (nowNanos - activityNanos > settings.getProgressTimeoutNanos()) {
+        selectNextPeer(nowNanos);
+      }
+    } else if (tail.getBlocks().getBytesAfter(storage.getFlushedPosition().blockIndex())
+        < settings.getMaxInFlightBytes()) {
+      if (!isStartLogged) {
+        isStartLogged = true;
+        eventLog.log(
+            "catching up from replica %d after block %d", peerIndex, tail.getLastBlockIndex());
+      }
+      activityNanos = nowNanos;
+      fetcher.requestBlocks(
+          connection, tail.getLastBlockIndex() + 1, FetchMode.STORED, false, nowNanos);
+    }
+  }
+
+  @Override
+  public boolean onFetchedBlock(BlockHeader block, long nowNanos) {
+    return voter.appendBlock(block);
+  }
+
+  /**
+   * A snapshot replaces this replica's whole log, so every peer is asked for the blocks first, and
+   * the oldest offer is taken.
+   */
+  @Override
+  public boolean onSnapshotOffered(long blockIndex) {
+    offeredBlockIndexes[peerIndex] = blockIndex;
+    if (!isOfferRepeated || hasBetterOffer(blockIndex)) {
+      return false;
+    }
+    transferCounts[peerIndex]++;
+    return true;
+  }
+
+  private boolean hasBetterOffer(long blockIndex) {
+    boolean isPeerFailing = transferCounts[peerIndex] >= MAX_TRANSFER_COUNT;
+    for (int index = 0; index < offeredBlockIndexes.length; index++) {
+      if (offeredBlockIndexes[index] > 0
+          && (isPeerFailing || offeredBlockIndexes[index] < blockIndex)
+          && transferCounts[index] < MAX_TRANSFER_COUNT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean onFetchedSnapshot(BookSnapshot snapshot) {
+    if (voter.getCatchUpBytesPerSecond() == 0) {
+      // The catch-up is paused, which is no failure of the peer.
+      transferCounts[peerIndex]--;
+      return false;
+    }
+    return voter.installSnapshot(snapshot);
+  }
+
+  @Override
+  public void onFetchEnded(int byteCount, long nowNanos) {
+    int bytesPerSecond = voter.getCatchUpBytesPerSecond();
+    if (byteCount == 0) {
+      selectNextPeer(nowNanos);
+      return;
+    }
+    if (isPeerSlow(byteCount, bytesPerSecond, nowNanos)) {
+      selectNextPeer(nowNanos);
+    }
+    clearOffers();
+    if (bytesPerSecond > 0) {
+      // Limited credit from earlier requests makes up for the granularity of the poll timeout.
+      long earliestNanos = activityNanos - settings.getHeartbeatIntervalNanos();
+      nextRequestNanos =
+          Math.max(nextRequestNanos, earliestNanos)
+              + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+    }
+  }
+
+  /** The allowed rate is over twice the log's, so a peer with half of it is fast enough. */
+  private boolean isPeerSlow(int byteCount, int bytesPerSecond, long nowNanos) {
+    rateByteCount += byteCount;
+    long elapsedNanos = nowNanos - rateNanos;
+    if (elapsedNanos < RATE_INTERVAL_TIMEOUTS * settings.getProgressTimeoutNanos()) {
+      return false;
+    }
+    double rate = (double) rateByteCount * TimeUnit.SECONDS.toNanos(1) / elapsedNanos;
+    rateNanos = nowNanos;
+    rateByteCount = 0;
+    return rate < bytesPerSecond / 2.0;
+  }
+
+  private void clearOffers() {
+    isOfferRepeated = false;
+    Arrays.fill(offeredBlockIndexes, 0);
+    Arrays.fill(transferCounts, 0);
+  }
+
+  private void selectNextPeer(long nowNanos) {
+    disconnect();
+    do {
+      peerIndex = (peerIndex + 1) % Limits.REPLICA_COUNT;
+    } while (peerIndex == replicaIndex);
+    nextRequestNanos = nowNanos + settings.getHeartbeatIntervalNanos();
+  }
+
+  private void disconnect() {
+    fetcher.cancel();
+    isConnected = false;
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+}

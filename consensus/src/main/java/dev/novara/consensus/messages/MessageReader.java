@@ -1,0 +1,129 @@
+package dev.novara.consensus.messages;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import dev.novara.consensus.codec.ControlRequestDecoder;
+import dev.novara.consensus.codec.MessageHeaderDecoder;
+import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.UnsupportedVersionException;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.BlockValidator;
+import dev.novara.protocol.net.Network.Connection;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one received frame at a time. Each method throws {@link MalformedDataException} rather than
+ * read beyond the frame. One thread uses an instance.
+ */
+public final class MessageReader {
+  private final UnsafeBuffer frame = new UnsafeBuffer(new byte[0]);
+  private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+  private final BlockValidator validator = new BlockValidator();
+  private int position;
+  private int dataEnd;
+
+  /** Checks the header of a frame, and returns its template id. */
+  public int wrap(DirectBuffer buffer, int offset, int length) {
+    frame.wrap(buffer, offset, length);
+    checkAvailable(0, MessageHeaderDecoder.ENCODED_LENGTH, length);
+    header.wrap(frame, 0);
+    if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+      throw new MalformedDataException("message has the unknown schema id " + header.schemaId());
+    }
+    if (header.version() != MessageHeaderDecoder.SCHEMA_VERSION) {
+      throw new UnsupportedVersionException(
+          "replication message", header.version(), MessageHeaderDecoder.SCHEMA_VERSION);
+    }
+    return header.templateId();
+  }
+
+  /** Points {@code decoder} at the fixed-length fields. */
+  public <T extends MessageDecoderFlyweight> T readFields(T decoder) {
+    position = MessageHeaderDecoder.ENCODED_LENGTH;
+    checkAvailable(position, decoder.sbeBlockLength(), frame.capacity());
+    decoder.wrap(frame, position, decoder.sbeBlockLength(), header.version());
+    dataEnd = position + decoder.sbeBlockLength();
+    return decoder;
+  }
+
+  /** Moves to the next variable-length field, which the methods below read. */
+  public void beginData() {
+    checkAvailable(dataEnd, Integer.BYTES, frame.capacity());
+    int length = frame.getInt(dataEnd, LITTLE_ENDIAN);
+    position = dataEnd + Integer.BYTES;
+    checkAvailable(position, length, frame.capacity());
+    dataEnd = position + length;
+  }
+
+  private int getRemainingDataBytes() {
+    return dataEnd - position;
+  }
+
+  List<EpochHistory.Entry> readHistoryEntries() {
+    return EpochHistory.decodeEntries(frame, position, getRemainingDataBytes());
+  }
+
+  public byte[] readBytes() {
+    var bytes = new byte[getRemainingDataBytes()];
+    frame.getBytes(position, bytes);
+    return bytes;
+  }
+
+  /**
+   * Returns the next block, whose checksum and hashes are valid, or null at the end of the field.
+   */
+  public @Nullable BlockHeader readBlock() {
+    if (position == dataEnd) {
+      return null;
+    }
+    BlockHeader block = validator.validate(frame, position, getRemainingDataBytes());
+    if (!validator.isHashValid(block)) {
+      throw new MalformedDataException(
+          "the hashes of block " + block.getBlockIndex() + " do not match its content");
+    }
+    position += block.getLength();
+    return block;
+  }
+
+  /** Points {@code decoder} at the message, and returns its control. */
+  public ControlStep readControl(ControlRequestDecoder decoder) {
+    readFields(decoder);
+    ControlStep control =
+        ControlStep.decode(decoder.header(), decoder.targetId(), decoder.priceQuantity());
+    if (control == null) {
+      throw new MalformedDataException("control request has an unknown kind or firm");
+    }
+    return control;
+  }
+
+  /** Sends a copy of the message, unless {@code connection} has no capacity for it. */
+  public void tryForward(Connection connection) {
+    var unused = connection.send(frame, 0, dataEnd);
+  }
+
+  public static ReplicaState toReplicaState(short value) {
+    if (value > ReplicaState.SYNCED.value()) {
+      throw new MalformedDataException("message has the unknown replica state " + value);
+    }
+    return ReplicaState.get(value);
+  }
+
+  /** Returns the exception for a message that its sender's role may not send. */
+  public MalformedDataException createUnexpectedMessageException() {
+    return new MalformedDataException("unexpected message with template id " + header.templateId());
+  }
+
+  private static void checkAvailable(int offset, int length, int endOffset) {
+    if (length < 0 || length > endOffset - offset) {
+      throw new MalformedDataException(
+          "message field of " + length + " bytes at offset " + offset + " exceeds " + endOffset);
+    }
+  }
+}

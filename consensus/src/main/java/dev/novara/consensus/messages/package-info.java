@@ -1,0 +1,5 @@
+/** The encoding of replication messages, and the values that they carry. */
+@NullMarked
+package dev.novara.consensus.messages;
+
+import org.jspecify.annotations.NullMarked;

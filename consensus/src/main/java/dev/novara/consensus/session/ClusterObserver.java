@@ -1,0 +1,168 @@
+package dev.novara.consensus.session;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.codec.HistoryUpdateDecoder;
+import dev.novara.consensus.codec.ReplicaStatusDecoder;
+import dev.novara.consensus.codec.ReportDecoder;
+import dev.novara.consensus.codec.ReportsEndDecoder;
+import dev.novara.consensus.codec.SequencerState;
+import dev.novara.consensus.codec.Stall;
+import dev.novara.consensus.messages.MessageReader;
+import dev.novara.consensus.messages.MessageWriter;
+import dev.novara.consensus.messages.SequencerReport;
+import dev.novara.consensus.messages.SequencerReports;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Network.Connection;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.NanoClock;
+
+/** Asks the replicas, as an operator, for their own state and for the sequencers' reports. */
+public final class ClusterObserver implements Network.Handler {
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Why a replica that runs does not vote, or is no whole copy. */
+  public enum ReplicaFault {
+    DISK_FULL,
+    CONFLICTING_LOG,
+    DAMAGED_LOG
+  }
+
+  /**
+   * What the replicas that answered know.
+   *
+   * @param faults by replica index
+   * @param reports by sequencer index; a sequencer that is not present has none
+   */
+  public record View(
+      int answerCount, Map<Integer, ReplicaFault> faults, Map<Integer, Report> reports) {}
+
+  /** A copy of a {@link SequencerReport}. */
+  public record Report(
+      SequencerState state,
+      Stall stall,
+      int epoch,
+      long appliedStep,
+      long lastStep,
+      long finalStep,
+      long laneDirectoryId,
+      long clientLaneMask,
+      long senderLaneMask,
+      int syncedCount) {}
+
+  private final ReplicaSession[] sessions = new ReplicaSession[Limits.REPLICA_COUNT];
+  private final long nowNanos;
+  private final SequencerReports reports;
+  private final MessageReader reader = new MessageReader();
+  private final MessageWriter writer = new MessageWriter();
+  private final Map<Integer, ReplicaFault> faults = new TreeMap<>();
+  private int answerCount;
+  private int openCount;
+
+  /** All reports are stored at one {@code nowNanos}, so none expires while others are awaited. */
+  private ClusterObserver(ConsensusSettings settings, long nowNanos) {
+    this.nowNanos = nowNanos;
+    reports = new SequencerReports(settings);
+  }
+
+  /**
+   * Blocks until each of {@code replicaIndexes} has answered or failed, or {@code timeout} has
+   * passed.
+   *
+   * @param network has the operator's credentials
+   */
+  public static View readView(
+      ConsensusSettings settings,
+      Network network,
+      NanoClock clock,
+      List<Integer> replicaIndexes,
+      Duration timeout) {
+    var observer = new ClusterObserver(settings, clock.nanoTime());
+    Arrays.setAll(
+        observer.sessions,
+        index -> new ReplicaSession(settings, index, network, observer.nowNanos));
+    replicaIndexes.forEach(index -> observer.sessions[index].doWork(observer.nowNanos));
+    observer.openCount = replicaIndexes.size();
+    while (observer.openCount > 0 && clock.nanoTime() - observer.nowNanos < timeout.toNanos()) {
+      network.poll(observer, POLL_NANOS);
+    }
+    Arrays.stream(observer.sessions).forEach(session -> session.disconnect(observer.nowNanos));
+    return observer.createView();
+  }
+
+  private View createView() {
+    Map<Integer, Report> copies = new TreeMap<>();
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport report =
+          reports.findReport(reports.getReport(index).getSequencerIndex(), nowNanos);
+      if (report.isPresent(nowNanos)) {
+        copies.put(
+            report.getSequencerIndex(),
+            new Report(
+                report.getState(),
+                report.getStall(),
+                report.getEpoch(),
+                report.getAppliedStep(),
+                report.getLastStep(),
+                report.getFinalStep(),
+                report.getLaneDirectoryId(),
+                report.getClientLaneMask(),
+                report.getSenderLaneMask(),
+                report.getSyncedCount()));
+      }
+    }
+    return new View(answerCount, faults, copies);
+  }
+
+  @Override
+  public void onConnected(Connection connection) {
+    // The request follows the first status.
+  }
+
+  @Override
+  public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+    ReplicaSession session = ReplicaSession.find(sessions, connection);
+    if (session == null) {
+      return;
+    }
+    switch (reader.wrap(buffer, offset, length)) {
+      case HistoryUpdateDecoder.TEMPLATE_ID -> session.onHistoryUpdate(reader);
+      case ReplicaStatusDecoder.TEMPLATE_ID -> {
+        boolean isFirst = session.getConnection() == null;
+        session.onStatus(reader);
+        if (isFirst) {
+          writer.writeReportsRequest();
+          writer.sendTo(connection);
+        }
+      }
+      case ReportDecoder.TEMPLATE_ID -> reports.onReport(reader, nowNanos);
+      case ReportsEndDecoder.TEMPLATE_ID -> {
+        if (session.isDiskFull() || session.isConflicting()) {
+          faults.put(
+              session.getReplicaIndex(),
+              session.isDiskFull() ? ReplicaFault.DISK_FULL : ReplicaFault.CONFLICTING_LOG);
+        } else if (session.getDamagedBlockIndex() > 0) {
+          faults.put(session.getReplicaIndex(), ReplicaFault.DAMAGED_LOG);
+        }
+        answerCount++;
+        onClosed(connection, false);
+      }
+      default -> throw reader.createUnexpectedMessageException();
+    }
+  }
+
+  @Override
+  public void onClosed(Connection connection, boolean isRefused) {
+    ReplicaSession session = ReplicaSession.find(sessions, connection);
+    if (session != null) {
+      session.disconnect(nowNanos);
+      openCount--;
+    }
+  }
+}

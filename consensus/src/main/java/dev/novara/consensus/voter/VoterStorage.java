@@ -1,0 +1,60 @@
+package dev.novara.consensus.voter;
+
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.log.LogTail;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.LogPosition;
+
+/**
+ * The durable state of a voter. No method waits for the disk: a {@code begin} method starts a task,
+ * and {@link #isBusy} is true until its result is durable. One task runs at a time.
+ */
+public interface VoterStorage {
+  /** Returns the log with its unflushed blocks. It is not current while a task changes the log. */
+  LogTail getTail();
+
+  /** Queues a block that follows the tail. Returns false if too many blocks are unflushed. */
+  boolean append(BlockHeader block);
+
+  LogPosition getFlushedPosition();
+
+  /** Returns whether a stored snapshot has a block that {@code history} lacks. */
+  boolean hasSnapshotOutside(EpochHistory history);
+
+  int getStoredPromise();
+
+  /** Returns the durable flag of a replica that lost state and has not caught up since. */
+  boolean isMarkedEmpty();
+
+  /** Returns the last block that may never be truncated. */
+  long getFinalBlockIndex();
+
+  void advanceFinalBlockIndex(long blockIndex);
+
+  boolean isBusy();
+
+  boolean isDiskFull();
+
+  void beginPromise(int epoch);
+
+  /** Discards the blocks after {@code lastBlockIndex}. All blocks must be flushed. */
+  void beginTruncation(long lastBlockIndex);
+
+  /** Replaces the log with a snapshot that is ahead of it. All blocks must be flushed. */
+  void beginSnapshotInstall(BookSnapshot snapshot);
+
+  void beginEmptyMark(boolean isEmpty);
+
+  /** Returns the highest final block that is known to be unreadable or missing, or 0. */
+  long getDamagedBlockIndex();
+
+  /**
+   * Lets the storage discard the log from its first damaged block on, so that peers replace it. If
+   * {@code lostBlockIndex} is not 0, no peer can: the storage then discards only that block and the
+   * later ones, and only if it is unreadable.
+   *
+   * @param sendNanos on this replica's clock: the sequencer sent the request at this time or later
+   */
+  void permitRepair(long lostBlockIndex, long sendNanos);
+}

@@ -1,0 +1,5 @@
+/** A replica's side of the replication protocol. */
+@NullMarked
+package dev.novara.consensus.voter;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,167 @@
+package dev.novara.consensus.messages;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.codec.PollReportDecoder;
+import dev.novara.consensus.codec.ReplicaState;
+import dev.novara.consensus.codec.VoteDecoder;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.UnsupportedVersionException;
+import dev.novara.protocol.block.LogPosition;
+import dev.novara.protocol.net.Network.Connection;
+import dev.novara.protocol.net.Principal;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+class MessageTest {
+  // Frames of version 7. They never change.
+  private static final String VOTE_FRAME =
+      "2500050001000700"
+          + "0700000000000000"
+          + "6400000000000000"
+          + "feffffffffffffff"
+          + "0900000000000000"
+          + "03000000"
+          + "02";
+  private static final String HISTORY_FRAME =
+      "0500010001000700"
+          + "00000000"
+          + "01"
+          + "18000000"
+          + "01000000"
+          + "03000000"
+          + "0500000000000000"
+          + "0200000000000000";
+  private static final EpochHistory HISTORY = EpochHistory.EMPTY.withEpoch(3, 5, 2);
+
+  private final MessageWriter writer = new MessageWriter();
+  private final MessageReader reader = new MessageReader();
+
+  @Test
+  void aVoteKeepsItsLayout() {
+    writer
+        .beginVote()
+        .flushedBlockIndex(7)
+        .flushedStep(100)
+        .hashPrefix(-2)
+        .lastBlockIndex(9)
+        .epoch(3)
+        .state(ReplicaState.SYNCED);
+
+    assertThat(captureFrame()).isEqualTo(VOTE_FRAME);
+    assertThat(wrapFrame(VOTE_FRAME)).isEqualTo(VoteDecoder.TEMPLATE_ID);
+    assertThat(reader.readFields(new VoteDecoder()).hashPrefix()).isEqualTo(-2);
+  }
+
+  @Test
+  void aHistoryUpdateKeepsItsLayout() {
+    writer.writeHistoryUpdate(0, HISTORY.entries(), true);
+
+    assertThat(captureFrame()).isEqualTo(HISTORY_FRAME);
+    assertThat(readHistory(HISTORY_FRAME)).isEqualTo(HISTORY);
+  }
+
+  @Test
+  void aPollReportCarriesEveryFirmNumber() {
+    var sent = new PollReport();
+    sent.reset(7, 10);
+    List.of(0, 63, 64, 1000, 4095).forEach(sent.getFirms()::set);
+    sent.setIdentity(8, 9);
+    sent.setSilentNanos(1, 25);
+    sent.setSilentNanos(63, Long.MAX_VALUE);
+    sent.write(writer);
+    var received = new PollReport();
+    received.getFirms().set(5);
+
+    assertThat(wrapFrame(captureFrame())).isEqualTo(PollReportDecoder.TEMPLATE_ID);
+    received.read(reader.readFields(new PollReportDecoder()));
+
+    assertThat(received).usingRecursiveComparison().isEqualTo(sent);
+  }
+
+  @Test
+  void everyTruncationOfAFrameIsRefused() {
+    for (int length = 0; length < HISTORY_FRAME.length(); length += 2) {
+      String frame = HISTORY_FRAME.substring(0, length);
+      assertThatThrownBy(() -> readHistory(frame)).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void aHistoryUpdateCannotKeepEntriesThatWereNotSent() {
+    writer.writeHistoryUpdate(1, HISTORY.entries(), true);
+
+    assertThatThrownBy(() -> readHistory(captureFrame()))
+        .hasMessage("history update keeps 1 of 0 epochs");
+  }
+
+  @Test
+  void aSnapshotPrefixMaySpanChunks() {
+    byte[] prefix = BookSnapshot.encodePrefix(LogPosition.START, HISTORY);
+    byte[] head = Arrays.copyOf(prefix, 3);
+    byte[] content = {7};
+
+    BookSnapshot snapshot =
+        BookSnapshot.decode(List.of(head, Arrays.copyOfRange(prefix, 3, prefix.length), content));
+
+    assertThat(snapshot).isEqualTo(new BookSnapshot(LogPosition.START, HISTORY, List.of(content)));
+    assertThatThrownBy(() -> BookSnapshot.decode(List.of(head, content)))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void anotherVersionIsRefusedByName() {
+    assertThatThrownBy(() -> wrapFrame("04000c0001000100"))
+        .isInstanceOf(UnsupportedVersionException.class)
+        .hasMessageContainingAll("version 7", "version 1");
+  }
+
+  private EpochHistory readHistory(String frame) {
+    wrapFrame(frame);
+    var receiver = new HistoryReceiver();
+    receiver.onHistoryUpdate(reader);
+    return receiver.getHistory();
+  }
+
+  private int wrapFrame(String frame) {
+    byte[] bytes = HexFormat.of().parseHex(frame);
+    return reader.wrap(new UnsafeBuffer(bytes), 0, bytes.length);
+  }
+
+  private String captureFrame() {
+    var frame = new StringBuilder();
+    writer.sendTo(
+        new Connection() {
+          @Override
+          public Principal getPeer() {
+            return Principal.OPERATOR;
+          }
+
+          @Override
+          public boolean send(DirectBuffer buffer, int offset, int length) {
+            byte[] bytes = new byte[length];
+            buffer.getBytes(offset, bytes);
+            HexFormat.of().formatHex(frame, bytes);
+            return true;
+          }
+
+          @Override
+          public int getQueuedBytes() {
+            return 0;
+          }
+
+          @Override
+          public void close() {
+            throw new AssertionError("the writer closed a connection that took its frame");
+          }
+        });
+    return frame.toString();
+  }
+}

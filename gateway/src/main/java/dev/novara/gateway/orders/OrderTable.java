@@ -1,0 +1,223 @@
+package dev.novara.gateway.orders;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.store.Store.Counter;
+import dev.novara.gateway.store.Store.Table;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One firm's open orders, and its latest retired ClOrdIDs with the orders that they name. */
+public final class OrderTable {
+  /** How many retired ClOrdIDs are kept for status requests and duplicate detection. */
+  static final int RETAINED_ID_COUNT = 1_000_000;
+
+  /** That count before store version 5. The ids that such a store had retained stay for ever. */
+  private static final int OLD_RETAINED_ID_COUNT = 100_000;
+
+  /**
+   * With an OrderID, it is the key of an order that completed with aliases or pending requests. No
+   * ClOrdID has it.
+   */
+  private static final String ORDER_ID_PREFIX = "\u0001";
+
+  private final Store store;
+  private final int firm;
+  private final Map<Long, Order> ordersById = new HashMap<>();
+  private final Map<Long, Order> ordersByBookId = new HashMap<>();
+  private final Map<String, Order> ordersByClOrdId = new HashMap<>();
+  private final Set<Long> upgradedOrderIds = new HashSet<>();
+  private final Counter retiredIdCount;
+  private final Counter retiredIdCountAtReset;
+  private final Counter forgottenIdFlag;
+
+  /**
+   * The ClOrdID that was retired as number {@code index}.
+   *
+   * @param order the completed order that it names, or null
+   * @param orderId the order that it names if that was open, or 0
+   * @param isRejected whether its request was rejected, so that it can be used again
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private record RetiredId(long index, @Nullable Order order, long orderId, boolean isRejected) {}
+
+  public OrderTable(Store store, int firm) {
+    this.store = store;
+    this.firm = firm;
+    retiredIdCount = store.loadCounter(firm, "retired_id_count", 0);
+    retiredIdCountAtReset = store.loadCounter(firm, "retired_id_count_at_reset", 0);
+    boolean hasForgottenIds =
+        store.replacesLostStore() || retiredIdCount.getValue() > OLD_RETAINED_ID_COUNT;
+    forgottenIdFlag = store.loadCounter(firm, "has_forgotten_ids", hasForgottenIds ? 1 : 0);
+    store.listValues(Table.OPEN_ORDER, firm, Order.class).forEach(this::indexOrder);
+  }
+
+  public Collection<Order> getOpenOrders() {
+    return ordersById.values();
+  }
+
+  public boolean hasUpgradedOrders() {
+    return !upgradedOrderIds.isEmpty();
+  }
+
+  @Nullable Order findOpenOrder(long bookOrderId) {
+    return ordersByBookId.get(bookOrderId);
+  }
+
+  /** Returns the order that {@code request} concerns if it is open, or null. */
+  public @Nullable Order findOpenOrder(LaneRequest request) {
+    return request.orderId() == 0
+        ? findOpenOrder(request.bookOrderId())
+        : ordersById.get(request.orderId());
+  }
+
+  /** Returns the open or completed order whose chain has {@code clOrdId}, or null. */
+  @Nullable Order findOrder(String clOrdId) {
+    Order order = ordersByClOrdId.get(clOrdId);
+    RetiredId retiredId = order == null ? findRetiredId(clOrdId) : null;
+    if (retiredId == null) {
+      return order;
+    }
+    if (retiredId.orderId == 0) {
+      return retiredId.order;
+    }
+    order = ordersById.get(retiredId.orderId);
+    return order == null ? findCompletedOrder(retiredId.orderId) : order;
+  }
+
+  /** Returns null unless the order had aliases or pending requests when it completed. */
+  @Nullable Order findCompletedOrder(long orderId) {
+    return findOrder(ORDER_ID_PREFIX + orderId);
+  }
+
+  /** Returns whether an order or an executed request has {@code clOrdId}. */
+  boolean isIdUsed(String clOrdId, boolean includesIdsBeforeReset) {
+    if (ordersByClOrdId.containsKey(clOrdId)) {
+      return true;
+    }
+    RetiredId retiredId = findRetiredId(clOrdId);
+    return retiredId != null
+        && !retiredId.isRejected
+        && (includesIdsBeforeReset || retiredId.index >= retiredIdCountAtReset.getValue());
+  }
+
+  /** Returns whether {@code clOrdId} is unknown, and an executed request may have had it. */
+  boolean mayBeForgottenId(String clOrdId) {
+    return forgottenIdFlag.getValue() != 0
+        && !ordersByClOrdId.containsKey(clOrdId)
+        && findRetiredId(clOrdId) == null;
+  }
+
+  public void markForgottenIds() {
+    forgottenIdFlag.setValue(1);
+  }
+
+  /** Ends the earlier meaning of a {@code clOrdId} that a new request may use, and does. */
+  void reuseId(String clOrdId) {
+    if (findRetiredId(clOrdId) != null) {
+      store.deleteValue(Table.HISTORY, firm, clOrdId);
+    }
+  }
+
+  /** Returns whether {@code clOrdId} was used by a request whose order, if any, is not recorded. */
+  boolean isUnlinkedId(String clOrdId) {
+    RetiredId retiredId = findRetiredId(clOrdId);
+    return retiredId != null && retiredId.order == null && retiredId.orderId == 0;
+  }
+
+  /**
+   * Lets {@code clOrdId} name the order {@code orderId}, if the id is unlinked and that is open.
+   */
+  void linkEarlierId(String clOrdId, long orderId) {
+    Order order = ordersById.get(orderId);
+    if (order != null && isUnlinkedId(clOrdId)) {
+      long index = Objects.requireNonNull(findRetiredId(clOrdId)).index;
+      store.putValue(Table.HISTORY, firm, clOrdId, new RetiredId(index, null, orderId, false));
+      order.hasAliases = true;
+      saveOrder(order);
+    }
+  }
+
+  /** Allows the ClOrdIDs that are retired by now to be used again. */
+  public void releaseRetiredIds() {
+    retiredIdCountAtReset.setValue(retiredIdCount.getValue());
+  }
+
+  /** Stores a new or changed order. A completed one leaves the open orders. */
+  void saveOrder(Order order) {
+    if (order.isDone()) {
+      removeOrder(order);
+      retireId(order.clOrdId, order);
+      if (order.hasAliases || order.hasPendingCancel || order.replacementBookOrderId != 0) {
+        retireId(ORDER_ID_PREFIX + order.orderId, order);
+      }
+    } else {
+      indexOrder(order);
+      store.putValue(Table.OPEN_ORDER, firm, order.orderId, order);
+    }
+  }
+
+  /** Forgets an order. Its ids may then change, before it is saved again. */
+  void removeOrder(Order order) {
+    ordersById.remove(order.orderId, order);
+    upgradedOrderIds.remove(order.orderId);
+    ordersByBookId.remove(order.bookOrderId, order);
+    ordersByClOrdId.remove(order.clOrdId, order);
+    store.deleteValue(Table.OPEN_ORDER, firm, order.orderId);
+  }
+
+  /** Marks {@code clOrdId} as used, by a request for {@code order} or for none. */
+  void retireId(String clOrdId, @Nullable Order order) {
+    addRetiredId(clOrdId, order, false);
+  }
+
+  /** Lets the ClOrdID of a rejected request name its order, since a firm may chain on it. */
+  void addRejectedId(String clOrdId, Order order) {
+    if (!isIdUsed(clOrdId, false)) {
+      addRetiredId(clOrdId, order, true);
+      // A completed order's own ClOrdID may have been released or used again.
+      if (!order.isDone()) {
+        saveOrder(order);
+      }
+    }
+  }
+
+  private void addRetiredId(String clOrdId, @Nullable Order order, boolean isRejected) {
+    long index = retiredIdCount.getAndIncrement();
+    long ringIndex = index % RETAINED_ID_COUNT;
+    if (index >= RETAINED_ID_COUNT) {
+      markForgottenIds();
+      String oldestId = store.findValue(Table.HISTORY_RING, firm, ringIndex, String.class);
+      RetiredId oldest = oldestId == null ? null : findRetiredId(oldestId);
+      if (oldestId != null && oldest != null && oldest.index == index - RETAINED_ID_COUNT) {
+        store.deleteValue(Table.HISTORY, firm, oldestId);
+      }
+    }
+    store.putValue(Table.HISTORY_RING, firm, ringIndex, clOrdId);
+    if (order == null || order.isDone()) {
+      store.putValue(Table.HISTORY, firm, clOrdId, new RetiredId(index, order, 0, isRejected));
+    } else {
+      order.hasAliases = true;
+      store.putValue(
+          Table.HISTORY, firm, clOrdId, new RetiredId(index, null, order.orderId, isRejected));
+    }
+  }
+
+  private @Nullable RetiredId findRetiredId(String clOrdId) {
+    return store.findValue(Table.HISTORY, firm, clOrdId, RetiredId.class);
+  }
+
+  private void indexOrder(Order order) {
+    ordersById.put(order.orderId, order);
+    ordersByBookId.put(order.bookOrderId, order);
+    ordersByClOrdId.put(order.clOrdId, order);
+    if (order.isUpgraded()) {
+      upgradedOrderIds.add(order.orderId);
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.novara.gateway.orders;
+
+import dev.novara.client.RequestType;
+import dev.novara.gateway.orders.Command.Kind;
+import dev.novara.gateway.store.Store;
+import dev.novara.gateway.store.Store.Counter;
+import dev.novara.gateway.store.Store.Table;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.agrona.concurrent.HighResolutionClock;
+import org.jspecify.annotations.Nullable;
+
+/** One firm's lane requests whose outcome it has not been told, and its client order ids. */
+public final class PendingRequests {
+  /** A firm with this many requests that are not final gets BUSY for further orders. */
+  public static final int MAX_COUNT = 4096;
+
+  /**
+   * Other programs continue at a firm's last applied id. The id of a request that a crash leaves
+   * unapplied must not be among their next ones, because the log does not name a request's sender.
+   */
+  private static final int MIN_ID_DISTANCE = 16;
+
+  private final Store store;
+  private final int firm;
+  private final OrderTable orders;
+  private final Consumer<LaneRequest> requestSink;
+  private final Counter nextId;
+  private final Map<Long, LaneRequest> requestsById = new LinkedHashMap<>();
+  private final Map<String, LaneRequest> requestsByClOrdId = new HashMap<>();
+  private int massCancelCount;
+  private int disconnectCancelCount;
+
+  public PendingRequests(
+      Store store, int firm, OrderTable orders, Consumer<LaneRequest> requestSink) {
+    this.store = store;
+    this.firm = firm;
+    this.orders = orders;
+    this.requestSink = requestSink;
+    nextId = store.loadCounter(firm, "next_id", 0);
+    // Ids that continue at the time in microseconds exceed those of a later, lost store.
+    skipIds(HighResolutionClock.epochMicros());
+    store.listValues(Table.PENDING_REQUEST, firm, LaneRequest.class).forEach(this::indexRequest);
+  }
+
+  public Collection<LaneRequest> getRequests() {
+    return requestsById.values();
+  }
+
+  @Nullable LaneRequest findRequest(String clOrdId) {
+    return requestsByClOrdId.get(clOrdId);
+  }
+
+  /** Returns whether {@code id} is the first of a replacement's two requests in store version 1. */
+  boolean isFirstOfTwo(long id) {
+    LaneRequest request = requestsById.get(id);
+    return request != null && Boolean.FALSE.equals(request.isLast());
+  }
+
+  /** Returns the open order that the book knows, or is about to know, as {@code id}, or null. */
+  public @Nullable Order findOrder(long id) {
+    LaneRequest request = requestsById.get(id);
+    return request == null ? orders.findOpenOrder(id) : orders.findOpenOrder(request);
+  }
+
+  public boolean hasDisconnectCancel() {
+    return disconnectCancelCount > 0;
+  }
+
+  /**
+   * Orders leave the capacity for cancels untouched. An order has at most one pending cancel. No
+   * order follows a pending cancel on disconnect, which may have to be repeated.
+   */
+  boolean hasCapacity(Kind kind) {
+    return switch (kind) {
+      case CANCEL -> true;
+      case MASS_CANCEL -> massCancelCount < MAX_COUNT;
+      default -> requestsById.size() < MAX_COUNT && !hasDisconnectCancel();
+    };
+  }
+
+  public long getNextId() {
+    return nextId.getValue();
+  }
+
+  /** Returns an id that no request will have. */
+  long takeId() {
+    return nextId.getAndIncrement();
+  }
+
+  /** Returns the id of a new request, which is at least the time in microseconds. */
+  long takeRequestId() {
+    skipIds(Math.max(getNextId() + MIN_ID_DISTANCE, HighResolutionClock.epochMicros()));
+    return takeId();
+  }
+
+  /** Makes all further ids greater than {@code lastId}. */
+  void skipIds(long lastId) {
+    nextId.setValue(Math.max(nextId.getValue(), lastId + 1));
+  }
+
+  /** Stores a request, and sends it after the next commit. A new order's id is already taken. */
+  void submitRequest(
+      Command command,
+      @Nullable Order order,
+      RequestType type,
+      long bookOrderId,
+      int price,
+      int quantity) {
+    var request =
+        new LaneRequest(
+            command,
+            firm,
+            command.kind() == Kind.NEW ? bookOrderId : takeRequestId(),
+            order == null ? 0 : order.orderId,
+            type,
+            bookOrderId,
+            order == null ? 0 : order.bookOrderId,
+            price,
+            quantity,
+            null);
+    store.putValue(Table.PENDING_REQUEST, firm, request.id(), request);
+    indexRequest(request);
+    requestSink.accept(request);
+  }
+
+  public void removeRequest(LaneRequest request) {
+    store.deleteValue(Table.PENDING_REQUEST, firm, request.id());
+    requestsById.remove(request.id());
+    requestsByClOrdId.remove(request.command().clOrdId());
+    markPending(request, false);
+  }
+
+  private void indexRequest(LaneRequest request) {
+    requestsById.put(request.id(), request);
+    requestsByClOrdId.put(request.command().clOrdId(), request);
+    markPending(request, true);
+  }
+
+  private void markPending(LaneRequest request, boolean isPending) {
+    Kind kind = request.command().kind();
+    Order order = orders.findOpenOrder(request);
+    if (kind == Kind.MASS_CANCEL) {
+      massCancelCount += isPending ? 1 : -1;
+    } else if (kind == Kind.DISCONNECT_CANCEL) {
+      disconnectCancelCount += isPending ? 1 : -1;
+    } else if (order != null && kind == Kind.CANCEL) {
+      order.hasPendingCancel = isPending;
+    } else if (order != null && kind == Kind.REPLACE) {
+      long bookOrderId = request.isCancel() ? request.bookOrderId() : request.id();
+      order.replacementBookOrderId = isPending ? bookOrderId : 0;
+    }
+  }
+}

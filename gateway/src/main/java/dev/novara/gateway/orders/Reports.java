@@ -1,0 +1,195 @@
+package dev.novara.gateway.orders;
+
+import dev.novara.client.EventKind;
+import dev.novara.client.RequestType;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.function.Function;
+import org.agrona.concurrent.HighResolutionClock;
+import org.jspecify.annotations.Nullable;
+import quickfix.FixVersions;
+import quickfix.Message;
+import quickfix.field.*;
+
+/** Creates the application messages that the gateway sends. */
+public final class Reports {
+  /** The ExecID of the answer to a status request, as FIX 4.4 prescribes. */
+  public static final String STATUS_EXEC_ID = "0";
+
+  private static final String NO_ORDER_ID = "NONE";
+
+  private final Function<Order, Instrument> instrumentsByOrder;
+
+  /** The ExecID and the TransactTime of a report. */
+  public record Stamp(String execId, long timeMicros) {
+    public static Stamp createNow(String execId) {
+      return new Stamp(execId, HighResolutionClock.epochMicros());
+    }
+  }
+
+  public Reports(Function<Order, Instrument> instrumentsByOrder) {
+    this.instrumentsByOrder = instrumentsByOrder;
+  }
+
+  Message createExecutionReport(Order order, char execType, Stamp stamp) {
+    Instrument instrument = instrumentsByOrder.apply(order);
+    Message report = createMessage(MsgType.EXECUTION_REPORT, order.clOrdId, order.orderId, stamp);
+    if (order.isAccepted) {
+      report.setString(SecondaryOrderID.FIELD, Long.toString(order.bookOrderId));
+    }
+    if (!order.account.isEmpty()) {
+      report.setString(Account.FIELD, order.account);
+    }
+    report.setString(ExecID.FIELD, stamp.execId);
+    report.setChar(ExecType.FIELD, execType);
+    report.setChar(OrdStatus.FIELD, order.getStatus());
+    report.setString(Symbol.FIELD, instrument.symbol());
+    report.setChar(Side.FIELD, order.side);
+    if (order.quantity != 0) {
+      report.setInt(OrderQty.FIELD, order.quantity);
+      report.setChar(
+          OrdType.FIELD, order.type == RequestType.MARKET ? OrdType.MARKET : OrdType.LIMIT);
+    }
+    if (order.price != 0) {
+      report.setString(Price.FIELD, instrument.formatPrice(order.price));
+    }
+    report.setInt(LeavesQty.FIELD, order.getLeavesQuantity());
+    report.setInt(CumQty.FIELD, order.filledQuantity);
+    report.setString(
+        AvgPx.FIELD, instrument.formatAveragePrice(order.filledNotional, order.filledQuantity));
+    return report;
+  }
+
+  /** Adds the fields of the fill {@code event} to {@code report}, and returns it. */
+  Message addFill(Message report, Order order, FinalStep.Event event) {
+    report.setString(LastPx.FIELD, instrumentsByOrder.apply(order).formatPrice(event.price()));
+    report.setInt(LastQty.FIELD, event.quantity());
+    report.setInt(
+        LastLiquidityInd.FIELD,
+        event.kind() == EventKind.MAKER_FILL
+            ? LastLiquidityInd.ADDED_LIQUIDITY
+            : LastLiquidityInd.REMOVED_LIQUIDITY);
+    return report;
+  }
+
+  /** Returns the unsolicited report of an order that was canceled, expired or reduced. */
+  Message createRemovalReport(Order order, CancelCause cause, Stamp stamp) {
+    char execType =
+        order.isExpired
+            ? ExecType.EXPIRED
+            : order.isCanceled ? ExecType.CANCELED : ExecType.RESTATED;
+    Message report = createExecutionReport(order, execType, stamp);
+    if (execType == ExecType.RESTATED) {
+      report.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.PARTIAL_DECLINE_OF_ORDERQTY);
+    }
+    report.setString(Text.FIELD, cause.getText());
+    return report;
+  }
+
+  /**
+   * Returns the answer to a new order that was rejected, or to a status request for no order.
+   *
+   * @param order the order that has the command's ClOrdID, or null
+   */
+  public Message createOrderReject(
+      Command command, @Nullable Order order, Rejection rejection, Stamp stamp) {
+    Order subject = order;
+    if (subject == null) {
+      subject = Order.create(0, command);
+      subject.isRejected = true;
+    }
+    char execType =
+        command.kind() == Command.Kind.STATUS ? ExecType.ORDER_STATUS : ExecType.REJECTED;
+    Message report = createExecutionReport(subject, execType, stamp);
+    report.setString(ClOrdID.FIELD, command.clOrdId());
+    if (order == null) {
+      report.setString(Symbol.FIELD, command.symbol());
+    }
+    report.setInt(OrdRejReason.FIELD, rejection.orderReason());
+    report.setString(Text.FIELD, rejection.text());
+    return report;
+  }
+
+  public Message createCancelReject(
+      Command command, @Nullable Order order, Rejection rejection, Stamp stamp) {
+    long orderId = order == null ? 0 : order.orderId;
+    Message report = createMessage(MsgType.ORDER_CANCEL_REJECT, command.clOrdId(), orderId, stamp);
+    // It is the last accepted ClOrdID of an open order, whichever one the request named.
+    report.setString(
+        OrigClOrdID.FIELD, order == null || order.isDone() ? command.origClOrdId() : order.clOrdId);
+    char status = order == null ? OrdStatus.REJECTED : order.getStatus();
+    if (order != null && rejection.equals(Rejection.ALREADY_PENDING)) {
+      status = order.hasPendingCancel ? OrdStatus.PENDING_CANCEL : OrdStatus.PENDING_REPLACE;
+    }
+    report.setChar(OrdStatus.FIELD, status);
+    report.setChar(
+        CxlRejResponseTo.FIELD,
+        command.kind() == Command.Kind.CANCEL
+            ? CxlRejResponseTo.ORDER_CANCEL_REQUEST
+            : CxlRejResponseTo.ORDER_CANCEL_REPLACE_REQUEST);
+    report.setInt(CxlRejReason.FIELD, rejection.cancelReason());
+    report.setString(Text.FIELD, rejection.text());
+    return report;
+  }
+
+  /** Returns a rejection that, unlike the others, states no OrdStatus. */
+  Message createUnknownIdReject(Command command, String text) {
+    var reject = new Message();
+    reject.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
+    reject.getHeader().setString(MsgType.FIELD, MsgType.BUSINESS_MESSAGE_REJECT);
+    reject.setString(
+        RefMsgType.FIELD,
+        switch (command.kind()) {
+          case CANCEL -> MsgType.ORDER_CANCEL_REQUEST;
+          case REPLACE -> MsgType.ORDER_CANCEL_REPLACE_REQUEST;
+          case STATUS -> MsgType.ORDER_STATUS_REQUEST;
+          default -> MsgType.ORDER_SINGLE;
+        });
+    reject.setString(BusinessRejectRefID.FIELD, command.clOrdId());
+    reject.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.UNKNOWN_ID);
+    reject.setString(Text.FIELD, text);
+    return reject;
+  }
+
+  Message createMassCancelReport(Command command, long requestId, int canceledCount, Stamp stamp) {
+    Message report = createMassCancelMessage(command, requestId, command.massCancelType(), stamp);
+    report.setInt(TotalAffectedOrders.FIELD, canceledCount);
+    return report;
+  }
+
+  /** The usual dictionaries cannot parse the reason 99, other, so 0 stands for it too. */
+  public Message createMassCancelReject(Command command, Rejection rejection, Stamp stamp) {
+    Message report = createMassCancelMessage(command, 0, '0', stamp);
+    report.setInt(
+        MassCancelRejectReason.FIELD,
+        rejection.orderReason() == OrdRejReason.UNKNOWN_SYMBOL ? 1 : 0);
+    report.setString(Text.FIELD, rejection.text());
+    return report;
+  }
+
+  private static Message createMassCancelMessage(
+      Command command, long requestId, char response, Stamp stamp) {
+    Message report =
+        createMessage(MsgType.ORDER_MASS_CANCEL_REPORT, command.clOrdId(), requestId, stamp);
+    report.setChar(MassCancelRequestType.FIELD, command.massCancelType());
+    report.setChar(MassCancelResponse.FIELD, response);
+    return report;
+  }
+
+  private static Message createMessage(
+      String messageType, String clOrdId, long orderId, Stamp stamp) {
+    var message = new Message();
+    message.getHeader().setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
+    message.getHeader().setString(MsgType.FIELD, messageType);
+    if (!clOrdId.isEmpty()) {
+      message.setString(ClOrdID.FIELD, clOrdId);
+    }
+    message.setString(OrderID.FIELD, orderId == 0 ? NO_ORDER_ID : Long.toString(orderId));
+    Instant time = Instant.EPOCH.plus(stamp.timeMicros, ChronoUnit.MICROS);
+    message.setUtcTimeStamp(
+        TransactTime.FIELD, LocalDateTime.ofInstant(time, ZoneOffset.UTC), true);
+    return message;
+  }
+}

@@ -1,0 +1,171 @@
+package dev.novara.gateway.session;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.novara.gateway.orders.Command;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import org.agrona.concurrent.NanoClock;
+import quickfix.FieldNotFound;
+import quickfix.Message;
+import quickfix.field.MsgType;
+import quickfix.field.OrigSendingTime;
+import quickfix.field.PossDupFlag;
+import quickfix.field.PossResend;
+import quickfix.field.SendingTime;
+
+/**
+ * Tells the age of a firm's messages, whose times are by a clock that may differ by minutes, and
+ * may be stepped. Ages are by the monotonic clock, so a step of the gateway's UTC clock changes
+ * none.
+ */
+final class FirmClock {
+  /** A larger deviation is a delay or a step. A SendingTime may be in whole seconds. */
+  private static final long MAX_DEVIATION_MILLIS = 2000;
+
+  /** How long a deviation lasts before the offset is measured again. */
+  private static final long MEASUREMENT_DELAY_MILLIS = 1000;
+
+  private final NanoClock clock;
+
+  /** The monotonic time less the firm's time. */
+  private long offsetMillis;
+
+  private long lastSendingMillis;
+  private long resetTimeMillis;
+  private boolean isDeviating;
+  private long measurementDueMillis;
+
+  /** Whether the SendingTime has gone back since the last measurement. */
+  private boolean hasUnmeasuredStep;
+
+  FirmClock(NanoClock clock) {
+    this.clock = clock;
+  }
+
+  /** Takes the offset from a Logon that was read at {@code receiveNanos}. */
+  void synchronize(Message logon, long receiveNanos) throws FieldNotFound {
+    lastSendingMillis = getTimeMillis(logon, SendingTime.FIELD);
+    offsetMillis = NANOSECONDS.toMillis(receiveNanos) - lastSendingMillis;
+    isDeviating = false;
+    hasUnmeasuredStep = false;
+  }
+
+  /** Corrects the offset by the {@code answer} to a TestRequest of {@code requestNanos}. */
+  void measureOffset(Message answer, long requestNanos) throws FieldNotFound {
+    long sendingMillis = getTimeMillis(answer, SendingTime.FIELD);
+    offsetMillis =
+        Math.clamp(
+            offsetMillis,
+            NANOSECONDS.toMillis(requestNanos) - sendingMillis,
+            getNowMillis() - sendingMillis);
+    isDeviating = false;
+    hasUnmeasuredStep = false;
+  }
+
+  /** Takes the SendingTime of each message that is processed. */
+  void observeMessage(Message message) throws FieldNotFound {
+    long nowMillis = getNowMillis();
+    long utcMillis = System.currentTimeMillis();
+    long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
+    offsetMillis += getCorrectionMillis(message);
+    hasUnmeasuredStep |= isSteppedBack(message);
+    if (!isOutOfOrder(message)) {
+      lastSendingMillis = sendingMillis;
+    }
+    // The Logon can have been delayed. One time in the future must not make all others stale.
+    offsetMillis = Math.min(offsetMillis, nowMillis - Math.min(sendingMillis, utcMillis));
+    if (!isDeviating) {
+      measurementDueMillis = nowMillis + MEASUREMENT_DELAY_MILLIS;
+    }
+    isDeviating = Math.abs(nowMillis - offsetMillis - sendingMillis) > MAX_DEVIATION_MILLIS;
+  }
+
+  /** Returns true if only a TestRequest, which the caller sends, can tell a step from a delay. */
+  boolean claimMeasurement() {
+    boolean isDue = isDeviating && getNowMillis() >= measurementDueMillis;
+    isDeviating &= !isDue;
+    return isDue;
+  }
+
+  /**
+   * Returns whether {@code message}, which is not yet observed, is stale unless the firm's clock
+   * was stepped back. No delay makes a SendingTime precede that of an earlier message.
+   */
+  boolean needsMeasurement(Message message) throws FieldNotFound {
+    return (isSteppedBack(message) || (hasUnmeasuredStep && !isOutOfOrder(message)))
+        && isStale(getAge(message).minusMillis(getCorrectionMillis(message)));
+  }
+
+  void recordReset(Message logon) throws FieldNotFound {
+    resetTimeMillis = getTimeMillis(logon, SendingTime.FIELD);
+  }
+
+  /** Returns how long ago {@code message} was first sent, but at most a day. */
+  Duration getAge(Message message) throws FieldNotFound {
+    // The offset can still include the delay of the Logon.
+    long firmMillis =
+        Math.max(getNowMillis() - offsetMillis, getTimeMillis(message, SendingTime.FIELD));
+    long ageMillis = firmMillis - getFirstTimeMillis(message);
+    return Duration.ofMillis(Math.clamp(ageMillis, 0, DAYS.toMillis(1)));
+  }
+
+  static boolean isStale(Duration age) {
+    return age.compareTo(Command.MAX_AGE) > 0;
+  }
+
+  /**
+   * Returns whether {@code message} has PossResend, or is resent from before a sequence reset.
+   *
+   * @param fillsGap whether its MsgSeqNum was missing, which decides if its time is the reset's
+   */
+  boolean isPossibleResend(Message message, boolean fillsGap) throws FieldNotFound {
+    return message.getHeader().getOptionalString(PossResend.FIELD).orElse("").equals("Y")
+        || (message.getHeader().isSetField(OrigSendingTime.FIELD)
+            && precedesReset(getFirstTimeMillis(message), fillsGap));
+  }
+
+  /** An engine may resend with an OrigSendingTime in whole seconds. */
+  private boolean precedesReset(long firstMillis, boolean fillsGap) {
+    boolean isResetTime =
+        firstMillis == resetTimeMillis || firstMillis == resetTimeMillis - resetTimeMillis % 1000;
+    return isResetTime ? !fillsGap : firstMillis < resetTimeMillis;
+  }
+
+  private boolean isSteppedBack(Message message) throws FieldNotFound {
+    return !isOutOfOrder(message)
+        && lastSendingMillis - getTimeMillis(message, SendingTime.FIELD) > MAX_DEVIATION_MILLIS;
+  }
+
+  /** A resend or a SequenceReset is newer than the messages that waited behind the gap. */
+  private static boolean isOutOfOrder(Message message) {
+    return message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y")
+        || message
+            .getHeader()
+            .getOptionalString(MsgType.FIELD)
+            .orElse("")
+            .equals(MsgType.SEQUENCE_RESET);
+  }
+
+  /** After a step back to the true time, {@code message} is no older than the previous one. */
+  private long getCorrectionMillis(Message message) throws FieldNotFound {
+    long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
+    boolean isTrueTime =
+        Math.abs(System.currentTimeMillis() - sendingMillis) <= MAX_DEVIATION_MILLIS;
+    return isTrueTime && isSteppedBack(message) ? lastSendingMillis - sendingMillis : 0;
+  }
+
+  private long getNowMillis() {
+    return NANOSECONDS.toMillis(clock.nanoTime());
+  }
+
+  private static long getFirstTimeMillis(Message message) throws FieldNotFound {
+    boolean isResent = message.getHeader().isSetField(OrigSendingTime.FIELD);
+    return getTimeMillis(message, isResent ? OrigSendingTime.FIELD : SendingTime.FIELD);
+  }
+
+  private static long getTimeMillis(Message message, int tag) throws FieldNotFound {
+    return message.getHeader().getUtcTimeStamp(tag).toInstant(ZoneOffset.UTC).toEpochMilli();
+  }
+}

@@ -1,0 +1,70 @@
+package dev.novara.gateway.session;
+
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
+
+/** A session's heartbeat timeouts. Those of QuickFIX/J would follow the steps of the UTC clock. */
+final class HeartbeatTimer {
+  private static final double TEST_REQUEST_INTERVAL_COUNT = 1.5;
+  private static final double TIMEOUT_INTERVAL_COUNT = 2.4;
+
+  /** That of QuickFIX/J has this length too, but starts again with each message that is sent. */
+  private static final long LOGOUT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final NanoClock clock;
+  private long intervalNanos;
+  private long lastSendNanos;
+  private long lastReceiveNanos;
+  private long lastTestRequestNanos;
+  private long logoutNanos;
+
+  HeartbeatTimer(NanoClock clock) {
+    this.clock = clock;
+  }
+
+  void start(int intervalSeconds) {
+    intervalNanos = TimeUnit.SECONDS.toNanos(intervalSeconds);
+    recordReceipt();
+    recordTestRequest();
+  }
+
+  void recordSend() {
+    lastSendNanos = clock.nanoTime();
+  }
+
+  void recordReceipt() {
+    lastReceiveNanos = clock.nanoTime();
+  }
+
+  void recordTestRequest() {
+    lastTestRequestNanos = clock.nanoTime();
+  }
+
+  void recordLogout() {
+    logoutNanos = clock.nanoTime();
+  }
+
+  /** The result is valid only after {@link #recordLogout}. */
+  boolean isLogoutTimedOut() {
+    return clock.nanoTime() - logoutNanos >= LOGOUT_TIMEOUT_NANOS;
+  }
+
+  boolean isHeartbeatDue() {
+    return clock.nanoTime() - lastSendNanos >= intervalNanos;
+  }
+
+  /** Returns whether the firm's silence needs a TestRequest that it has not had. */
+  boolean isTestRequestDue() {
+    long dueNanos = lastReceiveNanos + (long) (TEST_REQUEST_INTERVAL_COUNT * intervalNanos);
+    return clock.nanoTime() - dueNanos >= 0 && lastTestRequestNanos - dueNanos < 0;
+  }
+
+  /** Returns whether a whole interval has passed without a TestRequest. */
+  boolean isConfirmationDue() {
+    return clock.nanoTime() - lastTestRequestNanos >= intervalNanos;
+  }
+
+  boolean isTimedOut() {
+    return clock.nanoTime() - lastReceiveNanos >= (long) (TIMEOUT_INTERVAL_COUNT * intervalNanos);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.novara.gateway.session;
+
+import java.lang.System.Logger.Level;
+import quickfix.Log;
+
+/** Logs the first errors of each connection, without the messages that they quote. */
+final class SessionLog implements Log {
+  private static final System.Logger LOGGER = System.getLogger(SessionLog.class.getName());
+  private static final int MAX_ERROR_COUNT = 20;
+
+  private final String name;
+  private int errorCount;
+
+  SessionLog(String name) {
+    this.name = name;
+  }
+
+  void logInfo(String text) {
+    LOGGER.log(Level.INFO, name + " " + text);
+  }
+
+  void resetErrorCount() {
+    errorCount = 0;
+  }
+
+  /** A quoted message can hold a password, so {@code text} ends before its first field. */
+  @Override
+  public void onErrorEvent(String text) {
+    if (errorCount < MAX_ERROR_COUNT) {
+      errorCount++;
+      String summary = text.replaceFirst("(?s)(: *)?([0-9]+=[^=\u0001]*)?\u0001.*", "");
+      LOGGER.log(Level.WARNING, name + ": " + summary.replaceAll("\\P{Print}", "|"));
+    }
+  }
+
+  @Override
+  public void onEvent(String text) {}
+
+  @Override
+  public void onIncoming(String message) {}
+
+  @Override
+  public void onOutgoing(String message) {}
+
+  @Override
+  public void clear() {}
+}

@@ -1,0 +1,5 @@
+/** The gateway's durable store. */
+@NullMarked
+package dev.novara.gateway.store;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,190 @@
+package dev.novara.gateway.transport;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLSocket;
+import org.agrona.CloseHelper;
+import org.agrona.concurrent.NanoClock;
+import quickfix.Responder;
+
+/**
+ * The output side of a firm's TLS connection. What a session sends is staged until the store has
+ * committed it, and is then written by the connection's own thread.
+ */
+public final class Connection implements Responder {
+  /** How many received messages can await the session thread. It bounds one firm's share. */
+  private static final int MAX_QUEUED_INPUT_COUNT = 64;
+
+  /** Above this backlog, reports wait in the store. */
+  private static final int CONGESTED_BYTES = 256 << 10;
+
+  /** Only replies to a peer that sends and does not read can reach this backlog. */
+  private static final int MAX_BACKLOG_BYTES = 4 << 20;
+
+  private static final int CLOSE_TIMEOUT_SECONDS = 2;
+
+  /** A peer that closes the connection this soon after a Logout does so in reply to it. */
+  private static final long LOGOUT_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final byte[] END_OF_OUTPUT = {};
+
+  private final Socket tcpSocket;
+  private final SSLSocket tlsSocket;
+  private final NanoClock clock;
+  private final Semaphore inputPermits = new Semaphore(MAX_QUEUED_INPUT_COUNT);
+  private final BlockingQueue<byte[]> outputQueue = new LinkedBlockingQueue<>();
+  private final AtomicInteger backlogBytes = new AtomicInteger();
+  private final StringBuilder stagedOutput = new StringBuilder();
+  private int processedInputCount;
+  private boolean isDisconnected;
+  private volatile boolean isCloseAwaited;
+  private volatile long closeDeadlineNanos;
+  private volatile boolean isClosedInReply;
+  private volatile boolean isInputRefused;
+
+  public Connection(Socket tcpSocket, SSLSocket tlsSocket) {
+    this(tcpSocket, tlsSocket, System::nanoTime);
+  }
+
+  Connection(Socket tcpSocket, SSLSocket tlsSocket, NanoClock clock) {
+    this.tcpSocket = tcpSocket;
+    this.tlsSocket = tlsSocket;
+    this.clock = clock;
+    closeDeadlineNanos = clock.nanoTime();
+  }
+
+  /** Blocks the reading thread until it may queue one more message, or returns false for ever. */
+  public boolean acquireInputPermit() {
+    if (!isInputRefused) {
+      inputPermits.acquireUninterruptibly();
+    }
+    return !isInputRefused;
+  }
+
+  /** Counts a message whose permit the next flush returns. */
+  public void countProcessedInput() {
+    processedInputCount++;
+  }
+
+  public boolean isCongested() {
+    return backlogBytes.get() > CONGESTED_BYTES;
+  }
+
+  public boolean isDisconnected() {
+    return isDisconnected;
+  }
+
+  /** Leaves the close after the last message, a Logout, to the peer for a moment. */
+  public void awaitClose() {
+    isCloseAwaited = true;
+  }
+
+  public boolean isCloseAwaited() {
+    return isCloseAwaited;
+  }
+
+  /**
+   * The reading thread calls it at the end of the TLS input. That can precede the peer's close,
+   * which resets the connection if output is unread. The close timeout ends the wait of {@code
+   * isOrderly}.
+   */
+  void recordClose(BooleanSupplier isOrderly) {
+    isClosedInReply = clock.nanoTime() - closeDeadlineNanos < 0 && isOrderly.getAsBoolean();
+  }
+
+  /** Returns whether the peer has read all output, and made the close of {@link #awaitClose}. */
+  public boolean isClosedInReply() {
+    return isClosedInReply;
+  }
+
+  public boolean isAborted() {
+    return tcpSocket.isClosed();
+  }
+
+  @Override
+  public boolean send(String message) {
+    if (backlogBytes.addAndGet(message.length()) > MAX_BACKLOG_BYTES) {
+      abort();
+      return false;
+    }
+    stagedOutput.append(message);
+    return true;
+  }
+
+  /** Closes the connection after the next flush. */
+  @Override
+  public void disconnect() {
+    isDisconnected = true;
+  }
+
+  @Override
+  public String getRemoteAddress() {
+    return String.valueOf(tcpSocket.getRemoteSocketAddress());
+  }
+
+  /**
+   * Takes the staged output, and returns what releases it. Any thread runs that after the commit.
+   */
+  public Runnable prepareFlush() {
+    // No flush follows a disconnection, so it wakes the reading thread.
+    boolean isLast = isDisconnected;
+    int permitCount = isLast ? 1 : processedInputCount;
+    byte[] bytes = removeStagedOutput();
+    processedInputCount = 0;
+    return () -> {
+      if (isLast && isCloseAwaited) {
+        closeDeadlineNanos = clock.nanoTime() + LOGOUT_REPLY_NANOS;
+      }
+      isInputRefused = isLast;
+      inputPermits.release(permitCount);
+      if (bytes.length > 0) {
+        outputQueue.add(bytes);
+      }
+      if (isLast) {
+        outputQueue.add(END_OF_OUTPUT);
+        CompletableFuture.delayedExecutor(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .execute(this::abort);
+      }
+    };
+  }
+
+  public byte[] removeStagedOutput() {
+    byte[] bytes = stagedOutput.toString().getBytes(ISO_8859_1);
+    stagedOutput.setLength(0);
+    return bytes;
+  }
+
+  public boolean needsFlush() {
+    return isDisconnected || processedInputCount > 0 || !stagedOutput.isEmpty();
+  }
+
+  /** Closes the socket without blocking. Any thread may call it. */
+  public void abort() {
+    CloseHelper.quietClose(tcpSocket);
+  }
+
+  /** Writes the released output until the connection ends. */
+  void runWriter() {
+    try {
+      for (byte[] bytes = outputQueue.take(); bytes.length > 0; bytes = outputQueue.take()) {
+        tlsSocket.getOutputStream().write(bytes);
+        backlogBytes.addAndGet(-bytes.length);
+      }
+      // A peer that closes with this alert unread resets the connection.
+      TimeUnit.NANOSECONDS.sleep(closeDeadlineNanos - clock.nanoTime());
+      tlsSocket.shutdownOutput();
+    } catch (IOException | InterruptedException _) {
+      // The reading thread then fails too, and reports the end of the connection.
+      abort();
+    }
+  }
+}

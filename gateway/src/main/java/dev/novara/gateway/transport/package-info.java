@@ -1,0 +1,5 @@
+/** TLS connections, message framing and passwords. */
+@NullMarked
+package dev.novara.gateway.transport;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,65 @@
+package dev.novara.gateway.transport;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class TlsFilesTest {
+  @Test
+  void completesAnInterruptedFirstStart(@TempDir Path directory) throws Exception {
+    // A directory in the way of the key ends the first start between its two files.
+    Path keyFile = Files.createDirectories(directory.resolve("tls.key/file")).getParent();
+    Files.createFile(directory.resolve("tls.crt.new"));
+    assertThatThrownBy(() -> TlsFiles.loadContext(directory, "localhost"))
+        .isInstanceOf(IOException.class);
+    assertThat(directory.resolve("tls.crt.new")).isNotEmptyFile();
+    IoUtil.delete(keyFile.toFile(), false);
+    Files.writeString(keyFile, "the key of the interrupted start");
+
+    TlsFiles.loadContext(directory, "localhost");
+    assertThat(directory.resolve("tls.crt")).isNotEmptyFile();
+  }
+
+  @Test
+  void refusesTheKeyOfAnotherCertificate(@TempDir Path directory, @TempDir Path otherDirectory)
+      throws Exception {
+    TlsFiles.loadContext(directory, "localhost");
+    TlsFiles.loadContext(otherDirectory, "localhost");
+    Files.copy(otherDirectory.resolve("tls.key"), directory.resolve("tls.key"), REPLACE_EXISTING);
+    assertThatThrownBy(() -> TlsFiles.loadContext(directory, "localhost"))
+        .hasMessageContaining("tls.key is not the key of the first certificate");
+  }
+
+  @Test
+  void aGeneratedCertificateGainsANewHostAndKeepsItsKey(@TempDir Path directory) throws Exception {
+    TlsFiles.loadContext(directory, "old.example");
+    X509Certificate first = readCertificate(directory);
+    TlsFiles.loadContext(directory, "0.0.0.0");
+    assertThat(readCertificate(directory)).isEqualTo(first);
+
+    TlsFiles.loadContext(directory, "192.0.2.1");
+    X509Certificate second = readCertificate(directory);
+    assertThat(second.getSubjectAlternativeNames())
+        .extracting(name -> (String) name.getLast())
+        .containsExactly("old.example", "192.0.2.1");
+    second.verify(first.getPublicKey());
+
+    TlsFiles.loadContext(directory, "old.example");
+    assertThat(readCertificate(directory)).isEqualTo(second);
+  }
+
+  private static X509Certificate readCertificate(Path directory) throws Exception {
+    try (var input = Files.newInputStream(directory.resolve("tls.crt"))) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Linux calls on files and mappings that the JDK does not offer. */
+@NullMarked
+package dev.novara.platform.file;
+
+import org.jspecify.annotations.NullMarked;

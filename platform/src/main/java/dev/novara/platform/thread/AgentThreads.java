@@ -1,0 +1,87 @@
+package dev.novara.platform.thread;
+
+import dev.novara.protocol.NovaraException;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.IdleStrategy;
+
+/**
+ * The threads of one process, one for each agent. An exception on any of them halts the process,
+ * because the cluster tolerates a crash but not a process that continues with a broken invariant.
+ */
+public final class AgentThreads implements AutoCloseable {
+  private static final int FAILURE_EXIT_CODE = 1;
+
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean isRunning = true;
+
+  /**
+   * Runs {@code agent} on a new thread that is named after its role.
+   *
+   * @param cpu a CPU index, or {@link CpuAffinity#UNPINNED}
+   */
+  public void start(Agent agent, IdleStrategy idleStrategy, int cpu) {
+    startThread(agent, idleStrategy, () -> CpuAffinity.pinCurrentThread(cpu));
+  }
+
+  /** Runs an unpinned agent that sleeps often and must not wait for a CPU when it wakes. */
+  public void startWithShortSlice(Agent agent, IdleStrategy idleStrategy) {
+    startThread(agent, idleStrategy, ThreadPriority.URGENT::applyToCurrentThread);
+  }
+
+  private void startThread(Agent agent, IdleStrategy idleStrategy, Runnable schedulingSetUp) {
+    if (threads.isEmpty()) {
+      // Start-up can leave the young generation almost full. The next small allocation would then
+      // stop every thread for tens of milliseconds. See journal/process-launch.md.
+      System.gc();
+    }
+    threads.add(
+        Thread.ofPlatform()
+            .name(agent.roleName())
+            .uncaughtExceptionHandler(AgentThreads::haltProcess)
+            .start(() -> runAgent(agent, idleStrategy, schedulingSetUp)));
+  }
+
+  /** Stops all threads after their current duty cycle, and waits for their {@code onClose}. */
+  @Override
+  public void close() {
+    isRunning = false;
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while agent threads are running", exception);
+    }
+  }
+
+  private void runAgent(Agent agent, IdleStrategy idleStrategy, Runnable schedulingSetUp) {
+    schedulingSetUp.run();
+    agent.onStart();
+    try {
+      while (isRunning) {
+        idleStrategy.idle(agent.doWork());
+      }
+    } catch (Exception exception) {
+      haltProcess(Thread.currentThread(), exception);
+    }
+    agent.onClose();
+  }
+
+  private static void haltProcess(Thread thread, Throwable failure) {
+    try {
+      if (failure instanceof NovaraException) {
+        System.err.println("novara: " + failure.getMessage());
+      } else {
+        System.getLogger(AgentThreads.class.getName())
+            .log(Level.ERROR, "thread " + thread.getName() + " failed", failure);
+        System.err.println("novara: thread " + thread.getName() + " failed: " + failure);
+      }
+    } finally {
+      Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.novara.platform.thread;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.novara.protocol.runtime.Libc;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import org.agrona.concurrent.NanoClock;
+
+/** The CPU time of the calling thread. It is not thread-safe, and a read is a system call. */
+final class ThreadCpuClock implements NanoClock {
+  private static final int CLOCK_THREAD_CPUTIME_ID = 3;
+  private static final MethodHandle CLOCK_GETTIME =
+      Libc.findFunction("clock_gettime", FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS));
+
+  private final MemorySegment timespec = Arena.ofAuto().allocate(JAVA_LONG, 2);
+
+  @Override
+  public long nanoTime() {
+    try {
+      CLOCK_GETTIME.invokeExact(CLOCK_THREAD_CPUTIME_ID, timespec);
+    } catch (Throwable throwable) {
+      throw new IllegalStateException("the downcall of clock_gettime failed", throwable);
+    }
+    return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 + timespec.getAtIndex(JAVA_LONG, 1);
+  }
+}

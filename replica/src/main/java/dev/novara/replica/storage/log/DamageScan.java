@@ -1,0 +1,86 @@
+package dev.novara.replica.storage.log;
+
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.ChainCursor;
+import org.jspecify.annotations.Nullable;
+
+/** Reads consecutive segments past their defects, to find the log's end and the damaged range. */
+final class DamageScan {
+  private final ChainCursor cursor = new ChainCursor();
+  private EpochHistory history = EpochHistory.EMPTY;
+  private LogView.@Nullable Damage firstDamage;
+  private long lastDamagedIndex;
+
+  /**
+   * Reads {@code segment} up to {@code lastBlockIndex}, which is {@code Long.MAX_VALUE} for the
+   * last one. Returns false if the log's last block or its epoch history is lost.
+   */
+  boolean scanSegment(SegmentReader reader, Segment segment, long lastBlockIndex) {
+    SegmentReader.Head head = reader.readHead(segment.sequence());
+    if (head == null) {
+      return false;
+    }
+    reader.openSegment(segment);
+    cursor.setPosition(head.prefix().position());
+    history = head.prefix().history();
+    // The next segment records the end and the history of a closed one.
+    boolean isClosed = lastBlockIndex != Long.MAX_VALUE;
+    boolean isAfterGap = false;
+    boolean isHistoryLost = false;
+    while (cursor.getBlockIndex() < lastBlockIndex) {
+      LogPrefix checkpoint =
+          !isClosed && (isAfterGap || isHistoryLost)
+              ? reader.readCheckpoint(head.prefix().history())
+              : null;
+      if (checkpoint != null) {
+        cursor.setPosition(checkpoint.position());
+        history = checkpoint.history();
+        isAfterGap = false;
+        isHistoryLost = false;
+      }
+      BlockHeader block = reader.readBlock();
+      if (block != null) {
+        if (!isAfterGap && !cursor.isFollowedBy(block)) {
+          return false;
+        }
+        // Epochs ascend, so a gap between two blocks of one epoch hides no epoch start.
+        isHistoryLost |=
+            isAfterGap && (block.isEpochStart() || block.getEpoch() != history.getLastEpoch());
+        isAfterGap = false;
+        cursor.advanceTo(block);
+        history = block.isEpochStart() ? history.withEntry(block.getEpochEntry()) : history;
+      } else if (reader.skipToLaterGroup() && reader.getNextBlockIndex() <= lastBlockIndex) {
+        recordDamage(segment, reader.getNextBlockIndex() - 1);
+        isAfterGap = reader.getNextBlockIndex() != cursor.getBlockIndex() + 1;
+      } else if (isClosed) {
+        recordDamage(segment, lastBlockIndex);
+        return true;
+      } else {
+        return !isAfterGap && !isHistoryLost;
+      }
+    }
+    return true;
+  }
+
+  LogPrefix getEnd() {
+    return new LogPrefix(cursor.getPosition(), history);
+  }
+
+  LogView.@Nullable Damage getFirstDamage() {
+    return firstDamage;
+  }
+
+  /** Returns the highest block that may be unreadable, or 0. */
+  long getLastDamagedIndex() {
+    return lastDamagedIndex;
+  }
+
+  private void recordDamage(Segment segment, long lastBlockIndex) {
+    if (firstDamage == null) {
+      firstDamage = new LogView.Damage(segment, cursor.getBlockIndex() + 1);
+    }
+    // A damaged group without blocks makes the next block unreadable.
+    lastDamagedIndex = Math.max(lastBlockIndex, cursor.getBlockIndex() + 1);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.novara.replica.storage.snapshot;
+
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.NovaraException;
+import dev.novara.replica.storage.StoredFile;
+import dev.novara.replica.storage.disk.DiskFailureException;
+import dev.novara.replica.storage.log.LogPrefix;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Snapshot files in order of preference. A damaged or deleted one is skipped.
+ *
+ * @param clusterId null accepts the snapshots of any cluster
+ */
+public record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterId) {
+  public static SnapshotCandidates sortNewestFirst(
+      List<StoredFile> files, @Nullable Long clusterId) {
+    return new SnapshotCandidates(
+        files.stream()
+            .filter(StoredFile::isSnapshot)
+            .sorted(Comparator.comparingLong(StoredFile::number).reversed())
+            .toList(),
+        clusterId);
+  }
+
+  public SnapshotCandidates reverseOrder() {
+    return new SnapshotCandidates(files.reversed(), clusterId);
+  }
+
+  /**
+   * Opens the first intact snapshot that {@code isUsable} accepts. It reads the whole file, unless
+   * that {@code isVerified}.
+   */
+  @Nullable SnapshotFile openFirst(Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isVerified) {
+    return findFirstResult(isUsable, isVerified, snapshot -> snapshot);
+  }
+
+  /** Returns the prefix of the snapshot that {@link #openFirst} opens. */
+  public @Nullable LogPrefix findFirstPrefix(Predicate<LogPrefix> isUsable) {
+    return loadFirst(isUsable, null);
+  }
+
+  /**
+   * Passes the snapshot that {@link #openFirst} opens to {@code reader}. If the bytes that it read
+   * do not match the checksum, it gets the next one, or the result is null.
+   */
+  public @Nullable LogPrefix loadFirst(
+      Predicate<LogPrefix> isUsable, SnapshotStore.@Nullable ContentReader reader) {
+    return findFirstResult(
+        isUsable,
+        _ -> false,
+        snapshot -> {
+          try (snapshot) {
+            if (reader != null) {
+              snapshot.loadContent(reader);
+            }
+            return snapshot.getPrefix();
+          } catch (IOException exception) {
+            throw new NovaraException("cannot load a snapshot: " + exception, exception);
+          }
+        });
+  }
+
+  /** {@code action} owns its argument. */
+  private <T> @Nullable T findFirstResult(
+      Predicate<LogPrefix> isUsable,
+      Predicate<LogPrefix> isVerified,
+      Function<SnapshotFile, T> action) {
+    for (StoredFile file : files) {
+      try {
+        SnapshotFile snapshot = openIfUsable(file, isUsable, isVerified);
+        if (snapshot != null) {
+          return action.apply(snapshot);
+        }
+      } catch (MalformedDataException exception) {
+        System.getLogger(SnapshotStore.class.getName())
+            .log(
+                System.Logger.Level.WARNING,
+                () -> "ignoring " + file.getLocation() + ": " + exception.getMessage());
+      } catch (DiskFailureException exception) {
+        // Another thread may have deleted the snapshot after it wrote a newer one.
+        if (file.exists()) {
+          throw exception;
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable SnapshotFile openIfUsable(
+      StoredFile file, Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isVerified) {
+    SnapshotFile snapshot = file.openSnapshot(clusterId);
+    boolean isReturned = false;
+    try {
+      if (isUsable.test(snapshot.getPrefix())) {
+        if (!isVerified.test(snapshot.getPrefix())) {
+          snapshot.verifyChecksum();
+        }
+        isReturned = true;
+      }
+      return isReturned ? snapshot : null;
+    } finally {
+      if (!isReturned) {
+        snapshot.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.novara.replica.storage.log;
+
+import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.replica.storage.BlockChain;
+import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.StorageSettings;
+import dev.novara.replica.storage.StoredBytes;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.simulator.disk.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Damage to a flush group costs only the blocks that it touches. */
+class GroupDamageTest {
+  private static final int BLOCK_COUNT = 30;
+  private static final int SECTOR_BYTES = 512;
+
+  private final SimulatedDisk disk = BlockChain.createFormattedDisk(7);
+  private final BlockChain chain = new BlockChain(7);
+  private final BlockLog log = BlockChain.openDirectory(disk, StorageSettings.DEFAULT).getLog();
+  private final String name = log.getSegments().getLast().getFileName();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 0xA5})
+  void eachBlockOutsideADamagedSectorIsReadable(int fillByte) {
+    int groupPosition = getSegmentBytes();
+    for (int count = 0; count < BLOCK_COUNT; count++) {
+      BlockChain.appendBlock(log, chain.addBlock());
+    }
+    log.sealTail();
+    int[] offsets = new int[BLOCK_COUNT + 1];
+    offsets[0] = groupPosition + GroupHeader.BYTES;
+    for (int index = 1; index <= BLOCK_COUNT; index++) {
+      offsets[index] = offsets[index - 1] + chain.getBlock(index).getLength();
+    }
+
+    for (int start = groupPosition; start < offsets[BLOCK_COUNT]; start += SECTOR_BYTES) {
+      int sectorStart = start;
+      SimulatedDisk damaged = copyWithDamage(start, start + SECTOR_BYTES, fillByte);
+      List<Long> expected =
+          LongStream.rangeClosed(1, BLOCK_COUNT)
+              .filter(
+                  index ->
+                      offsets[(int) index] <= sectorStart
+                          || offsets[(int) index - 1] >= sectorStart + SECTOR_BYTES)
+              .boxed()
+              .toList();
+
+      assertThat(readSkippingDamage(damaged)).as("sector at %d", start).containsAll(expected);
+      for (long index : expected) {
+        try (LogReader reader = ReplicaDirectory.readLog(damaged)) {
+          reader.seekBlock(index);
+          assertThat(reader.readFlushedBlock().getPosition())
+              .isEqualTo(chain.getBlock(index).getPosition());
+        }
+      }
+    }
+  }
+
+  /** The blocks include epoch starts, and the last one is followed only by an empty group. */
+  @Test
+  void theLossOfAnyFinalGroupKeepsTheLogsEndAndHistory() {
+    var positions = new ArrayList<Integer>();
+    for (int count = 0; count < BLOCK_COUNT; count++) {
+      positions.add(getSegmentBytes());
+      BlockChain.appendBlock(log, chain.addBlock());
+      log.flush();
+    }
+    log.advanceFinalBlockIndex(BLOCK_COUNT);
+    log.sealTail();
+    assertThat(log.getEpochHistory().entries()).hasSizeGreaterThan(1);
+
+    for (int position : positions) {
+      SimulatedDisk damaged = copyWithDamage(position, position + PAGE_BYTES, 0xA5);
+      for (int startCount = 0; startCount < 2; startCount++) {
+        ReplicaDirectory recovered = BlockChain.openDirectory(damaged);
+        BlockLog recoveredLog = recovered.getLog();
+
+        assertThat(recovered.getMetadata().isEmpty()).as("group at %d", position).isFalse();
+        assertThat(recovered.getDamagedBlockIndex()).isEqualTo(positions.indexOf(position) + 1);
+        assertThat(new LogPrefix(recoveredLog.getFlushedPosition(), recoveredLog.getEpochHistory()))
+            .isEqualTo(chain.getPrefix(BLOCK_COUNT));
+        damaged.crashProcess();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica must not vote for a block that it cannot read",
+      withExceptions = AssertionError.class)
+  void damageToABlockThatIsNotFinalKeepsTheVote() {
+    int position = getSegmentBytes();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.sealTail();
+
+    SimulatedDisk damaged = copyWithDamage(position, position + SECTOR_BYTES, 0xA5);
+
+    assertThat(BlockChain.openDirectory(damaged).getMetadata().isEmpty()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a pruned log without a snapshot is discarded at once",
+      withExceptions = AssertionError.class)
+  void damageToTheOnlySnapshotOfAPrunedLogKeepsTheVote() throws Exception {
+    SimulatedDisk pruned = BlockChain.createFormattedDisk(8);
+    ReplicaDirectory directory = BlockChain.openDirectory(pruned);
+    chain.appendGroups(directory, 20);
+    BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(chain.getBlockCount()));
+    directory.archiveSegments(Long.MAX_VALUE);
+    pruned.crashProcess();
+
+    pruned.flipBit("%019d.snapshot".formatted(chain.getBlockCount()), 300);
+
+    assertThat(BlockChain.openDirectory(pruned).getMetadata().isEmpty()).isFalse();
+  }
+
+  @Test
+  void damageToAFinalBlockHidesNoDamageToALaterOneThatIsNotFinal() {
+    int finalPosition = getSegmentBytes();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.flush();
+    log.advanceFinalBlockIndex(1);
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.flush();
+    int laterPosition = getSegmentBytes();
+    BlockChain.appendBlock(log, chain.addBlock());
+    log.sealTail();
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk);
+    for (int position : List.of(finalPosition, laterPosition)) {
+      Arrays.fill(files.get(name), position, position + SECTOR_BYTES, (byte) 0xA5);
+    }
+
+    ReplicaDirectory directory = BlockChain.openDirectory(StoredBytes.createDisk(files));
+
+    assertThat(directory.getLog().getFlushedBlockIndex()).isLessThan(3);
+    assertThat(directory.getMetadata().isEmpty()).isTrue();
+  }
+
+  private List<Long> readSkippingDamage(Disk damaged) {
+    var indexes = new ArrayList<Long>();
+    try (LogReader reader = ReplicaDirectory.readLog(damaged)) {
+      while (true) {
+        try {
+          BlockHeader block = reader.readFlushedBlock();
+          if (block == null) {
+            return indexes;
+          }
+          assertThat(block.getPosition())
+              .isEqualTo(chain.getBlock(block.getBlockIndex()).getPosition());
+          indexes.add(block.getBlockIndex());
+        } catch (LogDamageException _) {
+          reader.skipDamage();
+        }
+      }
+    }
+  }
+
+  private int getSegmentBytes() {
+    return (int) log.getWrittenBytes();
+  }
+
+  private SimulatedDisk copyWithDamage(int start, int end, int fillByte) {
+    SortedMap<String, byte[]> files = StoredBytes.readFiles(disk);
+    Arrays.fill(files.get(name), start, end, (byte) fillByte);
+    return StoredBytes.createDisk(files);
+  }
+}
