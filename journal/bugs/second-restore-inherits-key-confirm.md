@@ -6,7 +6,10 @@
 - **Cause:** The confirmation is the id of the incarnation's first epoch, which the second restore had adopted.
 - **Fix:** `restore` clears a confirmation of the generation that it starts from its host's `public.keys`.
 - **Cost:** If it cannot write that file, such a restore creates the directories, exits with 2 and names the line to delete.
-- **What remains:** The confirmation holds again if that old `public.keys` returns too. The logs and the file then equal those of a cluster that was restored once, confirmed, and restarted before its first step,
-  whose keys must work. A fix needs a new value in `public.keys`, such as the id of the epoch that has the incarnation's first step. It was not built.
-- **Test:** `RestoredKeysTest.secondRestoreThatAdoptsTheFirstOnesEpochNeedsItsOwnConfirmation` fails without the fix, and `returnedConfirmationOfAnAdoptedEpochIsRefused` is expected to fail.
+- **Second fault:** The confirmation held again if that old `public.keys` returned too. The logs and the file then equal those of a cluster that was restored once, confirmed, and restarted before its first step,
+  so both must be refused.
+- **Second fix:** `confirmed_epoch` names the epoch that owns the incarnation's first step, which is the last epoch until that step exists. A replica loads such a confirmation only once that step is final, or while it follows that epoch's sequencer.
+  The cost is a second `key confirm` if an election precedes the first step. Key files are unchanged: binding them to the incarnation would need a new file for every firm during an outage.
+- **What remains:** A confirmation of release 0.5.0 has no epoch and stays valid, so `restore` still clears it. Disks that bring back the first restore's steps bring back its confirmation too; see [two disks of an earlier restore](two-disks-of-an-earlier-restore.md).
+- **Test:** `RestoredKeysTest.secondRestoreThatAdoptsTheFirstOnesEpochNeedsItsOwnConfirmation` fails without the fix, and `returnedConfirmationOfAnAdoptedEpochIsRefused` was an expected failure until the second fix.
   They return four directories to force the adoption. The symptom, with one, is gone on real processes.

@@ -148,7 +148,7 @@ final class ReplicaService extends Service {
             directory,
             node.getVoterView(),
             new VoteSigner(CLUSTER_ID, index, new byte[32]),
-            incarnation -> new RevocationList(incarnation, Map.of()),
+            incarnation -> new RevocationList(incarnation, 0, Map.of()),
             feedNetwork,
             process,
             counters);

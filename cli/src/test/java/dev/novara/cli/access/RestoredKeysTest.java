@@ -34,7 +34,6 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Revokes keys that a history issued which a restore has lost, on real processes. */
@@ -94,14 +93,43 @@ class RestoredKeysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the logs and the file equal those of one restore and a restart",
-      withExceptions = AssertionError.class)
   void returnedConfirmationOfAnAdoptedEpochIsRefused() throws IOException {
     Path confirmedFile = adoptEpochOfFirstRestore();
     Files.copy(confirmedFile, directory.resolve("data/keys/public.keys"), REPLACE_EXISTING);
 
     assertKeyIsUnconfirmed();
+  }
+
+  @Test
+  void confirmationSurvivesARestartOnceTheIncarnationHasAStep() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    restoreBackup();
+    // The first epoch has no step, so it differs from the confirmed one.
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      cluster.stopInOrder();
+    }
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("halt").assertSuccess();
+      runCommand("key confirm").assertSuccess();
+      cluster.stopInOrder();
+    }
+    assertKeyIsAccepted();
+
+    // Release 0.5.0 wrote the same file without this line.
+    Path publicFile = directory.resolve("data/keys/public.keys");
+    Files.writeString(
+        publicFile, Files.readString(publicFile).replaceAll("confirmed_epoch=.*", ""));
+    assertKeyIsAccepted();
+  }
+
+  private void assertKeyIsAccepted() {
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInSameThread()
+          .untilAsserted(() -> runCommand("book --key-of-firm 0").assertSuccess());
+      cluster.stopInOrder();
+    }
   }
 
   /**

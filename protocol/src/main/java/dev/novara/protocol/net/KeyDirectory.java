@@ -2,6 +2,8 @@ package dev.novara.protocol.net;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -11,6 +13,7 @@ import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -44,6 +47,7 @@ public final class KeyDirectory {
   private static final int CLUSTER_ID_BYTES = 16;
   private static final String CLUSTER_ID = "cluster_id";
   private static final String CONFIRMED_INCARNATION = "confirmed_incarnation";
+  private static final String CONFIRMED_EPOCH = "confirmed_epoch";
   private static final String KEY_STEP = ".key_step";
   private static final String AGREEMENT = ".x25519";
   private static final String SIGNING = ".ed25519";
@@ -116,6 +120,9 @@ public final class KeyDirectory {
    */
   public Credentials loadCredentials(Principal self) {
     KeyFile file = KeyFile.read(getKeyPath(self));
+    if (!self.role().isParticipant()) {
+      protectKeyFiles();
+    }
     if (self.role() == Role.FIRM || file.hasValue(self.getName() + KEY_STEP)) {
       return readIssuedCredentials(self, file);
     }
@@ -195,6 +202,31 @@ public final class KeyDirectory {
     }
   }
 
+  /** Refuses root in a cluster of another user. Call it before a replica directory is created. */
+  public void checkRootIsOwner() {
+    try {
+      PrivateDirectories.checkRootIsOwner(directory);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot use " + directory, exception);
+    }
+  }
+
+  /** A copied key file can have the default mode, and a lane's user may search the directory. */
+  private void protectKeyFiles() {
+    if (!Files.isWritable(directory)) {
+      return;
+    }
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*.key")) {
+      for (Path path : paths) {
+        if (Files.isRegularFile(path) && Files.isWritable(path)) {
+          PrivateDirectories.removeOthersPermissions(path);
+        }
+      }
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot protect the key files in " + directory, exception);
+    }
+  }
+
   /** Returns the revocations that the public file had when this directory was opened. */
   public RevocationList getRevocations() {
     Map<Principal, Long> keySteps = new HashMap<>();
@@ -204,7 +236,10 @@ public final class KeyDirectory {
         keySteps.put(holder, keyStep);
       }
     }
-    return new RevocationList(readLong(publicFile, CONFIRMED_INCARNATION), keySteps);
+    return new RevocationList(
+        readLong(publicFile, CONFIRMED_INCARNATION),
+        readLong(publicFile, CONFIRMED_EPOCH),
+        keySteps);
   }
 
   /** Returns the highest key step of {@code holder} in the public file and in its key file. */
@@ -233,9 +268,12 @@ public final class KeyDirectory {
 
   /**
    * Adds to the public file the revocations that the key files and {@code publicFileCopies} show,
-   * and records that it is complete for {@code incarnation}.
+   * and records that it is complete for the last incarnation of {@code history}.
    */
-  public void confirmRevocations(long incarnation, List<Path> publicFileCopies) {
+  public void confirmRevocations(EpochHistory history, List<Path> publicFileCopies) {
+    long incarnation = history.getIncarnation(history.getLastEpoch());
+    EpochHistory.Entry epoch =
+        history.getEntryOfFirstStep(Incarnations.getGenerationOfId(incarnation));
     List<KeyFile> copies = new ArrayList<>();
     for (Path path : publicFileCopies) {
       KeyFile copy = KeyFile.read(path);
@@ -251,6 +289,7 @@ public final class KeyDirectory {
             copies.forEach(copy -> raiseKeyStep(file, holder, readKeyStep(copy, holder)));
           }
           putLong(file, CONFIRMED_INCARNATION, incarnation);
+          putLong(file, CONFIRMED_EPOCH, RevocationList.encodeEpoch(epoch));
         });
   }
 

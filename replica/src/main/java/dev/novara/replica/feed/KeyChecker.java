@@ -12,6 +12,7 @@ import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.RevocationList;
 import dev.novara.replica.storage.log.BlockLog;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.agrona.collections.Object2LongHashMap;
 import org.agrona.concurrent.NanoClock;
@@ -44,7 +45,7 @@ final class KeyChecker {
   private final Object2LongHashMap<Principal> knownKeySteps = new Object2LongHashMap<>(0);
 
   private long loadedIncarnation;
-  private long confirmedIncarnation;
+  private RevocationList confirmedList = new RevocationList(0, 0, Map.of());
   private long nextReloadNanos;
 
   /**
@@ -74,8 +75,9 @@ final class KeyChecker {
       nextReloadNanos = clock.nanoTime() + RELOAD_INTERVAL_NANOS;
       RevocationList loaded = revocationLoader.apply(incarnation);
       loaded.keySteps().forEach(this::raiseKnownKeyStep);
-      if (loaded.isConfirmedFor(incarnation)) {
-        confirmedIncarnation = incarnation;
+      if (isConfirmedBy(loaded, incarnation)
+          && (loaded.confirmedEpoch() == 0 || isEpochEstablished(incarnation))) {
+        confirmedList = loaded;
       }
     }
     unconfirmedCounter.setRelease(isConfirmed(incarnation) ? 0 : 1);
@@ -142,7 +144,31 @@ final class KeyChecker {
   }
 
   private boolean isConfirmed(long incarnation) {
-    return incarnation == 0 || incarnation == confirmedIncarnation;
+    return isConfirmedBy(confirmedList, incarnation);
+  }
+
+  private boolean isConfirmedBy(RevocationList list, long incarnation) {
+    EpochHistory.Entry entry = findEntryOfFirstStep(incarnation);
+    return list.isConfirmedFor(incarnation, entry == null ? 0 : RevocationList.encodeEpoch(entry));
+  }
+
+  /** A stored epoch with neither a final step nor a sequencer can be of an earlier restore. */
+  private boolean isEpochEstablished(long incarnation) {
+    EpochHistory.Entry entry = findEntryOfFirstStep(incarnation);
+    return entry != null
+        && (applier.getAppliedStep() >= entry.firstStep()
+            || (voter.hasSequencer() && voter.getPromisedEpoch() == entry.epoch()));
+  }
+
+  private EpochHistory.@Nullable Entry findEntryOfFirstStep(long incarnation) {
+    if (incarnation == 0 || incarnation == UNKNOWN_INCARNATION) {
+      return null;
+    }
+    EpochHistory history = log.getEpochHistory();
+    int generation = Incarnations.getGenerationOfId(incarnation);
+    return history.findFirstEntry(generation) == null
+        ? null
+        : history.getEntryOfFirstStep(generation);
   }
 
   private long getLoggedKeyStep(Principal client) {

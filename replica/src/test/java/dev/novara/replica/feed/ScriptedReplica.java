@@ -109,7 +109,8 @@ final class ScriptedReplica implements VoterView {
             directory,
             this,
             signer,
-            incarnation -> new RevocationList(areKeysConfirmed ? incarnation : 0, recordedKeySteps),
+            incarnation ->
+                new RevocationList(areKeysConfirmed ? incarnation : 0, 0, recordedKeySteps),
             networkFactory.apply(identity.replicaIndex()),
             clock,
             counters);
