@@ -71,7 +71,15 @@ class ArchiveTest {
     }
     assertThat(packageNames)
         .containsExactlyInAnyOrder(
-            "protocol", "book", "consensus", "client", "sequencer", "replica", "cluster", "cli");
+            "protocol",
+            "platform",
+            "book",
+            "consensus",
+            "client",
+            "sequencer",
+            "replica",
+            "cluster",
+            "cli");
   }
 
   @Test
