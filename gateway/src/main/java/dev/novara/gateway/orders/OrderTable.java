@@ -78,6 +78,10 @@ public final class OrderTable {
     return ordersByBookId.get(bookOrderId);
   }
 
+  @Nullable Order findForeignOrder(long bookOrderId) {
+    return store.findValue(Table.FOREIGN_ORDER, firm, bookOrderId, Order.class);
+  }
+
   /** Returns the order that {@code request} concerns if it is open, or null. */
   public @Nullable Order findOpenOrder(LaneRequest request) {
     return request.orderId() == 0
@@ -174,8 +178,12 @@ public final class OrderTable {
   }
 
   /** Stores a new or changed order. A completed one leaves the open orders. */
-  void saveOrder(Order order) {
-    if (order.isDone()) {
+  public void saveOrder(Order order) {
+    if (order.isForeign() && order.isDone()) {
+      store.deleteValue(Table.FOREIGN_ORDER, firm, order.bookOrderId);
+    } else if (order.isForeign()) {
+      store.putValue(Table.FOREIGN_ORDER, firm, order.bookOrderId, order);
+    } else if (order.isDone()) {
       removeOrder(order);
       retireId(order.clOrdId, order);
       if (order.hasAliases || order.hasPendingCancel || order.replacementBookOrderId != 0) {
