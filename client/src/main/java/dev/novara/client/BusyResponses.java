@@ -15,11 +15,17 @@ public final class BusyResponses {
   private long nextSequence;
   private long endSequence;
 
+  /**
+   * @hidden
+   */
   public BusyResponses(ClientState state, BusyCauseReader causeReader) {
     this.state = state;
     response = new Response(causeReader);
   }
 
+  /**
+   * @hidden
+   */
   public BusyResponses wrap(long firstSequence, long endSequence) {
     this.firstSequence = firstSequence;
     this.endSequence = endSequence;
@@ -27,7 +33,11 @@ public final class BusyResponses {
     return this;
   }
 
-  /** Makes this run empty, and its response that of {@code entry}. */
+  /**
+   * Makes this run empty, and its response that of {@code entry}.
+   *
+   * @hidden
+   */
   public void detach(long entry) {
     wrap(0, 0);
     response.wrap(entry);

@@ -10,12 +10,28 @@ public final class LaneClientOptions {
   /** Holds one finality bound of results at 6.5M requests/s, in a state file of 7 MiB. */
   public static final int DEFAULT_OPEN_CAPACITY = 1 << 16;
 
+  /**
+   * @hidden
+   */
   public @Nullable Path stateFile;
+
   @Nullable ReplicaFeed feed;
   @Nullable ResumePoint resumePoint;
   int openCapacity = DEFAULT_OPEN_CAPACITY;
+
+  /**
+   * @hidden
+   */
   public long disconnectTimeoutNanos;
+
+  /**
+   * @hidden
+   */
   public int[] unregisteredFirms = {};
+
+  /**
+   * @hidden
+   */
   public int[] disconnectFirms = {};
 
   /**

@@ -10,15 +10,36 @@ import org.agrona.UnsafeApi;
  */
 public final class OrderEvent {
   // An entry of the state file. The header word is an EventWords header.
+  /**
+   * @hidden
+   */
   public static final int ENTRY_BYTES = 48;
+
+  /**
+   * @hidden
+   */
   public static final int SEQUENCE_OFFSET = 24;
+
+  /**
+   * @hidden
+   */
   public static final int ORDER_ID_OFFSET = 32;
+
+  /**
+   * @hidden
+   */
   public static final int PRICE_QUANTITY_OFFSET = 40;
 
   private long address;
 
+  /**
+   * @hidden
+   */
   public OrderEvent() {}
 
+  /**
+   * @hidden
+   */
   public OrderEvent wrap(long address) {
     this.address = address;
     return this;

@@ -3,7 +3,11 @@ package dev.novara.client;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.feed.FeedStep;
 
-/** What a final request from the feed did to its firm's orders, apart from its events. */
+/**
+ * What a final request from the feed did to its firm's orders, apart from its events.
+ *
+ * @hidden
+ */
 public record RefilledRequest(
     int epoch,
     long step,
@@ -17,6 +21,9 @@ public record RefilledRequest(
     boolean createsOrder,
     boolean isPending) {
 
+  /**
+   * @hidden
+   */
   public static RefilledRequest copyOf(FeedStep step) {
     int code = step.getResultCode();
     return new RefilledRequest(

@@ -22,13 +22,44 @@ public final class Response {
 
   // An entry of the state file. The header word is a StepBatch header with the result code in bits
   // 24-31 and the epoch in bits 32-63.
+  /**
+   * @hidden
+   */
   public static final int ENTRY_BYTES = 64;
+
+  /**
+   * @hidden
+   */
   public static final int SEQUENCE_OFFSET = 24;
+
+  /**
+   * @hidden
+   */
   public static final int CLIENT_ORDER_ID_OFFSET = 32;
+
+  /**
+   * @hidden
+   */
   public static final int TARGET_ORDER_ID_OFFSET = 40;
+
+  /**
+   * @hidden
+   */
   public static final int PRICE_QUANTITY_OFFSET = 48;
+
+  /**
+   * @hidden
+   */
   public static final int DETAIL_OFFSET = 56;
+
+  /**
+   * @hidden
+   */
   public static final int REQUEST_HEADER_MASK = 0xFF_FFFF;
+
+  /**
+   * @hidden
+   */
   public static final int CODE_SHIFT = 24;
 
   /** The entry of a result, or for BUSY the saved request of {@link ClientState}. */
@@ -39,10 +70,16 @@ public final class Response {
 
   private final BusyCauseReader busyCauseReader;
 
+  /**
+   * @hidden
+   */
   public Response(BusyCauseReader busyCauseReader) {
     this.busyCauseReader = busyCauseReader;
   }
 
+  /**
+   * @hidden
+   */
   public Response wrap(long entryAddress) {
     address = entryAddress;
     isBusy = false;

@@ -13,26 +13,47 @@ import java.util.Arrays;
  * and whether the venue was formatted again. It is immutable.
  */
 public final class ResumePoint {
+  /**
+   * @hidden
+   */
   public static final long UNKNOWN_INCARNATION = -1;
 
   private static final byte FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
 
-  /** The id of the cluster, or 0 if it is unknown. */
+  /**
+   * The id of the cluster, or 0 if it is unknown.
+   *
+   * @hidden
+   */
   public final long clusterId;
 
-  /** A result of {@link KnownHistory#encode}, or empty if the history is unknown. */
+  /**
+   * A result of {@link KnownHistory#encode}, or empty if the history is unknown.
+   *
+   * @hidden
+   */
   public final byte[] history;
 
-  /** Without a history, the incarnation in which the firm saw the earlier steps, if it is known. */
+  /**
+   * Without a history, the incarnation in which the firm saw the earlier steps, if it is known.
+   *
+   * @hidden
+   */
   public final long incarnation;
 
   private final long step;
 
+  /**
+   * @hidden
+   */
   public ResumePoint(long step, long clusterId, byte[] history) {
     this(step, clusterId, history, UNKNOWN_INCARNATION);
   }
 
+  /**
+   * @hidden
+   */
   public ResumePoint(long step, long clusterId, long incarnation) {
     this(step, clusterId, new byte[0], incarnation);
     Ranges.checkMinimum("the incarnation", incarnation, 0);
