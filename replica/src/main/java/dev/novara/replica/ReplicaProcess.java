@@ -1,5 +1,7 @@
 package dev.novara.replica;
 
+import java.lang.System.Logger.Level;
+import dev.novara.platform.file.BlockDevices;
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.warmup.ElectionWarmUp;
@@ -58,8 +60,9 @@ public final class ReplicaProcess implements AutoCloseable {
     var identity = new ReplicaIdentity(keys.getClusterId(), index, config.venue());
     var fileSystemDisk = new FileSystemDisk(config.replicas().get(index).directory());
     Disk disk = diskDecorator.apply(fileSystemDisk);
+    StorageSettings settings = selectStorageSettings(config.replicas().get(index));
     ReplicaDirectory directory =
-        resources.add(ReplicaDirectory.open(disk, identity, StorageSettings.DEFAULT, clock));
+        resources.add(ReplicaDirectory.open(disk, identity, settings, clock));
     fileSystemDisk.createSpareArchive();
     Counters counters = Counters.create(config.getCountersPath("replica" + index));
     AsyncEventLog eventLog = resources.add(new AsyncEventLog(ReplicaProcess.class));
@@ -92,6 +95,16 @@ public final class ReplicaProcess implements AutoCloseable {
     // The name gives it the applier's low priority.
     Thread.ofPlatform().name("applier-warm-up").daemon().start(() -> warmUp(config));
     counters.markReady();
+  }
+
+  private static StorageSettings selectStorageSettings(ClusterConfig.Replica replica) {
+    long deviceUnitBytes = BlockDevices.readWriteUnitBytes(replica.directory());
+    StorageSettings settings = StorageSettings.DEFAULT.raiseWriteUnit(Math.max(deviceUnitBytes, replica.writeUnitBytes()));
+    if (!settings.equals(StorageSettings.DEFAULT)) {
+      System.getLogger(ReplicaProcess.class.getName()).log(deviceUnitBytes > settings.writeUnitBytes() ? Level.WARNING : Level.INFO,
+        "the log uses a write unit of %d bytes, and its device reports %d".formatted(settings.writeUnitBytes(), deviceUnitBytes));
+    }
+    return settings;
   }
 
   private static void warmUp(ClusterConfig config) {

@@ -1,5 +1,6 @@
 package dev.novara.cluster.config;
 
+import dev.novara.protocol.Limits;
 import static dev.novara.cluster.config.ClusterFile.NANOS_PER_MICRO;
 import static dev.novara.cluster.config.ClusterFile.NANOS_PER_MILLI;
 
@@ -81,6 +82,7 @@ public final class ClusterFileWriter {
       appendEntry("feed_port", replica.feedPort());
       appendEntry("directory", replica.directory());
       appendEntry("cpus", replica.cpus());
+if (replica.writeUnitBytes() > Limits.MIN_WRITE_UNIT_BYTES) { appendEntry("write_unit_kib", replica.writeUnitBytes() >> 10); }
     }
     for (ClusterConfig.Sequencer sequencer : config.sequencers()) {
       text.append("\n[[sequencer]]\n");

@@ -41,7 +41,7 @@ final class StorageWorkload {
     settings =
         seed % 2 == 0
             ? BlockChain.SETTINGS
-            : new StorageSettings(48 << 10, 8 << 10, 64 << 10, 0, true);
+            : new StorageSettings(48 << 10, 8 << 10, 64 << 10, 0, 16 << 10);
   }
 
   int getDiskFullCount() {
