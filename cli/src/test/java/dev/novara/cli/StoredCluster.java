@@ -27,7 +27,16 @@ public enum StoredCluster {
    * firm 1 is replaced and that of firm 3 revoked. The client of lane 0 has not seen the fill of
    * step 16.
    */
-  VERSION_3("cluster-v3");
+  VERSION_3("cluster-v3"),
+  /**
+   * Release 0.4.0, killed by {@code scripts/fixture/write-cluster}. It adds archives, a grant of
+   * lane 1 and a gateway on lane 2. The client of lane 1 has not seen that its orders 2 and 3 are
+   * final. No replica has order 2 of lane 0, which was answered, or the FIX order "in-flight" of
+   * firm 2, whose order "resting" is partly filled.
+   */
+  VERSION_4("cluster-v4"),
+  /** Release 0.5.0: the same history as {@link #VERSION_4}. */
+  VERSION_5("cluster-v5");
 
   private final String directoryName;
 

@@ -1,0 +1,110 @@
+package dev.novara.cli;
+
+import static dev.novara.cli.CommandResult.runNovara;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.novara.client.LaneClient;
+import dev.novara.client.LaneClientOptions;
+import dev.novara.client.LaneListener;
+import dev.novara.client.OrderEvent;
+import dev.novara.client.ReplicaFeed;
+import dev.novara.client.Response;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.platform.grant.LaneGrant;
+import dev.novara.protocol.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Opens the files of releases that were killed with requests in flight. */
+class KilledClusterUpgradeTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @EnumSource(from = "VERSION_4")
+  void logKeysGrantAndClientStatesOpenWhole(StoredCluster stored) throws IOException {
+    Path configFile = stored.unpackFiles(directory);
+    try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
+      ClusterConfig config = cluster.getConfig();
+      assertThat(runNovara("trades", "-c", configFile).assertSuccess())
+          .isEqualTo(stored.readOutput("trades.csv"));
+      // The first line has the final step, which the gateway's start advances.
+      assertThat(runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess().lines().skip(1))
+          .containsExactlyElementsOf(stored.readOutput("book.txt").lines().skip(1).toList());
+      assertThat(runNovara("controls", "-c", configFile).assertSuccess().lines())
+          .containsAll(stored.readOutput("controls.txt").lines().skip(1).toList());
+      runNovara("book", "-c", configFile, "--key-of-firm", 7).assertSuccess();
+      runNovara("book", "-c", configFile, "--key-of-firm", 3).assertUserError("revoked");
+      LaneGrant grant = LaneGrant.read(config.keyDirectory(), 1);
+      assertThat(grant.userName()).isEqualTo("nobody");
+      assertThat(grant.firms()).containsExactly(1, 4, 7);
+      assertOutcomes(config, 0, "final 1", "fill of 5", "revoked 2");
+      assertOutcomes(config, 1, "final 2", "final 3", "fill of 2");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(from = "VERSION_4")
+  void archiveAndBackupRestoreWhole(StoredCluster stored) throws IOException {
+    Path configFile = stored.unpackFiles(directory);
+    Path replica = directory.resolve("data/replica0");
+    Path archive = Files.move(replica.resolve("archive"), directory.resolve("archive"));
+    IoUtil.delete(replica.toFile(), false);
+
+    runNovara("inspect", archive).assertSuccess();
+    runNovara("restore", directory.resolve("backup"), "-c", configFile, "--replica", 0).assertSuccess();
+    Files.move(archive, replica.resolve("archive"));
+
+    assertThat(runNovara("trades", "--directory", replica).assertSuccess())
+        .isEqualTo(stored.readOutput("trades.csv"));
+  }
+
+  private void assertOutcomes(ClusterConfig config, int lane, String... expectedOutcomes) {
+    List<String> outcomes = new ArrayList<>();
+    var listener =
+        new LaneListener() {
+          @Override
+          public void onResponse(Response response) {}
+
+          @Override
+          public void onFinal(Response response) {
+            outcomes.add("final " + response.getClientOrderId());
+          }
+
+          @Override
+          public void onRevoked(Response response) {
+            outcomes.add("revoked " + response.getClientOrderId());
+          }
+
+          @Override
+          public void onEventFinal(OrderEvent event) {
+            outcomes.add("fill of " + event.getQuantity());
+          }
+        };
+    var options =
+        new LaneClientOptions()
+            .setStateFile(directory.resolve("lane" + lane + ".state"))
+            .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
+    try (var client =
+        LaneClient.open(config.sequencers().getFirst().laneDirectory(), lane, listener, options)) {
+      await()
+          .atMost(Duration.ofSeconds(10))
+          .pollInSameThread()
+          .pollInterval(Duration.ofMillis(1))
+          .untilAsserted(
+              () -> {
+                assertThat(client.poll()).isZero();
+                assertThat(outcomes).containsExactlyInAnyOrder(expectedOutcomes);
+                assertThat(client.hasOpenResults()).isFalse();
+              });
+    }
+  }
+}
