@@ -37,7 +37,11 @@ class KilledClusterUpgradeTest {
       assertThat(runNovara("trades", "-c", configFile).assertSuccess())
           .isEqualTo(stored.readOutput("trades.csv"));
       // The first line has the final step, which the gateway's start advances.
-      assertThat(runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess().lines().skip(1))
+      assertThat(
+              runNovara("book", "-c", configFile, "--key-of-firm", 1)
+                  .assertSuccess()
+                  .lines()
+                  .skip(1))
           .containsExactlyElementsOf(stored.readOutput("book.txt").lines().skip(1).toList());
       assertThat(runNovara("controls", "-c", configFile).assertSuccess().lines())
           .containsAll(stored.readOutput("controls.txt").lines().skip(1).toList());
@@ -60,7 +64,8 @@ class KilledClusterUpgradeTest {
     IoUtil.delete(replica.toFile(), false);
 
     runNovara("inspect", archive).assertSuccess();
-    runNovara("restore", directory.resolve("backup"), "-c", configFile, "--replica", 0).assertSuccess();
+    runNovara("restore", directory.resolve("backup"), "-c", configFile, "--replica", 0)
+        .assertSuccess();
     Files.move(archive, replica.resolve("archive"));
 
     assertThat(runNovara("trades", "--directory", replica).assertSuccess())
