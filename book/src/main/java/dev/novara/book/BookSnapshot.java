@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  * </pre>
  */
 final class BookSnapshot {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   private static final int MAGIC = 0x4E56424B;
   private static final int BUFFER_BYTES = 1 << 14;

@@ -19,7 +19,8 @@ import java.io.IOException;
 
 /**
  * The stored form of {@link VenueControls}: an int index and a long value for each word that is not
- * 0, by ascending index, then the int -1 and the int last trade price.
+ * 0, by ascending index, then the int -1 and the int last trade price. If the band has an interval,
+ * the int reference price follows.
  */
 final class ControlsSnapshot {
   private ControlsSnapshot() {}
@@ -32,13 +33,17 @@ final class ControlsSnapshot {
       output.writeLong(controls.getWord(index));
     }
     output.writeInt(-1);
-    output.writeInt(controls.getLastTradePrice());
+    output.writeInt(controls.getBand().getLastTradePrice());
+    if (controls.hasBandInterval()) {
+      output.writeInt(controls.getBand().getReferencePrice());
+    }
   }
 
   /**
    * Reads into {@code controls}, which must be in the initial state.
    *
-   * @param version the book snapshot's; version 2 has no words for the firms' origins
+   * @param version the book snapshot's; version 2 has no words for the firms' origins, and versions
+   *     before 4 have no band interval
    */
   static void read(VenueControls controls, int laneCount, int version, DataInput input)
       throws IOException {
@@ -55,12 +60,22 @@ final class ControlsSnapshot {
       controls.loadWord(index, value);
       previousIndex = index;
     }
+    readBandPrices(controls, input);
+    controls.commit();
+  }
+
+  private static void readBandPrices(VenueControls controls, DataInput input) throws IOException {
+    PriceBand band = controls.getBand();
     int price = input.readInt();
-    controls.recordTrade(Math.max(price, 0));
-    if (controls.getLastTradePrice() != price) {
+    band.recordTrade(Math.max(price, 0));
+    if (band.getLastTradePrice() != price) {
       throw new NovaraException("invalid book snapshot: the last trade price is " + price);
     }
-    controls.commit();
+    int referencePrice = controls.hasBandInterval() ? input.readInt() : price;
+    if (Integer.signum(referencePrice) != Integer.signum(price)) {
+      throw new NovaraException("invalid book snapshot: the reference price is " + referencePrice);
+    }
+    band.setPrices(price, referencePrice);
   }
 
   private static boolean isValidWord(VenueControls controls, int laneCount, int index, long value) {
@@ -72,6 +87,9 @@ final class ControlsSnapshot {
     }
     if (index >= LANE_KEY_STEPS) {
       return index - LANE_KEY_STEPS < laneCount && value > 0;
+    }
+    if (index == VenueControls.BAND_INTERVAL) {
+      return value > 0 && value - 1 <= Integer.MAX_VALUE;
     }
     if (index >= VENUE) {
       return index == HALTED ? value == 1 : isValidLimit(VENUE, index - VENUE, value - 1);

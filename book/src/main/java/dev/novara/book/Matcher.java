@@ -166,7 +166,7 @@ final class Matcher {
       } else {
         int quantity = OrderStore.takeQuantity(base, maker, remainingQuantity);
         addMakerEvent(EventBatch.TRADE, maker, quantity);
-        controls.recordTrade(OrderStore.getPrice(base, maker));
+        controls.getBand().recordTrade(OrderStore.getPrice(base, maker));
         tradedQuantity += quantity;
         remainingQuantity -= quantity;
         if (remainingQuantity == 0) {

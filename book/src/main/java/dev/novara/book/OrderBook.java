@@ -2,6 +2,7 @@ package dev.novara.book;
 
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
@@ -310,6 +311,16 @@ public final class OrderBook implements AutoCloseable {
   /** Returns the best price of {@code side}, or 0 if it has no order. */
   public int getBestPrice(int side) {
     return OrderStore.getPrice(base, BookState.findBestOrder(base, side));
+  }
+
+  /** Returns the center of the price band, or 0 if no trade has followed its setting. */
+  public int getBandReferencePrice() {
+    return controls.getBand().getReferencePrice();
+  }
+
+  /** Returns the signed change of the reference price that the quotes require, or 0. */
+  public int findBandMove() {
+    return controls.getBand().findMove(getBestPrice(OrderFlags.BUY), getBestPrice(OrderFlags.SELL));
   }
 
   /** Returns the best {@code maxLevelCount} levels of {@code side}, best first. */

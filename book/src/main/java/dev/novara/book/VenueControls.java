@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * 8 * firm + 0     1 if a control added the firm    32768 + 0      1 during a halt
  *          + 1-4   VenueLimit by code, plus 1             + 1-8    VenueLimit by code, plus 1
  *          + 5     1 if suspended                   32784 + lane   step that revoked its key
- *          + 6     disconnect timeout in ns
+ *          + 6     disconnect timeout in ns         32783          band interval in ms, plus 1
  *          + 7     step that revoked its key
  * 32848 + firm     twice the step that added it, plus 1 if its ids may have been reset
  * </pre>
@@ -41,6 +41,7 @@ public final class VenueControls {
   static final int KEY_STEP = 7;
   static final int VENUE = Limits.MAX_FIRMS * FIRM_WORDS;
   static final int HALTED = VENUE;
+  static final int BAND_INTERVAL = VENUE + 15;
   static final int LANE_KEY_STEPS = VENUE + 16;
 
   /** These change no result, and older snapshots lack them, so the hash leaves them out. */
@@ -57,7 +58,6 @@ public final class VenueControls {
   private static final int REGISTRATION_STEPS = LAST_KEY_STEP + 1;
 
   private static final int MAX_CHANGES_PER_CONTROL = 3;
-  private static final int BASIS_POINTS = 10_000;
 
   private final VenueSettings settings;
   private final AtomicLongArray words = new AtomicLongArray(REGISTRATION_STEPS + Limits.MAX_FIRMS);
@@ -70,10 +70,7 @@ public final class VenueControls {
   private long appliedOutcome;
   private volatile long committedOutcome;
 
-  /** The price of the last trade since {@link VenueLimit#PRICE_BAND_BPS} was set, or 0. */
-  private int lastTradePrice;
-
-  private int committedTradePrice;
+  private final PriceBand band = new PriceBand(this);
 
   public VenueControls(VenueSettings settings) {
     this.settings = settings;
@@ -112,6 +109,16 @@ public final class VenueControls {
   /** Returns the venue's value as it was set, or {@link VenueLimit#UNSET}. */
   public long getVenueLimit(VenueLimit limit) {
     return words.get(VENUE + limit.getCode()) - 1;
+  }
+
+  /** Returns whether the log has a {@link ControlKind#SET_PRICE_BAND} step. */
+  public boolean hasBandInterval() {
+    return words.get(BAND_INTERVAL) != 0;
+  }
+
+  /** Returns the interval of the last {@link ControlKind#SET_PRICE_BAND} step, or -1. */
+  public long getBandIntervalMillis() {
+    return words.get(BAND_INTERVAL) - 1;
   }
 
   /** Returns the firm's own value as it was set, or {@link VenueLimit#UNSET}. */
@@ -237,9 +244,8 @@ public final class VenueControls {
       return ResultCode.NOTIONAL_LIMIT;
     }
     if (isMarket
-        ? oppositePrice != 0
-            && isBeyond(side, oppositePrice, getMarketLimitPrice(side, oppositePrice))
-        : isOutsideBand(side, price, oppositePrice)) {
+        ? violatesMarketLimits(side, oppositePrice)
+        : violatesPriceLimits(side, price, oppositePrice)) {
       return ResultCode.PRICE_BAND;
     }
     if (type != OrderType.LIMIT && type != OrderType.POST_ONLY) {
@@ -258,22 +264,16 @@ public final class VenueControls {
 
   /** Returns the worst price at which a market order may trade. */
   int getMarketLimitPrice(int side, int oppositePrice) {
-    int edge = getBandEdge(side, lastTradePrice != 0 ? lastTradePrice : oppositePrice);
-    return isBeyond(side, edge, getPriceLimit(side)) ? getPriceLimit(side) : edge;
+    int edge = band.getLimitPrice(side, oppositePrice);
+    return PriceBand.isBeyond(side, edge, getPriceLimit(side)) ? getPriceLimit(side) : edge;
   }
 
-  /** The book calls it for the last trade of each step at least. */
-  void recordTrade(int price) {
-    if (getVenueLimit(VenueLimit.PRICE_BAND_BPS) > 0) {
-      lastTradePrice = price;
-    }
+  PriceBand getBand() {
+    return band;
   }
 
   void commit() {
-    // Other threads read this object, so a store in each round would be a cache miss.
-    if (committedTradePrice != lastTradePrice) {
-      committedTradePrice = lastTradePrice;
-    }
+    band.commit();
     if (uncommittedControlCount > 0) {
       uncommittedControlCount = 0;
       undoCount = 0;
@@ -291,7 +291,7 @@ public final class VenueControls {
       storeWord(undoIndexes[undoCount - 1], undoValues[undoCount - 1]);
     }
     uncommittedControlCount = 0;
-    lastTradePrice = committedTradePrice;
+    band.rollback();
   }
 
   void reset() {
@@ -301,13 +301,13 @@ public final class VenueControls {
     undoCount = 0;
     uncommittedControlCount = 0;
     committedOutcome = 0;
-    lastTradePrice = 0;
-    committedTradePrice = 0;
+    band.setPrices(0, 0);
+    band.commit();
   }
 
   /** Returns 0 for the initial state. */
   long computeHash() {
-    long hash = lastTradePrice;
+    long hash = band.computeHash();
     for (int index = findNextWord(0); index < FIRM_ORIGINS; index = findNextWord(index + 1)) {
       hash = ((hash ^ hash >>> 29) + index + 1) * 0x9E3779B97F4A7C15L + words.get(index);
     }
@@ -316,10 +316,6 @@ public final class VenueControls {
 
   long getWord(int index) {
     return words.get(index);
-  }
-
-  int getLastTradePrice() {
-    return lastTradePrice;
   }
 
   /** Sets a stored word that is 0, without undo, and updates the words that follow from it. */
@@ -351,6 +347,8 @@ public final class VenueControls {
       case RESET_IDS -> setWord(FIRM_ORIGINS + firm, words.get(FIRM_ORIGINS + firm) | RESET_FLAG);
       case SET_FIRM_LIMIT -> setLimit(firmIndex, operand, value);
       case SET_VENUE_LIMIT -> setLimit(VENUE, operand, value);
+      case SET_PRICE_BAND -> setBand(value, operand);
+      case MOVE_PRICE_BAND -> moveBand(value);
       case SET_CANCEL_ON_DISCONNECT -> setDisconnectTimeout(firm, value, step);
       case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, Math.max(step, value));
       case REVOKE_LANE_KEY ->
@@ -385,9 +383,30 @@ public final class VenueControls {
       return ResultCode.INVALID_QUANTITY;
     }
     if (limitCode == VenueLimit.PRICE_BAND_BPS.getCode()) {
-      lastTradePrice = 0;
+      band.setPrices(0, 0);
     }
     return setWord(firstIndex + limitCode, value + 1);
+  }
+
+  private int setBand(long widthBps, int intervalMillis) {
+    int limitCode = VenueLimit.PRICE_BAND_BPS.getCode();
+    if (intervalMillis < 0 || !isValidLimit(VENUE, limitCode, widthBps)) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    // The step that upgrades a log keeps its last trade, so that the next trade is bounded too.
+    if (hasBandInterval() || widthBps <= VenueLimit.NONE) {
+      band.setPrices(0, 0);
+    }
+    setWord(BAND_INTERVAL, intervalMillis + 1L);
+    return setWord(VENUE + limitCode, widthBps + 1);
+  }
+
+  private int moveBand(long targetPrice) {
+    if (!hasBandInterval() || targetPrice < 1 || targetPrice > Integer.MAX_VALUE) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    band.moveReference((int) targetPrice);
+    return ResultCode.ACCEPTED;
   }
 
   private int revokeKey(int index, long keyStep) {
@@ -440,44 +459,22 @@ public final class VenueControls {
     return Math.max(getReservedCapacity() / getFirmCount(), 1);
   }
 
-  /** The band follows the other side's best price, so that an old trade cannot block the venue. */
-  private boolean isOutsideBand(int side, int price, int oppositePrice) {
+  private boolean violatesPriceLimits(int side, int price, int oppositePrice) {
     return price < getPriceLimit(SELL)
         || price > getPriceLimit(BUY)
-        || (isBeyond(side, price, getBandEdge(side, oppositePrice))
-            && isBeyond(side, price, getCertainBandEdge(side)));
+        || band.rejectsOrder(side, price, oppositePrice);
+  }
+
+  private boolean violatesMarketLimits(int side, int oppositePrice) {
+    int limitPrice = getMarketLimitPrice(side, oppositePrice);
+    return oppositePrice != 0
+        && (PriceBand.isBeyond(side, oppositePrice, limitPrice)
+            || band.rejectsOrder(side, limitPrice, oppositePrice));
   }
 
   /** Returns MAX_PRICE for a buy and MIN_PRICE for a sell. */
   int getPriceLimit(int side) {
     long value = getVenueLimit(side == BUY ? VenueLimit.MAX_PRICE : VenueLimit.MIN_PRICE);
-    return value > VenueLimit.NONE ? (int) value : getExtremePrice(side);
-  }
-
-  /** Returns the most aggressive price that the band admits whatever the other side's price is. */
-  private int getCertainBandEdge(int side) {
-    if (lastTradePrice == 0 && getVenueLimit(VenueLimit.PRICE_BAND_BPS) > 0) {
-      return getExtremePrice(side ^ SELL);
-    }
-    return getBandEdge(side, lastTradePrice);
-  }
-
-  /** Returns the most aggressive price within the band around {@code price}, which can be 0. */
-  private int getBandEdge(int side, int price) {
-    long widthBps = getVenueLimit(VenueLimit.PRICE_BAND_BPS);
-    if (widthBps <= VenueLimit.NONE || price == 0) {
-      return getExtremePrice(side);
-    }
-    long width = Math.ceilDiv(price * widthBps, BASIS_POINTS);
-    return Math.clamp(side == BUY ? price + width : price - width, 1, Integer.MAX_VALUE);
-  }
-
-  private static int getExtremePrice(int side) {
-    return side == BUY ? Integer.MAX_VALUE : 1;
-  }
-
-  /** Returns whether {@code price} is more aggressive than {@code limitPrice} on {@code side}. */
-  private static boolean isBeyond(int side, int price, int limitPrice) {
-    return side == BUY ? price > limitPrice : price < limitPrice;
+    return value > VenueLimit.NONE ? (int) value : PriceBand.getExtremePrice(side);
   }
 }

@@ -86,7 +86,7 @@ class BookSnapshotTest {
         .applyTo(book);
     Step.createLimit(7, 5, SELL, Integer.MAX_VALUE, 8).applyTo(book);
     Step.createControl(ControlKind.HALT, 0, 0, 0).applyTo(book);
-    assertThat(writeSnapshot(book)).isEqualTo(VERSION_3_FIXTURE);
+    assertThat(writeSnapshot(book)).isEqualTo(convertToVersion4(VERSION_3_FIXTURE));
     long expectedHash = book.computeStateHash();
     readSnapshot(VERSION_2_FIXTURE);
     assertThat(book.computeStateHash()).isEqualTo(expectedHash);
@@ -140,7 +140,7 @@ class BookSnapshotTest {
       byte[] written = writeSnapshot(book);
       assertThat(bytes[VERSION_OFFSET] == 2 ? convertToVersion2(written) : written)
           .as("bit %d", bit)
-          .isEqualTo(bytes);
+          .isEqualTo(bytes[VERSION_OFFSET] == 2 ? bytes : convertToVersion4(bytes));
       // The hash covers exactly what version 2 stores.
       if (Arrays.equals(convertToVersion2(bytes), VERSION_2_FIXTURE)) {
         assertThat(listOrigins()).as("bit %d", bit).isNotEqualTo(originalOrigins);
@@ -164,9 +164,9 @@ class BookSnapshotTest {
 
   @Test
   void refusesAnotherVersionOrCapacityByName() {
-    assertThatThrownBy(() -> readSnapshot(copyWithByte(7, 4)))
+    assertThatThrownBy(() -> readSnapshot(copyWithByte(7, 5)))
         .isInstanceOf(NovaraException.class)
-        .hasMessageContainingAll("version 4", "version 3");
+        .hasMessageContainingAll("version 5", "version 4");
     assertThatThrownBy(() -> readSnapshot(copyWithByte(19, 11)))
         .isInstanceOf(NovaraException.class)
         .hasMessageContainingAll("bookCapacity=11", "bookCapacity=10");
@@ -229,6 +229,11 @@ class BookSnapshotTest {
     }
     output.put(snapshot, offset, snapshot.length - offset).put(VERSION_OFFSET, (byte) 2);
     return Arrays.copyOf(output.array(), output.position());
+  }
+
+  /** Without a band interval, version 4 differs from version 3 only in its number. */
+  private static byte[] convertToVersion4(byte[] snapshot) {
+    return ByteBuffer.wrap(snapshot.clone()).put(VERSION_OFFSET, (byte) 4).array();
   }
 
   private static byte[] copyWithByte(int index, int value) {

@@ -125,7 +125,13 @@ final class RandomSteps {
                 random.nextInt(3) == 0 ? ControlKind.SET_FIRM_LIMIT : ControlKind.SET_VENUE_LIMIT;
           };
     }
-    VenueLimit limit = chooseConstant(VenueLimit.values());
+    if (kind == ControlKind.MOVE_PRICE_BAND) {
+      return Step.createControl(kind, 0, 0, choosePrice(random.nextInt(2)));
+    }
+    VenueLimit limit =
+        kind == ControlKind.SET_PRICE_BAND
+            ? VenueLimit.PRICE_BAND_BPS
+            : chooseConstant(VenueLimit.values());
     long value =
         switch (limit) {
           case MAX_QUANTITY -> Math.max(chooseQuantity(), chooseQuantity());

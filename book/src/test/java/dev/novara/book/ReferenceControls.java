@@ -1,6 +1,7 @@
 package dev.novara.book;
 
 import static dev.novara.protocol.OrderFlags.BUY;
+import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderType;
@@ -28,7 +29,8 @@ final class ReferenceControls {
   private final Set<Integer> suspendedFirms = new HashSet<>();
   private final Map<LimitKey, Long> limits = new HashMap<>();
   private boolean isHalted;
-  private int lastTradePrice;
+  private boolean hasBandInterval;
+  private int referencePrice;
 
   ReferenceControls() {
     IntStream.range(0, RandomSteps.FIRM_COUNT).forEach(firms::add);
@@ -43,7 +45,8 @@ final class ReferenceControls {
     copy.suspendedFirms.addAll(suspendedFirms);
     copy.limits.putAll(limits);
     copy.isHalted = isHalted;
-    copy.lastTradePrice = lastTradePrice;
+    copy.hasBandInterval = hasBandInterval;
+    copy.referencePrice = referencePrice;
     return copy;
   }
 
@@ -66,6 +69,8 @@ final class ReferenceControls {
       case CANCEL_ALL, RESET_IDS -> {}
       case SET_FIRM_LIMIT -> setLimit(step.firm(), step);
       case SET_VENUE_LIMIT -> setLimit(VENUE, step);
+      case SET_PRICE_BAND -> setBand(step.targetId());
+      case MOVE_PRICE_BAND -> moveBand(step.targetId());
       case SET_CANCEL_ON_DISCONNECT -> disconnectTimeouts.put(step.firm(), step.targetId());
       case REVOKE_FIRM_KEY ->
           firmKeySteps.merge(step.firm(), Math.max(stepNumber, step.targetId()), Math::max);
@@ -76,7 +81,10 @@ final class ReferenceControls {
   }
 
   void recordTrade(int price) {
-    lastTradePrice = price;
+    if (getValue(VENUE, VenueLimit.PRICE_BAND_BPS) > 0
+        && (!hasBandInterval || referencePrice == 0)) {
+      referencePrice = price;
+    }
   }
 
   /** Returns 0 or the rejection. {@code makers} are all orders of the other side, best first. */
@@ -118,7 +126,8 @@ final class ReferenceControls {
   }
 
   boolean mayMarketOrderTrade(int side, long price, long bestPrice) {
-    return isInBand(side, price, lastTradePrice == 0 ? bestPrice : lastTradePrice)
+    return isInBand(side, price, referencePrice == 0 ? bestPrice : referencePrice)
+        && (!hasFixedReference() || isTradable(bestPrice))
         && (side == BUY
             ? price <= getMaximum(VENUE, VenueLimit.MAX_PRICE)
             : price >= getValue(VENUE, VenueLimit.MIN_PRICE));
@@ -131,9 +140,38 @@ final class ReferenceControls {
   private boolean isValidPrice(int side, long price, long bestPrice) {
     return price >= getValue(VENUE, VenueLimit.MIN_PRICE)
         && price <= getMaximum(VENUE, VenueLimit.MAX_PRICE)
-        && (bestPrice == 0
-            || isInBand(side, price, bestPrice)
-            || (lastTradePrice != 0 && isInBand(side, price, lastTradePrice)));
+        && (bestPrice == 0 || passesBand(side, price, bestPrice));
+  }
+
+  private boolean passesBand(int side, long price, long bestPrice) {
+    if (hasFixedReference()) {
+      boolean isPassive = side == BUY ? price < bestPrice : price > bestPrice;
+      return isPassive || (isTradable(price) && isTradable(bestPrice));
+    }
+    return isInBand(side, price, bestPrice)
+        || (referencePrice != 0 && isInBand(side, price, referencePrice));
+  }
+
+  private boolean hasFixedReference() {
+    return hasBandInterval && referencePrice != 0;
+  }
+
+  private boolean isTradable(long price) {
+    return isInBand(BUY, price, referencePrice) && isInBand(SELL, price, referencePrice);
+  }
+
+  private void setBand(long widthBps) {
+    int keptPrice = hasBandInterval || widthBps <= 0 ? 0 : referencePrice;
+    int limitCode = VenueLimit.PRICE_BAND_BPS.getCode();
+    setLimit(VENUE, Step.createControl(ControlKind.SET_VENUE_LIMIT, 0, limitCode, widthBps));
+    referencePrice = keptPrice;
+    hasBandInterval = true;
+  }
+
+  private void moveBand(long targetPrice) {
+    int width =
+        (int) ((referencePrice * getValue(VENUE, VenueLimit.PRICE_BAND_BPS) + 9999) / 10_000);
+    referencePrice += Math.clamp(targetPrice - referencePrice, -width, width);
   }
 
   private boolean isInBand(int side, long price, long centerPrice) {
@@ -152,11 +190,11 @@ final class ReferenceControls {
     limits.put(key, step.targetId());
     limits.remove(key, VenueLimit.UNSET);
     if (key.limit() == VenueLimit.PRICE_BAND_BPS) {
-      lastTradePrice = 0;
+      referencePrice = 0;
     }
   }
 
-  private static boolean hasValidOperands(ControlKind kind, Step step) {
+  private boolean hasValidOperands(ControlKind kind, Step step) {
     VenueLimit limit = VenueLimit.findByCode(step.quantity());
     return switch (kind) {
       case SET_FIRM_LIMIT, SET_VENUE_LIMIT ->
@@ -164,6 +202,10 @@ final class ReferenceControls {
               && (limit.isPerFirm() || kind == ControlKind.SET_VENUE_LIMIT)
               && step.targetId() >= -1
               && step.targetId() <= limit.getMaxValue();
+      case SET_PRICE_BAND ->
+          step.quantity() >= 0 && step.targetId() >= -1 && step.targetId() <= 10_000;
+      case MOVE_PRICE_BAND ->
+          hasBandInterval && step.targetId() > 0 && step.targetId() <= Integer.MAX_VALUE;
       case SET_CANCEL_ON_DISCONNECT -> step.targetId() >= 0;
       case REVOKE_LANE_KEY -> step.quantity() >= 0 && step.quantity() < LANE_COUNT;
       default -> true;

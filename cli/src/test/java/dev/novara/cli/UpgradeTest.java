@@ -136,7 +136,7 @@ class UpgradeTest {
       assertThat(
               StoredCluster.removeTradeIds(runNovara("trades", "-c", configFile).assertSuccess()))
           .isEqualTo(stored.readOutput("trades.csv"));
-      assertBookAndControls(stored, configFile);
+      assertBookAndControls(stored, configFile, 14);
       assertThat(resumeClient(cluster.getConfig(), directory, 14))
           .containsExactlyInAnyOrder("final 13", "fill of 2 at 14");
     }
@@ -149,7 +149,7 @@ class UpgradeTest {
     try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
       assertThat(runNovara("trades", "-c", configFile).assertSuccess())
           .isEqualTo(stored.readOutput("trades.csv"));
-      assertBookAndControls(stored, configFile);
+      assertBookAndControls(stored, configFile, 16);
       runNovara("book", "-c", configFile, "--key-of-firm", 7).assertSuccess();
       runNovara("book", "-c", configFile, "--key-of-firm", 3).assertUserError("revoked");
       assertThat(resumeClient(cluster.getConfig(), directory, 16))
@@ -172,12 +172,15 @@ class UpgradeTest {
         .isEqualTo(StoredCluster.VERSION_3.readOutput("trades.csv"));
   }
 
-  private static void assertBookAndControls(StoredCluster stored, Path configFile)
+  /** The upgrade adds one step after {@code lastStep}, which starts the price band's new rule. */
+  private static void assertBookAndControls(StoredCluster stored, Path configFile, long lastStep)
       throws IOException {
+    String oldStep = "final step " + lastStep;
+    String newStep = "final step " + (lastStep + 1);
     assertThat(runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess())
-        .isEqualTo(stored.readOutput("book.txt"));
+        .isEqualTo(stored.readOutput("book.txt").replace(oldStep, newStep));
     assertThat(runNovara("controls", "-c", configFile).assertSuccess().lines())
-        .containsAll(stored.readOutput("controls.txt").lines().toList());
+        .containsAll(stored.readOutput("controls.txt").replace(oldStep, newStep).lines().toList());
   }
 
   /** Returns the callbacks that the stored client of lane 0 gets up to {@code lastStep}. */

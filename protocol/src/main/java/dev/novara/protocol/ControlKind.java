@@ -35,7 +35,15 @@ public enum ControlKind {
   /** Revokes the key of the lane in the quantity field, in the same way. */
   REVOKE_LANE_KEY(12),
   /** Halts, and cancels every order with {@link OrderFlags#DAY}, by ascending firm and id. */
-  CLOSE(13);
+  CLOSE(13),
+  /**
+   * Sets {@link VenueLimit#PRICE_BAND_BPS} to the target field, and the interval between moves of
+   * the band to the quantity field, in ms. With 0, the sequencer logs no moves. From the first such
+   * step on, trades no longer move the band.
+   */
+  SET_PRICE_BAND(14),
+  /** Moves the band's reference price towards the target field, by at most one band. */
+  MOVE_PRICE_BAND(15);
 
   private static final ControlKind[] VALUES = values();
 
@@ -61,7 +69,12 @@ public enum ControlKind {
 
   /** Returns whether the step concerns all firms, so that each may see it. */
   public boolean isPublic() {
-    return this == HALT || this == CLOSE || this == RESUME || this == SET_VENUE_LIMIT;
+    return this == HALT
+        || this == CLOSE
+        || this == RESUME
+        || this == SET_VENUE_LIMIT
+        || this == SET_PRICE_BAND
+        || this == MOVE_PRICE_BAND;
   }
 
   /** Returns whether the step removes the firm's resting orders, as a mass cancel does. */

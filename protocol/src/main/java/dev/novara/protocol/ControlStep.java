@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param value the step's target field
  */
 public record ControlStep(ControlKind kind, int firm, int operand, long value) {
+  /** The interval that {@link #createVenueLimit} gives a price band. */
+  public static final int BAND_INTERVAL_MILLIS = 5000;
+
   public ControlStep {
     Ranges.checkRange("firm", firm, 0, Limits.MAX_FIRMS - 1);
   }
@@ -25,7 +28,9 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
   }
 
   public static ControlStep createVenueLimit(VenueLimit limit, long value) {
-    return new ControlStep(ControlKind.SET_VENUE_LIMIT, 0, limit.getCode(), value);
+    return limit == VenueLimit.PRICE_BAND_BPS
+        ? new ControlStep(ControlKind.SET_PRICE_BAND, 0, BAND_INTERVAL_MILLIS, value)
+        : new ControlStep(ControlKind.SET_VENUE_LIMIT, 0, limit.getCode(), value);
   }
 
   /** Returns the control in these {@link StepBatch} words, or null if they hold none. */
@@ -59,6 +64,9 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
         yield name + " " + key + "=" + VenueLimit.formatValue(value);
       }
       case SET_CANCEL_ON_DISCONNECT -> name + " timeout_ns=" + value;
+      case SET_PRICE_BAND ->
+          name + " price_band_bps=" + VenueLimit.formatValue(value) + " interval_ms=" + operand;
+      case MOVE_PRICE_BAND -> name + " price=" + value;
       case REVOKE_LANE_KEY -> name + " lane=" + operand;
       default -> name;
     };

@@ -18,7 +18,7 @@ public enum VenueLimit {
   MIN_PRICE(5, Integer.MAX_VALUE),
   /** The highest price of an order. */
   MAX_PRICE(6, Integer.MAX_VALUE),
-  /** How far an order may trade from the current price, in units of 0.01%. */
+  /** How far an order may trade from the reference price, in units of 0.01%. */
   PRICE_BAND_BPS(7, 10_000),
   /** The part of the book's capacity that is reserved for the firms in equal shares. */
   BOOK_RESERVE_PERCENT(8, 100);

@@ -86,7 +86,9 @@ public final class SequencerNode {
             lanes.control().getSettings(),
             counters);
     endpoint.setControlHandler(controller);
-    roundAgent = new RoundAgent(book, engine, queues, controller.getInitialLimits());
+    roundAgent =
+        new RoundAgent(
+            book, engine, queues, controller.getInitialLimits(), controller.getBandMover());
 
     var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat(), lanes.ringDamage());
     encoderAgent =

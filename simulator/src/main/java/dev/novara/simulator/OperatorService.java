@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** An operator who runs one control command after another on the production client. */
 final class OperatorService extends Service {
   private static final double COMMAND_PROBABILITY = 0.3;
+  private static final Set<ControlKind> SEQUENCER_KINDS =
+      Set.of(ControlKind.SET_CANCEL_ON_DISCONNECT, ControlKind.MOVE_PRICE_BAND);
   private static final List<ControlKind> DRAWN_KINDS =
       List.of(
           ControlKind.HALT,
@@ -124,7 +126,7 @@ final class OperatorService extends Service {
         }
       } else if (number > log.getInheritedStep()
           && StepBatch.unpackType(step.input().header()) == OrderType.CONTROL
-          && (control == null || control.kind() != ControlKind.SET_CANCEL_ON_DISCONNECT)
+          && (control == null || !SEQUENCER_KINDS.contains(control.kind()))
           && !copies.add(List.of(findCommand(control, number), step.result().epoch()))) {
         throw new Violation(Kind.DIVERGENCE, step + " repeats a command in one epoch");
       }
@@ -198,7 +200,9 @@ final class OperatorService extends Service {
           case PRICE_BAND_BPS -> random.nextInt(1, 500);
           case BOOK_RESERVE_PERCENT -> random.nextInt(1, 100);
         };
-    return new ControlStep(kind, firm, limit.getCode(), value);
+    return kind == ControlKind.SET_VENUE_LIMIT
+        ? ControlStep.createVenueLimit(limit, value)
+        : ControlStep.createFirmLimit(firm, limit, value);
   }
 
   private static @Nullable ControlStep decodeControl(Input input) {

@@ -47,7 +47,7 @@ final class AnonymityChecker implements Consumer<LogStep> {
   private static boolean isPublic(Request request) {
     return request.type() == OrderType.CONTROL
         && switch (ReferenceControls.decodeControl(request).kind()) {
-          case HALT, RESUME, CLOSE, SET_VENUE_LIMIT -> true;
+          case HALT, RESUME, CLOSE, SET_VENUE_LIMIT, SET_PRICE_BAND, MOVE_PRICE_BAND -> true;
           default -> false;
         };
   }

@@ -1,5 +1,6 @@
 package dev.novara.audit.check;
 
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.VenueLimit;
 import java.util.ArrayDeque;
@@ -20,6 +21,9 @@ final class ControlChecker {
   private final Findings findings;
   private @Nullable ControlStep lastControl;
 
+  /** The step with which this release repeats the band that an earlier one has set. */
+  private @Nullable ControlStep missingBandUpgrade;
+
   /** Consecutive {@code confirmedControls} must differ. */
   ControlChecker(
       Map<VenueLimit, Long> initialLimits, List<ControlStep> confirmedControls, Findings findings) {
@@ -30,6 +34,19 @@ final class ControlChecker {
   }
 
   void checkControl(long step, ControlStep control) {
+    if (control.kind() == ControlKind.MOVE_PRICE_BAND) {
+      findings.addCount("price band moves", 1);
+      return;
+    }
+    if (control.equals(missingBandUpgrade)) {
+      missingBandUpgrade = null;
+      return;
+    }
+    if (control.kind() == ControlKind.SET_VENUE_LIMIT
+        && control.operand() == VenueLimit.PRICE_BAND_BPS.getCode()) {
+      control = ControlStep.createVenueLimit(VenueLimit.PRICE_BAND_BPS, control.value());
+      missingBandUpgrade = control.value() > VenueLimit.NONE ? control : null;
+    }
     if (missingInitialLimits.remove(control)) {
       return;
     }

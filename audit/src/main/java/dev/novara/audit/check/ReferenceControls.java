@@ -35,7 +35,8 @@ final class ReferenceControls {
   private final Map<Integer, Map<VenueLimit, Long>> limitsByFirm = new HashMap<>();
   private final Set<Integer> suspendedFirms = new HashSet<>();
   private boolean isHalted;
-  private int lastTradePrice = NO_PRICE;
+  private boolean hasBandInterval;
+  private int referencePrice = NO_PRICE;
 
   ReferenceControls(int capacity, int firmCount) {
     this.capacity = capacity;
@@ -58,12 +59,17 @@ final class ReferenceControls {
       case RESUME_FIRM -> suspendedFirms.remove(control.firm());
       case SET_FIRM_LIMIT -> setLimit(getFirmLimits(control.firm()), control);
       case SET_VENUE_LIMIT -> setLimit(venueLimits, control);
+      case SET_PRICE_BAND -> setBand(control.value());
+      case MOVE_PRICE_BAND -> moveBand(control.value());
       default -> {}
     }
   }
 
   void recordTrade(int price) {
-    lastTradePrice = price;
+    if (getVenueLimit(VenueLimit.PRICE_BAND_BPS) != VenueLimit.NONE
+        && (!hasBandInterval || referencePrice == NO_PRICE)) {
+      referencePrice = price;
+    }
   }
 
   /** Returns the firm's own value, else the venue's, else {@link VenueLimit#NONE}. */
@@ -107,7 +113,7 @@ final class ReferenceControls {
 
   /** Returns the worst price at which a market order of {@code side} may trade. */
   int getMarketLimitPrice(int side, int bestPrice) {
-    long bandEdge = getBandEdge(side, lastTradePrice == NO_PRICE ? bestPrice : lastTradePrice);
+    long bandEdge = getBandEdge(side, referencePrice == NO_PRICE ? bestPrice : referencePrice);
     return (int)
         (side == OrderFlags.BUY
             ? Math.min(bandEdge, getMaxPrice())
@@ -117,16 +123,44 @@ final class ReferenceControls {
   private boolean violatesPriceLimits(Admission order) {
     int side = order.side();
     int price = order.request().price();
-    if (order.request().type() == OrderType.MARKET) {
-      return order.bestPrice() != NO_PRICE
-          && isBeyond(side, order.bestPrice(), getMarketLimitPrice(side, order.bestPrice()));
+    int bestPrice = order.bestPrice();
+    boolean isMarket = order.request().type() == OrderType.MARKET;
+    if (!isMarket && (price < getVenueLimit(VenueLimit.MIN_PRICE) || price > getMaxPrice())) {
+      return true;
+    } else if (bestPrice == NO_PRICE || (!isMarket && isBeyond(side, bestPrice, price))) {
+      return false;
+    } else if (hasBandInterval
+        && referencePrice != NO_PRICE
+        && isBeyond(1 - side, bestPrice, getBandEdge(1 - side, referencePrice))) {
+      return true;
+    } else if (isMarket) {
+      return isBeyond(side, bestPrice, getMarketLimitPrice(side, bestPrice));
     }
-    return price < getVenueLimit(VenueLimit.MIN_PRICE)
-        || price > getMaxPrice()
-        || (order.bestPrice() != NO_PRICE
-            && isBeyond(side, price, getBandEdge(side, order.bestPrice()))
-            && (lastTradePrice == NO_PRICE
-                || isBeyond(side, price, getBandEdge(side, lastTradePrice))));
+    boolean exceedsQuoteBand = isBeyond(side, price, getBandEdge(side, bestPrice));
+    return referencePrice == NO_PRICE
+        ? exceedsQuoteBand
+        : isBeyond(side, price, getBandEdge(side, referencePrice))
+            && (hasBandInterval || exceedsQuoteBand);
+  }
+
+  private void setBand(long widthBps) {
+    if (hasBandInterval || widthBps <= VenueLimit.NONE) {
+      referencePrice = NO_PRICE;
+    }
+    hasBandInterval = true;
+    venueLimits.put(VenueLimit.PRICE_BAND_BPS, widthBps);
+    venueLimits.remove(VenueLimit.PRICE_BAND_BPS, VenueLimit.UNSET);
+  }
+
+  private void moveBand(long targetPrice) {
+    if (referencePrice != NO_PRICE) {
+      referencePrice =
+          (int)
+              Math.clamp(
+                  targetPrice,
+                  getBandEdge(OrderFlags.SELL, referencePrice),
+                  getBandEdge(OrderFlags.BUY, referencePrice));
+    }
   }
 
   private boolean needsReservedCapacity(Admission order) {
@@ -176,7 +210,7 @@ final class ReferenceControls {
       limits.put(limit, control.value());
     }
     if (limit == VenueLimit.PRICE_BAND_BPS) {
-      lastTradePrice = NO_PRICE;
+      referencePrice = NO_PRICE;
     }
   }
 }

@@ -95,6 +95,10 @@ final class ExportRowParser {
     ControlKind kind = Objects.requireNonNull(ControlKind.findByCode((int) kindCode));
     int operand = (int) cells.parseBoundedInteger(QUANTITY, Integer.MIN_VALUE, Integer.MAX_VALUE);
     long value = cells.parseInteger(TARGET_ORDER_ID);
+    if (kind == ControlKind.SET_PRICE_BAND) {
+      // The export has the band's moves, so the replay's sequencer must log none of its own.
+      return new ControlStep(kind, firm, Math.min(operand, 0), value);
+    }
     boolean hasEffect =
         switch (kind) {
           case SET_CANCEL_ON_DISCONNECT, REVOKE_FIRM_KEY, REVOKE_LANE_KEY -> false;

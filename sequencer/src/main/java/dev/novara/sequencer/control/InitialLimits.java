@@ -7,8 +7,9 @@ import java.util.EnumMap;
 import java.util.Map;
 
 /**
- * Logs each limit of the cluster file that the log has never set. It runs on the round thread, so
- * that these steps precede the first request of the epoch.
+ * Logs each limit of the cluster file that the log has never set, and the interval of a price band
+ * that has none. It runs on the round thread, so that these steps precede the first request of the
+ * epoch.
  */
 public final class InitialLimits {
   private final ControlStep[] steps;
@@ -40,6 +41,11 @@ public final class InitialLimits {
         sink.requestControl(steps[index]);
         return;
       }
+    }
+    long widthBps = controls.getVenueLimit(VenueLimit.PRICE_BAND_BPS);
+    if (widthBps > VenueLimit.NONE && !controls.hasBandInterval()) {
+      sink.requestControl(ControlStep.createVenueLimit(VenueLimit.PRICE_BAND_BPS, widthBps));
+      return;
     }
     completedEpoch = epoch;
   }

@@ -27,6 +27,7 @@ public final class VenueController implements ControlHandler {
   private final ControlSubmitter submitter;
   private final OperatorRequests operatorRequests;
   private final DisconnectMonitor disconnectMonitor;
+  private final PriceBandMover bandMover;
   private final AtomicCounter haltedCounter;
 
   /** The epoch in which it issues steps, or 0. */
@@ -50,12 +51,17 @@ public final class VenueController implements ControlHandler {
     disconnectMonitor =
         new DisconnectMonitor(
             files, settings, controls, registrationGate, submitter, barrier, counters);
+    bandMover = new PriceBandMover(controls, submitter);
     haltedCounter = counters.getCounter("trading_halted");
   }
 
   /** Returns the part that the round thread runs. */
   public InitialLimits getInitialLimits() {
     return initialLimits;
+  }
+
+  public PriceBandMover getBandMover() {
+    return bandMover;
   }
 
   @Override
@@ -97,12 +103,14 @@ public final class VenueController implements ControlHandler {
     if (newEpoch != epoch) {
       epoch = newEpoch;
       submitter.reset();
+      bandMover.reset();
       operatorRequests.reset();
       disconnectMonitor.resetRegistrations();
     }
     submitter.poll();
     haltedCounter.setRelease(controls.isHalted() ? 1 : 0);
     return operatorRequests.poll(epoch, finalStep)
-        + disconnectMonitor.poll(nowNanos, epoch, finalStep);
+        + disconnectMonitor.poll(nowNanos, epoch, finalStep)
+        + (epoch == 0 ? 0 : bandMover.poll(nowNanos));
   }
 }

@@ -6,6 +6,7 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.StepBatch;
 import dev.novara.sequencer.control.InitialLimits;
+import dev.novara.sequencer.control.PriceBandMover;
 import dev.novara.sequencer.control.VenueStepSink;
 import dev.novara.sequencer.replication.BookUpdateQueue.Update;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
@@ -26,6 +27,7 @@ public final class RoundAgent implements Agent {
   private final PipelineQueues queues;
 
   private final InitialLimits initialLimits;
+  private final PriceBandMover bandMover;
   private final AtomicBoolean hasStopProgress = new AtomicBoolean();
 
   /** Is 0 on a standby. */
@@ -34,9 +36,13 @@ public final class RoundAgent implements Agent {
   private boolean isStopping;
 
   public RoundAgent(
-      OrderBook book, RoundEngine engine, PipelineQueues queues, InitialLimits initialLimits) {
+      OrderBook book,
+      RoundEngine engine,
+      PipelineQueues queues,
+      InitialLimits initialLimits,
+      PriceBandMover bandMover) {
     this.initialLimits = initialLimits;
-
+    this.bandMover = bandMover;
     this.book = book;
     this.engine = engine;
     this.queues = queues;
@@ -68,6 +74,7 @@ public final class RoundAgent implements Agent {
     if (engine.getDisconnectedFirm() < 0) {
       initialLimits.requestMissingLimit(epoch);
     }
+    bandMover.sampleBook(book);
     int workCount = engine.doWork();
     if (isStopping && workCount > 0) {
       hasStopProgress.setRelease(true);

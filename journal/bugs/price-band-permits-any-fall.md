@@ -1,0 +1,19 @@
+# The price band permitted any fall
+
+After a trade at 1000, a sell into a lone bid at 1 passed a band of 10%, because the band also followed the best opposite price.
+A buy from a lone ask at 1 passed too, and so did a series of trades that each moved the reference by one band.
+
+| Option | Outcome |
+|---|---|
+| The band around the last trade only | A series of trades still reaches any price at once, and a real gap stops trading. |
+| The book reads each step's time | The UTC time is assigned after matching, so the sequencer's book does not have it. |
+| A step in every interval | Grows an idle log. |
+| Reject quotes beyond the band | Breaks the documented rule that an order that would not trade passes. |
+| A fixed reference, and a logged move when the quotes require one | Chosen, and the only one built. Readers need no clock. |
+
+`set_price_band` replaces the step that set the limit, so a new cluster's step numbers do not change. It holds the interval, so that
+`replay` can turn off its own sequencer's moves.
+
+Costs: a lone quote that stands for minutes still draws the reference to itself. A best quote outside the band blocks the orders that
+cross it until the reference arrives or the operator cancels it. The interval is measured on the monotonic clock, from which logged times derive;
+while those run at half speed after a backward jump of UTC, two moves can be 2.5 s of logged time apart.

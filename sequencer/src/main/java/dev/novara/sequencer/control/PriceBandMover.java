@@ -1,0 +1,82 @@
+package dev.novara.sequencer.control;
+
+import dev.novara.book.OrderBook;
+import dev.novara.book.VenueControls;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Logs {@link ControlKind#MOVE_PRICE_BAND} once all samples of the book in one interval require a
+ * move in the same direction. Each move and each epoch restarts the interval. The round thread
+ * calls {@link #sampleBook}, and the replication thread the other methods.
+ */
+public final class PriceBandMover {
+  private static final long SAMPLE_INTERVAL_NANOS = 100_000_000;
+
+  private final VenueControls controls;
+  private final ControlSubmitter submitter;
+
+  /** While it is true, the round thread owns the two sampled fields. */
+  private volatile boolean isSampleRequested;
+
+  private int sampledReferencePrice;
+  private int sampledDistance;
+
+  private long requestNanos;
+
+  /** The sign of all sampled distances since {@link #directionStartNanos}. */
+  private int direction;
+
+  private long directionStartNanos;
+  private boolean isMoveOpen;
+
+  /** Whether the last sample was requested after the last move and the start of the epoch. */
+  private boolean isSampleCurrent;
+
+  PriceBandMover(VenueControls controls, ControlSubmitter submitter) {
+    this.controls = controls;
+    this.submitter = submitter;
+  }
+
+  /** Samples {@code book} if a sample is requested. Call it between rounds. */
+  public void sampleBook(OrderBook book) {
+    if (isSampleRequested) {
+      sampledReferencePrice = book.getBandReferencePrice();
+      sampledDistance = controls.isHalted() ? 0 : book.findBandMove();
+      isSampleRequested = false;
+    }
+  }
+
+  /** Returns the count of submitted steps. */
+  int poll(long nowNanos) {
+    if (isMoveOpen
+        || (isSampleCurrent && nowNanos - requestNanos < SAMPLE_INTERVAL_NANOS)
+        || isSampleRequested) {
+      return 0;
+    }
+    int newDirection = isSampleCurrent ? Integer.signum(sampledDistance) : 0;
+    if (newDirection != direction) {
+      direction = newDirection;
+      directionStartNanos = nowNanos;
+    }
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(controls.getBandIntervalMillis());
+    if (direction != 0 && intervalNanos > 0 && nowNanos - directionStartNanos >= intervalNanos) {
+      int price = sampledReferencePrice + sampledDistance;
+      var move = new ControlStep(ControlKind.MOVE_PRICE_BAND, 0, 0, price);
+      if (submitter.trySubmit(move, (_, _) -> reset())) {
+        isMoveOpen = true;
+        return 1;
+      }
+    }
+    requestNanos = nowNanos;
+    isSampleCurrent = true;
+    isSampleRequested = true;
+    return 0;
+  }
+
+  void reset() {
+    isMoveOpen = false;
+    isSampleCurrent = false;
+  }
+}
