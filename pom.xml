@@ -27,10 +27,20 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- The JVMs that run the test classes of one module. bin/test raises it on a large host. -->
-    <test.fork.count>1</test.fork.count>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
   </properties>
+
+  <dependencyManagement>
+    <dependencies>
+      <dependency>
+        <groupId>org.junit</groupId>
+        <artifactId>junit-bom</artifactId>
+        <version>5.14.4</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
 
   <dependencies>
     <dependency>
@@ -41,7 +51,11 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>5.14.4</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -55,13 +69,6 @@
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>
       <scope>test</scope>
-      <exclusions>
-        <!-- Surefire supplies the launcher that matches the version of JUnit. -->
-        <exclusion>
-          <groupId>org.junit.platform</groupId>
-          <artifactId>junit-platform-launcher</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>net.jqwik</groupId>
@@ -100,22 +107,18 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</argLine>
-          <forkCount>${test.fork.count}</forkCount>
+          <argLine>@${maven.multiModuleProjectDirectory}/.mvn/test.options</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- A test that ignores the interrupt of its timeout, or a jqwik property, ends with its JVM. -->
           <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
-          <properties>
-            <configurationParameters>
-              junit.jupiter.execution.timeout.default = 5 m
-              junit.jupiter.execution.timeout.threaddump.enabled = true
-              jqwik.database =
-            </configurationParameters>
-          </properties>
           <systemPropertyVariables>
             <novara.home>${maven.multiModuleProjectDirectory}</novara.home>
           </systemPropertyVariables>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
       </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>

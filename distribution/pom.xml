@@ -58,13 +58,6 @@
 
   <build>
     <plugins>
-      <!-- A spinning cluster needs the CPUs for itself. This module is built after all that start one. -->
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>1</forkCount>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.7.1</version>
