@@ -85,6 +85,7 @@ final class BenchLauncher {
     var clusterOptions =
         new LocalClusterOptions(workload.createVenueSettings(), layout)
             .setBoundNanos(isBoundKept ? boundNanos : layout.getBoundNanos())
+            .setLimits(LimitCheck.createUnreachedLimits(workload))
             .setCommitTraceEnabled(true)
             .setServerCommands(FaultServers.selectCommands(faults))
             .setSnapshotIntervalSteps(resources.snapshotIntervalSteps())

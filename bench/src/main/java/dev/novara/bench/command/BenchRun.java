@@ -251,6 +251,7 @@ final class BenchRun implements AutoCloseable {
         notes,
         observer.getElectionCount(),
         observer.getMaxFlushMicros(),
+        observer.getStealShare(),
         calculator.listFaults(),
         observer.listMemory(),
         observer.getCounters(),

@@ -6,10 +6,34 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.feed.ControlState;
+import java.util.EnumMap;
+import java.util.Map;
 
-/** Refuses a cluster whose controls would reject the workload instead of matching it. */
+/** Makes sure that a cluster's controls match the workload instead of rejecting it. */
 final class LimitCheck {
+  /** No order of a workload trades further from the mid, in mean passive distances. */
+  private static final int MAX_TRADE_DISTANCE = 16;
+
   private LimitCheck() {}
+
+  /** Returns limits that the venue must check, and that no request of {@code workload} reaches. */
+  static Map<VenueLimit, Long> createUnreachedLimits(Workload workload) {
+    Map<VenueLimit, Long> limits = new EnumMap<>(VenueLimit.class);
+    for (VenueLimit limit : VenueLimit.values()) {
+      limits.put(limit, limit.getMaxValue());
+    }
+    limits.put(VenueLimit.MIN_PRICE, 1L);
+    limits.put(VenueLimit.BOOK_RESERVE_PERCENT, 1L);
+    Workload.Book book = workload.book();
+    double maxDistance =
+        Math.abs(book.driftTicksPerSecond()) * (double) workload.getDurationNanos() / 1e9
+            + MAX_TRADE_DISTANCE * book.priceSpreadTicks();
+    // Even the widest band ends at twice the first trade's price, and would reject these orders.
+    if (workload.mix().unfillableFok() > 0 || 3 * maxDistance > book.midPrice()) {
+      limits.remove(VenueLimit.PRICE_BAND_BPS);
+    }
+    return limits;
+  }
 
   static void checkCluster(ClusterConfig config, Workload workload) {
     try (FeedQueries queries = ReplicaProbe.createQueries(config)) {

@@ -6,6 +6,7 @@ import dev.novara.bench.report.RunMonitor;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.platform.process.Counters;
+import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.runtime.IdleMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,9 +23,12 @@ final class RunObserver {
   private final RunMonitor monitor;
   private final List<RecordingRing> laneRings;
   private final Map<String, Map<String, Long>> counters = new LinkedHashMap<>();
+  private final List<Integer> allowedCpus = CpuAffinity.getAllowedCpus();
   private final List<String> exitDescriptions = new ArrayList<>();
   private Map<String, Long> startBytes = Map.of();
   private Map<String, Long> endBytes = Map.of();
+  private CpuTimes startTimes = new CpuTimes(0, 0);
+  private double stealShare;
   private long startLostCount;
   private int startEpochCount;
   private int electionCount;
@@ -44,9 +48,11 @@ final class RunObserver {
     startEpochCount = monitor.readEpochCount();
     startLostCount = monitor.getCommits().getLostCount();
     startBytes = readResidentBytes();
+    startTimes = CpuTimes.readTimes(allowedCpus);
   }
 
   void observeEnd() {
+    stealShare = CpuTimes.readTimes(allowedCpus).computeStealShareSince(startTimes);
     endBytes = readResidentBytes();
   }
 
@@ -64,6 +70,10 @@ final class RunObserver {
               process ->
                   exitDescriptions.add("a process failed by itself: " + process.describeExit()));
     }
+  }
+
+  double getStealShare() {
+    return stealShare;
   }
 
   int getElectionCount() {

@@ -41,6 +41,7 @@ public record Metrics(
     double finalityMaxUs,
     long lateFinality,
     List<Double> laneBusyShare,
+    double quietLaneBusyShare,
     double cancelBusyShare,
     double orderBusyShare,
     double cancelShare,

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class MetricsCalculator {
   private static final int PERCENTILES_PER_DECADE = 8;
 
+  /** A lane is quiet if it offers fewer requests per second. */
+  private static final double QUIET_LANE_RATE = 300_000;
+
   private final RunStatistics statistics;
   private final RunStatistics.Settings settings;
   private final List<Phase> phases;
@@ -153,6 +156,7 @@ public final class MetricsCalculator {
         IntStream.range(0, settings.laneCount())
             .mapToObj(lane -> computeShare(sum.shedByLane[lane], sum.offeredByLane[lane]))
             .toList(),
+        computeQuietLaneBusyShare(sum, seconds),
         computeShare(sum.shedCancelCount, sum.offeredCancelCount),
         computeShare(shed - sum.shedCancelCount, offered - sum.offeredCancelCount),
         computeShare(sum.offeredCancelCount, offered),
@@ -160,6 +164,18 @@ public final class MetricsCalculator {
         computeBytesPerStep(sum),
         findDepth(toPhase),
         Arrays.stream(maxUnfinalizedSteps, fromPhase, toPhase).max().orElseThrow());
+  }
+
+  private static double computeQuietLaneBusyShare(PhaseStatistics sum, double seconds) {
+    long offeredCount = 0;
+    long shedCount = 0;
+    for (int lane = 0; lane < sum.offeredByLane.length; lane++) {
+      if ((double) sum.offeredByLane[lane] < QUIET_LANE_RATE * seconds) {
+        offeredCount += sum.offeredByLane[lane];
+        shedCount += sum.shedByLane[lane];
+      }
+    }
+    return computeShare(shedCount, offeredCount);
   }
 
   private PhaseStatistics sumPhases(int fromPhase, int toPhase) {

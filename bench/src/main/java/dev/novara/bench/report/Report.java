@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param notes the ways in which this run measured or checked less than a standard one
  * @param elections the epochs that began after the start of the first phase
  * @param flushMaxUs the longest flush of a running replica, if their counters are readable
+ * @param stealShare of the time of the CPUs that the run could use, during the phases
  */
 public record Report(
     String workload,
@@ -20,6 +21,7 @@ public record Report(
     List<String> notes,
     int elections,
     @Nullable Double flushMaxUs,
+    double stealShare,
     List<FaultEntry> faults,
     List<ProcessMemory> processes,
     Map<String, Map<String, Long>> counters,

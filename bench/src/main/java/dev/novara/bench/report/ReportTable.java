@@ -28,6 +28,7 @@ final class ReportTable {
           new Row("BUSY or refused", metrics -> formatShare(metrics.busyShare())),
           new Row("  of cancels", metrics -> formatShare(metrics.cancelBusyShare())),
           new Row("  of orders", metrics -> formatShare(metrics.orderBusyShare())),
+          new Row("  of quiet lanes", metrics -> formatShare(metrics.quietLaneBusyShare())),
           new Row("late responses", metrics -> formatCount(metrics.lateResponses())),
           new Row("  host freeze", metrics -> formatCount(metrics.lateHostFreeze())),
           new Row("  sender stall", metrics -> formatCount(metrics.lateSenderStall())),
@@ -105,14 +106,15 @@ final class ReportTable {
     Metrics totals = report.totals();
     List<String> lines = new ArrayList<>();
     lines.add(
-        "Bounds: response %s, finality %s. Elections: %d. Longest flush: %s."
+        "Bounds: response %s, finality %s. Elections: %d. Longest flush: %s. Steal time: %s."
             .formatted(
                 formatNanos((double) totals.boundUs() * 1e3),
                 formatNanos((double) totals.finalityBoundUs() * 1e3),
                 report.elections(),
                 Optional.ofNullable(report.flushMaxUs())
                     .map(micros -> formatNanos(micros * 1e3))
-                    .orElse("unknown")));
+                    .orElse("unknown"),
+                formatShare(report.stealShare())));
     report.processes().stream()
         .filter(process -> process.residentStartBytes() > 0)
         .max(

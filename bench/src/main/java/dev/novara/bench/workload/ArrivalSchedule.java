@@ -53,8 +53,10 @@ public final class ArrivalSchedule {
     burstRemainder = burstSize;
     burstGapNanos = 1e9 / burst.rate();
     burstPeriodNanos = burst.periodMicros() * 1e3;
-    burstStart = 0;
-    nextBurstArrival = burstSize > 0 && burst.lanes().contains(lane) ? 0 : NEVER;
+    // The lanes' arrivals are spread over one gap, so that the whole burst is uniform.
+    int burstLaneIndex = burst.lanes().indexOf(lane);
+    burstStart = burstGapNanos * burstLaneIndex / burst.lanes().size();
+    nextBurstArrival = burstSize > 0 && burstLaneIndex >= 0 ? burstStart : NEVER;
 
     sweepPeriodNanos = phase.sweep().periodMillis() * 1e6;
     nextSweep = lane == 0 && phase.sweep().makerCount() > 0 ? sweepPeriodNanos / 2 : NEVER;

@@ -61,7 +61,7 @@ class BenchCommandTest {
           finalized revoked goodput_per_s bound_us response_p50_ns response_p99_ns response_max_ns
           late_responses late_host_freeze late_sender_stall late_other observed_p50_ns
           observed_p99_ns observed_max_ns finality_p50_us finality_p99_us finality_max_us
-          late_finality lane_busy_share cancel_busy_share order_busy_share failover_ms
+          late_finality lane_busy_share quiet_lane_busy_share cancel_busy_share order_busy_share failover_ms
           bytes_per_step final_depth max_unfinalized_steps"""
               .split("\\s", -1));
 

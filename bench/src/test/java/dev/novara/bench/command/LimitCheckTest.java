@@ -1,5 +1,6 @@
 package dev.novara.bench.command;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,9 +15,7 @@ import org.junit.jupiter.api.Test;
 class LimitCheckTest {
   @Test
   void refusesOnlyAWorkloadAboveAFirmsRateLimit() {
-    Workload workload =
-        WorkloadFile.readWorkload(
-            JvmRole.getInstallationDirectory().resolve("workloads/open.toml"));
+    Workload workload = readWorkload("open");
     var state =
         new ControlState(
             1,
@@ -28,5 +27,21 @@ class LimitCheckTest {
         .hasMessageContainingAll("firm 0", "max_request_rate is 1000000");
     assertThatCode(() -> LimitCheck.checkState(state, workload.scaleRates(0.01)))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aFreshClusterLacksOnlyABandThatWouldRejectOrders() {
+    for (String name : List.of("open", "wide_prices", "deep_book")) {
+      assertThat(LimitCheck.createUnreachedLimits(readWorkload(name)))
+          .containsOnlyKeys(VenueLimit.values());
+    }
+    assertThat(LimitCheck.createUnreachedLimits(readWorkload("unfillable_fok")))
+        .hasSize(VenueLimit.values().length - 1)
+        .doesNotContainKey(VenueLimit.PRICE_BAND_BPS);
+  }
+
+  private static Workload readWorkload(String name) {
+    return WorkloadFile.readWorkload(
+        JvmRole.getInstallationDirectory().resolve("workloads/" + name + ".toml"));
   }
 }

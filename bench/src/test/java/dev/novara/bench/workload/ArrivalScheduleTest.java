@@ -60,6 +60,15 @@ class ArrivalScheduleTest {
   }
 
   @Test
+  void theLanesOfABurstTakeTurns() {
+    var phase =
+        new Phase(1000, 0, Arrivals.POISSON, new Burst(List.of(2, 0), 4, 5e5, 6), Sweep.NONE);
+
+    assertThat(countArrivals(phase, 2, 1000, 8)).containsExactly(1, 0, 1, 0, 0, 0, 1, 0);
+    assertThat(countArrivals(phase, 0, 1000, 8)).containsExactly(0, 1, 0, 1, 0, 0, 0, 1);
+  }
+
+  @Test
   void sweepsArriveOncePerPeriodOnLaneZero() {
     var phase = new Phase(1000, 0, Arrivals.POISSON, Burst.NONE, new Sweep(100, 250));
     ArrivalSchedule schedule = startSchedule(phase, 0);
