@@ -48,8 +48,17 @@ public record ClusterConfig(
   public static final long DEFAULT_SNAPSHOT_INTERVAL_STEPS = 200_000_000;
   public static final boolean DEFAULT_FREEZE_FORECAST = true;
 
-  /** One of the {@link Limits#REPLICA_COUNT} replicas. All its threads share {@code cpus}. */
-  public record Replica(String host, int port, int feedPort, Path directory, List<Integer> cpus) {
+  /**
+   * One of the {@link Limits#REPLICA_COUNT} replicas. All its threads share {@code cpus}.
+   *
+   * @param writeUnitBytes the write unit of its disk, unless the device reports a larger one
+   */
+  public record Replica(
+      String host, int port, int feedPort, Path directory, List<Integer> cpus, int writeUnitBytes) {
+    public Replica(String host, int port, int feedPort, Path directory, List<Integer> cpus) {
+      this(host, port, feedPort, directory, cpus, Limits.MIN_WRITE_UNIT_BYTES);
+    }
+
     /** Resolves {@code host}. The result is unresolved if the lookup fails. */
     public InetSocketAddress getAddress() {
       return new InetSocketAddress(host, port);

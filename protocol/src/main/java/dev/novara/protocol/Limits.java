@@ -10,6 +10,12 @@ public final class Limits {
   public static final int REPLICA_COUNT = 5;
   public static final int QUORUM_SIZE = 3;
 
+  /** The smallest write unit that a replica assumes, because a device need not report its own. */
+  public static final int MIN_WRITE_UNIT_BYTES = 16 << 10;
+
+  /** A flush group stores its count of gap pages in one byte. */
+  public static final int MAX_WRITE_UNIT_BYTES = 1 << 20;
+
   /** Sequencer processes on one lane directory. The decision word names one in two bits. */
   public static final int MAX_SEATS = 3;
 

@@ -3,6 +3,7 @@ package dev.novara.replica;
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.warmup.ElectionWarmUp;
+import dev.novara.platform.file.BlockDevices;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.protocol.ClusterConfig;
@@ -23,6 +24,7 @@ import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.disk.Disk;
 import dev.novara.replica.storage.disk.FileSystemDisk;
+import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
@@ -58,8 +60,9 @@ public final class ReplicaProcess implements AutoCloseable {
     var identity = new ReplicaIdentity(keys.getClusterId(), index, config.venue());
     var fileSystemDisk = new FileSystemDisk(config.replicas().get(index).directory());
     Disk disk = diskDecorator.apply(fileSystemDisk);
+    StorageSettings settings = selectStorageSettings(config.replicas().get(index));
     ReplicaDirectory directory =
-        resources.add(ReplicaDirectory.open(disk, identity, StorageSettings.DEFAULT, clock));
+        resources.add(ReplicaDirectory.open(disk, identity, settings, clock));
     fileSystemDisk.createSpareArchive();
     Counters counters = Counters.create(config.getCountersPath("replica" + index));
     AsyncEventLog eventLog = resources.add(new AsyncEventLog(ReplicaProcess.class));
@@ -92,6 +95,20 @@ public final class ReplicaProcess implements AutoCloseable {
     // The name gives it the applier's low priority.
     Thread.ofPlatform().name("applier-warm-up").daemon().start(() -> warmUp(config));
     counters.markReady();
+  }
+
+  private static StorageSettings selectStorageSettings(ClusterConfig.Replica replica) {
+    long deviceUnitBytes = BlockDevices.readWriteUnitBytes(replica.directory());
+    StorageSettings settings =
+        StorageSettings.DEFAULT.raiseWriteUnit(Math.max(deviceUnitBytes, replica.writeUnitBytes()));
+    if (!settings.equals(StorageSettings.DEFAULT)) {
+      System.getLogger(ReplicaProcess.class.getName())
+          .log(
+              deviceUnitBytes > settings.writeUnitBytes() ? Level.WARNING : Level.INFO,
+              "the log uses a write unit of %d bytes, and its device reports %d"
+                  .formatted(settings.writeUnitBytes(), deviceUnitBytes));
+    }
+    return settings;
   }
 
   private static void warmUp(ClusterConfig config) {

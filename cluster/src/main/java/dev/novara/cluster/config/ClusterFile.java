@@ -122,16 +122,31 @@ public final class ClusterFile {
   }
 
   record Replica(
-      String host, int port, int feedPort, Path directory, @Nullable List<Integer> cpus) {
+      String host,
+      int port,
+      int feedPort,
+      Path directory,
+      @Nullable List<Integer> cpus,
+      @Nullable Integer writeUnitKib) {
     Replica {
       checkRange("port", port, 1, MAX_PORT);
       checkRange("feed_port", feedPort, 1, MAX_PORT);
+      checkRange(
+          "write_unit_kib",
+          writeUnitKib,
+          Limits.MIN_WRITE_UNIT_BYTES >> 10,
+          Limits.MAX_WRITE_UNIT_BYTES >> 10);
       checkCpus("cpus", cpus);
     }
 
     ClusterConfig.Replica createConfig() {
       return new ClusterConfig.Replica(
-          host, port, feedPort, directory, requireNonNullElse(cpus, List.of()));
+          host,
+          port,
+          feedPort,
+          directory,
+          requireNonNullElse(cpus, List.of()),
+          writeUnitKib == null ? Limits.MIN_WRITE_UNIT_BYTES : writeUnitKib << 10);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.novara.cluster.command.EnumNames;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueLimit;
 import java.io.IOException;
@@ -81,6 +82,9 @@ public final class ClusterFileWriter {
       appendEntry("feed_port", replica.feedPort());
       appendEntry("directory", replica.directory());
       appendEntry("cpus", replica.cpus());
+      if (replica.writeUnitBytes() > Limits.MIN_WRITE_UNIT_BYTES) {
+        appendEntry("write_unit_kib", replica.writeUnitBytes() >> 10);
+      }
     }
     for (ClusterConfig.Sequencer sequencer : config.sequencers()) {
       text.append("\n[[sequencer]]\n");

@@ -64,6 +64,18 @@ class ClusterFileTest {
   }
 
   @Test
+  void readsTheWriteUnitOfEachReplica() throws IOException {
+    String entry = "write_unit_kib = %d\nfeed_port =";
+    assertThat(
+            readVariant(text -> text.replaceFirst("feed_port =", entry.formatted(64))).replicas())
+        .extracting(ClusterConfig.Replica::writeUnitBytes)
+        .startsWith(64 << 10, 16 << 10);
+    assertThatThrownBy(
+            () -> readVariant(text -> text.replace("feed_port =", entry.formatted(2048))))
+        .hasMessageContaining("write_unit_kib must be from 16 to 1024");
+  }
+
+  @Test
   void givesEachLaneToOneGatewayAtMost() throws IOException {
     String table =
         """

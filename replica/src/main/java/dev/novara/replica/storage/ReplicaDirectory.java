@@ -132,7 +132,7 @@ public final class ReplicaDirectory implements AutoCloseable {
           SegmentChain.findFinalBlockIndex(disk, segments.subList(0, recovery.intactCount()));
 
       snapshots.deleteInvalidFiles(snapshotBlockIndex);
-      var metadata = new ReplicaMetadata(disk, stored);
+      var metadata = new ReplicaMetadata(disk, stored, settings.getWriteGapBytes());
       resources.push(metadata::closeFile);
       metadata.flushFile();
       if (report.outcome() == Outcome.DAMAGED || !stored.isRedundant()) {

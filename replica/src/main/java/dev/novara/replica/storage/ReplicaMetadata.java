@@ -2,6 +2,7 @@ package dev.novara.replica.storage;
 
 import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 
+import dev.novara.protocol.Limits;
 import dev.novara.replica.storage.disk.Disk;
 import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.DiskFullException;
@@ -19,23 +20,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaMetadata {
   private static final int SLOT_BYTES = 2 * PAGE_BYTES;
-  private static final int SLOT_STRIDE_BYTES = SLOT_BYTES + Disk.WRITE_GAP_BYTES;
-  private static final int FILE_BYTES = SLOT_STRIDE_BYTES + SLOT_BYTES;
+  private static final int MIN_FILE_BYTES = 2 * SLOT_BYTES + Disk.WRITE_GAP_BYTES;
+  private static final int MAX_FILE_BYTES =
+      2 * SLOT_BYTES + 3 * (Limits.MAX_WRITE_UNIT_BYTES - PAGE_BYTES);
 
   /** The newest valid copy, its slot, and whether a second copy equals it. */
   public record StoredCopies(MetadataRecord newest, int slotIndex, boolean isRedundant) {}
 
   private final Disk.File file;
   private final PageBuffer buffer;
+  private final int marginBytes;
+  private final int slotStrideBytes;
   private volatile MetadataRecord current;
   private long lastRevision;
   private int nextSlotIndex;
   private @Nullable DiskFailureException failure;
 
-  ReplicaMetadata(Disk disk, StoredCopies stored) {
+  ReplicaMetadata(Disk disk, StoredCopies stored, int gapBytes) {
     buffer = new PageBuffer(disk, SLOT_BYTES);
-    if (!hasGap(disk)) {
-      stored = createFile(disk, stored.newest);
+    // Margins keep other files out of the slots' units. The smallest unit keeps the layout of
+    // 0.5.0.
+    marginBytes = gapBytes > Disk.WRITE_GAP_BYTES ? gapBytes : 0;
+    slotStrideBytes = SLOT_BYTES + Math.max(Disk.WRITE_GAP_BYTES, gapBytes);
+    int fileBytes = 2 * marginBytes + slotStrideBytes + SLOT_BYTES;
+    // An earlier release, or a start with another write unit, left another gap.
+    if (readFileSize(disk) != fileBytes) {
+      stored = createFile(disk, stored.newest, fileBytes, marginBytes);
     }
     file = disk.open(FileNames.METADATA, Disk.Mode.WRITE);
     current = stored.newest;
@@ -48,17 +58,23 @@ public final class ReplicaMetadata {
     if (!disk.listFiles().contains(FileNames.METADATA)) {
       return null;
     }
-    var buffer = new PageBuffer(disk, FILE_BYTES);
-    try (Disk.File file = disk.open(FileNames.METADATA, Disk.Mode.READ)) {
-      buffer.read(file, 0, FILE_BYTES);
+    try (var buffer = new PageBuffer(disk, 0);
+        Disk.File file = disk.open(FileNames.METADATA, Disk.Mode.READ)) {
+      int fileBytes =
+          PageBuffer.alignToPage(Math.clamp(file.getSize(), MIN_FILE_BYTES, MAX_FILE_BYTES));
+      buffer.read(file, 0, fileBytes);
+      return decodeCopies(buffer, fileBytes);
     }
+  }
+
+  private static @Nullable StoredCopies decodeCopies(PageBuffer buffer, int fileBytes) {
     StoredCopies stored = null;
-    for (int offset = 0; offset < FILE_BYTES; offset += PAGE_BYTES) {
+    for (int offset = 0; offset < fileBytes; offset += PAGE_BYTES) {
       MetadataRecord copy = MetadataRecord.decode(buffer.getBytes(), offset);
       if (copy != null && (stored == null || copy.revision() >= stored.newest.revision())) {
         stored =
             new StoredCopies(
-                copy, offset < SLOT_BYTES ? 0 : 1, stored != null && copy.equals(stored.newest));
+                copy, offset < fileBytes / 2 ? 0 : 1, stored != null && copy.equals(stored.newest));
       }
     }
     return stored;
@@ -70,12 +86,21 @@ public final class ReplicaMetadata {
   }
 
   public static StoredCopies createFile(Disk disk, MetadataRecord initial) {
-    var buffer = new PageBuffer(disk, FILE_BYTES);
+    return createFile(disk, initial, MIN_FILE_BYTES, 0);
+  }
+
+  private static StoredCopies createFile(
+      Disk disk, MetadataRecord initial, int fileBytes, int marginBytes) {
+    var buffer = new PageBuffer(disk, fileBytes);
     encodeSlot(initial, buffer);
+    if (marginBytes > 0) {
+      buffer.getBytes().putBytes(marginBytes, buffer.getBytes(), 0, SLOT_BYTES);
+      buffer.getBytes().setMemory(0, SLOT_BYTES, (byte) 0);
+    }
     String temporaryName = FileNames.METADATA + FileNames.TEMPORARY_SUFFIX;
     disk.delete(temporaryName);
     try (Disk.File file = disk.open(temporaryName, Disk.Mode.CREATE)) {
-      buffer.write(file, 0, FILE_BYTES);
+      buffer.write(file, 0, fileBytes);
       file.flush();
     }
     disk.rename(temporaryName, FileNames.METADATA);
@@ -134,10 +159,9 @@ public final class ReplicaMetadata {
     file.close();
   }
 
-  /** In an earlier file, the second slot directly follows the first. */
-  private static boolean hasGap(Disk disk) {
+  private static long readFileSize(Disk disk) {
     try (Disk.File file = disk.open(FileNames.METADATA, Disk.Mode.READ)) {
-      return file.getSize() >= FILE_BYTES;
+      return file.getSize();
     }
   }
 
@@ -156,7 +180,7 @@ public final class ReplicaMetadata {
             ++lastRevision, current.identity(), epoch, candidateId, isEmpty, hasLog, bounds);
     encodeSlot(updated, buffer);
     try {
-      buffer.write(file, (long) nextSlotIndex * SLOT_STRIDE_BYTES, SLOT_BYTES);
+      buffer.write(file, marginBytes + (long) nextSlotIndex * slotStrideBytes, SLOT_BYTES);
       file.flush();
     } catch (DiskFailureException exception) {
       failure = exception;

@@ -42,6 +42,22 @@ class CrashRecoveryTest {
   }
 
   @Test
+  void keepsAcknowledgedStateAcrossCrashesWithALargeWriteUnit() throws Exception {
+    var settings = new StorageSettings(128 << 10, 8 << 10, 128 << 10, 0, 32 << 10);
+    for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
+      var random = new SplittableRandom(seed);
+      SimulatedDisk disk = BlockChain.createFormattedDisk(seed);
+      var workload = new StorageWorkload(disk, disk, seed, settings);
+      for (int crash = 0; crash < 30; crash++) {
+        disk.crashAfter(random.nextInt(random.nextBoolean() ? 15 : 80));
+        runUntilCrash(workload);
+        endProcess(disk, random.nextBoolean());
+      }
+      workload.recover();
+    }
+  }
+
+  @Test
   void resumesAfterFullDiskAtEveryOperation() throws Exception {
     int diskFullCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {

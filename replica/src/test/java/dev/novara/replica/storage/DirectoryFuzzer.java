@@ -26,13 +26,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A Jazzer target for segments, metadata and snapshots. The input is a list of five-byte edits to
- * the stored fixture. The directory is then refused, or it recovers to a log that reads back and
- * grows.
+ * the stored fixture or, if bytes remain after the edits, to a directory with a write unit of 32
+ * KiB. The directory is then refused, or it recovers to a log that reads back and grows.
  */
 public final class DirectoryFuzzer {
   private static final int EDIT_BYTES = 5;
   private static final SortedMap<String, byte[]> FIXTURE = StoredBytes.readFixture();
-  private static final List<String> NAMES = List.copyOf(FIXTURE.keySet());
+  private static final SortedMap<String, byte[]> LARGE_UNIT_FILES = createLargeUnitFiles();
 
   private DirectoryFuzzer() {}
 
@@ -95,11 +95,25 @@ public final class DirectoryFuzzer {
     }
   }
 
+  private static SortedMap<String, byte[]> createLargeUnitFiles() {
+    SimulatedDisk disk = BlockChain.createFormattedDisk(1);
+    var settings = new StorageSettings(96 << 10, 8 << 10, 128 << 10, 0, 32 << 10);
+    try (ReplicaDirectory directory = BlockChain.openDirectory(disk, settings)) {
+      new BlockChain(1).appendGroups(directory, 4);
+      return StoredBytes.readFiles(disk);
+    } catch (Exception exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
   private static Map<String, byte[]> applyEdits(byte[] input) {
     var files = new TreeMap<String, byte[]>();
-    FIXTURE.forEach((name, content) -> files.put(name, content.clone()));
+    SortedMap<String, byte[]> original =
+        input.length % EDIT_BYTES == 0 ? FIXTURE : LARGE_UNIT_FILES;
+    List<String> names = List.copyOf(original.keySet());
+    original.forEach((name, content) -> files.put(name, content.clone()));
     for (int edit = 0; edit + EDIT_BYTES <= input.length; edit += EDIT_BYTES) {
-      String name = NAMES.get(Byte.toUnsignedInt(input[edit + 1]) % NAMES.size());
+      String name = names.get(Byte.toUnsignedInt(input[edit + 1]) % names.size());
       byte[] content = files.get(name);
       if (content == null || content.length == 0) {
         continue;

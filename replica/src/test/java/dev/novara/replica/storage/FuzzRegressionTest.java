@@ -66,4 +66,21 @@ class FuzzRegressionTest {
     }
     assertThat(outcomes).contains(Outcome.values());
   }
+
+  @Test
+  void directoryTargetSurvivesEditsToStoredGaps() {
+    var outcomes = new HashSet<Outcome>();
+    for (int run = 0; run < 1000; run++) {
+      byte[] input = new byte[5 * random.nextInt(1, 5) + 1];
+      random.nextBytes(input);
+      if (run % 2 == 0) {
+        // Sets the gap of a group that starts at a multiple of 8 pages, and updates its checksum.
+        input[0] = -1;
+        input[2] &= 0x18;
+        input[3] = 59;
+      }
+      outcomes.add(DirectoryFuzzer.checkDirectory(input));
+    }
+    assertThat(outcomes).contains(Outcome.INTACT, Outcome.DAMAGED);
+  }
 }

@@ -34,14 +34,21 @@ final class StorageWorkload {
   private int diskFullCount;
 
   StorageWorkload(SimulatedDisk simulatedDisk, Disk disk, long seed) {
+    this(
+        simulatedDisk,
+        disk,
+        seed,
+        seed % 2 == 0
+            ? BlockChain.SETTINGS
+            : new StorageSettings(48 << 10, 8 << 10, 64 << 10, 0, 16 << 10));
+  }
+
+  StorageWorkload(SimulatedDisk simulatedDisk, Disk disk, long seed, StorageSettings settings) {
     this.simulatedDisk = simulatedDisk;
     this.disk = disk;
     random = new SplittableRandom(seed);
     chain = new BlockChain(seed);
-    settings =
-        seed % 2 == 0
-            ? BlockChain.SETTINGS
-            : new StorageSettings(48 << 10, 8 << 10, 64 << 10, 0, true);
+    this.settings = settings;
   }
 
   int getDiskFullCount() {

@@ -71,7 +71,8 @@ public final class StoredBytes {
     var buffer = new UnsafeBuffer(content);
     for (int page = 0; page < content.length; page += PAGE_BYTES) {
       if (content[page + 6] == 'G') {
-        int blocksEnd = page + GROUP_HEADER_BYTES + getInt(buffer, page + 56);
+        int lengthMask = content[page + 7] == 4 ? 0xFFFFFF : -1;
+        int blocksEnd = page + GROUP_HEADER_BYTES + (getInt(buffer, page + 56) & lengthMask);
         int block = page + GROUP_HEADER_BYTES;
         while (block < Math.min(blocksEnd, content.length - 8)
             && updateChecksum(buffer, block, block + 4, getInt(buffer, block + 4) - 4)) {

@@ -1,5 +1,6 @@
 package dev.novara.replica.storage.disk;
 
+import dev.novara.protocol.Limits;
 import dev.novara.replica.storage.StoredFile;
 import dev.novara.replica.storage.archive.ArchiveFailureException;
 import java.nio.ByteBuffer;
@@ -16,11 +17,11 @@ public interface Disk {
   int PAGE_BYTES = 4096;
 
   /**
-   * An interrupted write can invalidate the whole 16 KiB unit of the device that it falls in. With
-   * this many written zeros before it, that unit holds no flushed data, however the file is
-   * aligned.
+   * An interrupted write can invalidate the whole write unit of the device that it falls in. After
+   * a gap of written zeros that is one page shorter than the unit, that unit holds no flushed data,
+   * however the file is aligned. This is the gap of the smallest unit.
    */
-  int WRITE_GAP_BYTES = 3 * PAGE_BYTES;
+  int WRITE_GAP_BYTES = Limits.MIN_WRITE_UNIT_BYTES - PAGE_BYTES;
 
   /** How {@link #open} treats a file. */
   enum Mode {

@@ -28,7 +28,7 @@ public final class RecordFrame {
   /** The code is the stored type. */
   public enum Type {
     METADATA('M', "replica metadata", 3),
-    GROUP('G', "log segment", GroupHeader.GAP_VERSION),
+    GROUP('G', "log segment", GroupHeader.STORED_GAP_VERSION),
     SNAPSHOT('S', "snapshot", VERSION),
     MANIFEST('B', "backup manifest", 3);
 

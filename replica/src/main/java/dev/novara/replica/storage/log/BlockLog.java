@@ -62,11 +62,13 @@ public final class BlockLog {
     cache = new GroupCache(disk, settings.cacheBytes());
     var compactor = new SegmentCompactor(disk, view, cache, settings.maxGroupBytes());
     maintenance = new SegmentMaintenance(disk, clock, chain.lastSequence(), compactor);
-    hasReserve = settings.hasWriteGaps();
-    SegmentReserve reserve = hasReserve ? new SegmentReserve(disk, settings.maxGroupBytes()) : null;
+    int gapBytes = settings.getWriteGapBytes();
+    hasReserve = gapBytes > 0;
+    SegmentReserve reserve =
+        hasReserve ? new SegmentReserve(disk, settings.maxGroupBytes(), gapBytes) : null;
     writer = new SegmentWriter(view, cache, maintenance, clock, settings.segmentBytes(), reserve);
-    openGroup = new FlushGroup(disk, settings.maxGroupBytes(), settings.hasWriteGaps());
-    sealedGroup = new FlushGroup(disk, settings.maxGroupBytes(), settings.hasWriteGaps());
+    openGroup = new FlushGroup(disk, settings.maxGroupBytes(), gapBytes);
+    sealedGroup = new FlushGroup(disk, settings.maxGroupBytes(), gapBytes);
     history = recovery.end().history();
     sealedStart = recovery.end();
     chain.unusedSequences().forEach(maintenance::scheduleDeletion);

@@ -11,11 +11,11 @@ import org.agrona.DirectBuffer;
 final class FlushGroup {
   private final PageBuffer buffer;
   private final int maxBlockBytes;
-  private final boolean hasWriteGap;
+  private final int gapBytes;
   private int blockBytes;
 
-  FlushGroup(Disk disk, int maxGroupBytes, boolean hasWriteGap) {
-    this.hasWriteGap = hasWriteGap;
+  FlushGroup(Disk disk, int maxGroupBytes, int gapBytes) {
+    this.gapBytes = gapBytes;
     buffer = new PageBuffer(disk, maxGroupBytes);
     maxBlockBytes = maxGroupBytes - GroupHeader.BYTES;
   }
@@ -55,8 +55,7 @@ final class FlushGroup {
 
   /** Returns the padded size. A checkpoint adds no page. */
   int computeLength(int prefixBytes) {
-    return PageBuffer.alignToPage(GroupHeader.BYTES + blockBytes + prefixBytes)
-        + (hasWriteGap ? Disk.WRITE_GAP_BYTES : 0);
+    return PageBuffer.alignToPage(GroupHeader.BYTES + blockBytes + prefixBytes) + gapBytes;
   }
 
   /** Writes the group, which follows {@code start}, and returns its padded size. */
@@ -79,7 +78,7 @@ final class FlushGroup {
       lastField = RecordFrame.computeChecksum(buffer.getBytes(), prefixOffset, prefixBytes);
     }
     new GroupHeader(
-            hasWriteGap ? GroupHeader.GAP_VERSION : RecordFrame.VERSION,
+            GroupHeader.selectVersion(gapBytes),
             segment.sequence(),
             segment.previousSequence(),
             segment.salt(),
@@ -87,6 +86,7 @@ final class FlushGroup {
             start.blockIndex() + 1,
             start.lastStep() + 1,
             blockBytes,
+            gapBytes,
             prefixBytes,
             lastField)
         .encode(buffer.getBytes());
@@ -97,7 +97,6 @@ final class FlushGroup {
           GroupCheckpoint.encode(
               start, history, segment.base(), buffer.getBytes(), length, paddingBytes);
     }
-    int gapBytes = hasWriteGap ? Disk.WRITE_GAP_BYTES : 0;
     buffer.ensureCapacity(length + gapBytes);
     buffer.getBytes().setMemory(length, gapBytes, (byte) 0);
     return buffer.write(file, position, length + gapBytes);

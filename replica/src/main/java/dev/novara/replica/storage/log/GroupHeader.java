@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * 32  i64  position in the file
  * 40  i64  first block index
  * 48  i64  first step
- * 56  u32  block bytes
+ * 56  u32  block bytes. In version 4: u24 block bytes, then u8 pages of the gap after the group.
  * 60  u32  prefix bytes
  * 64  u32  in the first group: CRC32C of the prefix. In a later group of version 2: how many of the
  *          blocks before it were not known to be final.
@@ -38,12 +38,18 @@ public record GroupHeader(
     long firstBlockIndex,
     long firstStep,
     int blockBytes,
+    int gapBytes,
     int prefixBytes,
     int prefixChecksumOrUnfinalizedCount) {
   public static final int BYTES = 68;
 
   /** Differs from version 2 only in the {@link Disk#WRITE_GAP_BYTES} that follow the last page. */
-  public static final int GAP_VERSION = 3;
+  private static final int FIXED_GAP_VERSION = 3;
+
+  /** Stores the size of its gap. */
+  public static final int STORED_GAP_VERSION = 4;
+
+  private static final int GAP_PAGES_SHIFT = 24;
 
   /** Bounds the blocks of a group. The prefix grows with the count of epochs. */
   public static final int MAX_PART_BYTES = 16 << 20;
@@ -57,16 +63,24 @@ public record GroupHeader(
     if (!RecordFrame.isIntact(buffer, offset, RecordFrame.Type.GROUP, BYTES)) {
       return null;
     }
+    int version = RecordFrame.getVersion(buffer, offset);
+    int blockBytes = buffer.getInt(offset + 56, LITTLE_ENDIAN);
+    int gapBytes = version == FIXED_GAP_VERSION ? Disk.WRITE_GAP_BYTES : 0;
+    if (version == STORED_GAP_VERSION) {
+      gapBytes = (blockBytes >>> GAP_PAGES_SHIFT) * Disk.PAGE_BYTES;
+      blockBytes &= (1 << GAP_PAGES_SHIFT) - 1;
+    }
     var header =
         new GroupHeader(
-            RecordFrame.getVersion(buffer, offset),
+            version,
             buffer.getLong(offset + 8, LITTLE_ENDIAN),
             buffer.getLong(offset + 16, LITTLE_ENDIAN),
             buffer.getLong(offset + 24, LITTLE_ENDIAN),
             buffer.getLong(offset + 32, LITTLE_ENDIAN),
             buffer.getLong(offset + 40, LITTLE_ENDIAN),
             buffer.getLong(offset + 48, LITTLE_ENDIAN),
-            buffer.getInt(offset + 56, LITTLE_ENDIAN),
+            blockBytes,
+            gapBytes,
             buffer.getInt(offset + 60, LITTLE_ENDIAN),
             buffer.getInt(offset + 64, LITTLE_ENDIAN));
     boolean isValid =
@@ -79,14 +93,24 @@ public record GroupHeader(
     return isValid ? header : null;
   }
 
+  /** Returns the oldest version that can describe a gap of {@code gapBytes}. */
+  static int selectVersion(int gapBytes) {
+    return switch (gapBytes) {
+      case 0 -> RecordFrame.VERSION;
+      case Disk.WRITE_GAP_BYTES -> FIXED_GAP_VERSION;
+      default -> STORED_GAP_VERSION;
+    };
+  }
+
   void encode(MutableDirectBuffer buffer) {
+    int gapPages = version == STORED_GAP_VERSION ? gapBytes / Disk.PAGE_BYTES : 0;
     buffer.putLong(8, sequence, LITTLE_ENDIAN);
     buffer.putLong(16, previousSequence, LITTLE_ENDIAN);
     buffer.putLong(24, salt, LITTLE_ENDIAN);
     buffer.putLong(32, position, LITTLE_ENDIAN);
     buffer.putLong(40, firstBlockIndex, LITTLE_ENDIAN);
     buffer.putLong(48, firstStep, LITTLE_ENDIAN);
-    buffer.putInt(56, blockBytes, LITTLE_ENDIAN);
+    buffer.putInt(56, blockBytes | (gapPages << GAP_PAGES_SHIFT), LITTLE_ENDIAN);
     buffer.putInt(60, prefixBytes, LITTLE_ENDIAN);
     buffer.putInt(64, prefixChecksumOrUnfinalizedCount, LITTLE_ENDIAN);
     RecordFrame.seal(buffer, RecordFrame.Type.GROUP, version, BYTES);
@@ -104,8 +128,6 @@ public record GroupHeader(
   }
 
   public long getNextGroupPosition() {
-    return position
-        + PageBuffer.alignToPage(BYTES + blockBytes + prefixBytes)
-        + (version == GAP_VERSION ? Disk.WRITE_GAP_BYTES : 0);
+    return position + PageBuffer.alignToPage(BYTES + blockBytes + prefixBytes) + gapBytes;
   }
 }

@@ -75,7 +75,7 @@ public record LogBounds(
       // A running replica extends the file before it writes a group, and can close and compact it.
       long sizeBytes = reader.getFileSize();
       return group != null
-              && group.version() == GroupHeader.GAP_VERSION
+              && group.gapBytes() > 0
               && sizeBytes < group.getNextGroupPosition() + Disk.PAGE_BYTES
           ? "the last segment %s was cut to %d bytes".formatted(segment.getFileName(), sizeBytes)
           : null;

@@ -190,7 +190,7 @@ final class SegmentCompactor {
       file = disk.open(name, Disk.Mode.CREATE);
       reader = new LogReader(disk, view, cache);
       reader.seekBlock(segment.base().blockIndex() + 1);
-      group = new FlushGroup(disk, groupBytes, false);
+      group = new FlushGroup(disk, groupBytes, 0);
       copiedEnd = segment.base();
     }
 

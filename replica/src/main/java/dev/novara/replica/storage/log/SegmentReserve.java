@@ -15,9 +15,9 @@ final class SegmentReserve {
   private long flushedSize;
   private long writtenSize;
 
-  SegmentReserve(Disk disk, int maxGroupBytes) {
+  SegmentReserve(Disk disk, int maxGroupBytes, int gapBytes) {
     zeroPage = new PageBuffer(disk, PAGE_BYTES);
-    minReserveBytes = maxGroupBytes + Disk.WRITE_GAP_BYTES + (long) PAGE_BYTES;
+    minReserveBytes = maxGroupBytes + gapBytes + (long) PAGE_BYTES;
   }
 
   /** Prepares for a group. One whose {@code startPosition} is 0 is the first of a new file. */

@@ -23,7 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The replica crashes before its metadata names any of its blocks. */
 class SegmentReserveTest {
   private static final StorageSettings SETTINGS =
-      new StorageSettings(64 << 20, PAGE_BYTES, 64 << 10, 0, true);
+      new StorageSettings(64 << 20, PAGE_BYTES, 64 << 10, 0, 16 << 10);
   private static final int GROUP_COUNT = 12;
 
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(7);
