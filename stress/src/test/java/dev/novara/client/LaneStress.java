@@ -111,11 +111,16 @@ public final class LaneStress {
 
   /**
    * {@link Commit} with a planted bug, to show that the actors overlap and the check detects it.
+   * {@link StressLaneTest} forces the interleaving, which a short run on busy CPUs can miss.
    */
   @JCStressTest
   @Outcome(id = "applied, logged", expect = ACCEPTABLE, desc = "The sequencer committed.")
   @Outcome(id = "busy, not logged", expect = ACCEPTABLE, desc = "The cutoff passed the request.")
-  @Outcome(expect = ACCEPTABLE_INTERESTING, desc = "The planted bug was detected.")
+  @Outcome(
+      id = {"busy, logged", "wrong step, not logged"},
+      expect = ACCEPTABLE_INTERESTING,
+      desc = "The response and the log disagree about the commit.")
+  @Outcome(expect = FORBIDDEN, desc = "Any other violation.")
   @State
   public static class PlantedBug {
     private final StressLane lane = NON_ATOMIC_POOL.acquireLane();

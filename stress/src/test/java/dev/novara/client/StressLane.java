@@ -8,6 +8,7 @@ import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -20,6 +21,7 @@ final class StressLane {
   private static final LaneSettings SETTINGS =
       new LaneSettings(VENUE, 2, LaneFixture.BOUND_NANOS, 10_000_000, 1);
   private static final int CLOCK_STEP_NANOS = 200;
+  private static final Set<String> CORRECT_OUTCOMES = Set.of("applied, logged", "busy, not logged");
 
   /** The idle lanes on one implementation of shared memory. */
   static final class Pool {
@@ -86,8 +88,8 @@ final class StressLane {
   }
 
   /**
-   * Lets the one request of a sample be answered, and returns the lane to its pool. The result is
-   * the client's response and the log's content, as in "applied, logged".
+   * Lets the one request of a sample be answered, and returns an intact lane to its pool. The
+   * result is the client's response and the log's content, as in "applied, logged".
    */
   String finishSample() {
     runGuard();
@@ -101,7 +103,12 @@ final class StressLane {
     List<Long> loggedIds = sequencer.drainOrderIds();
     loggedStep += loggedIds.size();
     String outcome = describeResponse(answers) + ", " + describeLog(loggedIds);
-    pool.idleLanes.add(this);
+    if (CORRECT_OUTCOMES.contains(outcome)) {
+      pool.idleLanes.add(this);
+    } else {
+      // The violation would cause other outcomes in later samples of this lane.
+      book.close();
+    }
     return outcome;
   }
 
