@@ -4,6 +4,7 @@ import dev.novara.client.events.CallbackDispatcher;
 import dev.novara.client.events.EventReceiver;
 import dev.novara.client.events.FinalityView;
 import dev.novara.client.events.FinalityView.Outcome;
+import dev.novara.client.events.RevokedStepsReporter;
 import dev.novara.client.feed.HistoryDivergedException;
 import dev.novara.client.lane.DisconnectRegistration;
 import dev.novara.client.lane.LaneAttachment;
@@ -61,6 +62,7 @@ public final class LaneClient implements AutoCloseable {
   private final RequestSender sender;
   private final EventReceiver receiver;
   private final CallbackDispatcher dispatcher;
+  private final RevokedStepsReporter revokedSteps;
   private final LaneSession session;
   private final StateFlusher flusher;
   private final @Nullable LaneFiles files;
@@ -105,6 +107,7 @@ public final class LaneClient implements AutoCloseable {
             settings.ringCapacity(),
             options.openCapacity);
     finality = new FinalityView(memory.eventFiles(), state);
+    revokedSteps = new RevokedStepsReporter(state, finality);
     receiver =
         new EventReceiver(
             state,
@@ -493,6 +496,7 @@ public final class LaneClient implements AutoCloseable {
     if (session.getNextHeartbeatNanos() - nowNanos <= 0) {
       exchangeHeartbeats(nowNanos);
     }
+    revokedSteps.reportEndedEpochs(listener);
     receiver.getStartPosition().reportGap(listener);
     if (recovery != null && recovery.poll(nowNanos)) {
       recovery = null;
@@ -517,6 +521,8 @@ public final class LaneClient implements AutoCloseable {
           !dispatcher.deliverOutcomes(limit) || receiver.isRefilling() || !isFlushed;
       dispatcher.deliverDelays(nowNanos, isWaitingForEvents, limit);
     }
+    // This poll can have ended an epoch, and the next can be idle.
+    revokedSteps.reportEndedEpochs(listener);
     if (dispatcher.getCallbackCount() != committedCallbackCount) {
       commitState();
     }

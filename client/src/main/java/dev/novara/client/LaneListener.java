@@ -49,6 +49,15 @@ public interface LaneListener {
   default void onEventRevoked(OrderEvent event) {}
 
   /**
+   * An epoch has ended. Revert each result and event in {@code steps} that your own data still has
+   * open: a lost state file, as the default one is in a reboot, leaves them no other callback.
+   *
+   * <p>Every client reports every ended epoch, the oldest first, after the outcomes of the results
+   * and events that its state file has of that epoch. A resume replays the next epoch afterwards.
+   */
+  default void onStepsRevoked(RevokedSteps steps) {}
+
+  /**
    * Events of the final steps {@code firstStep} to {@code lastStep} may be missing. It is called if
    * no ring holds them and no feed is configured, and if the client started with neither a state
    * file nor a resume step, and its lane may have had events before. The default throws {@link

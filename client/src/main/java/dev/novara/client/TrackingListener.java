@@ -54,6 +54,11 @@ record TrackingListener(LaneTracker tracker, RequestRetrier retrier, LaneListene
   }
 
   @Override
+  public void onStepsRevoked(RevokedSteps steps) {
+    listener.onStepsRevoked(steps);
+  }
+
+  @Override
   public void onEventFinalityDelayed(OrderEvent event) {
     listener.onEventFinalityDelayed(event);
   }

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a client starts after a lost state file, a named step or a restore. It is firm 0's. */
 final class ClientStartTest implements LaneListener {
@@ -280,13 +279,63 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resumeReportsTheRevocationOfAResultWhoseStateFileIsLost() {
     ResumePoint point = leaveStepsOpen();
+    var listener = new OpenStepRecorder(client.getCurrentEpoch());
     venue.reboot(3);
+    fillOrder();
     loseState();
-    resumeClient(point);
-    assertThat(lines).contains("REVOKED 4");
+    client =
+        venue.openClient(
+            0, 0, state, listener, createOptions().setFeed(createFeed()).setResumePoint(point));
+    settle();
+    assertThat(lines).containsExactly("FILL at 3", "REVOKED 4", "REVOKED 5", "FILL at 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clientWithoutAStateFileReportsAnEpochThatEndedBeforeItsFirstStep(boolean isResumed) {
+    ResumePoint point = leaveStepsOpen();
+    var listener = new OpenStepRecorder(client.getCurrentEpoch());
+    venue.reboot(1);
+    venue.finalizeAll();
+    venue.reboot(1);
+    loseState();
+    LaneClientOptions options = createOptions().setFeed(createFeed());
+    client =
+        venue.openClient(
+            0, 0, state, listener, isResumed ? options.setResumePoint(point) : options);
+    settle();
+    assertThat(lines).containsExactly("REVOKED 2", "REVOKED 3", "REVOKED 4", "REVOKED 5");
+  }
+
+  /** A program whose own data has the steps of {@link #leaveStepsOpen} open. */
+  private final class OpenStepRecorder implements LaneListener {
+    private final int epoch;
+
+    OpenStepRecorder(int epoch) {
+      this.epoch = epoch;
+    }
+
+    @Override
+    public void onResponse(Response response) {}
+
+    @Override
+    public void onEventFinal(OrderEvent event) {
+      lines.add("FILL at " + event.getStep());
+    }
+
+    @Override
+    public void onEventGap(long firstStep, long lastStep) {}
+
+    @Override
+    public void onStepsRevoked(RevokedSteps steps) {
+      for (long step = 2; step <= 5; step++) {
+        if (steps.containsStep(epoch, step)) {
+          lines.add("REVOKED " + step);
+        }
+      }
+    }
   }
 
   @Test

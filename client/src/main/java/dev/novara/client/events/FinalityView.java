@@ -125,6 +125,18 @@ public final class FinalityView {
     advanceFinalStep(step);
   }
 
+  int getEpochCount() {
+    return epochs.size();
+  }
+
+  int getEpoch(int index) {
+    return epochs.getInt(index);
+  }
+
+  long getFirstStep(int index) {
+    return firstSteps.getLong(index);
+  }
+
   /** Returns the last epoch whose start is final, or 0. */
   int getLastEpoch() {
     return lastEpoch;

@@ -1,0 +1,62 @@
+package dev.novara.client.events;
+
+import dev.novara.client.LaneListener;
+import dev.novara.client.RevokedSteps;
+import dev.novara.client.recovery.ClientState;
+import dev.novara.client.recovery.OpenQueue;
+
+/**
+ * Reports the revoked steps of each ended epoch. They follow from the final epoch history alone, so
+ * every client starts at the first epoch, and stores no cursor.
+ */
+public final class RevokedStepsReporter implements RevokedSteps {
+  private final ClientState state;
+  private final FinalityView finality;
+
+  /** The index in the epoch history of the first epoch whose start is unreported. */
+  private int nextIndex;
+
+  private int epoch;
+  private int nextEpoch;
+  private long firstStep;
+
+  public RevokedStepsReporter(ClientState state, FinalityView finality) {
+    this.state = state;
+    this.finality = finality;
+  }
+
+  /** Reports each epoch whose results and events in the state have all had their outcomes. */
+  public void reportEndedEpochs(LaneListener listener) {
+    while (nextIndex < finality.getEpochCount() && hasEnteredEpoch(finality.getEpoch(nextIndex))) {
+      epoch = nextIndex == 0 ? 0 : finality.getEpoch(nextIndex - 1);
+      nextEpoch = finality.getEpoch(nextIndex);
+      firstStep = finality.getFirstStep(nextIndex);
+      // No epoch precedes epoch 1.
+      if (nextEpoch > 1) {
+        listener.onStepsRevoked(this);
+      }
+      nextIndex++;
+    }
+  }
+
+  private boolean hasEnteredEpoch(int startedEpoch) {
+    OpenQueue results = state.results;
+    return state.eventEpoch >= startedEpoch
+        && (results.head == results.deliveredEnd || results.getEpoch(results.head) >= startedEpoch);
+  }
+
+  @Override
+  public int getEpoch() {
+    return epoch;
+  }
+
+  @Override
+  public long getFirstStep() {
+    return firstStep;
+  }
+
+  @Override
+  public int getNextEpoch() {
+    return nextEpoch;
+  }
+}
