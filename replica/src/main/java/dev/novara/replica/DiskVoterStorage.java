@@ -95,9 +95,14 @@ final class DiskVoterStorage implements VoterStorage {
       submittedBlockIndex++;
     }
     if (submittedBlockIndex != previousIndex) {
+      flushAgent.onBlocksQueued();
       flushAgent.setAppendedBlockIndex(submittedBlockIndex);
       flushSignal.signal();
     }
+  }
+
+  void onVotesSent() {
+    flushAgent.onVotesSent();
   }
 
   private boolean submitBlock(BlockHeader block) {

@@ -4,6 +4,7 @@ import dev.novara.consensus.BackOffTimer;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
 import dev.novara.platform.process.Counters;
+import dev.novara.platform.process.StageTimer;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.disk.DiskFullException;
 import dev.novara.replica.storage.log.BlockLog;
@@ -44,11 +45,20 @@ final class FlushAgent implements Agent {
   /** The earliest send time of the open repair request, or null. */
   private final AtomicReference<@Nullable Long> repairRequestNanos = new AtomicReference<>();
 
+  private final StageTimer queueTimer;
+  private final StageTimer flushTimer;
+  private final StageTimer voteTimer;
+
+  /** When the oldest block that no flush has begun with was appended, or 0. */
+  private volatile long queuedNanos;
+
+  private volatile long flushEndNanos;
   private volatile @Nullable Task task;
   private volatile long appendedBlockIndex;
   private volatile boolean isDamageReported;
   private volatile boolean isDiscarding;
   private volatile boolean isDiskFull;
+  private long votedFlushEndNanos;
   private long writeNanos;
   private long nextLogEndNanos;
   private boolean isTailSealed = true;
@@ -71,10 +81,29 @@ final class FlushAgent implements Agent {
     flushNanos = counters.getCounter("flush_nanos_total");
     maxFlushNanos = counters.getCounter("flush_max_nanos");
     logBytes = counters.getCounter("log_bytes");
+    queueTimer = new StageTimer(counters, "flush_queue", settings.finalityBoundNanos());
+    flushTimer = new StageTimer(counters, "flush", settings.finalityBoundNanos());
+    voteTimer = new StageTimer(counters, "vote", settings.finalityBoundNanos());
   }
 
   void setAppendedBlockIndex(long blockIndex) {
     appendedBlockIndex = blockIndex;
+  }
+
+  /** Call it before {@link #setAppendedBlockIndex} announces new blocks. */
+  void onBlocksQueued() {
+    if (queuedNanos == 0) {
+      queuedNanos = clock.nanoTime();
+    }
+  }
+
+  /** Records the time since the last flush, if it is new. For the voter's thread. */
+  void onVotesSent() {
+    long endNanos = flushEndNanos;
+    if (endNanos != votedFlushEndNanos) {
+      votedFlushEndNanos = endNanos;
+      voteTimer.recordDuration(clock.nanoTime() - endNanos);
+    }
   }
 
   void submitTask(Task newTask) {
@@ -166,9 +195,15 @@ final class FlushAgent implements Agent {
       }
       return 0;
     }
+    if (queuedNanos != 0) {
+      queueTimer.recordDuration(nowNanos - queuedNanos);
+      queuedNanos = 0;
+    }
     log.flush();
-    progressListener.run();
     writeNanos = clock.nanoTime();
+    flushEndNanos = writeNanos;
+    progressListener.run();
+    flushTimer.recordDuration(writeNanos - nowNanos);
     isTailSealed = false;
     flushCount.incrementRelease();
     flushNanos.getAndAddRelease(writeNanos - nowNanos);

@@ -66,6 +66,7 @@ final class VoterAgent implements Agent, VoterView {
     }
     storage.submitBlocks();
     endpoint.doWork();
+    storage.onVotesSent();
     fetchServer.doWork(voter.getFinalBlockIndex(), voter.getFinalStep());
     publishState();
     return workCount;

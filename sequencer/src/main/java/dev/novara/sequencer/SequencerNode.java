@@ -100,7 +100,8 @@ public final class SequencerNode {
             clock,
             utcClock,
             endpoint.getQuorumClock(),
-            saltSource);
+            saltSource,
+            counters);
     replicationAgent =
         new ReplicationAgent(
             settings,

@@ -102,7 +102,7 @@ final class ReplicationBenchmark {
     }
   }
 
-  private static ConsensusSettings createSettings() {
+  static ConsensusSettings createSettings() {
     return new ConsensusSettings(
         VENUE,
         IntStream.range(FIRST_PORT, FIRST_PORT + Limits.REPLICA_COUNT)
@@ -179,7 +179,8 @@ final class ReplicationBenchmark {
             CLOCK,
             new SystemEpochMicroClock(),
             new QuorumClock(EventLog.DISABLED),
-            new SecureRandom()),
+            new SecureRandom(),
+            counters),
         new ReplicationAgent(
             settings,
             CLOCK,

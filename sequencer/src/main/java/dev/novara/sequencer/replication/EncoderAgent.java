@@ -2,6 +2,8 @@ package dev.novara.sequencer.replication;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.proposer.QuorumClock;
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.process.StageTimer;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockEncoder;
@@ -36,6 +38,8 @@ public final class EncoderAgent implements Agent {
   private final StepBatch steps;
   private final EventBatch events;
   private final UnsafeBuffer block;
+  private final StageTimer sealTimer;
+  private final StageTimer encodeTimer;
 
   /** Is 0 on a standby. */
   private int epoch;
@@ -55,7 +59,10 @@ public final class EncoderAgent implements Agent {
       NanoClock clock,
       EpochMicroClock utcClock,
       QuorumClock quorumClock,
-      RandomGenerator saltSource) {
+      RandomGenerator saltSource,
+      Counters counters) {
+    sealTimer = new StageTimer(counters, "seal", settings.finalityBoundNanos());
+    encodeTimer = new StageTimer(counters, "encode", settings.finalityBoundNanos());
     this.stepQueue = stepQueue;
     this.eventPublisher = eventPublisher;
     this.queues = queues;
@@ -130,6 +137,11 @@ public final class EncoderAgent implements Agent {
     servedRequestCount = queues.getWord(Word.BLOCK_REQUEST_COUNT);
     stepClock.update();
     unsentBytes = encoder.encodeSteps(steps, 0, steps.getCount(), stepClock, block, 0);
+    if (steps.getCount() > 0) {
+      sealTimer.recordDuration(
+          stepClock.computeAgeNanos(steps.getWords()[0] >>> StepBatch.TIMESTAMP_SHIFT));
+      encodeTimer.recordDuration(clock.nanoTime() - nowNanos);
+    }
     steps.setCount(0);
     nextSealNanos = nowNanos + sealNanos;
     return sendBlock();

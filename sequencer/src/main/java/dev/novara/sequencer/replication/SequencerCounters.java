@@ -9,6 +9,7 @@ import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.consensus.session.ReplicaSession;
 import dev.novara.platform.process.Counters;
+import dev.novara.platform.process.StageTimer;
 import dev.novara.protocol.Limits;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ final class SequencerCounters {
   private static final int ABSENT_STATE = -1;
 
   private final long finalityBoundNanos;
+  private final StageTimer quorumTimer;
   private final AtomicCounter active;
   private final AtomicCounter roundCycles;
   private final AtomicCounter epoch;
@@ -43,6 +45,7 @@ final class SequencerCounters {
 
   SequencerCounters(Counters counters, ConsensusSettings settings) {
     finalityBoundNanos = settings.finalityBoundNanos();
+    quorumTimer = new StageTimer(counters, "quorum", finalityBoundNanos);
     active = counters.getCounter("active");
     roundCycles = counters.getCounter(ReplicationAgent.ROUND_CYCLES_COUNTER);
     epoch = counters.getCounter("epoch");
@@ -73,10 +76,10 @@ final class SequencerCounters {
     for (long index = firstIndex; index <= lastIndex && blocks.contains(index); index++) {
       long latencyNanos = nowNanos - blocks.getAppendNanos(index);
       maxFinalityNanos.proposeMaxRelease(latencyNanos);
-      if (latencyNanos <= finalityBoundNanos) {
-        return;
+      quorumTimer.recordDuration(latencyNanos);
+      if (latencyNanos > finalityBoundNanos) {
+        lateSteps.getAndAddRelease(blocks.getBlock(index).getStepCount());
       }
-      lateSteps.getAndAddRelease(blocks.getBlock(index).getStepCount());
     }
   }
 

@@ -86,9 +86,14 @@ public final class StepClock implements LongUnaryOperator {
    */
   @Override
   public long applyAsLong(long timestamp) {
+    return convertWithLead(nowNanos - computeAgeNanos(timestamp));
+  }
+
+  /** Returns the time from {@code timestamp} to the last update. */
+  long computeAgeNanos(long timestamp) {
     long ageBits = StepBatch.packTimestamp(nowNanos) - (timestamp << StepBatch.TIMESTAMP_SHIFT);
     long ageNanos = ageBits >> StepBatch.TIMESTAMP_SHIFT << StepBatch.TIMESTAMP_UNIT_SHIFT;
-    return convertWithLead(nowNanos - (timestamp == 0 ? 0 : Math.max(0, ageNanos)));
+    return timestamp == 0 ? 0 : Math.max(0, ageNanos);
   }
 
   private long correctTime(long hostMicros, long readingNanos) {
