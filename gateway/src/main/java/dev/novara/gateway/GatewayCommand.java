@@ -62,8 +62,8 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
     Thread.ofPlatform().name("feed-warm-up").daemon().start(FeedWarmUp::run);
     Path storeDirectory = gateway.directory().resolve("store");
     Path passwordDirectory = gateway.directory().resolve("passwords");
-    PrivateDirectories.createDirectories(storeDirectory);
-    PrivateDirectories.createDirectories(passwordDirectory);
+    PrivateDirectories.createConfidentialDirectory(storeDirectory);
+    PrivateDirectories.createConfidentialDirectory(passwordDirectory);
     String name = new Member(Role.GATEWAY, index).getName();
     PrivateDirectories.createDirectories(config.countersDirectory());
     // The store's lock keeps a second process away from the other files too.

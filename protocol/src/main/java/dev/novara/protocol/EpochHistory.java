@@ -101,6 +101,18 @@ public record EpochHistory(List<Entry> entries) {
         : null;
   }
 
+  /**
+   * Returns the entry of the epoch that owns the first step of {@code generation}. Until that step
+   * exists, it is the last entry.
+   */
+  public Entry getEntryOfFirstStep(int generation) {
+    Entry first = findFirstEntry(generation);
+    if (first == null) {
+      throw new IllegalArgumentException("generation " + generation + " is not in the history");
+    }
+    return entries.get(countEntriesUpTo(Entry::firstStep, first.firstStep) - 1);
+  }
+
   /** Returns the {@link Incarnations#getId id of the incarnation} of one of these epochs. */
   public long getIncarnation(int epoch) {
     Entry first = findFirstEntry(Incarnations.getGeneration(epoch));

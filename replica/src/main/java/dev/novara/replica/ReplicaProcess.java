@@ -15,6 +15,7 @@ import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.KernelBootId;
+import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.replica.feed.ApplierWarmUp;
 import dev.novara.replica.feed.FeedAgents;
@@ -24,7 +25,10 @@ import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.disk.Disk;
 import dev.novara.replica.storage.disk.FileSystemDisk;
+import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
@@ -58,12 +62,18 @@ public final class ReplicaProcess implements AutoCloseable {
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     Credentials credentials = keys.loadCredentials(Principal.ofReplica(index));
     var identity = new ReplicaIdentity(keys.getClusterId(), index, config.venue());
-    var fileSystemDisk = new FileSystemDisk(config.replicas().get(index).directory());
+    Path path = config.replicas().get(index).directory();
+    if (Files.notExists(path)) {
+      keys.checkRootIsOwner(index);
+    }
+    var fileSystemDisk = new FileSystemDisk(path);
     Disk disk = diskDecorator.apply(fileSystemDisk);
     StorageSettings settings = selectStorageSettings(config.replicas().get(index));
     ReplicaDirectory directory =
         resources.add(ReplicaDirectory.open(disk, identity, settings, clock));
     fileSystemDisk.createSpareArchive();
+    // A hung archive must not delay the start.
+    Thread.ofPlatform().name("archive-mode").daemon().start(() -> protectArchive(path));
     Counters counters = Counters.create(config.getCountersPath("replica" + index));
     AsyncEventLog eventLog = resources.add(new AsyncEventLog(ReplicaProcess.class));
     Network network =
@@ -109,6 +119,19 @@ public final class ReplicaProcess implements AutoCloseable {
                   .formatted(settings.writeUnitBytes(), deviceUnitBytes));
     }
     return settings;
+  }
+
+  /** Covers files that are already archived. Each archival repeats it, and fails if it cannot. */
+  private static void protectArchive(Path replicaDirectory) {
+    Path archive = replicaDirectory.resolve(FileSystemDisk.ARCHIVE_NAME);
+    try {
+      if (Files.isDirectory(archive)) {
+        PrivateDirectories.removeOthersPermissions(archive);
+      }
+    } catch (IOException exception) {
+      System.getLogger(ReplicaProcess.class.getName())
+          .log(Level.WARNING, "cannot protect the archive: " + exception.getMessage());
+    }
   }
 
   private static void warmUp(ClusterConfig config) {

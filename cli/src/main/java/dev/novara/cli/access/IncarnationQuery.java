@@ -40,10 +40,13 @@ final class IncarnationQuery implements FeedListener {
     deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
-  /** Waits up to {@code timeout} for an election. */
-  static long findIncarnation(FeedAccess access, Duration timeout) {
+  /**
+   * Returns the final history through the current epoch, for which it waits up to {@code timeout}.
+   */
+  static EpochHistory findHistory(FeedAccess access, Duration timeout) {
     var query = new IncarnationQuery(timeout);
-    return query.readIncarnation(access, query.waitForFollower(access));
+    ReplicaStatus follower = query.waitForFollower(access);
+    return query.readHistory(access, follower, follower.promisedEpoch());
   }
 
   /**
@@ -145,14 +148,20 @@ final class IncarnationQuery implements FeedListener {
   }
 
   private long readIncarnation(FeedAccess access, ReplicaStatus follower) {
+    int generation = Incarnations.getGeneration(follower.promisedEpoch());
+    EpochHistory history =
+        readHistory(access, follower, Incarnations.getInitialPromise(generation) + 1);
+    return history.getIncarnation(history.getLastEpoch());
+  }
+
+  private EpochHistory readHistory(FeedAccess access, ReplicaStatus follower, int minEpoch) {
     try (FeedClient client = access.openClient(this)) {
       client.subscribe(follower.finalStep() + 1, FeedFilter.FINALITY_ONLY);
-      int generation = Incarnations.getGeneration(follower.promisedEpoch());
-      while (finalHistory.findFirstEntry(generation) == null) {
+      while (finalHistory.getLastEpoch() < minEpoch) {
         checkDeadline();
         client.poll(POLL_NANOS);
       }
-      return finalHistory.getIncarnation(finalHistory.getLastEpoch());
+      return finalHistory;
     }
   }
 

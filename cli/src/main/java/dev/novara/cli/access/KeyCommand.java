@@ -3,6 +3,7 @@ package dev.novara.cli.access;
 import dev.novara.cli.FeedAccess;
 import dev.novara.cli.control.ControlOptions;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
@@ -75,8 +76,8 @@ public final class KeyCommand {
     ClusterConfig config = control.readConfig();
     FeedAccess access = FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT);
     access.keys().checkOwnership();
-    long incarnation = IncarnationQuery.findIncarnation(access, control.getTimeout());
-    access.keys().confirmRevocations(incarnation, copies == null ? List.of() : copies);
+    EpochHistory history = IncarnationQuery.findHistory(access, control.getTimeout());
+    access.keys().confirmRevocations(history, copies == null ? List.of() : copies);
     Map<Principal, Long> keySteps =
         KeyDirectory.open(config.keyDirectory()).getRevocations().keySteps();
     keySteps.keySet().stream()

@@ -73,6 +73,7 @@ public final class RestoreCommand implements Runnable {
     checkDirectories(config, indexes);
     FeedAccess access =
         FeedAccess.load(config, Principal.ofReplica(indexes.getFirst()), PEER_TIMEOUT);
+    indexes.forEach(access.keys()::checkRootIsOwner);
     checkNoReplicaRuns(access);
     checkNoLaneDirectoryExists(config);
     var targets = new ArrayList<ReplicaBackup.Target>();

@@ -34,7 +34,6 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Revokes keys that a history issued which a restore has lost, on real processes. */
@@ -94,9 +93,6 @@ class RestoredKeysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the logs and the file equal those of one restore and a restart",
-      withExceptions = AssertionError.class)
   void returnedConfirmationOfAnAdoptedEpochIsRefused() throws IOException {
     Path confirmedFile = adoptEpochOfFirstRestore();
     Files.copy(confirmedFile, directory.resolve("data/keys/public.keys"), REPLACE_EXISTING);
@@ -104,12 +100,51 @@ class RestoredKeysTest {
     assertKeyIsUnconfirmed();
   }
 
+  @Test
+  void confirmationSurvivesARestartOnceTheIncarnationHasAStep() throws IOException {
+    unpackUpgradedBackup();
+    restoreBackup();
+    // The first epoch has no step, so it differs from the confirmed one.
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      cluster.stopInOrder();
+    }
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("halt").assertSuccess();
+      runCommand("key confirm").assertSuccess();
+      cluster.stopInOrder();
+    }
+    assertKeyIsAccepted();
+  }
+
+  /** The first epoch after a restore of the stored backup has a step, which upgrades the log. */
+  private void unpackUpgradedBackup() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    Path backup = directory.resolve("backup");
+    IoUtil.delete(backup.toFile(), false);
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("halt").assertSuccess();
+      runCommand("resume").assertSuccess();
+      runCommand("backup " + directory.resolve("data/replica0") + " -o " + backup).assertSuccess();
+      cluster.stopInOrder();
+    }
+  }
+
+  private void assertKeyIsAccepted() {
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInSameThread()
+          .untilAsserted(() -> runCommand("book --key-of-firm 0").assertSuccess());
+      cluster.stopInOrder();
+    }
+  }
+
   /**
    * Restores twice, and puts back directories that have only the first restore's epoch start. They
    * are four, so that every election adopts it. Returns a copy of that restore's public file.
    */
   private Path adoptEpochOfFirstRestore() throws IOException {
-    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
+    unpackUpgradedBackup();
     restoreBackup();
     try (var cluster = LocalCluster.start(configFile, directory)) {
       runCommand("key confirm").assertSuccess();

@@ -126,6 +126,7 @@ public final class ClusterFormatter {
    */
   public static void formatReplica(ClusterConfig config, int index) {
     checkIsUnused(config, index);
+    KeyDirectory.open(config.keyDirectory()).checkRootIsOwner(index);
     Path directory = config.replicas().get(index).directory();
     var disk = new FileSystemDisk(directory);
     if (isEmpty(directory)) {

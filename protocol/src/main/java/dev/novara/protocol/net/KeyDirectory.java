@@ -2,6 +2,8 @@ package dev.novara.protocol.net;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
@@ -11,6 +13,7 @@ import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -116,6 +119,9 @@ public final class KeyDirectory {
    */
   public Credentials loadCredentials(Principal self) {
     KeyFile file = KeyFile.read(getKeyPath(self));
+    if (!self.role().isParticipant()) {
+      protectKeyFiles();
+    }
     if (self.role() == Role.FIRM || file.hasValue(self.getName() + KEY_STEP)) {
       return readIssuedCredentials(self, file);
     }
@@ -195,6 +201,38 @@ public final class KeyDirectory {
     }
   }
 
+  /**
+   * Refuses root in a cluster of another user. Call it before a replica directory is created. Root
+   * can own the key directory of such a cluster, but the replica's key file is private.
+   */
+  public void checkRootIsOwner(int replicaIndex) {
+    try {
+      PrivateDirectories.checkRootIsOwner(directory);
+      Path keyPath = getKeyPath(Principal.ofReplica(replicaIndex));
+      if (Files.exists(keyPath)) {
+        PrivateDirectories.checkRootIsOwner(keyPath);
+      }
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot use " + directory, exception);
+    }
+  }
+
+  /** A copied key file can have the default mode, and a lane's user may search the directory. */
+  private void protectKeyFiles() {
+    if (!Files.isWritable(directory)) {
+      return;
+    }
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*.key")) {
+      for (Path path : paths) {
+        if (Files.isRegularFile(path) && Files.isWritable(path)) {
+          PrivateDirectories.removeOthersPermissions(path);
+        }
+      }
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot protect the key files in " + directory, exception);
+    }
+  }
+
   /** Returns the revocations that the public file had when this directory was opened. */
   public RevocationList getRevocations() {
     Map<Principal, Long> keySteps = new HashMap<>();
@@ -233,9 +271,12 @@ public final class KeyDirectory {
 
   /**
    * Adds to the public file the revocations that the key files and {@code publicFileCopies} show,
-   * and records that it is complete for {@code incarnation}.
+   * and records that it is complete for the last incarnation of {@code history}.
    */
-  public void confirmRevocations(long incarnation, List<Path> publicFileCopies) {
+  public void confirmRevocations(EpochHistory history, List<Path> publicFileCopies) {
+    EpochHistory.Entry entry =
+        history.getEntryOfFirstStep(Incarnations.getGeneration(history.getLastEpoch()));
+    long incarnation = Incarnations.getId(entry.epoch(), entry.id());
     List<KeyFile> copies = new ArrayList<>();
     for (Path path : publicFileCopies) {
       KeyFile copy = KeyFile.read(path);

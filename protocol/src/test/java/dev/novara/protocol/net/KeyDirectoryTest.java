@@ -32,6 +32,19 @@ class KeyDirectoryTest {
   }
 
   @Test
+  void venueProcessRemovesOthersPermissionsFromCopiedKeyFiles(@TempDir Path keyDirectory)
+      throws IOException {
+    KeyDirectory copiedKeys = KeyDirectory.create(keyDirectory, 1, 1);
+    Path keyFile = copiedKeys.getKeyPath(Principal.OPERATOR);
+    Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r--r--"));
+
+    copiedKeys.loadCredentials(Principal.ofSequencer(0));
+
+    assertThat(Files.getPosixFilePermissions(keyFile))
+        .isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
+  }
+
+  @Test
   void keysArePrivateAndNeverOverwritten() throws IOException {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
         .isEqualTo("rwx------");

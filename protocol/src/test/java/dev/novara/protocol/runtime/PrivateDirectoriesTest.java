@@ -34,6 +34,29 @@ class PrivateDirectoriesTest {
   }
 
   @Test
+  void removesOnlyOthersPermissionsFromAnExistingDirectory() throws IOException {
+    Files.setAttribute(root, "unix:mode", Integer.parseInt("2755", 8));
+    PrivateDirectories.createConfidentialDirectory(root);
+    assertThat(Integer.toOctalString((int) Files.getAttribute(root, "unix:mode"))).endsWith("2750");
+  }
+
+  @Test
+  void keepsTheModeOfADirectoryThatAllUsersShare() throws IOException {
+    assertThatThrownBy(() -> PrivateDirectories.removeOthersPermissions(openToAll(root)))
+        .hasMessageContaining("use a subdirectory");
+    assertThat(Files.getPosixFilePermissions(root)).hasSize(9);
+  }
+
+  @Test
+  void refusesOnlyRootInTheClusterOfAnotherUser() throws IOException {
+    Path directory = giveToOtherUser(Files.createDirectory(root.resolve("keys")));
+    PrivateDirectories.checkRootIsOwner(directory, PROCESS_USER_ID);
+    PrivateDirectories.checkRootIsOwner(Path.of("/"), 0);
+    assertThatThrownBy(() -> PrivateDirectories.checkRootIsOwner(directory, 0))
+        .hasMessageContaining("run the command as that user");
+  }
+
+  @Test
   void refusesADirectoryOfAnotherUser() throws IOException {
     Path directory = giveToOtherUser(Files.createDirectory(root.resolve("lanes")));
     assertThatThrownBy(() -> PrivateDirectories.checkOwnership(directory, PROCESS_USER_ID))

@@ -74,7 +74,7 @@ final class KeyChecker {
       nextReloadNanos = clock.nanoTime() + RELOAD_INTERVAL_NANOS;
       RevocationList loaded = revocationLoader.apply(incarnation);
       loaded.keySteps().forEach(this::raiseKnownKeyStep);
-      if (loaded.isConfirmedFor(incarnation)) {
+      if (loaded.isConfirmedFor(incarnation) && isEpochEstablished()) {
         confirmedIncarnation = incarnation;
       }
     }
@@ -152,14 +152,33 @@ final class KeyChecker {
         : controls.getLaneKeyStep(client.index());
   }
 
+  /** A stored epoch with neither a final step nor a sequencer can be of an earlier restore. */
+  private boolean isEpochEstablished() {
+    EpochHistory.Entry entry = findEntryOfFirstStep();
+    return entry == null
+        || applier.getAppliedStep() >= entry.firstStep()
+        || (voter.hasSequencer() && voter.getPromisedEpoch() == entry.epoch());
+  }
+
+  /** Returns the value that {@link RevocationList#confirmedIncarnation} must have. */
   private long findIncarnation() {
-    EpochHistory history = log.getEpochHistory();
-    int generation =
-        Incarnations.getGeneration(Math.max(voter.getPromisedEpoch(), history.getLastEpoch()));
-    if (generation == 0) {
+    if (getGeneration() == 0) {
       return 0;
     }
-    EpochHistory.Entry first = history.findFirstEntry(generation);
-    return first == null ? UNKNOWN_INCARNATION : Incarnations.getId(first.epoch(), first.id());
+    EpochHistory.Entry entry = findEntryOfFirstStep();
+    return entry == null ? UNKNOWN_INCARNATION : Incarnations.getId(entry.epoch(), entry.id());
+  }
+
+  private EpochHistory.@Nullable Entry findEntryOfFirstStep() {
+    EpochHistory history = log.getEpochHistory();
+    int generation = getGeneration();
+    return history.findFirstEntry(generation) == null
+        ? null
+        : history.getEntryOfFirstStep(generation);
+  }
+
+  private int getGeneration() {
+    return Incarnations.getGeneration(
+        Math.max(voter.getPromisedEpoch(), log.getEpochHistory().getLastEpoch()));
   }
 }

@@ -127,7 +127,7 @@ public final class FileSystemDisk implements Disk {
   private Lock lockDirectory() {
     try {
       createDirectoryDurably(directory);
-      PrivateDirectories.checkOwnership(directory);
+      PrivateDirectories.createConfidentialDirectory(directory);
     } catch (IOException exception) {
       throw translateException("create", directory, exception);
     }
@@ -223,6 +223,7 @@ public final class FileSystemDisk implements Disk {
         syncDirectory(directory);
       }
       createDirectoryDurably(archive);
+      PrivateDirectories.removeOthersPermissions(archive);
       Files.deleteIfExists(temporary);
       try {
         linkOrCopyFile(directory.resolve(name), temporary);

@@ -45,6 +45,25 @@ class FileSystemDiskTest {
   }
 
   @Test
+  void removesOthersPermissionsFromAnExistingDirectoryAndALinkedArchive() throws IOException {
+    Path replica = Files.createDirectory(path.resolve("replica"));
+    Path archive = Files.createDirectory(path.resolve("volume"));
+    for (Path directory : List.of(replica, archive)) {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+    Files.createSymbolicLink(replica.resolve(FileSystemDisk.ARCHIVE_NAME), archive);
+    var disk = new FileSystemDisk(replica);
+
+    disk.acquireLock().close();
+    disk.open("file", Disk.Mode.CREATE).close();
+    disk.addToArchive("file", "file");
+
+    assertThat(Files.getPosixFilePermissions(replica))
+        .isEqualTo(Files.getPosixFilePermissions(archive))
+        .isEqualTo(PosixFilePermissions.fromString("rwxr-x---"));
+  }
+
+  @Test
   void createsFilesWithoutPermissionsForOtherUsers() throws IOException {
     FileSystemDisk.openBackupTarget(path).open("file", Disk.Mode.CREATE).close();
 
