@@ -6,3 +6,4 @@
 - **Fix:** It counts only if no report was unconfirmed at the Logon, or a reset or a resend has covered them.
 - **Test:** `ReportDeliveryTest.aCloseAfterALogoutConfirmsOnlyTheReportsOfItsConnection`. It fails with the fix taken out.
 - **Reproduction:** It passes.
+- **Later:** [A close confirms nothing](inferred-confirmation-loses-reports.md) any more.

@@ -7,6 +7,7 @@
 - **Correction:** An independent model tester of the fix found that an order from before the reset was executed again if it only waited behind a gap. `anOrderOfTheTimeOfAResetThatWaitsBehindAGapIsNotExecutedAgain` failed before that was excluded.
   The next tester found that this also excluded a missing order behind a garbled resend. The buffer now records which messages were missing; `aMissingOrderOfTheTimeOfAResetIsNewAlsoBehindAGarbledResend` failed before that.
   A third found that a second copy of a buffered message changed that record, which it now keeps.
+  A fourth found that a copy with PossDupFlag but no OrigSendingTime counted as an original. Either field now marks a resend.
 - **Remainder:** An order from before the reset that has the reset's time and a missing number equals a new order. See also [a restart](resend-after-reset-and-restart.md).
 - **Test:** `ResentOrderTest.anOrderOfTheTimeOfAResetThatFillsAGapIsNew`, which failed before the fix.
 - **Reproduction:** It passes.

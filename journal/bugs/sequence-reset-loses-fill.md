@@ -9,3 +9,4 @@
   each heartbeat interval, up to 0.5 s for the reply to a Logout, and flagged repeats after a reset. The store's version is 5.
 - **Test:** `ReportDeliveryTest`. It fails without the move of the position. Two existing tests now expect the repeats and the TestRequest.
 - **Reproduction:** It passes.
+- **Later:** [A close confirms nothing](inferred-confirmation-loses-reports.md) any more.

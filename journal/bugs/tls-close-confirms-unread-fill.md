@@ -14,3 +14,4 @@
   Without the rule, each firm that follows 0.4.0's manual and answers nothing after its Logout would get its last fills twice. `aCloseThatDiscardsTheOutputConfirmsNothing` is expected to fail.
 - **Test:** `LogoutCloseTest.aResetThatFollowsTheEndOfTlsConfirmsNothing` and `ReportDeliveryTest.aCloseAfterALogoutWhoseGapTimedOutConfirmsNothing`, which failed before the fix.
 - **Reproduction:** It passes.
+- **Later:** [A close confirms nothing](inferred-confirmation-loses-reports.md) any more.

@@ -255,11 +255,18 @@ public final class Firm implements FixSession.Listener {
   }
 
   @Override
-  public void onCommand(Command command, Duration age) {
+  public void onInputSkipped() {
+    orders.markSkippedInput();
+  }
+
+  @Override
+  public void onCommand(Command command, Duration age, boolean precedesReset) {
     commandAgeNanos = age.toNanos();
     // The lane must know of a change before it gets the request.
     publishOptions();
-    commands.executeCommand(command);
+    if (!commands.tryRejectAmbiguousResend(command, precedesReset)) {
+      commands.executeCommand(command);
+    }
   }
 
   @Override

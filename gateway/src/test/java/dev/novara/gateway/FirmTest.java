@@ -212,7 +212,8 @@ final class FirmTest {
     Message request = createReceivedMessage("35=q 11=a 530=7 " + fields);
     // As in a session, the validation creates an empty list for each group with a count of 0.
     FixMessages.DICTIONARY.validate(request, true);
-    subject.firm.onCommand(CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO);
+    subject.firm.onCommand(
+        CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO, false);
     subject.expectReports();
     assertThat(subject.requests).hasSize(1);
   }
@@ -223,7 +224,8 @@ final class FirmTest {
   void aMassCancelWithACriterionThatTheGatewayCannotEvaluateIsRejected(String fields)
       throws Exception {
     Message request = createReceivedMessage("35=q 11=a 530=7 " + fields);
-    subject.firm.onCommand(CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO);
+    subject.firm.onCommand(
+        CommandParser.parse(request, INSTRUMENT, false, false), Duration.ZERO, false);
     subject.expectReports("35=r 531=0 58=unsupported");
     assertThat(subject.requests).isEmpty();
     subject.exchange("35=q 11=b 530=7");
@@ -284,7 +286,7 @@ final class FirmTest {
           new Event(EventKind.CANCEL, index, subject.requests.getFirst().id(), Side.BUY, 1800, 1));
       subject.completeRequest(RESTING, "150=0");
     }
-    subject.firm.onCommand(Command.DISCONNECT_CANCEL, Duration.ZERO);
+    subject.firm.onCommand(Command.DISCONNECT_CANCEL, Duration.ZERO, false);
     FinalStep step = subject.createStep(subject.requests.getFirst(), ACCEPTED, 0);
     step.events.addAll(events);
     subject.firm.continueStep(step);

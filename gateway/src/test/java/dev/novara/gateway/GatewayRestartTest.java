@@ -999,7 +999,7 @@ final class GatewayRestartTest {
       try (var link = new LaneLink(venue.config, gateway, 1, null, 0, 0, sessions)) {
         takeOverFirmDuringStall(venue, subject, sessions, link);
 
-        subject.firm.onCommand(Command.DISCONNECT_CANCEL, Duration.ZERO);
+        subject.firm.onCommand(Command.DISCONNECT_CANCEL, Duration.ZERO, false);
         link.setOptions(firm, new Firm.Options(new Change(Mode.RELEASED, 2), false));
         link.submitRequest(subject.requests.getLast(), System.nanoTime());
         for (int pollCount = 0; pollCount < 1000; pollCount++) {

@@ -74,7 +74,7 @@ public final class InProcessFirm implements Firm.Lane, AutoCloseable {
 
   /** Executes a command, and expects exactly {@code expectedReports} at once. */
   public void exchange(String fields, String... expectedReports) throws Exception {
-    firm.onCommand(parseCommand(fields), Duration.ZERO);
+    firm.onCommand(parseCommand(fields), Duration.ZERO, false);
     expectReports(expectedReports);
   }
 

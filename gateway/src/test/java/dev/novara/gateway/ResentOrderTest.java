@@ -81,7 +81,6 @@ final class ResentOrderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the store lacks the reset's time", withExceptions = AssertionError.class)
   void anOrderFromBeforeAResetIsNotExecutedAgainAfterARestart() throws Exception {
     completeOrderAndDisconnect();
     String firstTime = formatTime(-1);
@@ -100,6 +99,67 @@ final class ResentOrderTest {
     subject.disconnect();
     subject.logOn("34=3 52=" + formatTime(22), "35=A", "35=2 7=2");
     subject.receive(ORDER + " 43=Y 122=" + firstTime + " 52=" + formatTime(30), "150=8 58=stale");
+  }
+
+  @Test
+  void aCopyWithoutOrigSendingTimeDoesNotMakeAnOrderFromBeforeAResetNew() throws Exception {
+    completeOrderAndDisconnect();
+    String time = formatTime(-1);
+    subject.logOn("34=1 141=Y 52=" + time, "35=A", "97=Y", "97=Y");
+    subject.receive(ORDER + " 34=3 43=Y", "35=2 7=2");
+    subject.receive(ORDER + " 34=3 43=Y 122=" + time);
+    subject.receive("35=4 34=2 36=3 123=Y 43=Y 122=" + time, "150=I 39=2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"54=2", "44=91", "38=2", "59=3", "1=other", "35=F 41=b", "35=G 41=b"})
+  void aResendThatDiffersFromTheRequestBeforeAResetGetsNoStatus(String fields) throws Exception {
+    completeOrderAndDisconnect();
+    subject.logOn("34=1 141=Y", "35=A", "97=Y", "97=Y");
+    String request = fields.startsWith("35=F") ? "35=F 34=2 11=a 54=1" : ORDER;
+    subject.receive(request + " 97=Y " + fields, "35=j 379=a 58=ambiguous_cl_ord_id");
+    subject.receive(ORDER + " 34=3 97=Y", "150=I 39=2");
+    assertThat(subject.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void anEqualResendGetsNoStatusIfAReuseOfItsIdCanHaveBeenLost(boolean isLostInGap)
+      throws Exception {
+    completeOrderAndDisconnect();
+    subject.logOn("34=1 141=Y", "35=A", "97=Y", "97=Y");
+    if (isLostInGap) {
+      subject.receive("35=4 34=2 36=3 123=Y");
+    } else {
+      subject.disconnect();
+      subject.logOn("34=1 141=Y", "35=A", "97=Y", "97=Y");
+      subject.receive("35=0 34=2");
+    }
+    subject.close();
+    openFirm();
+    subject.logOn("34=3", "35=A");
+    subject.receive(ORDER + " 34=4 97=Y", "35=j 379=a 58=ambiguous_cl_ord_id");
+    assertThat(subject.requests).isEmpty();
+    subject.receive(ORDER + " 34=5");
+    assertThat(subject.requests).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it equals the valid resend of a new order",
+      withExceptions = AssertionError.class)
+  void anOrderFromBeforeAResetWithItsTimeAndAMissingNumberIsNotExecutedAgain() throws Exception {
+    String time = formatTime(0);
+    subject.logOn("34=1 52=" + time, "35=A");
+    subject.receive(ORDER + " 52=" + time);
+    long orderId = subject.requests.getFirst().id();
+    subject.completeRequest(RESTING);
+    subject.fillOrder(orderId, Side.BUY, 1);
+    subject.expectMessages("150=0", "39=2");
+    subject.disconnect();
+    subject.logOn("34=1 141=Y 52=" + time, "35=A", "97=Y", "97=Y");
+    subject.receive("35=0 34=3", "35=2 7=2");
+    subject.receive(ORDER + " 43=Y 122=" + time, "150=I 39=2");
   }
 
   private void completeOrderAndDisconnect() throws Exception {

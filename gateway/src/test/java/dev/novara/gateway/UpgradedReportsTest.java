@@ -11,7 +11,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.Message;
 
 /**
@@ -60,15 +59,6 @@ final class UpgradedReportsTest {
   }
 
   @Test
-  void aResetAfterALogoutRepeatsNoReport() throws Exception {
-    writeOldStore(8);
-    subject.logOn("34=1 141=Y", "35=A", "17=unsent 97=");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an earlier store does not tell a Heartbeat from a Logout",
-      withExceptions = AssertionError.class)
   void aResetRepeatsTheReportsThatPrecedeAnUnreceivedHeartbeat() throws Exception {
     writeOldStore(8);
     subject.logOn("34=1 141=Y", "35=A", "17=first 97=Y", "17=last 97=Y", "17=unsent 97=");

@@ -19,6 +19,8 @@ public final class CommandHandler {
       "unlinked_cl_ord_id: its order may be open; name it by its latest ClOrdID";
   private static final String FORGOTTEN_ID_TEXT =
       "forgotten_cl_ord_id: it was not executed now, but the original may be older than the stored ClOrdIDs";
+  private static final String AMBIGUOUS_ID_TEXT =
+      "ambiguous_cl_ord_id: it was not executed now, and the last request with this ClOrdID precedes a sequence reset";
 
   private final int firm;
   private final OrderTable orders;
@@ -37,6 +39,24 @@ public final class CommandHandler {
     this.pendingRequests = pendingRequests;
     this.reports = reports;
     this.reportSink = reportSink;
+  }
+
+  /**
+   * Rejects a possible resend whose ClOrdID a sequence reset has released, if it may be another
+   * request than the one that had this ClOrdID. That one's status would be a false answer.
+   */
+  public boolean tryRejectAmbiguousResend(Command command, boolean precedesReset) {
+    boolean isAmbiguous =
+        command.kind() != Kind.STATUS
+            && command.isPossibleResend()
+            && isDuplicate(command)
+            && !isDuplicate(command.clOrdId(), false)
+            && (orders.mayHaveLostReuse(command.clOrdId(), precedesReset)
+                || !matchesOrder(command, findOrder(command.clOrdId())));
+    if (isAmbiguous) {
+      reportSink.accept(reports.createUnknownIdReject(command, AMBIGUOUS_ID_TEXT));
+    }
+    return isAmbiguous;
   }
 
   public void executeCommand(Command command) {
@@ -122,6 +142,18 @@ public final class CommandHandler {
           default -> "";
         };
     return orders.isUnlinkedId(clOrdId) && findOrder(clOrdId) == null;
+  }
+
+  /** Returns whether {@code command} can be a request that left {@code order} with its terms. */
+  private boolean matchesOrder(Command command, @Nullable Order order) {
+    if (order == null) {
+      return command.kind() == Kind.MASS_CANCEL;
+    }
+    Order target = command.kind() == Kind.NEW ? order : findTarget(command);
+    return target != null
+        && target.orderId == order.orderId
+        && command.side() == order.side
+        && (command.kind() == Kind.CANCEL ? order.isCanceled : order.hasTerms(command));
   }
 
   private boolean isDuplicate(Command command) {

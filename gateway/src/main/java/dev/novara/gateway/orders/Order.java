@@ -107,6 +107,15 @@ public final class Order {
         : value == timeInForce;
   }
 
+  /** {@code command} is a new order or a replacement. */
+  boolean hasTerms(Command command) {
+    return price == command.price()
+        && quantity == command.quantity()
+        && (command.account().isEmpty() || account.equals(command.account()))
+        && (command.kind() == Command.Kind.REPLACE
+            || (type == command.type() && permitsTimeInForce(command.timeInForce())));
+  }
+
   boolean isDone() {
     return getLeavesQuantity() == 0;
   }

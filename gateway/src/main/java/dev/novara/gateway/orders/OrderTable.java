@@ -34,6 +34,11 @@ public final class OrderTable {
   private final Set<Long> upgradedOrderIds = new HashSet<>();
   private final Counter retiredIdCount;
   private final Counter retiredIdCountAtReset;
+  private final Counter retiredIdCountAtPreviousReset;
+
+  /** Whether a SequenceReset has skipped messages of the firm since the last reset. */
+  private final Counter skippedInputFlag;
+
   private final Counter forgottenIdFlag;
 
   /**
@@ -51,6 +56,10 @@ public final class OrderTable {
     this.firm = firm;
     retiredIdCount = store.loadCounter(firm, "retired_id_count", 0);
     retiredIdCountAtReset = store.loadCounter(firm, "retired_id_count_at_reset", 0);
+    retiredIdCountAtPreviousReset =
+        store.loadCounter(
+            firm, "retired_id_count_at_previous_reset", retiredIdCountAtReset.getValue());
+    skippedInputFlag = store.loadCounter(firm, "has_skipped_input", 0);
     boolean hasForgottenIds =
         store.replacesLostStore() || retiredIdCount.getValue() > OLD_RETAINED_ID_COUNT;
     forgottenIdFlag = store.loadCounter(firm, "has_forgotten_ids", hasForgottenIds ? 1 : 0);
@@ -145,7 +154,23 @@ public final class OrderTable {
 
   /** Allows the ClOrdIDs that are retired by now to be used again. */
   public void releaseRetiredIds() {
+    retiredIdCountAtPreviousReset.setValue(retiredIdCountAtReset.getValue());
     retiredIdCountAtReset.setValue(retiredIdCount.getValue());
+    skippedInputFlag.setValue(0);
+  }
+
+  public void markSkippedInput() {
+    skippedInputFlag.setValue(1);
+  }
+
+  /**
+   * Returns whether a request that used the released {@code clOrdId} again can have been lost, in a
+   * later reset or in a gap. One that {@code precedesReset} was in no gap since the last reset.
+   */
+  boolean mayHaveLostReuse(String clOrdId, boolean precedesReset) {
+    return Objects.requireNonNull(findRetiredId(clOrdId)).index
+            < retiredIdCountAtPreviousReset.getValue()
+        || (skippedInputFlag.getValue() != 0 && !precedesReset);
   }
 
   /** Stores a new or changed order. A completed one leaves the open orders. */

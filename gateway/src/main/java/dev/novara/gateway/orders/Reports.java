@@ -144,6 +144,7 @@ public final class Reports {
         switch (command.kind()) {
           case CANCEL -> MsgType.ORDER_CANCEL_REQUEST;
           case REPLACE -> MsgType.ORDER_CANCEL_REPLACE_REQUEST;
+          case MASS_CANCEL -> MsgType.ORDER_MASS_CANCEL_REQUEST;
           case STATUS -> MsgType.ORDER_STATUS_REQUEST;
           default -> MsgType.ORDER_SINGLE;
         });

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.novara.gateway.orders.Command;
+import dev.novara.gateway.store.Store.Counter;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import org.agrona.concurrent.NanoClock;
@@ -12,7 +13,6 @@ import quickfix.Message;
 import quickfix.field.MsgType;
 import quickfix.field.OrigSendingTime;
 import quickfix.field.PossDupFlag;
-import quickfix.field.PossResend;
 import quickfix.field.SendingTime;
 
 /**
@@ -28,19 +28,20 @@ final class FirmClock {
   private static final long MEASUREMENT_DELAY_MILLIS = 1000;
 
   private final NanoClock clock;
+  private final Counter resetTimeMillis;
 
   /** The monotonic time less the firm's time. */
   private long offsetMillis;
 
   private long lastSendingMillis;
-  private long resetTimeMillis;
   private boolean isDeviating;
   private long measurementDueMillis;
 
   /** Whether the SendingTime has gone back since the last measurement. */
   private boolean hasUnmeasuredStep;
 
-  FirmClock(NanoClock clock) {
+  FirmClock(NanoClock clock, Counter resetTimeMillis) {
+    this.resetTimeMillis = resetTimeMillis;
     this.clock = clock;
   }
 
@@ -99,7 +100,7 @@ final class FirmClock {
   }
 
   void recordReset(Message logon) throws FieldNotFound {
-    resetTimeMillis = getTimeMillis(logon, SendingTime.FIELD);
+    resetTimeMillis.setValue(getTimeMillis(logon, SendingTime.FIELD));
   }
 
   /** Returns how long ago {@code message} was first sent, but at most a day. */
@@ -116,21 +117,20 @@ final class FirmClock {
   }
 
   /**
-   * Returns whether {@code message} has PossResend, or is resent from before a sequence reset.
+   * Returns whether {@code message} is resent from before the last sequence reset.
    *
    * @param fillsGap whether its MsgSeqNum was missing, which decides if its time is the reset's
    */
-  boolean isPossibleResend(Message message, boolean fillsGap) throws FieldNotFound {
-    return message.getHeader().getOptionalString(PossResend.FIELD).orElse("").equals("Y")
-        || (message.getHeader().isSetField(OrigSendingTime.FIELD)
-            && precedesReset(getFirstTimeMillis(message), fillsGap));
-  }
-
-  /** An engine may resend with an OrigSendingTime in whole seconds. */
-  private boolean precedesReset(long firstMillis, boolean fillsGap) {
+  boolean precedesReset(Message message, boolean fillsGap) throws FieldNotFound {
+    if (!message.getHeader().isSetField(OrigSendingTime.FIELD)) {
+      return false;
+    }
+    long firstMillis = getFirstTimeMillis(message);
+    long resetMillis = resetTimeMillis.getValue();
+    // An engine may resend with an OrigSendingTime in whole seconds.
     boolean isResetTime =
-        firstMillis == resetTimeMillis || firstMillis == resetTimeMillis - resetTimeMillis % 1000;
-    return isResetTime ? !fillsGap : firstMillis < resetTimeMillis;
+        firstMillis == resetMillis || firstMillis == resetMillis - resetMillis % 1000;
+    return isResetTime ? !fillsGap : firstMillis < resetMillis;
   }
 
   private boolean isSteppedBack(Message message) throws FieldNotFound {

@@ -92,8 +92,16 @@ public final class FixSession {
 
     void onSequenceReset();
 
-    /** {@code age} is the time since the firm first sent it. */
-    void onCommand(Command command, Duration age);
+    /** A SequenceReset has skipped messages of the firm, which can have been requests. */
+    void onInputSkipped();
+
+    /**
+     * Executes or answers {@code command}.
+     *
+     * @param age the time since the firm first sent {@code command}
+     * @param precedesReset whether its OrigSendingTime precedes the last sequence reset
+     */
+    void onCommand(Command command, Duration age, boolean precedesReset);
 
     /** A request with {@code clOrdId} got a session-level Reject. */
     void onInvalidRequest(String clOrdId);
@@ -130,9 +138,6 @@ public final class FixSession {
   /** Whether the TestRequest that precedes the Logout was sent. No report follows it. */
   private boolean isConfirmingLogout;
 
-  /** Whether an unconfirmed report was sent on an earlier connection only. */
-  private boolean mayLackEarlierReports;
-
   /** The index that followed the sent reports at the last TestRequest. */
   private long testedEndIndex;
 
@@ -157,7 +162,7 @@ public final class FixSession {
   public FixSession(
       SessionStore store, int firm, Instrument instrument, NanoClock clock, Listener listener) {
     this.clock = clock;
-    firmClock = new FirmClock(clock);
+    firmClock = new FirmClock(clock, store.resetTimeMillis);
     timer = new HeartbeatTimer(clock);
     this.store = store;
     this.instrument = instrument;
@@ -198,7 +203,6 @@ public final class FixSession {
     endOfInputReason = null;
     input.clear();
     clearRecoveryState();
-    mayLackEarlierReports = store.getUnconfirmedCount() > 0;
     log.resetErrorCount();
     session.setResponder(newConnection);
     holdLogon(logon);
@@ -214,8 +218,6 @@ public final class FixSession {
   public void endInput(Connection source, String reason) {
     if (isCurrent(source)) {
       endOfInputReason = reason;
-    } else if (source.equals(connection) && source.isClosedInReply()) {
-      store.confirmReports(store.getSentEndIndex());
     }
   }
 
@@ -542,7 +544,6 @@ public final class FixSession {
         requestResend(number);
       }
     }
-    mayLackEarlierReports &= firmExpectedNumber <= 0;
     if (firmExpectedNumber > 0 && firmExpectedNumber < replyNumber) {
       resender.addRange(firmExpectedNumber, replyNumber);
     } else if (firmExpectedNumber == replyNumber && session.isLoggedOn()) {
@@ -590,7 +591,6 @@ public final class FixSession {
       return false;
     }
 
-    mayLackEarlierReports &= endNumber != 0;
     testRequests.clear();
     isConfirmingLogout = false;
     resender.addRange(beginNumber, endNumber);
@@ -625,10 +625,6 @@ public final class FixSession {
       logoutDeadlineNanos = clock.nanoTime() + LOGOUT_CONFIRMATION_TIMEOUT_NANOS;
       sendTestRequest();
       return;
-    }
-    // Some engines send nothing after their Logout. A gap's timeout can coincide with their own.
-    if (isUnconfirmed && !mayLackEarlierReports && !hasGap) {
-      connection.awaitClose();
     }
     heldLogout = null;
     callSession(() -> session.next(logout));
@@ -720,12 +716,13 @@ public final class FixSession {
         return;
       }
       Duration age = firmClock.getAge(message);
-      boolean isPossibleResend =
-          firmClock.isPossibleResend(message, gapBuffer.isExpectedMessageMissing());
+      boolean precedesReset =
+          firmClock.precedesReset(message, gapBuffer.isExpectedMessageMissing());
+      boolean isPossibleResend = precedesReset || isSet(message.getHeader(), PossResend.FIELD);
       Command command =
           CommandParser.parse(message, instrument, isPossibleResend, FirmClock.isStale(age));
       unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
-      callbacks.add(() -> listener.onCommand(command, age));
+      callbacks.add(() -> listener.onCommand(command, age, precedesReset));
     }
 
     @Override
@@ -753,6 +750,7 @@ public final class FixSession {
         // QuickFIX/J would count from 1 to the new number, to clear a queue that is empty here.
         store.setNextTargetMsgSeqNum(
             Math.max(store.getNextTargetMsgSeqNum(), message.getInt(NewSeqNo.FIELD)));
+        callbacks.add(listener::onInputSkipped);
       } else if (type.equals(MsgType.LOGON)) {
         Logon logon = Objects.requireNonNull(heldLogon);
         heldLogon = null;
@@ -761,7 +759,6 @@ public final class FixSession {
         callbacks.add(() -> listener.onLogon(logon));
         if (isSet(message, ResetSeqNumFlag.FIELD)) {
           store.resetNumbers();
-          mayLackEarlierReports = false;
           firmClock.recordReset(message);
           callbacks.add(listener::onSequenceReset);
         }

@@ -8,6 +8,7 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.OrigSendingTime;
+import quickfix.field.PossDupFlag;
 
 /**
  * The received messages that follow a sequence gap. QuickFIX/J never sees one early, because its
@@ -50,7 +51,10 @@ final class GapBuffer {
   /** Keeps {@code message}, or only its {@code number} if it is null, until the gap is filled. */
   void addMessage(int number, @Nullable Message message) {
     // A resend that replaces a buffered original is as certain as one of a missing message.
-    boolean isOriginal = message != null && !message.getHeader().isSetField(OrigSendingTime.FIELD);
+    boolean isOriginal =
+        message != null
+            && !message.getHeader().isSetField(OrigSendingTime.FIELD)
+            && !message.getHeader().getOptionalString(PossDupFlag.FIELD).orElse("").equals("Y");
     BufferedMessage previous = messagesByNumber.get(number);
     boolean wasMissing =
         previous == null ? number <= highestNumber || isOriginal : previous.wasMissing();

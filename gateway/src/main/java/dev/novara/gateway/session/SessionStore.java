@@ -34,6 +34,9 @@ public final class SessionStore implements MessageStore {
   private static final String REPLACED_FIELD =
       "\u0001" + ExecType.FIELD + "=" + ExecType.REPLACED + "\u0001";
 
+  /** The SendingTime of the last Logon that reset the sequence numbers, or 0. */
+  final Counter resetTimeMillis;
+
   private final Store store;
   private final int firm;
   private final Counter nextSenderNumber;
@@ -59,6 +62,7 @@ public final class SessionStore implements MessageStore {
   public SessionStore(Store store, int firm) {
     this.store = store;
     this.firm = firm;
+    resetTimeMillis = store.loadCounter(firm, "reset_time_millis", 0);
     nextSenderNumber = store.loadCounter(firm, "next_sender_number", 1);
     nextTargetNumber = store.loadCounter(firm, "next_target_number", 1);
     firstUnsentIndex = store.loadCounter(firm, "first_unsent_index", 0);
@@ -69,12 +73,7 @@ public final class SessionStore implements MessageStore {
     oldEndIndex = store.loadCounter(firm, "old_end_index", firstStoredIndex.getValue()).getValue();
     oldEndNumber =
         store.loadCounter(firm, "old_end_number", firstUpgradedNumber.getValue()).getValue();
-    // A last session message can be a Logout, after which the firm expects no repeat.
-    String lastOldMessage = findOldMessage(oldEndNumber - 1);
-    long oldCount =
-        lastOldMessage == null || !isResendable(lastOldMessage)
-            ? 0
-            : Math.min(oldEndNumber - 1, OLD_RETAINED_MESSAGE_COUNT);
+    long oldCount = Math.min(oldEndNumber - 1, OLD_RETAINED_MESSAGE_COUNT);
     firstUnconfirmedIndex =
         store.loadCounter(firm, "first_unconfirmed_index", oldEndIndex - oldCount);
     possibleResendEndIndex = store.loadCounter(firm, "possible_resend_end_index", 0);

@@ -10,10 +10,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSocket;
 import org.agrona.CloseHelper;
-import org.agrona.concurrent.NanoClock;
 import quickfix.Responder;
 
 /**
@@ -32,34 +30,21 @@ public final class Connection implements Responder {
 
   private static final int CLOSE_TIMEOUT_SECONDS = 2;
 
-  /** A peer that closes the connection this soon after a Logout does so in reply to it. */
-  private static final long LOGOUT_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private static final byte[] END_OF_OUTPUT = {};
 
   private final Socket tcpSocket;
   private final SSLSocket tlsSocket;
-  private final NanoClock clock;
   private final Semaphore inputPermits = new Semaphore(MAX_QUEUED_INPUT_COUNT);
   private final BlockingQueue<byte[]> outputQueue = new LinkedBlockingQueue<>();
   private final AtomicInteger backlogBytes = new AtomicInteger();
   private final StringBuilder stagedOutput = new StringBuilder();
   private int processedInputCount;
   private boolean isDisconnected;
-  private volatile boolean isCloseAwaited;
-  private volatile long closeDeadlineNanos;
-  private volatile boolean isClosedInReply;
   private volatile boolean isInputRefused;
 
   public Connection(Socket tcpSocket, SSLSocket tlsSocket) {
-    this(tcpSocket, tlsSocket, System::nanoTime);
-  }
-
-  Connection(Socket tcpSocket, SSLSocket tlsSocket, NanoClock clock) {
     this.tcpSocket = tcpSocket;
     this.tlsSocket = tlsSocket;
-    this.clock = clock;
-    closeDeadlineNanos = clock.nanoTime();
   }
 
   /** Blocks the reading thread until it may queue one more message, or returns false for ever. */
@@ -81,29 +66,6 @@ public final class Connection implements Responder {
 
   public boolean isDisconnected() {
     return isDisconnected;
-  }
-
-  /** Leaves the close after the last message, a Logout, to the peer for a moment. */
-  public void awaitClose() {
-    isCloseAwaited = true;
-  }
-
-  public boolean isCloseAwaited() {
-    return isCloseAwaited;
-  }
-
-  /**
-   * The reading thread calls it at the end of the TLS input. That can precede the peer's close,
-   * which resets the connection if output is unread. The close timeout ends the wait of {@code
-   * isOrderly}.
-   */
-  void recordClose(BooleanSupplier isOrderly) {
-    isClosedInReply = clock.nanoTime() - closeDeadlineNanos < 0 && isOrderly.getAsBoolean();
-  }
-
-  /** Returns whether the peer has read all output, and made the close of {@link #awaitClose}. */
-  public boolean isClosedInReply() {
-    return isClosedInReply;
   }
 
   public boolean isAborted() {
@@ -141,9 +103,6 @@ public final class Connection implements Responder {
     byte[] bytes = removeStagedOutput();
     processedInputCount = 0;
     return () -> {
-      if (isLast && isCloseAwaited) {
-        closeDeadlineNanos = clock.nanoTime() + LOGOUT_REPLY_NANOS;
-      }
       isInputRefused = isLast;
       inputPermits.release(permitCount);
       if (bytes.length > 0) {
@@ -179,8 +138,6 @@ public final class Connection implements Responder {
         tlsSocket.getOutputStream().write(bytes);
         backlogBytes.addAndGet(-bytes.length);
       }
-      // A peer that closes with this alert unread resets the connection.
-      TimeUnit.NANOSECONDS.sleep(closeDeadlineNanos - clock.nanoTime());
       tlsSocket.shutdownOutput();
     } catch (IOException | InterruptedException _) {
       // The reading thread then fails too, and reports the end of the connection.

@@ -4,13 +4,13 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.novara.gateway.SessionAgent;
 import dev.novara.protocol.IoErrors;
 import java.io.BufferedInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -54,7 +54,7 @@ public final class FixAcceptor implements AutoCloseable {
   private final SSLContext tlsContext;
   private final Passwords passwords;
   private final SessionAgent sessions;
-  private final MonitoredSocket.Listener serverSocket;
+  private final ServerSocket serverSocket;
 
   /** It leaves most file descriptors to the sessions, the store and the lanes. */
   private final long maxUnauthenticatedCount =
@@ -78,7 +78,7 @@ public final class FixAcceptor implements AutoCloseable {
     this.passwords = passwords;
     this.sessions = sessions;
     try {
-      serverSocket = new MonitoredSocket.Listener();
+      serverSocket = new ServerSocket();
       serverSocket.bind(address, MAX_UNAUTHENTICATED_COUNT);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot listen on " + address, exception);
@@ -107,7 +107,7 @@ public final class FixAcceptor implements AutoCloseable {
   private void acceptConnections() {
     while (!serverSocket.isClosed()) {
       try {
-        MonitoredSocket socket = serverSocket.accept();
+        Socket socket = serverSocket.accept();
         addUnauthenticatedSocket(socket);
         Future<?> logonTimeout = scheduleClose(socket, LOGON_TIMEOUT);
         Thread.startVirtualThread(() -> serveSocket(socket, logonTimeout));
@@ -184,7 +184,7 @@ public final class FixAcceptor implements AutoCloseable {
     logons.put(connection, logon);
   }
 
-  private void serveSocket(MonitoredSocket socket, Future<?> logonTimeout) {
+  private void serveSocket(Socket socket, Future<?> logonTimeout) {
     try (socket) {
       socket.setTcpNoDelay(true);
       var tlsSocket = (SSLSocket) tlsContext.getSocketFactory().createSocket(socket, null, true);
@@ -201,10 +201,9 @@ public final class FixAcceptor implements AutoCloseable {
         throw new ProtocolException("the lane of firm " + logon.firm() + " is not available");
       }
       var connection = new Connection(socket, tlsSocket);
-      socket.setEndCondition(connection::isCloseAwaited);
       addConnection(connection, logon);
       removeUnauthenticatedSocket(socket);
-      serveSession(connection, logon, socket, input);
+      serveSession(connection, logon, input);
     } catch (ProtocolException exception) {
       logWarning("refused " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
     } catch (SSLException exception) {
@@ -217,8 +216,7 @@ public final class FixAcceptor implements AutoCloseable {
     }
   }
 
-  private void serveSession(
-      Connection connection, Logon logon, MonitoredSocket socket, InputStream input) {
+  private void serveSession(Connection connection, Logon logon, InputStream input) {
     String reason = "the reading thread failed";
     Thread.startVirtualThread(connection::runWriter);
     try {
@@ -240,9 +238,6 @@ public final class FixAcceptor implements AutoCloseable {
       }
     } catch (IOException exception) {
       reason = String.valueOf(exception.getMessage());
-      if (exception instanceof EOFException) {
-        connection.recordClose(socket::waitForOrderlyEnd);
-      }
     } finally {
       logons.remove(connection);
       sessions.postEndOfInput(logon.firm(), connection, reason);

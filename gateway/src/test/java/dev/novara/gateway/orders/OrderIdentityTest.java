@@ -193,7 +193,8 @@ final class OrderIdentityTest {
 
   private void resendOrder(String clOrdId, String... expectedReports) throws Exception {
     Message message = FixMessages.createMessage("35=D 54=1 44=90 38=10 11=" + clOrdId);
-    subject.firm.onCommand(CommandParser.parse(message, INSTRUMENT, true, false), Duration.ZERO);
+    subject.firm.onCommand(
+        CommandParser.parse(message, INSTRUMENT, true, false), Duration.ZERO, false);
     subject.expectReports(expectedReports);
   }
 

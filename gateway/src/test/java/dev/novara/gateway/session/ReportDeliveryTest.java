@@ -3,7 +3,6 @@ package dev.novara.gateway.session;
 import static dev.novara.gateway.FixMessages.getValue;
 import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static dev.novara.protocol.ResultCode.*;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.Side;
 import dev.novara.gateway.FixMessages;
@@ -96,22 +95,21 @@ final class ReportDeliveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCloseAfterALogoutConfirmsOnlyTheReportsOfItsConnection(boolean isSameConnection)
-      throws Exception {
+  void aCloseAfterALogoutConfirmsNothing(boolean isSameConnection) throws Exception {
     if (!isSameConnection) {
       subject.disconnect();
       subject.logOn("34=4", "35=A");
     }
     subject.receive("35=5 34=" + (isSameConnection ? 4 : 5), "35=1");
     subject.advanceClock(500, "35=5");
-    assertThat(subject.connection.isCloseAwaited()).isEqualTo(isSameConnection);
+    expectAfterReset("35=A", "150=F 97=Y");
   }
 
   @Test
   void aCloseAfterALogoutWhoseGapTimedOutConfirmsNothing() throws Exception {
     subject.receive("35=5 34=5", "35=2 7=4");
     subject.advanceClock(2000, "35=5");
-    assertThat(subject.connection.isCloseAwaited()).isFalse();
+    expectAfterReset("35=A", "150=F 97=Y");
   }
 
   @Test
