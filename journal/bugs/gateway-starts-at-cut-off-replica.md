@@ -7,5 +7,5 @@
   because a stopped local sequencer's position counts as current for 100 finality bounds.
 - **Cost:** Five handshakes for each such lane, and 1 s more if a replica is silent. With neither a local sequencer nor three replicas, a restarted gateway accepts no Logon.
 - **Refuted by reading:** The lane's epoch history cannot go back after a change of replica. `SubscriptionDecoder` delivers no FINALITY with fewer epochs than it knows.
-- **Test:** `LaneAvailabilityTest.aNewStoreRepeatsNoReportThatACutOffReplicaLacks`, which failed before the fix, and `LeaderLocationTest.onlyAQuorumTellsTheFinalStep`.
+- **Test:** `LaneAvailabilityTest.aNewStoreRepeatsAReportThatACutOffReplicaLacksWithPossResend`, which failed before the fix, and `LeaderLocationTest.onlyAQuorumTellsTheFinalStep`.
 - **Reproduction:** The script passes with the fix.

@@ -6,5 +6,7 @@
 - **Options:** Comparing the terms misses a firm that sends an equal order each day. TransactTime can change in a resend. Rejecting every ClOrdID from before a reset is never false,
   but takes the documented status from a firm that resets to recover from a failure.
 - **Fix:** The status needs equal terms, and no second reset or SequenceReset in which a reuse can have been lost. Any other resend gets `ambiguous_cl_ord_id`, which states no OrdStatus.
-- **Remainder:** An equal order whose first transmission after one reset already has PossResend is the same message as a true resend, and gets the status.
+- **Correction:** An equal order whose first transmission after one reset already had PossResend still got the status. A firm that had confirmed all reports at the reset
+  has no reason to resend, so it now gets `ambiguous_cl_ord_id`.
+- **Remainder:** With unconfirmed reports at the reset, that order is the same message as a true resend, whose status 0.5.0 documents.
 - **Tests:** `ResentOrderTest.aResendThatDiffersFromTheRequestBeforeAResetGetsNoStatus` and `anEqualResendGetsNoStatusIfAReuseOfItsIdCanHaveBeenLost`.

@@ -8,6 +8,7 @@
   The next tester found that this also excluded a missing order behind a garbled resend. The buffer now records which messages were missing; `aMissingOrderOfTheTimeOfAResetIsNewAlsoBehindAGarbledResend` failed before that.
   A third found that a second copy of a buffered message changed that record, which it now keeps.
   A fourth found that a copy with PossDupFlag but no OrigSendingTime counted as an original. Either field now marks a resend.
-- **Remainder:** An order from before the reset that has the reset's time and a missing number equals a new order. See also [a restart](resend-after-reset-and-restart.md).
+- **Last case:** An order from before the reset that has the reset's time and a missing number equals a new order, and was executed again. The store now has the second of the last request
+  before the reset. If that is the reset's second, such an order with a released ClOrdID gets `ambiguous_cl_ord_id`. See also [a restart](resend-after-reset-and-restart.md).
 - **Test:** `ResentOrderTest.anOrderOfTheTimeOfAResetThatFillsAGapIsNew`, which failed before the fix.
 - **Reproduction:** It passes.

@@ -188,6 +188,15 @@ public final class Firm implements FixSession.Listener {
     return appliedPartCount.getValue() >= step.getPartCount();
   }
 
+  /** Reports a step from before this store held the lane. Another store may have reported it. */
+  void reportInheritedStep(FinalStep step) {
+    sessionStore.startPossibleResends();
+    for (int partIndex = 0; partIndex < step.getPartCount(); partIndex++) {
+      results.applyPart(step, partIndex);
+    }
+    sessionStore.endPossibleResends();
+  }
+
   /** Until {@link #endCatchUp}, reports only the orders that were entered through this gateway. */
   void skipForeignOrders() {
     returnFlag.setValue(1);
@@ -255,8 +264,8 @@ public final class Firm implements FixSession.Listener {
   }
 
   @Override
-  public void onInputSkipped() {
-    orders.markSkippedInput();
+  public void onIdReusePossible() {
+    orders.markPossibleReuse();
   }
 
   @Override

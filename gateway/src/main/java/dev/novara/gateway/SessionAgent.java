@@ -3,6 +3,7 @@ package dev.novara.gateway;
 import dev.novara.client.ResumePoint;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.gateway.lane.LaneAgent;
+import dev.novara.gateway.lane.LaneHistory;
 import dev.novara.gateway.lane.LaneLink;
 import dev.novara.gateway.lane.UnheldLanes;
 import dev.novara.gateway.orders.DisconnectState;
@@ -494,20 +495,33 @@ public final class SessionAgent implements Agent {
       }
       try (var queries = createQueries(lane, timeoutNanos)) {
         long step = queries.getFinalStep();
+        Map<Integer, Long> firstOrderStepsByFirm = new HashMap<>();
         for (ControlState.Firm controls : queries.getControlState(step).firms()) {
           int firm = controls.firm();
           postInheritedRegistration(controls);
-          if (queries.getFirstOrderStep(firm, step) <= step) {
+          long firstOrderStep = queries.getFirstOrderStep(firm, step);
+          if (firstOrderStep <= step) {
+            firstOrderStepsByFirm.put(firm, firstOrderStep);
             tasks.add(() -> getFirm(firm).orders.markForgottenIds());
           }
         }
-        state.historyStep = step;
+        var history = LaneHistory.readHistory(config, lane, queries, firstOrderStepsByFirm, step);
+        tasks.add(() -> inheritHistory(history));
+        state.historyStep = history.lastStep();
         state.isHistoryKnown = true;
       } catch (NovaraException exception) {
         logQueryFailure(lane, exception);
       }
       return state.isHistoryKnown;
     }
+  }
+
+  /** One transaction holds all of it, so that no resume point precedes a part of it. */
+  private void inheritHistory(LaneHistory history) {
+    history
+        .ordersByFirm()
+        .forEach((firm, orders) -> orders.getOrders().forEach(getFirm(firm).orders::saveOrder));
+    history.steps().forEach(step -> getFirm(step.firm).reportInheritedStep(step));
   }
 
   private FeedQueries createQueries(int lane, long timeoutNanos) {

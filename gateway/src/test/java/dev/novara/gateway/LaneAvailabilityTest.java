@@ -79,7 +79,8 @@ final class LaneAvailabilityTest {
       deleteStore(venue);
       venue.restartGateway();
 
-      client.logOn(" 141=Y").exchange(ORDER + "11=a 97=Y", "35=j 58=forgotten_cl_ord_id");
+      client.logOn(" 141=Y").expect("150=4 58=canceled_by_operator 97=Y");
+      client.exchange(ORDER + "11=a 97=Y", "35=j 58=forgotten_cl_ord_id");
       idleClient.logOn("").exchange(ORDER + "11=a 97=Y", "150=0");
     }
   }
@@ -147,7 +148,8 @@ final class LaneAvailabilityTest {
 
   /** Lane 1 reads from replica 1 first, which the other host's sequencer does not reach. */
   @Test
-  void aNewStoreRepeatsNoReportThatACutOffReplicaLacks(@TempDir Path directory) throws Exception {
+  void aNewStoreRepeatsAReportThatACutOffReplicaLacksWithPossResend(@TempDir Path directory)
+      throws Exception {
     Path file = GatewayCluster.writeTwoHosts(GatewayCluster.createOptions(), directory);
     ClusterFormatter.formatCluster(ClusterFile.read(file));
     var localSequencer = new Member(Role.SEQUENCER, 0);
@@ -164,7 +166,8 @@ final class LaneAvailabilityTest {
       venue.cluster.kill(GATEWAY);
       deleteStore(venue);
       venue.restartGateway();
-      client.logOn(" 141=Y");
+      // The cancel follows the last marker, so the new store cannot know that it was reported.
+      client.logOn(" 141=Y").expect("150=4 97=Y");
       venue.cluster.restart(localSequencer);
 
       sendUntilAccepted(client, "b");

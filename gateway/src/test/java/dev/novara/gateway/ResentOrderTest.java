@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the OrigSendingTime of a resent order shows, on a manual monotonic clock. */
 final class ResentOrderTest {
@@ -145,9 +144,6 @@ final class ResentOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it equals the valid resend of a new order",
-      withExceptions = AssertionError.class)
   void anOrderFromBeforeAResetWithItsTimeAndAMissingNumberIsNotExecutedAgain() throws Exception {
     String time = formatTime(0);
     subject.logOn("34=1 52=" + time, "35=A");
@@ -159,12 +155,25 @@ final class ResentOrderTest {
     subject.disconnect();
     subject.logOn("34=1 141=Y 52=" + time, "35=A", "97=Y", "97=Y");
     subject.receive("35=0 34=3", "35=2 7=2");
-    subject.receive(ORDER + " 43=Y 122=" + time, "150=I 39=2");
+    subject.receive(ORDER + " 43=Y 122=" + time, "35=j 379=a 58=ambiguous_cl_ord_id");
+    assertThat(subject.requests).isEmpty();
   }
 
+  @Test
+  void anEqualResendGetsNoStatusIfTheFirmConfirmedAllReportsBeforeTheReset() throws Exception {
+    completeOrderAndDisconnect();
+    subject.logOn("34=3 789=4", "35=A");
+    subject.disconnect();
+    subject.logOn("34=1 141=Y", "35=A");
+    subject.receive(ORDER + " 97=Y", "35=j 379=a 58=ambiguous_cl_ord_id");
+    assertThat(subject.requests).isEmpty();
+  }
+
+  /** The order precedes the second of any later reset. */
   private void completeOrderAndDisconnect() throws Exception {
-    subject.logOn("34=1", "35=A");
-    subject.receive(ORDER);
+    String time = " 52=" + formatTime(-2);
+    subject.logOn("34=1" + time, "35=A");
+    subject.receive(ORDER + time);
     long orderId = subject.requests.getFirst().id();
     subject.completeRequest(RESTING);
     subject.fillOrder(orderId, Side.BUY, 1);

@@ -148,7 +148,7 @@ public final class LaneLink implements LaneListener, AutoCloseable {
   /** The venue's final step when this link first knew it; -1 until then. */
   private long catchUpStep = -1;
 
-  /** A step that was final at the lane's first Logon, or 0. This host may not know it yet. */
+  /** The last step of the {@link LaneHistory}, or 0. This host may not know it yet. */
   private long minCatchUpStep;
 
   private @Nullable CompletableFuture<Long> finalStepQuery;
@@ -713,7 +713,7 @@ public final class LaneLink implements LaneListener, AutoCloseable {
     }
     findEndSteps(nowNanos);
     if (nextStep == 0 && catchUpStep >= 0 && pollRegistrationQuery(nowNanos)) {
-      nextStep = catchUpStep + 1;
+      nextStep = minCatchUpStep + 1;
       feed.subscribe(nextStep, feedFilter, FeedClient.ANY_INCARNATION);
     }
     int workCount = 0;
@@ -790,9 +790,7 @@ public final class LaneLink implements LaneListener, AutoCloseable {
     }
   }
 
-  /**
-   * Returns whether the registrations at {@link #catchUpStep}, where the feed starts, are known.
-   */
+  /** Returns whether the registrations at {@link #catchUpStep} are known. */
   private boolean pollRegistrationQuery(long nowNanos) {
     long step = catchUpStep;
     if (step == minCatchUpStep || (registrationQuery != null && registrationQuery.getNow(false))) {

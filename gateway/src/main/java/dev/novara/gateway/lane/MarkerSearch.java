@@ -17,6 +17,9 @@ import java.util.BitSet;
 final class MarkerSearch implements FeedListener {
   private static final System.Logger LOGGER = System.getLogger(MarkerSearch.class.getName());
 
+  /** A backward search reads this many steps at a time. */
+  private static final long RANGE_STEP_COUNT = 1 << 24;
+
   private final ClusterConfig config;
   private final int lane;
 
@@ -24,6 +27,8 @@ final class MarkerSearch implements FeedListener {
   private final BitSet timedOutAttempts = new BitSet();
 
   private long latestMarkerMillis;
+  private long lastMarkerStep;
+  private long lastMissingStep;
   private String lastFailure = "";
 
   interface StepReader {
@@ -45,6 +50,32 @@ final class MarkerSearch implements FeedListener {
     return latestMarkerMillis;
   }
 
+  /** Returns 0 if the steps that were read have no marker. */
+  long getLastMarkerStep() {
+    return lastMarkerStep;
+  }
+
+  /**
+   * Reads back from {@code lastStep} to a marker, a step that no replica has, or {@code minStep}.
+   * Returns the step from which it has read all.
+   */
+  long searchBackwards(long minStep, long lastStep) {
+    long firstStep = lastStep + 1;
+    while (firstStep > minStep && lastMarkerStep == 0 && lastMissingStep == 0) {
+      long endStep = firstStep;
+      firstStep = Math.max(minStep, endStep - RANGE_STEP_COUNT);
+      if (!tryReadSteps(firstStep, endStep - 1)) {
+        throw new NovaraException("cannot read the lane's feed from step " + firstStep);
+      }
+    }
+    return Math.max(firstStep, lastMissingStep + 1);
+  }
+
+  /** Returns whether a search has skipped steps that no replica has. */
+  boolean hasMissingSteps() {
+    return lastMissingStep != 0;
+  }
+
   /**
    * Blocks until it has read {@code firstStep} to {@code lastStep}, except from the first to the
    * last that no replica has. Returns false if it must be repeated, as for a missing or revoked
@@ -56,7 +87,7 @@ final class MarkerSearch implements FeedListener {
       if (firstMissingStep > lastStep) {
         return true;
       }
-      long lastMissingStep =
+      lastMissingStep =
           findLastMissingStep(this::readUntilMissingStep, firstMissingStep, lastStep + 1);
       // The latest copy of a store that has held no lane needs none of these steps.
       LOGGER.log(
@@ -140,5 +171,8 @@ final class MarkerSearch implements FeedListener {
   @Override
   public void onStep(FeedStep step) {
     latestMarkerMillis = Math.max(latestMarkerMillis, LogMarker.getTimeMillis(step));
+    if (LogMarker.getTimeMillis(step) != 0) {
+      lastMarkerStep = Math.max(lastMarkerStep, step.getStep());
+    }
   }
 }

@@ -72,6 +72,20 @@ public final class FinalStep {
       return RejectReason.fromCode(code);
     }
 
+    boolean hasTarget() {
+      return type == RequestType.CANCEL
+          || type == RequestType.REDUCE
+          || type == RequestType.REPLACE;
+    }
+
+    /** Returns whether the book has accepted an order with this {@code id}. */
+    boolean entersOrder() {
+      return switch (type) {
+        case LIMIT, IOC, MARKET, FOK, POST_ONLY, REPLACE -> !ResultCode.isRejection(code);
+        case CANCEL, REDUCE, MASS_CANCEL, INVALID -> false;
+      };
+    }
+
     int getRemovedQuantity() {
       return ResultCode.isRejection(code) ? 0 : (int) (detail >>> 32);
     }

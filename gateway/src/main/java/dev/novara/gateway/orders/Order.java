@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.novara.client.RequestType;
 import dev.novara.gateway.orders.FinalStep.Event;
+import dev.novara.protocol.OrderFlags;
 import quickfix.field.OrdStatus;
 import quickfix.field.Side;
 import quickfix.field.TimeInForce;
@@ -77,13 +78,42 @@ public final class Order {
 
   /** Returns a placeholder for an order that the firm did not enter through this gateway. */
   public static Order createForeign(Event event) {
+    Order order = createForeign(event.bookOrderId(), event.quantity());
+    order.copySide(event);
+    return order;
+  }
+
+  /** Returns the order that {@code result} enters. */
+  static Order createForeign(FinalStep.Result result) {
+    boolean isReplacement = result.type() == RequestType.REPLACE;
+    int quantity =
+        isReplacement
+            ? OrderFlags.getOrderQuantity(
+                result.flags(), result.quantity(), result.getRemovedQuantity())
+            : result.quantity();
+    Order order = createForeign(result.id(), quantity);
+    order.type = isReplacement ? RequestType.LIMIT : result.type();
+    order.price = order.type == RequestType.MARKET ? 0 : result.price();
+    return order;
+  }
+
+  /** It gets its side from its first event, before which it has no report. */
+  static Order createForeign(long bookOrderId, int quantity) {
     var order = new Order();
-    order.orderId = event.bookOrderId();
-    order.bookOrderId = event.bookOrderId();
-    order.side = event.side() == dev.novara.client.Side.BUY ? Side.BUY : Side.SELL;
-    order.quantity = event.quantity();
+    order.orderId = bookOrderId;
+    order.bookOrderId = bookOrderId;
+    order.quantity = quantity;
     order.isAccepted = true;
     return order;
+  }
+
+  /** Returns whether another program, or a lost store, has entered the order. */
+  boolean isForeign() {
+    return clOrdId.isEmpty();
+  }
+
+  void copySide(Event event) {
+    side = event.side() == dev.novara.client.Side.BUY ? Side.BUY : Side.SELL;
   }
 
   void addFill(int fillPrice, int fillQuantity) {

@@ -36,8 +36,8 @@ public final class OrderTable {
   private final Counter retiredIdCountAtReset;
   private final Counter retiredIdCountAtPreviousReset;
 
-  /** Whether a SequenceReset has skipped messages of the firm since the last reset. */
-  private final Counter skippedInputFlag;
+  /** Whether a resend since the last reset can be a new request with a released ClOrdID. */
+  private final Counter possibleReuseFlag;
 
   private final Counter forgottenIdFlag;
 
@@ -59,7 +59,7 @@ public final class OrderTable {
     retiredIdCountAtPreviousReset =
         store.loadCounter(
             firm, "retired_id_count_at_previous_reset", retiredIdCountAtReset.getValue());
-    skippedInputFlag = store.loadCounter(firm, "has_skipped_input", 0);
+    possibleReuseFlag = store.loadCounter(firm, "has_possible_reuse", 0);
     boolean hasForgottenIds =
         store.replacesLostStore() || retiredIdCount.getValue() > OLD_RETAINED_ID_COUNT;
     forgottenIdFlag = store.loadCounter(firm, "has_forgotten_ids", hasForgottenIds ? 1 : 0);
@@ -76,6 +76,10 @@ public final class OrderTable {
 
   @Nullable Order findOpenOrder(long bookOrderId) {
     return ordersByBookId.get(bookOrderId);
+  }
+
+  @Nullable Order findForeignOrder(long bookOrderId) {
+    return store.findValue(Table.FOREIGN_ORDER, firm, bookOrderId, Order.class);
   }
 
   /** Returns the order that {@code request} concerns if it is open, or null. */
@@ -156,11 +160,11 @@ public final class OrderTable {
   public void releaseRetiredIds() {
     retiredIdCountAtPreviousReset.setValue(retiredIdCountAtReset.getValue());
     retiredIdCountAtReset.setValue(retiredIdCount.getValue());
-    skippedInputFlag.setValue(0);
+    possibleReuseFlag.setValue(0);
   }
 
-  public void markSkippedInput() {
-    skippedInputFlag.setValue(1);
+  public void markPossibleReuse() {
+    possibleReuseFlag.setValue(1);
   }
 
   /**
@@ -170,12 +174,16 @@ public final class OrderTable {
   boolean mayHaveLostReuse(String clOrdId, boolean precedesReset) {
     return Objects.requireNonNull(findRetiredId(clOrdId)).index
             < retiredIdCountAtPreviousReset.getValue()
-        || (skippedInputFlag.getValue() != 0 && !precedesReset);
+        || (possibleReuseFlag.getValue() != 0 && !precedesReset);
   }
 
   /** Stores a new or changed order. A completed one leaves the open orders. */
-  void saveOrder(Order order) {
-    if (order.isDone()) {
+  public void saveOrder(Order order) {
+    if (order.isForeign() && order.isDone()) {
+      store.deleteValue(Table.FOREIGN_ORDER, firm, order.bookOrderId);
+    } else if (order.isForeign()) {
+      store.putValue(Table.FOREIGN_ORDER, firm, order.bookOrderId, order);
+    } else if (order.isDone()) {
       removeOrder(order);
       retireId(order.clOrdId, order);
       if (order.hasAliases || order.hasPendingCancel || order.replacementBookOrderId != 0) {

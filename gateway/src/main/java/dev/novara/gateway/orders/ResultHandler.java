@@ -88,10 +88,10 @@ public final class ResultHandler {
   /** Another program can have used the id of a pending order, which then was never applied. */
   private @Nullable Order findRestingOrder(long bookOrderId) {
     Order order = orders.findOpenOrder(bookOrderId);
-    return order != null && order.isAccepted ? order : null;
+    return order != null && order.isAccepted ? order : orders.findForeignOrder(bookOrderId);
   }
 
-  /** Another program can have changed an order while it held the lane. */
+  /** Another program can have entered or changed an order while it held the lane. */
   private void applyForeignResult(Result result, Stamp stamp) {
     Order order = findRestingOrder(result.targetId());
     if (order != null && result.getRemovedQuantity() > 0) {
@@ -100,6 +100,9 @@ public final class ResultHandler {
               ? CancelCause.INCOMPLETE_REPLACEMENT
               : CancelCause.CANCELED_BY_LANE_CLIENT;
       removeQuantity(order, result.getRemovedQuantity(), cause, stamp);
+    }
+    if (result.entersOrder()) {
+      orders.saveOrder(Order.createForeign(result));
     }
   }
 
@@ -219,6 +222,7 @@ public final class ResultHandler {
     if (order == null) {
       order = Order.createForeign(event);
     }
+    order.copySide(event);
     Stamp stamp =
         createStamp(step, event.recordIndex(), event.kind() == EventKind.TAKER_FILL ? 'T' : 'M');
     if (event.kind() == EventKind.CANCEL) {
@@ -252,9 +256,10 @@ public final class ResultHandler {
   }
 
   private void saveAndReport(Order order, Message report) {
-    if (!order.clOrdId.isEmpty()) {
-      orders.saveOrder(order);
+    orders.saveOrder(order);
+    // The reports of a foreign order start with its first event, which supplies the side.
+    if (order.side != 0) {
+      reportSink.accept(report);
     }
-    reportSink.accept(report);
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.novara.gateway.orders.Command;
-import dev.novara.gateway.store.Store.Counter;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import org.agrona.concurrent.NanoClock;
@@ -28,7 +27,7 @@ final class FirmClock {
   private static final long MEASUREMENT_DELAY_MILLIS = 1000;
 
   private final NanoClock clock;
-  private final Counter resetTimeMillis;
+  private final SessionStore store;
 
   /** The monotonic time less the firm's time. */
   private long offsetMillis;
@@ -40,8 +39,8 @@ final class FirmClock {
   /** Whether the SendingTime has gone back since the last measurement. */
   private boolean hasUnmeasuredStep;
 
-  FirmClock(NanoClock clock, Counter resetTimeMillis) {
-    this.resetTimeMillis = resetTimeMillis;
+  FirmClock(NanoClock clock, SessionStore store) {
+    this.store = store;
     this.clock = clock;
   }
 
@@ -100,7 +99,16 @@ final class FirmClock {
   }
 
   void recordReset(Message logon) throws FieldNotFound {
-    resetTimeMillis.setValue(getTimeMillis(logon, SendingTime.FIELD));
+    store.resetTimeMillis.setValue(getTimeMillis(logon, SendingTime.FIELD));
+    store.requestTimeMillisAtReset.setValue(store.requestTimeMillis.getValue());
+  }
+
+  void recordRequest(Message request) throws FieldNotFound {
+    // Only the second is compared, so that the store changes once a second.
+    long secondMillis = getFirstTimeMillis(request) / 1000 * 1000;
+    if (secondMillis > store.requestTimeMillis.getValue()) {
+      store.requestTimeMillis.setValue(secondMillis);
+    }
   }
 
   /** Returns how long ago {@code message} was first sent, but at most a day. */
@@ -125,12 +133,23 @@ final class FirmClock {
     if (!message.getHeader().isSetField(OrigSendingTime.FIELD)) {
       return false;
     }
+    return hasResetTime(message)
+        ? !fillsGap
+        : getFirstTimeMillis(message) < store.resetTimeMillis.getValue();
+  }
+
+  /** Returns whether {@code message} has the last reset's time, as a request before it had. */
+  boolean mayPrecedeReset(Message message) throws FieldNotFound {
+    return hasResetTime(message)
+        && store.requestTimeMillisAtReset.getValue() / 1000 >= getFirstTimeMillis(message) / 1000;
+  }
+
+  private boolean hasResetTime(Message message) throws FieldNotFound {
     long firstMillis = getFirstTimeMillis(message);
-    long resetMillis = resetTimeMillis.getValue();
+    long resetMillis = store.resetTimeMillis.getValue();
     // An engine may resend with an OrigSendingTime in whole seconds.
-    boolean isResetTime =
-        firstMillis == resetMillis || firstMillis == resetMillis - resetMillis % 1000;
-    return isResetTime ? !fillsGap : firstMillis < resetMillis;
+    return message.getHeader().isSetField(OrigSendingTime.FIELD)
+        && (firstMillis == resetMillis || firstMillis == resetMillis - resetMillis % 1000);
   }
 
   private boolean isSteppedBack(Message message) throws FieldNotFound {

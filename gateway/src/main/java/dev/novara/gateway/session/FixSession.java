@@ -92,8 +92,8 @@ public final class FixSession {
 
     void onSequenceReset();
 
-    /** A SequenceReset has skipped messages of the firm, which can have been requests. */
-    void onInputSkipped();
+    /** Until the next reset, a resend can be a new request that reuses an earlier ClOrdID. */
+    void onIdReusePossible();
 
     /**
      * Executes or answers {@code command}.
@@ -162,7 +162,7 @@ public final class FixSession {
   public FixSession(
       SessionStore store, int firm, Instrument instrument, NanoClock clock, Listener listener) {
     this.clock = clock;
-    firmClock = new FirmClock(clock, store.resetTimeMillis);
+    firmClock = new FirmClock(clock, store);
     timer = new HeartbeatTimer(clock);
     this.store = store;
     this.instrument = instrument;
@@ -718,7 +718,13 @@ public final class FixSession {
       Duration age = firmClock.getAge(message);
       boolean precedesReset =
           firmClock.precedesReset(message, gapBuffer.isExpectedMessageMissing());
-      boolean isPossibleResend = precedesReset || isSet(message.getHeader(), PossResend.FIELD);
+      boolean isAmbiguous = !precedesReset && firmClock.mayPrecedeReset(message);
+      if (isAmbiguous) {
+        callbacks.add(listener::onIdReusePossible);
+      }
+      firmClock.recordRequest(message);
+      boolean isPossibleResend =
+          precedesReset || isAmbiguous || isSet(message.getHeader(), PossResend.FIELD);
       Command command =
           CommandParser.parse(message, instrument, isPossibleResend, FirmClock.isStale(age));
       unreadRequestCount += store.hasUnsentReports() ? 1 : 0;
@@ -750,7 +756,7 @@ public final class FixSession {
         // QuickFIX/J would count from 1 to the new number, to clear a queue that is empty here.
         store.setNextTargetMsgSeqNum(
             Math.max(store.getNextTargetMsgSeqNum(), message.getInt(NewSeqNo.FIELD)));
-        callbacks.add(listener::onInputSkipped);
+        callbacks.add(listener::onIdReusePossible);
       } else if (type.equals(MsgType.LOGON)) {
         Logon logon = Objects.requireNonNull(heldLogon);
         heldLogon = null;
@@ -761,6 +767,10 @@ public final class FixSession {
           store.resetNumbers();
           firmClock.recordReset(message);
           callbacks.add(listener::onSequenceReset);
+          // A firm that has confirmed all answers has no reason to resend an earlier request.
+          if (!store.hasUnsentReports()) {
+            callbacks.add(listener::onIdReusePossible);
+          }
         }
       }
     }

@@ -37,6 +37,12 @@ public final class SessionStore implements MessageStore {
   /** The SendingTime of the last Logon that reset the sequence numbers, or 0. */
   final Counter resetTimeMillis;
 
+  /** The latest time at which the firm first sent a request, or 0. */
+  final Counter requestTimeMillis;
+
+  /** The value of {@link #requestTimeMillis} at the last reset. */
+  final Counter requestTimeMillisAtReset;
+
   private final Store store;
   private final int firm;
   private final Counter nextSenderNumber;
@@ -63,6 +69,8 @@ public final class SessionStore implements MessageStore {
     this.store = store;
     this.firm = firm;
     resetTimeMillis = store.loadCounter(firm, "reset_time_millis", 0);
+    requestTimeMillis = store.loadCounter(firm, "request_time_millis", 0);
+    requestTimeMillisAtReset = store.loadCounter(firm, "request_time_millis_at_reset", 0);
     nextSenderNumber = store.loadCounter(firm, "next_sender_number", 1);
     nextTargetNumber = store.loadCounter(firm, "next_target_number", 1);
     firstUnsentIndex = store.loadCounter(firm, "first_unsent_index", 0);

@@ -59,7 +59,9 @@ public final class Store implements AutoCloseable {
     FIRM_TICK_SIZES(14),
     /** The gateway has run without the lane, so another may have served its firms. */
     RELEASED_LANE(15),
-    UNHELD_LANE(16);
+    UNHELD_LANE(16),
+    /** A resting order that this store did not enter. */
+    FOREIGN_ORDER(17);
 
     private final int code;
 
@@ -68,8 +70,8 @@ public final class Store implements AutoCloseable {
     }
   }
 
-  /** Versions 3 to 5 only add fields, tables and values to version 1. There was no version 2. */
-  private static final int FORMAT_VERSION = 5;
+  /** Versions 3 to 6 only add fields, tables and values to version 1. There was no version 2. */
+  private static final int FORMAT_VERSION = 6;
 
   /** About one request. Under such a load, waking the writer costs more than the overlap gains. */
   private static final int MAX_INLINE_CHANGE_COUNT = 16;
