@@ -1,10 +1,10 @@
 package dev.novara.client;
 
 import dev.novara.client.lane.DisconnectRegistration;
-import dev.novara.client.lane.RequestChannel;
 import dev.novara.client.recovery.ClientState;
 import dev.novara.client.recovery.OpenQueue;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.lane.RequestChannel;
 import org.agrona.concurrent.NanoClock;
 
 /** Stages each request in the lane and in the state file, while both have space for its answer. */

@@ -1,7 +1,6 @@
 package dev.novara.client;
 
 import dev.novara.book.OrderBook;
-import dev.novara.client.lane.RequestChannel;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
@@ -9,6 +8,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.RequestChannel;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.sequencer.round.AdmissionGate;
 import dev.novara.sequencer.round.Guard;

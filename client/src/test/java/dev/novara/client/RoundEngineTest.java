@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.book.OrderBook;
 import dev.novara.client.LaneFixture.Answer;
-import dev.novara.client.lane.RequestChannel;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
@@ -16,6 +15,7 @@ import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.RequestChannel;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.TailWord;
 import dev.novara.sequencer.round.RoundCounters;

@@ -74,8 +74,14 @@ public record ClusterConfig(
    *
    * @param cpus the CPUs of the round, encoder and replication threads, where a thread without an
    *     entry is not pinned
+   * @param ingressCpus the same for the ingress threads, which spin only while it is active
    */
-  public record Sequencer(String host, Path laneDirectory, List<Integer> cpus) {
+  public record Sequencer(
+      String host, Path laneDirectory, List<Integer> cpus, List<Integer> ingressCpus) {
+    public Sequencer(String host, Path laneDirectory, List<Integer> cpus) {
+      this(host, laneDirectory, cpus, List.of());
+    }
+
     public int getRoundCpu() {
       return cpus.isEmpty() ? UNPINNED : cpus.getFirst();
     }
@@ -85,12 +91,15 @@ public record ClusterConfig(
   public record Guard(String host, Path laneDirectory, int cpu) {}
 
   /**
-   * A FIX gateway. All its threads share {@code cpus}.
+   * A gateway. All its threads share {@code cpus}.
    *
    * @param directory holds its store, its TLS files and its firms' passwords
-   * @param lanes the lanes that it owns
+   * @param lanes the local lanes that it owns, whose firms trade over FIX
    * @param symbol the FIX Symbol of the instrument
    * @param currency the FIX Currency of its prices, or empty if the cluster file states none
+   * @param networkLanes lanes whose firms trade through any gateway of the cluster
+   * @param binaryPort the port of the binary protocol, or 0 in a cluster without network lanes
+   * @param ingressPorts the port to which each ingress thread of a sequencer connects
    */
   public record Gateway(
       String host,
@@ -101,8 +110,53 @@ public record ClusterConfig(
       String symbol,
       String currency,
       BigDecimal tickSize,
-      List<Integer> cpus) {
+      List<Integer> cpus,
+      List<Integer> networkLanes,
+      int binaryPort,
+      List<Integer> ingressPorts) {
     public static final String DEFAULT_SYMBOL = "NOVARA";
+
+    /** Creates a gateway of a cluster without network lanes. */
+    public Gateway(
+        String host,
+        int port,
+        Path directory,
+        Path laneDirectory,
+        List<Integer> lanes,
+        String symbol,
+        String currency,
+        BigDecimal tickSize,
+        List<Integer> cpus) {
+      this(
+          host,
+          port,
+          directory,
+          laneDirectory,
+          lanes,
+          symbol,
+          currency,
+          tickSize,
+          cpus,
+          List.of(),
+          0,
+          List.of());
+    }
+
+    public InetSocketAddress getIngressAddress(int shard) {
+      return new InetSocketAddress(host, ingressPorts.get(shard));
+    }
+  }
+
+  /** Returns one bit for each lane that the sequencers' ingress threads write. */
+  public long getNetworkLaneMask() {
+    return gateways.stream()
+        .flatMap(gateway -> gateway.networkLanes().stream())
+        .mapToLong(lane -> 1L << lane)
+        .reduce(0, (mask, bit) -> mask | bit);
+  }
+
+  public boolean isNetworkLane(int lane) {
+    return (getNetworkLaneMask() >>> lane & 1) != 0;
   }
 
   /** Returns the feed address of each replica, by replica index. */

@@ -3,17 +3,22 @@ package dev.novara.sequencer;
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.messages.PollReport;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.Network;
 import dev.novara.sequencer.control.VenueController;
+import dev.novara.sequencer.ingress.IngressAgent;
+import dev.novara.sequencer.ingress.IngressExchange;
+import dev.novara.sequencer.ingress.IngressSetup;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ClientMonitor;
 import dev.novara.sequencer.replication.EncoderAgent;
 import dev.novara.sequencer.replication.LaneMonitor;
+import dev.novara.sequencer.replication.LiveFirmRelay;
 import dev.novara.sequencer.replication.PipelineQueues;
 import dev.novara.sequencer.replication.PollExchange;
 import dev.novara.sequencer.replication.ReplicationAgent;
@@ -21,14 +26,19 @@ import dev.novara.sequencer.replication.RoundAgent;
 import dev.novara.sequencer.round.AdmissionGate;
 import dev.novara.sequencer.round.RoundEngine;
 import dev.novara.sequencer.round.StepQueue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
-/** The three agents of a sequencer, wired to its lanes, its book and a network. */
+/** The agents of a sequencer, wired to its lanes, its book and a network. */
 public final class SequencerNode {
   private static final int STEP_QUEUE_BLOCKS = 8;
 
@@ -36,6 +46,7 @@ public final class SequencerNode {
   private final RoundAgent roundAgent;
   private final EncoderAgent encoderAgent;
   private final ReplicationAgent replicationAgent;
+  private final List<IngressAgent> ingressAgents = new ArrayList<>();
   private final Proposer proposer;
 
   /** Starts as a standby with the empty {@code book}. It starts no thread and closes nothing. */
@@ -49,6 +60,7 @@ public final class SequencerNode {
       Network network,
       OrderBook book,
       LaneSeat lanes,
+      @Nullable IngressSetup ingress,
       Counters counters,
       EventLog eventLog) {
     int queueCapacity =
@@ -102,6 +114,38 @@ public final class SequencerNode {
             endpoint.getQuorumClock(),
             saltSource,
             counters);
+    ClientMonitor clientMonitor = ClientMonitor.create(settings, lanes, clock.nanoTime());
+    LongConsumer pollExchange =
+        new PollExchange(endpoint, controller, lanes, clock.nanoTime())::poll;
+    if (ingress != null) {
+      var exchange = new IngressExchange(ingress.shards());
+      queues.setIngress(exchange);
+      controller.setIngress(exchange);
+      clientMonitor.setReachedLanes(exchange::getReachedLaneMask);
+      proposer.getReports().setNetworkLaneMask(exchange.getLaneMask());
+      Consumer<PollReport> reportSink = controller::onPollReport;
+      var relay =
+          new LiveFirmRelay(
+              exchange,
+              reportSink.andThen(endpoint::sendPollReport),
+              ingress.timing().getReportIntervalNanos(),
+              saltSource.nextLong() ^ clock.nanoTime(),
+              clock.nanoTime());
+      pollExchange = pollExchange.andThen(relay::poll);
+      for (int shard = 0; shard < ingress.shards().shardCount(); shard++) {
+        ingressAgents.add(
+            new IngressAgent(
+                shard,
+                ingress,
+                exchange,
+                lanes,
+                book.getControls(),
+                clock,
+                saltSource.nextInt(),
+                counters,
+                eventLog));
+      }
+    }
     replicationAgent =
         new ReplicationAgent(
             settings,
@@ -113,8 +157,8 @@ public final class SequencerNode {
             new FinalityPublisher(lanes.eventFiles(), lanes.seat()),
             controller,
             LaneMonitor.create(lanes.control(), lanes.laneAddresses(), counters),
-            ClientMonitor.create(settings, lanes, clock.nanoTime()),
-            new PollExchange(endpoint, controller, lanes, clock.nanoTime())::poll,
+            clientMonitor,
+            pollExchange,
             counters);
   }
 
@@ -133,6 +177,11 @@ public final class SequencerNode {
 
   public ReplicationAgent getReplicationAgent() {
     return replicationAgent;
+  }
+
+  /** Returns one agent for each shard of the network lanes. */
+  public List<IngressAgent> getIngressAgents() {
+    return ingressAgents;
   }
 
   /** Returns the proposer, which only the replication agent's thread may use once it runs. */

@@ -10,6 +10,8 @@ import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.platform.thread.CpuExchange;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.ingress.IngressShards;
+import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.net.Credentials;
@@ -20,17 +22,23 @@ import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ResourceStack;
+import dev.novara.sequencer.ingress.IngressAgent;
+import dev.novara.sequencer.ingress.IngressSetup;
 import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ReplicationAgent;
 import dev.novara.sequencer.round.ResponderFiles;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.IdleStrategy;
@@ -90,13 +98,13 @@ public final class SequencerProcess implements AutoCloseable {
     List<Integer> backgroundCpus = CpuAffinity.getAllowedCpus();
     restrictProcessIfPinned(
         Stream.concat(backgroundCpus.stream(), member.cpus().stream()).toList());
-    CompletableFuture<Network> pendingNetwork =
+    Executor executor = task -> Thread.ofPlatform().daemon().start(task);
+    CompletableFuture<Credentials> pendingCredentials =
         CompletableFuture.supplyAsync(
-            () -> {
-              Credentials credentials = keys.loadCredentials(Principal.ofSequencer(index));
-              return new TcpNetwork(credentials, TcpSettings.REPLICATION);
-            },
-            task -> Thread.ofPlatform().daemon().start(task));
+            () -> keys.loadCredentials(Principal.ofSequencer(index)), executor);
+    CompletableFuture<Network> pendingNetwork =
+        pendingCredentials.thenApplyAsync(
+            credentials -> new TcpNetwork(credentials, TcpSettings.REPLICATION), executor);
     Counters counters = Counters.create(config.getCountersPath(name));
     LaneFileMappings mappings = mapLaneFiles(laneDirectory, counters);
     LaneSeat lanes = openLanes(laneDirectory, mappings, name);
@@ -117,6 +125,7 @@ public final class SequencerProcess implements AutoCloseable {
             network,
             book,
             lanes,
+            openIngress(keys, pendingCredentials.join(), networkDecorator),
             counters,
             eventLog);
     mappings.setRoundCycleCounter(node.getRoundAgent()::getCycleCount);
@@ -145,6 +154,7 @@ public final class SequencerProcess implements AutoCloseable {
         threads,
         List.of(node.getRoundAgent(), node.getEncoderAgent(), node.getReplicationAgent()),
         cpuExchange);
+    startIngressAgents(threads, node.getIngressAgents());
     resources.add(() -> waitForHandover(node));
     startCompletion =
         () -> {
@@ -159,6 +169,35 @@ public final class SequencerProcess implements AutoCloseable {
           }
           counters.markReady();
         };
+  }
+
+  private @Nullable IngressSetup openIngress(
+      KeyDirectory keys, Credentials credentials, UnaryOperator<Network> networkDecorator) {
+    var shards = IngressShards.from(config);
+    if (shards.shardCount() == 0) {
+      return null;
+    }
+    keys.checkHasGatewayKeys(config.gateways().size());
+    List<Network> networks = new ArrayList<>();
+    List<List<InetSocketAddress>> addresses = new ArrayList<>();
+    for (int shard : IntStream.range(0, shards.shardCount()).toArray()) {
+      networks.add(
+          resources.add(networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.INGRESS))));
+      addresses.add(
+          config.gateways().stream().map(gateway -> gateway.getIngressAddress(shard)).toList());
+    }
+    return new IngressSetup(shards, IngressTiming.from(config), networks, addresses);
+  }
+
+  private void startIngressAgents(AgentThreads threads, List<IngressAgent> agents) {
+    for (int shard = 0; shard < agents.size(); shard++) {
+      IngressAgent agent = agents.get(shard);
+      boolean isPinned = shard < member.ingressCpus().size();
+      threads.start(
+          agent,
+          agent.createIdleStrategy(config.idleMode(), isPinned),
+          isPinned ? member.ingressCpus().get(shard) : CpuAffinity.UNPINNED);
+    }
   }
 
   private void restrictProcessIfPinned(List<Integer> cpus) {
@@ -208,6 +247,7 @@ public final class SequencerProcess implements AutoCloseable {
             member.laneDirectory(),
             lanes.getControl().getSettings(),
             config.getSeat(index),
+            config.getNetworkLaneMask(),
             counters));
   }
 

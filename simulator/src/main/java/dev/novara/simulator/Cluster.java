@@ -39,7 +39,7 @@ final class Cluster implements AutoCloseable {
   Cluster(Environment environment) {
     this.environment = environment;
     Profile profile = environment.profile();
-    int hostCount = Limits.REPLICA_COUNT + profile.getLaneHostCount();
+    int hostCount = Limits.REPLICA_COUNT + profile.getLaneHostCount() + profile.getGatewayCount();
     IntStream.range(0, hostCount).forEach(index -> hosts.add(new Host(environment, index)));
     network = new SimulatedNetwork(environment, hostCount);
     finalLog = new FinalLog(profile.venue(), profile.maxBlockSteps());
@@ -63,7 +63,7 @@ final class Cluster implements AutoCloseable {
     for (int hostIndex = 0; hostIndex < profile.getLaneHostCount(); hostIndex++) {
       addLaneHost(hostIndex, settings);
     }
-    for (int lane = 0; lane < profile.venue().laneCount(); lane++) {
+    for (int lane = 0; lane < profile.getLocalLaneCount(); lane++) {
       clients.add(
           new ClientService(
               environment, network, memory, lane, laneHosts.getFirst(), feedAddresses));
@@ -142,9 +142,9 @@ final class Cluster implements AutoCloseable {
   void restorePower(Host host) {
     if (!host.isPowered()) {
       host.setPowered(true);
-      if (host.getIndex() >= Limits.REPLICA_COUNT) {
-        laneHosts.get(host.getIndex() - Limits.REPLICA_COUNT).replaceDirectory();
-      }
+      laneHosts.stream()
+          .filter(laneHost -> laneHost.getHost() == host)
+          .forEach(LaneHost::replaceDirectory);
       getServices(host).forEach(Service::start);
     }
   }

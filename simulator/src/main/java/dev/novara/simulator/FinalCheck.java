@@ -205,7 +205,11 @@ final class FinalCheck {
   /** Only the venue's own steps and the probes of moved clients belong to no request. */
   private void checkUnclaimedStep(Step step) {
     int type = StepBatch.unpackType(step.input().header());
-    if (type == OrderType.MALFORMED
+    Profile profile = cluster.environment.profile();
+    // A RemoteFirm checks the steps of its firm.
+    if (profile.venue().getLane(StepBatch.unpackFirm(step.input().header()))
+            >= profile.getLocalLaneCount()
+        || type == OrderType.MALFORMED
         || type == OrderType.DISCONNECT_CANCEL
         || type == OrderType.CONTROL) {
       return;

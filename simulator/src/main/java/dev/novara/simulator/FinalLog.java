@@ -14,6 +14,7 @@ import dev.novara.protocol.lane.EventWords;
 import dev.novara.simulator.Violation.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -130,9 +131,11 @@ final class FinalLog implements AutoCloseable {
   }
 
   List<Event> getEvents(int lane) {
-    return events.stream()
-        .filter(event -> venue.getLane(EventWords.unpackFirm(event.header)) == lane)
-        .toList();
+    return getEvents(event -> venue.getLane(EventWords.unpackFirm(event.header)) == lane);
+  }
+
+  List<Event> getEvents(Predicate<Event> filter) {
+    return events.stream().filter(filter).toList();
   }
 
   int countOpenOrders(int firm) {

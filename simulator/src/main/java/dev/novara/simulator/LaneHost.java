@@ -1,5 +1,6 @@
 package dev.novara.simulator;
 
+import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.EventFiles;
@@ -8,6 +9,7 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 
 /** A sequencer host and its lane directory, which lives in memory and is lost with the power. */
 final class LaneHost {
@@ -70,7 +72,16 @@ final class LaneHost {
   }
 
   long[] getLaneAddresses() {
-    return laneAddresses.clone();
+    return Arrays.copyOf(laneAddresses, settings.venue().laneCount());
+  }
+
+  /** As {@link #getLaneAddresses}, but the network lanes are private to {@code seat}. */
+  long[] getLaneAddresses(int seat) {
+    long[] addresses = getLaneAddresses();
+    int firstLane = environment.profile().getLocalLaneCount();
+    int count = addresses.length - firstLane;
+    System.arraycopy(laneAddresses, firstLane + seat * count, addresses, firstLane, count);
+    return addresses;
   }
 
   private EventFiles createDirectory() {
@@ -78,11 +89,23 @@ final class LaneHost {
     long generation = environment.random().nextLong();
     ControlBlock.initialize(
         SharedMemory.DIRECT, controlAddress, settings, generation, generation, host.getNowNanos());
-    laneAddresses = LaneLayout.allocateLanes(arena, settings);
+    // One allocation, because the lanes of a sequencer must be close to each other.
+    int laneCount =
+        settings.venue().laneCount()
+            + (settings.seatCount() - 1) * environment.profile().networkLaneCount();
+    laneAddresses =
+        LaneLayout.allocateLanes(
+            arena,
+            new LaneSettings(
+                new VenueSettings(laneCount, laneCount, settings.venue().bookCapacity()),
+                settings.seatCount(),
+                settings.boundNanos(),
+                settings.finalityBoundNanos(),
+                settings.ringCapacity()));
     return EventFiles.allocate(
         arena,
         new EventSettings(
-            laneAddresses.length,
+            settings.venue().laneCount(),
             settings.seatCount(),
             environment.profile().eventRingCapacity(),
             EPOCH_CAPACITY));

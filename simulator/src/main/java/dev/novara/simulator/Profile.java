@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
  * @param offerProbability the chance that a client offers a batch in one duty cycle
  * @param maxPreemptionWeight the most access weight that a process uses between two preemptions
  * @param limits those of the cluster file
+ * @param networkLaneCount the count of last lanes that are network lanes
  */
 record Profile(
     VenueSettings venue,
@@ -40,7 +41,8 @@ record Profile(
     long maxFlushNanos,
     long maxPreemptionWeight,
     long maxPreemptionNanos,
-    Map<VenueLimit, Long> limits) {
+    Map<VenueLimit, Long> limits,
+    int networkLaneCount) {
 
   static final long MILLISECOND = 1_000_000;
   static final int BOUND_NANOS = 500_000;
@@ -64,7 +66,11 @@ record Profile(
   static final List<Integer> TWO_HOSTS = List.of(0, 0, 1);
 
   static Profile draw(SplittableRandom random) {
-    int laneCount = 1 + random.nextInt(3);
+    return draw(random, 0);
+  }
+
+  static Profile draw(SplittableRandom random, int networkLaneCount) {
+    int laneCount = 1 + random.nextInt(3) + networkLaneCount;
     // The queue of a round holds a few blocks, so only large blocks permit large rounds.
     boolean hasLargeRounds = random.nextInt(6) == 0;
     return new Profile(
@@ -97,12 +103,21 @@ record Profile(
         choose(random, 20_000L, 200_000L, 800_000L),
         choose(random, 1_000L, 8_000L, 8_000L, 1_000_000L),
         choose(random, 50_000L, 400_000L),
-        choose(random, Map.of(), Map.of(), PROTECTIVE_LIMITS));
+        choose(random, Map.of(), Map.of(), PROTECTIVE_LIMITS),
+        networkLaneCount);
   }
 
   /** Returns the profile of the scripted scenarios: three lanes and little random delay. */
   static Profile createSteady(
       List<Integer> sequencerHosts, int snapshotIntervalSteps, boolean cancelsOnDisconnect) {
+    return createSteady(sequencerHosts, snapshotIntervalSteps, cancelsOnDisconnect, 0);
+  }
+
+  static Profile createSteady(
+      List<Integer> sequencerHosts,
+      int snapshotIntervalSteps,
+      boolean cancelsOnDisconnect,
+      int networkLaneCount) {
     return new Profile(
         new VenueSettings(3, 6, 128),
         BOUND_NANOS,
@@ -123,7 +138,8 @@ record Profile(
         200_000,
         20_000,
         20_000,
-        Map.of());
+        Map.of(),
+        networkLaneCount);
   }
 
   ConsensusSettings createConsensusSettings(List<InetSocketAddress> replicaAddresses) {
@@ -142,6 +158,14 @@ record Profile(
   /** Returns whether a round can have enough steps for the planner to measure their cost. */
   boolean hasLargeRounds() {
     return maxBlockSteps >= 256;
+  }
+
+  int getLocalLaneCount() {
+    return venue.laneCount() - networkLaneCount;
+  }
+
+  int getGatewayCount() {
+    return networkLaneCount == 0 ? 0 : 2;
   }
 
   int getLaneHostCount() {

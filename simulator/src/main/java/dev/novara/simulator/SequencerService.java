@@ -6,14 +6,19 @@ import dev.novara.book.OrderBook;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.platform.process.Counters;
+import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.sequencer.LaneSeat;
 import dev.novara.sequencer.SequencerNode;
+import dev.novara.sequencer.ingress.IngressAgent;
+import dev.novara.sequencer.ingress.IngressSetup;
 import dev.novara.sequencer.publish.RingDamage;
 import dev.novara.sequencer.round.RoundCounters;
 import dev.novara.simulator.Violation.Kind;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,8 @@ final class SequencerService extends Service {
   private @Nullable Instance instance;
   private boolean acceptsDataLoss;
   private int suspectedEpoch;
+  private Function<Supplier<Network>, @Nullable IngressSetup> ingressFactory = _ -> null;
+  private boolean isIngressStalled;
   private boolean isEncoderStalled;
   private boolean isReplicationStalled;
   private long stepNanos;
@@ -78,7 +85,7 @@ final class SequencerService extends Service {
     var lanes =
         new LaneSeat(
             laneHost.mapControl(new PreemptibleMemory(process, () -> stepNanos)),
-            laneHost.getLaneAddresses(),
+            laneHost.getLaneAddresses(seat),
             laneHost.mapEventFiles(process),
             seat,
             new RingDamage(laneHost.mapEventFiles(process).getFinalityRecord(seat)),
@@ -94,6 +101,7 @@ final class SequencerService extends Service {
             createNetwork(process, Principal.ofSequencer(index)),
             book,
             lanes,
+            ingressFactory.apply(() -> createNetwork(process, Principal.ofSequencer(index))),
             counters,
             createEventLog());
     if (acceptsDataLoss) {
@@ -117,6 +125,10 @@ final class SequencerService extends Service {
     process.startDutyCycle(
         () -> isEncoderStalled ? 0 : SimulatedProcess.runAgent(node.getEncoderAgent()),
         SimulatedProcess.POLLING_NANOS);
+    for (IngressAgent agent : node.getIngressAgents()) {
+      process.startDutyCycle(
+          () -> isIngressStalled ? 0 : agent.doWork(), SimulatedProcess.POLLING_NANOS);
+    }
     AtomicCounter cancelCounter = counters.getCounter("disconnect_cancels_total");
     process.startDutyCycle(
         () -> {
@@ -174,6 +186,15 @@ final class SequencerService extends Service {
   void setThreadsStalled(boolean shouldStallEncoder, boolean shouldStallReplication) {
     isEncoderStalled = shouldStallEncoder;
     isReplicationStalled = shouldStallReplication;
+  }
+
+  /** {@code factory} gets a source of networks. Call it before the cluster runs. */
+  void setIngressFactory(Function<Supplier<Network>, @Nullable IngressSetup> factory) {
+    ingressFactory = factory;
+  }
+
+  void setIngressStalled(boolean shouldStall) {
+    isIngressStalled = shouldStall;
   }
 
   long getAppliedStep() {

@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,16 @@ public final class Simulation {
    */
   public static Report runSeeds(
       long firstSeed, long runCount, int maxViolationCount, LongConsumer progressSink) {
+    return runSeeds(
+        seed -> runSeed(seed, null), firstSeed, runCount, maxViolationCount, progressSink);
+  }
+
+  static Report runSeeds(
+      LongFunction<Coverage> runner,
+      long firstSeed,
+      long runCount,
+      int maxViolationCount,
+      LongConsumer progressSink) {
     var violations = new ConcurrentSkipListMap<Long, Violation>();
     var coverage = new Coverage();
     var startedCount = new AtomicLong();
@@ -105,7 +116,7 @@ public final class Simulation {
           while (violations.size() < maxViolationCount
               && (index = startedCount.getAndIncrement()) < runCount) {
             try {
-              coverage.addAll(runSeed(firstSeed + index, null));
+              coverage.addAll(runner.apply(firstSeed + index));
             } catch (Violation violation) {
               violations.put(firstSeed + index, violation);
             }

@@ -76,7 +76,7 @@ enum PlantedBug {
   KEEP_ROLLED_BACK_RESPONSES(
       new Edit(
           "sequencer.round.RoundEngine", "commit", replaceCall("clearResponses", CodeBuilder::pop)),
-      new Edit("client.lane.SlotChecker", "isNextResponse", replaceResult(1))),
+      new Edit("protocol.lane.SlotChecker", "isNextResponse", replaceResult(1))),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
   CUTOFF_FAR_AHEAD_OF_CLOCK(
       "sequencer.round.DecisionWriter", "tryCommit", replaceCall("min", CodeBuilder::pop2)),

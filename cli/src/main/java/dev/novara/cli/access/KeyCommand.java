@@ -2,6 +2,7 @@ package dev.novara.cli.access;
 
 import dev.novara.cli.FeedAccess;
 import dev.novara.cli.control.ControlOptions;
+import dev.novara.cluster.command.ConfigOption;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
@@ -20,7 +21,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "key", description = "Revokes, replaces or confirms the keys of firms and lanes.")
+@Command(
+    name = "key",
+    description =
+        "Revokes, replaces or confirms the keys of firms and lanes, and adds those of gateways.")
 public final class KeyCommand {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -58,6 +62,21 @@ public final class KeyCommand {
   @Command(name = "replace", description = "Revokes the key, and writes its replacement.")
   void replaceKey(@Mixin KeyOptions options) {
     new KeyIssuer(options.control, options.getHolder()).replaceKey();
+  }
+
+  @Command(
+      name = "add-gateways",
+      description = "Creates the key of each gateway of the cluster file that has none.")
+  void addGatewayKeys(@Mixin ConfigOption configOption) {
+    ClusterConfig config = configOption.readConfig();
+    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    keys.checkOwnership();
+    for (Principal gateway : keys.addGatewayKeys(config.gateways().size())) {
+      System.out.printf("Created %s.%n", keys.getKeyPath(gateway));
+    }
+    System.out.printf(
+        "Copy %s to every host, and each gateway's key to its host. Then restart the replicas and sequencers, one at a time.%n",
+        config.keyDirectory().resolve(KeyDirectory.PUBLIC_FILE_NAME));
   }
 
   @Command(

@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
 /** The options of a new cluster file, as a picocli mixin. */
 final class StarterCluster {
   private static final int FIRST_PORT = 7400;
+  private static final int MAX_GATEWAYS = 16;
 
   /** The examples of the documentation use the first lanes, so a gateway leaves them free. */
   private static final int EXAMPLE_LANE_COUNT = 4;
@@ -59,6 +60,26 @@ final class StarterCluster {
   private @Nullable Integer gatewayLaneCount;
 
   @Option(
+      names = "--network-lanes",
+      paramLabel = "N",
+      description =
+          "How many lanes before the --gateway-lanes are traded with the binary protocol, through any gateway. Default: ${DEFAULT-VALUE}.")
+  private int networkLaneCount;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Gateways of a new cluster with --network-lanes. Default: ${DEFAULT-VALUE}.")
+  private int gatewayCount = 1;
+
+  @Option(
+      names = "--ingress-threads",
+      paramLabel = "N",
+      description =
+          "Threads of each sequencer and gateway that share the --network-lanes. Default: ${DEFAULT-VALUE}.")
+  private int ingressThreadCount = 1;
+
+  @Option(
       names = "--no-limits",
       description =
           "Gives a new cluster no limits, no price band and no book reserve, for benchmarks.")
@@ -84,13 +105,13 @@ final class StarterCluster {
     CpuLayout layout =
         CpuLayout.chooseForSequencerHost(CpuAffinity.getAllowedCpus())
             .moveRespondersOff(InterruptCpus.findCpus());
+    LocalClusterOptions options = createOptions(layout, CpuLayout.MIN_SEQUENCER_HOST_CPUS);
     List<Integer> ports =
-        IntStream.range(FIRST_PORT, FIRST_PORT + LocalClusterOptions.PORT_COUNT).boxed().toList();
+        IntStream.range(FIRST_PORT, FIRST_PORT + options.getPortCount()).boxed().toList();
     ClusterFileWriter.write(
         file,
-        createOptions(layout, CpuLayout.MIN_SEQUENCER_HOST_CPUS)
-            .createConfig(
-                getDataDirectory(file), createMemoryPath(), sequencerHost, replicaHosts, ports));
+        options.createConfig(
+            getDataDirectory(file), createMemoryPath(), sequencerHost, replicaHosts, ports));
   }
 
   private LocalClusterOptions createOptions(CpuLayout layout, int minimumCpuCount) {
@@ -100,8 +121,16 @@ final class StarterCluster {
     }
     int fixLaneCount = requireNonNullElse(gatewayLaneCount, laneCount > EXAMPLE_LANE_COUNT ? 1 : 0);
     Ranges.checkRange("--gateway-lanes", fixLaneCount, 0, laneCount);
+    int firstFixLane = laneCount - fixLaneCount;
+    Ranges.checkRange("--network-lanes", networkLaneCount, 0, firstFixLane);
+    Ranges.checkRange("--gateways", gatewayCount, 1, networkLaneCount == 0 ? 1 : MAX_GATEWAYS);
+    Ranges.checkRange("--ingress-threads", ingressThreadCount, 1, Math.max(networkLaneCount, 1));
     return new LocalClusterOptions(venue, isSleeping ? CpuLayout.createSleeping() : layout)
-        .setGatewayLanes(IntStream.range(laneCount - fixLaneCount, laneCount).boxed().toList())
+        .setGatewayLanes(IntStream.range(firstFixLane, laneCount).boxed().toList())
+        .setNetworkLanes(
+            IntStream.range(firstFixLane - networkLaneCount, firstFixLane).boxed().toList(),
+            gatewayCount)
+        .setIngressThreads(ingressThreadCount, List.of())
         .setLimits(hasNoLimits ? Map.of() : ClusterFile.getDefaultLimits());
   }
 

@@ -6,6 +6,7 @@ import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.RequestChannel;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.stream.LongStream;
 

@@ -4,13 +4,13 @@ import dev.novara.client.RequestType;
 import dev.novara.client.events.CallbackDispatcher;
 import dev.novara.client.events.FinalityView;
 import dev.novara.client.events.FinalityView.Outcome;
-import dev.novara.client.lane.RequestChannel;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.StepFormat;
 import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.lane.RequestChannel;
 
 /**
  * Answers, from the final log, the requests that were left unanswered on another lane directory.

@@ -11,6 +11,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.RequestChannel;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,22 +95,6 @@ class HandleTest {
       assertThat(book.computeStateHash()).isEqualTo(reference.computeStateHash());
     }
     assertThat(removalCount).isGreaterThan(2000);
-  }
-
-  @Test
-  void cacheKeepsOrdersThatOutliveItsSmallTableAndForgetsAnEarlierEpoch() {
-    var cache = new HandleCache(1_000_000);
-    for (int id = 1; id <= 10_000; id++) {
-      cache.addHandle(1, 3, id, 32 * id);
-    }
-    int foundCount = 0;
-    for (int id = 1; id <= 10_000; id++) {
-      foundCount += cache.findHandle(3, id) == 32 * id ? 1 : 0;
-    }
-    assertThat(foundCount).isGreaterThan(9800);
-    assertThat(cache.findHandle(3, 0)).isZero();
-    cache.addHandle(2, 3, 10_001, 64);
-    assertThat(cache.findHandle(3, 10_000)).isZero();
   }
 
   private long stageRequest(int firm, int type, long id, long targetId, int price) {

@@ -7,6 +7,7 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.protocol.lane.RequestChannel;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

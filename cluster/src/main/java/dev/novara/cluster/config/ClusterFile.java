@@ -107,7 +107,9 @@ public final class ClusterFile {
           replica.stream().map(Replica::createConfig).toList(),
           sequencer.stream().map(Sequencer::createConfig).toList(),
           guard.stream().map(Guard::createConfig).toList(),
-          gateway == null ? List.of() : gateway.stream().map(Gateway::createConfig).toList());
+          gateway == null
+              ? List.of()
+              : gateway.stream().map(entry -> entry.createConfig(sequencer.getFirst())).toList());
     }
   }
 
@@ -150,14 +152,23 @@ public final class ClusterFile {
     }
   }
 
-  record Sequencer(String host, Path laneDirectory, @Nullable List<Integer> cpus) {
+  record Sequencer(
+      String host,
+      Path laneDirectory,
+      @Nullable List<Integer> cpus,
+      @Nullable List<Integer> ingressCpus) {
     Sequencer {
       checkCpus("cpus", cpus);
+      checkCpus("ingress_cpus", ingressCpus);
       checkRange("the length of cpus", cpus == null ? 0 : cpus.size(), 0, MAX_SEQUENCER_THREADS);
     }
 
     ClusterConfig.Sequencer createConfig() {
-      return new ClusterConfig.Sequencer(host, laneDirectory, requireNonNullElse(cpus, List.of()));
+      return new ClusterConfig.Sequencer(
+          host,
+          laneDirectory,
+          requireNonNullElse(cpus, List.of()),
+          requireNonNullElse(ingressCpus, List.of()));
     }
   }
 
@@ -176,15 +187,24 @@ public final class ClusterFile {
       String host,
       int port,
       Path directory,
-      Path laneDirectory,
-      List<Integer> lanes,
+      @Nullable Path laneDirectory,
+      @Nullable List<Integer> lanes,
       @Nullable String symbol,
       @Nullable String currency,
       @Nullable Double tickSize,
-      @Nullable List<Integer> cpus) {
+      @Nullable List<Integer> cpus,
+      @Nullable List<Integer> networkLanes,
+      @Nullable Integer binaryPort,
+      @Nullable List<Integer> ingressPorts) {
     Gateway {
       checkRange("port", port, 1, MAX_PORT);
-      checkRange("the length of lanes", lanes.size(), 1, Limits.MAX_LANES);
+      checkRange("binary_port", binaryPort, 1, MAX_PORT);
+      if (lanes != null || networkLanes == null) {
+        checkRange("the length of lanes", lanes == null ? 0 : lanes.size(), 1, Limits.MAX_LANES);
+        if (laneDirectory == null) {
+          throw new NovaraException("a gateway with lanes needs a lane_directory");
+        }
+      }
       checkCpus("cpus", cpus);
       if (symbol != null && !symbol.matches("\\p{Print}{1,64}")) {
         throw new NovaraException("symbol must have 1 to 64 printable ASCII characters");
@@ -205,17 +225,20 @@ public final class ClusterFile {
       return tickSize == null ? BigDecimal.ONE : BigDecimal.valueOf(tickSize).stripTrailingZeros();
     }
 
-    ClusterConfig.Gateway createConfig() {
+    ClusterConfig.Gateway createConfig(Sequencer firstSequencer) {
       return new ClusterConfig.Gateway(
           host,
           port,
           directory,
-          laneDirectory,
-          lanes,
+          requireNonNullElse(laneDirectory, firstSequencer.laneDirectory()),
+          requireNonNullElse(lanes, List.of()),
           requireNonNullElse(symbol, ClusterConfig.Gateway.DEFAULT_SYMBOL),
           requireNonNullElse(currency, ""),
           convertTickSize(tickSize),
-          requireNonNullElse(cpus, List.of()));
+          requireNonNullElse(cpus, List.of()),
+          requireNonNullElse(networkLanes, List.of()),
+          requireNonNullElse(binaryPort, 0),
+          requireNonNullElse(ingressPorts, List.of()));
     }
   }
 
@@ -228,7 +251,8 @@ public final class ClusterFile {
       claimResource(keysByResource, gateway.host() + ":" + gateway.port(), prefix + "port");
       claimResource(
           keysByResource, gateway.host() + ":" + gateway.directory(), prefix + "directory");
-      for (int lane : gateway.lanes()) {
+      ClusterConfig.Gateway config = gateway.createConfig(sequencers.getFirst());
+      for (int lane : config.lanes()) {
         checkRange("each entry of " + prefix + "lanes", lane, 0, venue.lanes() - 1);
         claimResource(keysByResource, "lane " + lane, prefix + "lanes");
       }
@@ -240,8 +264,46 @@ public final class ClusterFile {
         throw new NovaraException(prefix + "currency must equal that of gateway[0]");
       }
       if (sequencers.stream()
-          .noneMatch(sequencer -> sequencer.laneDirectory().equals(gateway.laneDirectory()))) {
+          .noneMatch(sequencer -> sequencer.laneDirectory().equals(config.laneDirectory()))) {
         throw new NovaraException(prefix + "lane_directory must be that of a sequencer");
+      }
+    }
+    checkNetworkLanes(
+        gateways.stream().map(gateway -> gateway.createConfig(sequencers.getFirst())).toList(),
+        venue,
+        keysByResource);
+  }
+
+  /** {@code keysByResource} has the gateways' FIX ports and local lanes. */
+  private static void checkNetworkLanes(
+      List<ClusterConfig.Gateway> gateways, Venue venue, Map<String, String> keysByResource) {
+    List<Integer> lanes =
+        gateways.stream().flatMap(gateway -> gateway.networkLanes().stream()).distinct().toList();
+    for (int lane : lanes) {
+      checkRange("each entry of network_lanes", lane, 0, venue.lanes() - 1);
+      claimResource(keysByResource, "lane " + lane, "network_lanes");
+    }
+    for (int index = 0; index < gateways.size() && !lanes.isEmpty(); index++) {
+      ClusterConfig.Gateway gateway = gateways.get(index);
+      String prefix = "gateway[" + index + "].";
+      if (gateway.binaryPort() == 0 || gateway.ingressPorts().isEmpty()) {
+        throw new NovaraException(
+            prefix
+                + "binary_port and ingress_ports are required, because every gateway serves the network_lanes");
+      }
+      if (gateway.ingressPorts().size() != gateways.getFirst().ingressPorts().size()) {
+        throw new NovaraException(prefix + "ingress_ports must be as long as that of gateway[0]");
+      }
+      checkRange(
+          "the length of " + prefix + "ingress_ports",
+          gateway.ingressPorts().size(),
+          1,
+          lanes.size());
+      claimResource(
+          keysByResource, gateway.host() + ":" + gateway.binaryPort(), prefix + "binary_port");
+      for (int port : gateway.ingressPorts()) {
+        checkRange("each entry of " + prefix + "ingress_ports", port, 1, MAX_PORT);
+        claimResource(keysByResource, gateway.host() + ":" + port, prefix + "ingress_ports");
       }
     }
   }

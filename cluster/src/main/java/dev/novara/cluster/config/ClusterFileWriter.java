@@ -91,6 +91,7 @@ public final class ClusterFileWriter {
       appendEntry("host", sequencer.host());
       appendEntry("lane_directory", sequencer.laneDirectory());
       appendEntry("cpus", sequencer.cpus());
+      appendEntry("ingress_cpus", sequencer.ingressCpus());
     }
     for (ClusterConfig.Guard guard : config.guards()) {
       text.append("\n[[guard]]\n");
@@ -105,8 +106,15 @@ public final class ClusterFileWriter {
       appendEntry("host", gateway.host());
       appendEntry("port", gateway.port());
       appendEntry("directory", gateway.directory());
-      appendEntry("lane_directory", gateway.laneDirectory());
-      appendEntry("lanes", gateway.lanes());
+      if (!gateway.lanes().isEmpty()) {
+        appendEntry("lane_directory", gateway.laneDirectory());
+        appendEntry("lanes", gateway.lanes());
+      }
+      appendEntry("network_lanes", gateway.networkLanes());
+      if (gateway.binaryPort() != 0) {
+        appendEntry("binary_port", gateway.binaryPort());
+      }
+      appendEntry("ingress_ports", gateway.ingressPorts());
       appendEntry("symbol", gateway.symbol());
       if (!gateway.currency().isEmpty()) {
         appendEntry("currency", gateway.currency());

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Views the replicas, sequencers, guards and gateways of a configuration as one list of processes.
@@ -107,7 +108,10 @@ public final class Members {
   public static List<Integer> getPinnedCpus(ClusterConfig config, Member member) {
     return switch (member.role()) {
       case REPLICA, GATEWAY -> List.of();
-      case SEQUENCER -> config.sequencers().get(member.index()).cpus();
+      case SEQUENCER -> {
+        ClusterConfig.Sequencer sequencer = config.sequencers().get(member.index());
+        yield Stream.concat(sequencer.cpus().stream(), sequencer.ingressCpus().stream()).toList();
+      }
       case GUARD -> {
         int cpu = config.guards().get(member.index()).cpu();
         yield cpu == CpuAffinity.UNPINNED ? List.of() : List.of(cpu);

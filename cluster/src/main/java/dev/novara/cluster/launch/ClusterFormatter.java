@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class ClusterFormatter {
   private static final String MARKER_NAME = "format.partial";
   private static final Pattern KEY_FILE_NAME =
-      Pattern.compile("(operator|(replica|sequencer|lane|firm)[0-9]+)\\.key");
+      Pattern.compile("(operator|(replica|sequencer|gateway|lane|firm)[0-9]+)\\.key");
 
   /** The root of a new ext4 file system has the first, and a failed command leaves the others. */
   private static final Set<String> IGNORED_NAMES =
@@ -85,6 +85,9 @@ public final class ClusterFormatter {
         KeyDirectory.create(directory, config.sequencers().size(), config.venue().laneCount());
       }
       KeyDirectory keys = KeyDirectory.open(directory);
+      if (!config.gateways().isEmpty()) {
+        keys.addGatewayKeys(config.gateways().size());
+      }
       keys.issueKeys(
           IntStream.range(0, config.venue().firmCount())
               .mapToObj(Principal::ofFirm)

@@ -31,6 +31,11 @@ public final class LocalClusterOptions {
   private boolean isCommitTraceEnabled;
   private boolean isKeepingFiles;
   private List<Integer> gatewayLanes = List.of();
+  private List<Integer> networkLanes = List.of();
+  private int gatewayCount = 1;
+  private int ingressThreadCount = 1;
+  private List<Integer> ingressCpus = List.of();
+  private List<Integer> gatewayCpus = List.of();
   private ServerCommands serverCommands = ServerCommands.PRODUCTION;
   private Path parentDirectory = DEFAULT_PARENT_DIRECTORY;
 
@@ -74,6 +79,26 @@ public final class LocalClusterOptions {
     return this;
   }
 
+  /** Adds {@code gatewayCount} gateways that each serve all {@code lanes}, unless they are none. */
+  public LocalClusterOptions setNetworkLanes(List<Integer> lanes, int gatewayCount) {
+    networkLanes = lanes;
+    this.gatewayCount = gatewayCount;
+    return this;
+  }
+
+  /** Sets the count of ingress threads in each sequencer, and the CPUs of the first ones. */
+  public LocalClusterOptions setIngressThreads(int threadCount, List<Integer> cpus) {
+    ingressThreadCount = threadCount;
+    ingressCpus = cpus;
+    return this;
+  }
+
+  /** Sets the CPUs that all gateways share. */
+  public LocalClusterOptions setGatewayCpus(List<Integer> cpus) {
+    gatewayCpus = cpus;
+    return this;
+  }
+
   /** Keeps the cluster file, keys, replica directories and logs after the cluster stops. */
   public LocalClusterOptions setKeepingFiles(boolean isKeepingFiles) {
     this.isKeepingFiles = isKeepingFiles;
@@ -98,14 +123,14 @@ public final class LocalClusterOptions {
         memoryDirectory,
         HOST,
         Collections.nCopies(Limits.REPLICA_COUNT, HOST),
-        FreePorts.findPorts(PORT_COUNT));
+        FreePorts.findPorts(getPortCount()));
   }
 
   /**
    * Returns a configuration with keys and replicas below {@code dataDirectory}, and lanes and
    * counters below {@code memoryDirectory}.
    *
-   * @param ports the five replicas' ports, their feed ports, and the gateway's port
+   * @param ports the five replicas' ports, their feed ports, and the ports of each gateway
    */
   public ClusterConfig createConfig(
       Path dataDirectory,
@@ -138,24 +163,49 @@ public final class LocalClusterOptions {
                         layout.replicaCpus()))
             .toList(),
         layout.sequencerCpus().stream()
-            .map(cpus -> new ClusterConfig.Sequencer(sequencerHost, laneDirectory, cpus))
+            .map(
+                cpus ->
+                    new ClusterConfig.Sequencer(sequencerHost, laneDirectory, cpus, ingressCpus))
             .toList(),
         layout.guardCpus().stream()
             .map(cpu -> new ClusterConfig.Guard(sequencerHost, laneDirectory, cpu))
             .toList(),
-        gatewayLanes.isEmpty()
-            ? List.of()
-            : List.of(
-                new ClusterConfig.Gateway(
-                    sequencerHost,
-                    ports.getLast(),
-                    dataDirectory.resolve("gateway0"),
-                    laneDirectory,
-                    gatewayLanes,
-                    ClusterConfig.Gateway.DEFAULT_SYMBOL,
-                    "",
-                    BigDecimal.ONE,
-                    List.of())));
+        IntStream.range(0, countGateways())
+            .mapToObj(
+                index -> createGateway(index, sequencerHost, dataDirectory, laneDirectory, ports))
+            .toList());
+  }
+
+  /** Returns the count of ports that {@link #createConfig} needs. */
+  public int getPortCount() {
+    return Math.max(PORT_COUNT, 2 * Limits.REPLICA_COUNT + countGateways() * countGatewayPorts());
+  }
+
+  private int countGateways() {
+    return networkLanes.isEmpty() ? Math.min(gatewayLanes.size(), 1) : gatewayCount;
+  }
+
+  private int countGatewayPorts() {
+    return networkLanes.isEmpty() ? 1 : 2 + ingressThreadCount;
+  }
+
+  private ClusterConfig.Gateway createGateway(
+      int index, String host, Path dataDirectory, Path laneDirectory, List<Integer> allPorts) {
+    int firstIndex = 2 * Limits.REPLICA_COUNT + index * countGatewayPorts();
+    List<Integer> ports = allPorts.subList(firstIndex, firstIndex + countGatewayPorts());
+    return new ClusterConfig.Gateway(
+        host,
+        ports.getFirst(),
+        dataDirectory.resolve("gateway" + index),
+        laneDirectory,
+        index == 0 ? gatewayLanes : List.of(),
+        ClusterConfig.Gateway.DEFAULT_SYMBOL,
+        "",
+        BigDecimal.ONE,
+        gatewayCpus,
+        networkLanes,
+        networkLanes.isEmpty() ? 0 : ports.get(1),
+        ports.stream().skip(2).toList());
   }
 
   ServerCommands getServerCommands() {

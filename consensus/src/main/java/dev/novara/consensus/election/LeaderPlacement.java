@@ -61,13 +61,15 @@ public final class LeaderPlacement {
     return false;
   }
 
-  /** Returns whether requests arrive only at a standby, which need not have warmed up. */
+  /**
+   * Returns whether requests arrive or can arrive only at a standby, which need not have warmed up.
+   */
   private boolean hasStandbyWithAllSenders(long nowNanos) {
     for (int index = 0; index < reports.getCount() && own.getSenderLaneMask() == 0; index++) {
       SequencerReport other = reports.getReport(index);
       if (other.isPresent(nowNanos)
           && other.canTakeOver()
-          && other.getSenderLaneMask() != 0
+          && (other.getSenderLaneMask() != 0 || (other.reachesGateway() && !own.reachesGateway()))
           && other.compareDemand(own) > 0) {
         return true;
       }

@@ -23,6 +23,7 @@ public final class SequencerReport {
   private long laneDirectoryId;
   private long clientLaneMask;
   private long senderLaneMask;
+  private long networkLaneMask;
   private int priority;
   private int syncedCount;
   private SequencerState state = SequencerState.STARTING;
@@ -114,7 +115,7 @@ public final class SequencerReport {
 
   /** Returns a positive number if this sequencer should lead rather than {@code other}. */
   public int comparePreference(SequencerReport other) {
-    boolean haveBothClients = clientLaneMask != 0 && other.clientLaneMask != 0;
+    boolean haveBothClients = hasLocalClient() && other.hasLocalClient();
     int demandOrder = compareDemand(other);
     // A priority must not take the lead from clients that are idle for a moment.
     return demandOrder != 0 || (haveBothClients && laneDirectoryId != other.laneDirectoryId)
@@ -122,18 +123,39 @@ public final class SequencerReport {
         : priority - other.priority;
   }
 
+  /** Compares sequencers by their lane clients, and then by whether they reach a gateway. */
+  public int compareDemand(SequencerReport other) {
+    int localOrder = compareLocalDemand(other);
+    return localOrder != 0 ? localOrder : Boolean.compare(reachesGateway(), other.reachesGateway());
+  }
+
+  /**
+   * Returns whether it has a link to a gateway, for which it reports the network lanes' clients.
+   */
+  public boolean reachesGateway() {
+    return (clientLaneMask & networkLaneMask) != 0;
+  }
+
+  void setNetworkLaneMask(long laneMask) {
+    networkLaneMask = laneMask;
+  }
+
+  private boolean hasLocalClient() {
+    return (clientLaneMask & ~networkLaneMask) != 0;
+  }
+
   /**
    * Compares lane directories by their sending clients, and then by whether they have a client. Two
    * observations of one directory are equal, although they were made at different times.
    */
-  public int compareDemand(SequencerReport other) {
+  private int compareLocalDemand(SequencerReport other) {
     if (laneDirectoryId == other.laneDirectoryId) {
       return 0;
     }
     int senderOrder = Long.bitCount(senderLaneMask) - Long.bitCount(other.senderLaneMask);
     return senderOrder != 0
         ? senderOrder
-        : Boolean.compare(clientLaneMask != 0, other.clientLaneMask != 0);
+        : Boolean.compare(hasLocalClient(), other.hasLocalClient());
   }
 
   /** Returns whether the sequencer is a candidate for an epoch or has won it. */

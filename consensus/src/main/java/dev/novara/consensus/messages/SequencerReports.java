@@ -31,6 +31,13 @@ public final class SequencerReports {
     return own;
   }
 
+  /** See {@link SequencerReport#reachesGateway}. */
+  public void setNetworkLaneMask(long laneMask) {
+    for (SequencerReport report : reports) {
+      report.setNetworkLaneMask(laneMask);
+    }
+  }
+
   /** Stores a received report, and returns it if it was new. */
   public @Nullable SequencerReport onReport(MessageReader reader, long nowNanos) {
     int index = reader.readFields(decoder).sequencerIndex();

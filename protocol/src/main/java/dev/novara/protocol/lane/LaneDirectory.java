@@ -18,6 +18,8 @@ import org.agrona.CloseHelper;
 
 /** Creates and maps the control file and the lane files of one sequencer host. */
 public final class LaneDirectory implements AutoCloseable {
+  /** The content of a network lane's detached marker. That of a damaged lane is empty. */
+  public static final String NETWORK_MARKER = "network\n";
 
   private final Path directory;
   private final List<MappedFile> files = new ArrayList<>();
@@ -102,6 +104,11 @@ public final class LaneDirectory implements AutoCloseable {
     }
     for (int seat = 0; seat < settings.seatCount(); seat++) {
       Path markerPath = getDetachedMarkerPath(directory, laneIndex, seat);
+      if (markerPath.toFile().length() == NETWORK_MARKER.length()) {
+        throw new NovaraException(
+            "lane %d is one of the network_lanes, so its firms must connect to a gateway"
+                .formatted(laneIndex));
+      }
       if (Files.exists(markerPath)) {
         throw new NovaraException(
             "lane %d is detached (%s): stop what modifies its files, free space on their file system, and retry"

@@ -45,7 +45,14 @@ final class Handshake {
   private static final byte SERVER_FRAMES_LABEL = 3;
   private static final byte CLIENT_FRAMES_LABEL = 5;
   private static final List<Role> ROLES_BY_CODE =
-      List.of(Role.REPLICA, Role.SEQUENCER, Role.LANE, Role.OPERATOR, Role.FIRM, Role.MONITOR);
+      List.of(
+          Role.REPLICA,
+          Role.SEQUENCER,
+          Role.LANE,
+          Role.OPERATOR,
+          Role.FIRM,
+          Role.MONITOR,
+          Role.GATEWAY);
 
   private static final short ACCEPTED = 0;
   private static final short WRONG_VERSION = 1;

@@ -92,6 +92,39 @@ public final class KeyDirectory {
     return open(directory);
   }
 
+  /**
+   * Creates the key of each gateway below {@code gatewayCount} that the public file lacks, and
+   * returns their principals. A key file without a public key is the residue of a killed call.
+   */
+  public List<Principal> addGatewayKeys(int gatewayCount) {
+    List<Principal> added = new ArrayList<>();
+    updatePublicFile(
+        file -> {
+          for (int index = 0; index < gatewayCount; index++) {
+            Principal gateway = Principal.ofGateway(index);
+            if (!file.hasValue(gateway.getName() + AGREEMENT)) {
+              try {
+                Files.deleteIfExists(getKeyPath(gateway));
+                createKeys(directory, gateway, file, new SecureRandom());
+              } catch (IOException exception) {
+                throw IoErrors.createException("cannot write " + getKeyPath(gateway), exception);
+              }
+              added.add(gateway);
+            }
+          }
+        });
+    return added;
+  }
+
+  /** Refuses a public file from before the cluster file had {@code gatewayCount} gateways. */
+  public void checkHasGatewayKeys(int gatewayCount) {
+    if (!publicFile.hasValue(Principal.ofGateway(gatewayCount - 1).getName() + AGREEMENT)) {
+      throw new NovaraException(
+          "%s has no key of gateway%d: run 'novara key add-gateways' once, and copy that file to every host"
+              .formatted(directory.resolve(PUBLIC_FILE_NAME), gatewayCount - 1));
+    }
+  }
+
   /** Reads the public keys. */
   public static KeyDirectory open(Path directory) {
     return new KeyDirectory(directory);
@@ -307,7 +340,7 @@ public final class KeyDirectory {
       update.accept(file);
       file.replaceDurably(PUBLIC_PERMISSIONS);
     } catch (IOException exception) {
-      throw IoErrors.createException("cannot record the revocation in " + path, exception);
+      throw IoErrors.createException("cannot update " + path, exception);
     }
   }
 

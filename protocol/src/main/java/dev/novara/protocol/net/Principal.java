@@ -19,7 +19,8 @@ public record Principal(Role role, int index) {
     LANE,
     OPERATOR,
     FIRM,
-    MONITOR;
+    MONITOR,
+    GATEWAY;
 
     /** Returns whether the role's only peers are the replicas, and its key can be revoked. */
     public boolean isParticipant() {
@@ -33,6 +34,10 @@ public record Principal(Role role, int index) {
 
   public static Principal ofSequencer(int index) {
     return new Principal(Role.SEQUENCER, index);
+  }
+
+  public static Principal ofGateway(int index) {
+    return new Principal(Role.GATEWAY, index);
   }
 
   public static Principal ofLane(int index) {
@@ -53,7 +58,7 @@ public record Principal(Role role, int index) {
   /** Returns whether this principal's key shows the orders of {@code firm}. */
   public boolean coversFirm(int firm, VenueSettings venue) {
     return switch (role) {
-      case OPERATOR -> true;
+      case OPERATOR, GATEWAY -> true;
       case LANE -> firm < Limits.MAX_FIRMS && venue.getLane(firm) == index;
       case FIRM -> firm == index;
       case REPLICA, SEQUENCER, MONITOR -> false;

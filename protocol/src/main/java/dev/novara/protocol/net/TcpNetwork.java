@@ -54,6 +54,13 @@ public final class TcpNetwork implements Network {
   /** How long a listener is ignored after a failed accept, which leaves it ready. */
   static final long ACCEPT_RETRY_NANOS = 100_000_000;
 
+  /** The attachment of a key that the polling thread has registered with {@link #getSelector}. */
+  @FunctionalInterface
+  public interface KeyHandler {
+    /** Runs inside {@link #poll}, whose result includes the returned count of work. */
+    int onReady(SelectionKey key);
+  }
+
   private static final long SLEEP_NANOS = 20_000;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
@@ -122,6 +129,11 @@ public final class TcpNetwork implements Network {
               .formatted(address.getHostString(), address.getPort(), exception.getMessage()),
           exception);
     }
+  }
+
+  /** Lets the polling thread wait for other channels too. Each key needs a {@link KeyHandler}. */
+  public Selector getSelector() {
+    return selector;
   }
 
   /** Returns the address of the latest {@link #listen}, with the port that the kernel chose. */
@@ -203,6 +215,9 @@ public final class TcpNetwork implements Network {
   private int processKey(SelectionKey key, Handler handler) {
     if (!key.isValid()) {
       return 0;
+    }
+    if (key.attachment() instanceof KeyHandler keyHandler) {
+      return keyHandler.onReady(key);
     }
     if (!(key.attachment() instanceof TcpConnection connection)) {
       acceptConnection((ServerSocketChannel) key.channel());

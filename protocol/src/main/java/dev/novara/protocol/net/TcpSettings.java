@@ -28,11 +28,19 @@ public record TcpSettings(
 
   /** For the feed port of a replica, which receives only short requests. */
   public static final TcpSettings FEED_SERVER =
-      new TcpSettings(Set.of(Role.LANE, Role.FIRM, Role.OPERATOR, Role.REPLICA), 64, 256 << 10, 0);
+      new TcpSettings(
+          Set.of(Role.LANE, Role.FIRM, Role.OPERATOR, Role.REPLICA, Role.GATEWAY),
+          64,
+          256 << 10,
+          0);
 
   /** For a monitor, which receives the statuses and epoch histories of the replicas. */
   public static final TcpSettings MONITOR =
       new TcpSettings(Set.of(), Network.MAX_FRAME_BYTES, 4 << 10, Limits.REPLICA_COUNT);
+
+  /** For both ends of the link between an ingress thread and a gateway. */
+  public static final TcpSettings INGRESS =
+      new TcpSettings(Set.of(Role.SEQUENCER), 64 << 10, 16 << 20, 2);
 
   /** For feed clients. */
   public static final TcpSettings FEED_CLIENT = new TcpSettings(Set.of(), 128 << 10, 4 << 10, 1);

@@ -82,6 +82,9 @@ final class DisconnectMonitor {
 
   private int nextLane;
 
+  /** The lanes whose firms register with a bind, and whose session records stay empty. */
+  private long networkLanes;
+
   private static final class LaneWatch implements ControlSubmitter.CommitListener {
     final SessionRecord record;
     final AtomicCounter lagCounter;
@@ -157,6 +160,23 @@ final class DisconnectMonitor {
       AtomicCounter lagCounter = counters.getCounter("lane_event_lag_steps", "lane", lane);
       lanes[lane] = new LaneWatch(files.getSessionRecord(lane), lagCounter);
     }
+  }
+
+  void setNetworkLanes(long laneMask) {
+    networkLanes = laneMask;
+  }
+
+  /**
+   * Submits the registration with which a network session starts. Returns false while another step
+   * of the venue is open, or the previous session's cancel is due.
+   */
+  boolean tryRegisterSession(
+      int firm, int epoch, long timeoutNanos, ControlSubmitter.CommitListener listener) {
+    if (isCancelDue(firm)) {
+      return false;
+    }
+    gate.setRequestedTimeout(firm, timeoutNanos);
+    return trySubmitRegistration(firm, epoch, timeoutNanos, listener);
   }
 
   /** Forgets the steps of an epoch that has ended. */
@@ -322,7 +342,9 @@ final class DisconnectMonitor {
     boolean hasExpired =
         watch.heartbeatAgeNanos - LOCAL_MARGIN_SCANS * scanIntervalNanos - boundNanos
             > requestedNanos;
-    gate.setRequestedTimeout(firm, hasExpired ? 0 : requestedNanos);
+    if ((networkLanes >>> (firm % lanes.length) & 1) == 0) {
+      gate.setRequestedTimeout(firm, hasExpired ? 0 : requestedNanos);
+    }
     return requestedNanos;
   }
 
@@ -381,8 +403,17 @@ final class DisconnectMonitor {
   }
 
   private boolean tryRegister(LaneWatch watch, int firm, int epoch, long timeoutNanos) {
+    if (!trySubmitRegistration(firm, epoch, timeoutNanos, watch)) {
+      return false;
+    }
+    watch.nextFirm += lanes.length;
+    return true;
+  }
+
+  private boolean trySubmitRegistration(
+      int firm, int epoch, long timeoutNanos, ControlSubmitter.CommitListener listener) {
     var control = new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, firm, 0, timeoutNanos);
-    if (!submitter.trySubmit(control, watch)) {
+    if (!submitter.trySubmit(control, listener)) {
       return false;
     }
     // The record may have changed since the scan, whose silence was of the previous timeout.
@@ -390,7 +421,6 @@ final class DisconnectMonitor {
     submissionEpochs[firm] = epoch;
     dueFirms.clear(firm);
     returningFirms.clear(firm);
-    watch.nextFirm += lanes.length;
     return true;
   }
 

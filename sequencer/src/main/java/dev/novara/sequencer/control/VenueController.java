@@ -10,9 +10,11 @@ import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneSettings;
+import dev.novara.sequencer.ingress.IngressExchange;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.util.Map;
 import org.agrona.concurrent.status.AtomicCounter;
+import org.jspecify.annotations.Nullable;
 
 /** Issues all steps of the venue. It runs on the replication thread, on standbys too. */
 public final class VenueController implements ControlHandler {
@@ -29,6 +31,8 @@ public final class VenueController implements ControlHandler {
   private final DisconnectMonitor disconnectMonitor;
   private final PriceBandMover bandMover;
   private final AtomicCounter haltedCounter;
+
+  private @Nullable FenceSubmitter fenceSubmitter;
 
   /** The epoch in which it issues steps, or 0. */
   private int epoch;
@@ -53,6 +57,12 @@ public final class VenueController implements ControlHandler {
             files, settings, controls, registrationGate, submitter, barrier, counters);
     bandMover = new PriceBandMover(controls, submitter);
     haltedCounter = counters.getCounter("trading_halted");
+  }
+
+  /** Serves the binds of the ingress threads. Call it before the first poll. */
+  public void setIngress(IngressExchange exchange) {
+    disconnectMonitor.setNetworkLanes(exchange.getLaneMask());
+    fenceSubmitter = new FenceSubmitter(exchange, submitter, disconnectMonitor);
   }
 
   /** Returns the part that the round thread runs. */
@@ -111,6 +121,7 @@ public final class VenueController implements ControlHandler {
     haltedCounter.setRelease(controls.isHalted() ? 1 : 0);
     return operatorRequests.poll(epoch, finalStep)
         + disconnectMonitor.poll(nowNanos, epoch, finalStep)
+        + (fenceSubmitter == null ? 0 : fenceSubmitter.poll(epoch, finalStep))
         + (epoch == 0 ? 0 : bandMover.poll(nowNanos));
   }
 }

@@ -7,6 +7,7 @@ import dev.novara.platform.file.ModificationWatcher;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.WakeUpSignal;
+import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.LaneDirectory;
 import dev.novara.protocol.lane.LaneFileReplacement;
@@ -14,7 +15,11 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.publish.RingDamage;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.concurrent.Agent;
@@ -45,8 +50,12 @@ public final class LaneFileMappings implements AutoCloseable {
   private final long firstIntactOffset;
   private volatile LongSupplier roundCycleCounter = () -> 0;
 
-  /** The caller must hold the lock of {@code seat}. A lane that cannot be repaired is detached. */
-  public LaneFileMappings(Path directory, LaneSettings settings, int seat, Counters counters) {
+  /**
+   * The caller must hold the lock of {@code seat}. A lane that cannot be repaired is detached, and
+   * so is each lane of {@code networkLaneMask}, for good.
+   */
+  public LaneFileMappings(
+      Path directory, LaneSettings settings, int seat, long networkLaneMask, Counters counters) {
     this.directory = directory;
     requestAddresses = new long[settings.venue().laneCount()];
     eventAddresses = new long[requestAddresses.length];
@@ -58,7 +67,7 @@ public final class LaneFileMappings implements AutoCloseable {
       resources.close();
       throw exception;
     }
-    resources.closeOnFailure(() -> openLanes(settings, seat, counters));
+    resources.closeOnFailure(() -> openLanes(settings, seat, networkLaneMask, counters));
   }
 
   public long[] getRequestAddresses() {
@@ -87,14 +96,14 @@ public final class LaneFileMappings implements AutoCloseable {
     return roundCycleCounter.getAsLong();
   }
 
-  private void openLanes(LaneSettings settings, int seat, Counters counters) {
+  private void openLanes(LaneSettings settings, int seat, long networkLaneMask, Counters counters) {
     long eventBytes = EventFiles.readLaneFileBytes(directory);
     long requestBytes = LaneLayout.getSizeBytes(settings);
     AddressRange requestRange =
         resources.add(new AddressRange(requestAddresses.length, requestBytes));
     AddressRange eventRange = resources.add(new AddressRange(eventAddresses.length, eventBytes));
     var lanes = new MappedLane[requestAddresses.length];
-    var restorers = new Agent[lanes.length];
+    List<Agent> restorers = new ArrayList<>();
     for (int lane = 0; lane < lanes.length; lane++) {
       var replacement = new LaneFileReplacement(directory, lane);
       DetachableMapping requests = mapFile(lane, "requests", requestRange, requestBytes);
@@ -102,8 +111,12 @@ public final class LaneFileMappings implements AutoCloseable {
       requestAddresses[lane] = requests.getAddress();
       eventAddresses[lane] = events.getAddress();
       lanes[lane] = new MappedLane(lane, requests, events, ringDamage, this::getRoundCycleCount);
+      if ((networkLaneMask >>> lane & 1) != 0) {
+        reserveNetworkLane(lanes[lane], lane, seat);
+        continue;
+      }
       int laneIndex = lane;
-      restorers[lane] =
+      restorers.add(
           new LaneFileRestorer(
               lanes[lane],
               replacement,
@@ -113,15 +126,29 @@ public final class LaneFileMappings implements AutoCloseable {
               seat,
               firstIntactOffset,
               counters,
-              SystemNanoClock.INSTANCE);
+              SystemNanoClock.INSTANCE));
     }
     var signal = new WakeUpSignal(RESTORER_INTERVAL_NANOS);
     AgentThreads threads = resources.add(new AgentThreads());
-    threads.startWithShortSlice(new CompositeAgent(restorers), signal);
+    if (!restorers.isEmpty()) {
+      threads.startWithShortSlice(new CompositeAgent(restorers), signal);
+    }
     threads.startWithShortSlice(
         new LaneFileMonitor(lanes, watcher, lanesByWatchId, signal::signal),
         NoOpIdleStrategy.INSTANCE);
     BusErrors.retryFaultingAccesses();
+  }
+
+  /** Leaves the lane in private memory, and keeps clients from opening or trusting its files. */
+  private void reserveNetworkLane(MappedLane lane, int laneIndex, int seat) {
+    lane.markDamaged();
+    var unused = lane.populatePages();
+    Path markerPath = LaneDirectory.getDetachedMarkerPath(directory, laneIndex, seat);
+    try {
+      Files.writeString(markerPath, LaneDirectory.NETWORK_MARKER);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot create " + markerPath, exception);
+    }
   }
 
   private void renewWatches(int lane) {

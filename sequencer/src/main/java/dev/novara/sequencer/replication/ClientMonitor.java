@@ -8,6 +8,7 @@ import dev.novara.sequencer.LaneSeat;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 
 /** Observes which lanes have a running client, and which of those send requests. */
 public final class ClientMonitor {
@@ -45,6 +46,7 @@ public final class ClientMonitor {
   private final ChangeDetector heartbeats;
   private final ChangeDetector tails;
   private final IntPredicate isRegistrationPending;
+  private LongSupplier reachedLanes = () -> 0;
   private long clientLaneMask;
   private long senderLaneMask;
 
@@ -82,8 +84,13 @@ public final class ClientMonitor {
         nowNanos);
   }
 
+  /** Counts the network lanes of {@code laneMaskSupplier} as having a client that never sends. */
+  public void setReachedLanes(LongSupplier laneMaskSupplier) {
+    reachedLanes = laneMaskSupplier;
+  }
+
   void sampleLanes(long nowNanos) {
-    clientLaneMask = 0;
+    clientLaneMask = reachedLanes.getAsLong();
     senderLaneMask = 0;
     for (int lane = 0; lane < laneCount; lane++) {
       boolean hasSent = tails.hasChanged(lane, nowNanos);

@@ -5,6 +5,7 @@ import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.proposer.StepPipeline;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.sequencer.ingress.IngressExchange;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,6 +20,7 @@ import org.agrona.concurrent.ringbuffer.OneToOneRingBuffer;
 import org.agrona.concurrent.ringbuffer.RecordDescriptor;
 import org.agrona.concurrent.ringbuffer.RingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All memory that the three threads of a sequencer share, apart from the step queue and the gate.
@@ -79,12 +81,14 @@ public final class PipelineQueues implements StepPipeline {
   private final ControlledMessageHandler sealedHandler = this::onSealedMessage;
 
   private Predicate<BlockHeader> sealedBlockConsumer = _ -> false;
+  private @Nullable IngressExchange ingress;
   private int runningEpoch;
   private long offeredSnapshotCount;
   private long roundCycleCount;
   private long encoderCycleCount;
   private long advanceNanos;
   private long encoderAdvanceNanos;
+  private long ingressAdvanceNanos;
 
   public PipelineQueues(ConsensusSettings settings, long nowNanos) {
     int maxMessageBytes =
@@ -99,6 +103,11 @@ public final class PipelineQueues implements StepPipeline {
     encoderStallNanos = Math.max(stallNanos, settings.getSettleNanos());
     advanceNanos = nowNanos - stallNanos - 1;
     encoderAdvanceNanos = nowNanos - encoderStallNanos - 1;
+  }
+
+  /** Makes an epoch's start and the progress check include the ingress threads. */
+  public void setIngress(IngressExchange exchange) {
+    ingress = exchange;
   }
 
   long getWord(Word word) {
@@ -148,6 +157,9 @@ public final class PipelineQueues implements StepPipeline {
 
   @Override
   public boolean offerStart(LogPosition epochStart) {
+    if (ingress != null && !ingress.isEpochEndAcknowledged()) {
+      return false;
+    }
     epochStart.encode(message, 0);
     if (!logRing.write(START_MESSAGE, message, 0, LogPosition.BYTES)) {
       return false;
@@ -207,11 +219,13 @@ public final class PipelineQueues implements StepPipeline {
       encoderCycleCount = encoderCount;
       encoderAdvanceNanos = nowNanos;
     }
+    ingressAdvanceNanos = ingress == null ? nowNanos : ingress.sampleAdvanceNanos(nowNanos);
   }
 
   @Override
   public boolean isAdvancing(long nowNanos) {
     return nowNanos - advanceNanos <= stallNanos
+        && nowNanos - ingressAdvanceNanos <= encoderStallNanos
         && nowNanos - encoderAdvanceNanos <= (isRunning() ? encoderStallNanos : stallNanos);
   }
 }

@@ -1,4 +1,4 @@
-package dev.novara.client.lane;
+package dev.novara.protocol.lane;
 
 import static dev.novara.protocol.lane.LaneLayout.DETAIL_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.HEADER_OFFSET;
@@ -12,21 +12,13 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
-import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.lane.DecisionReader;
-import dev.novara.protocol.lane.DecisionWord;
-import dev.novara.protocol.lane.LaneLayout;
-import dev.novara.protocol.lane.LaneSettings;
-import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.lane.SlotChecksum;
-import dev.novara.protocol.lane.TailWord;
 import java.lang.invoke.VarHandle;
 import org.agrona.concurrent.NanoClock;
 
 /** Sends one lane's requests, and delivers their first responses in sequence order. */
 public final class RequestChannel {
   /** Refusal of {@link #stage}: every slot holds a request whose response is undelivered. */
-  static final long RING_FULL = -1;
+  public static final long RING_FULL = -1;
 
   /** Refusal of {@link #stage}: no responder is running, or the freeze forecast expects that. */
   public static final long CLOSED_INTERVAL = -2;
@@ -280,7 +272,7 @@ public final class RequestChannel {
    * Returns true if the lane holds what an earlier process staged as {@code sequence}: intact, and
    * without a response unless the tail word counts it. Call it before any request is staged.
    */
-  boolean holdsRequest(
+  public boolean holdsRequest(
       long sequence, long header, long clientOrderId, long targetOrderId, long priceQuantity) {
     recoverRequest(sequence, control.getSettings().seatCount());
     long slot = getSlotAddress(sequence);

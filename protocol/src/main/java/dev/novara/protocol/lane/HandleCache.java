@@ -1,4 +1,4 @@
-package dev.novara.client.lane;
+package dev.novara.protocol.lane;
 
 import org.agrona.BitUtil;
 

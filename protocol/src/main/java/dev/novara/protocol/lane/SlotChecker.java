@@ -1,4 +1,4 @@
-package dev.novara.client.lane;
+package dev.novara.protocol.lane;
 
 import static dev.novara.protocol.lane.LaneLayout.RESPONSE_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.STEP_OFFSET;
@@ -6,12 +6,6 @@ import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
 import dev.novara.protocol.ResultCode;
-import dev.novara.protocol.lane.ControlBlock;
-import dev.novara.protocol.lane.DecisionReader;
-import dev.novara.protocol.lane.DecisionWord;
-import dev.novara.protocol.lane.LaneLayout;
-import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.lane.SlotChecksum;
 
 /** Tells a lane's damaged slots from those that a sequencer can have written. */
 final class SlotChecker {

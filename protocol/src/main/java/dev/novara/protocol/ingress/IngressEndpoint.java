@@ -1,0 +1,368 @@
+package dev.novara.protocol.ingress;
+
+import static dev.novara.protocol.ingress.IngressMessages.EVENT_BYTES;
+import static dev.novara.protocol.ingress.IngressMessages.RESPONSE_BYTES;
+import static dev.novara.protocol.ingress.IngressMessages.getWord;
+
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.lane.EventWords;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Network.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.ArrayListUtil;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's end of the links of one shard. Every sequencer connects to it, and it passes binds to
+ * the one that serves the highest epoch. One thread uses it.
+ */
+public final class IngressEndpoint {
+  private final Network network;
+  private final NanoClock clock;
+  private final IngressTiming timing;
+  private final Network.Handler networkHandler = new NetworkHandler();
+  private final List<Link> links = new ArrayList<>();
+
+  /** Binds that found no sequencer. Their listeners are called in the next poll. */
+  private final ArrayDeque<Session> refusedSessions = new ArrayDeque<>();
+
+  private final BitSet liveFirms = new BitSet(Limits.MAX_FIRMS);
+  private final long[] liveEndNanos = new long[Limits.MAX_FIRMS];
+  private final long[] reportWords = new long[IngressMessages.FIRM_SET_WORDS];
+  private long lastSessionId;
+  private long reportNanos;
+
+  /** The highest epoch that any link has reported. */
+  private int highestEpoch;
+
+  /** The caller makes {@code network} listen on the shard's port, and closes it. */
+  public IngressEndpoint(Network network, NanoClock clock, IngressTiming timing) {
+    this.network = network;
+    this.clock = clock;
+    this.timing = timing;
+    reportNanos = clock.nanoTime();
+  }
+
+  /**
+   * Sends what is queued, and calls the listeners. It waits for up to {@code timeoutNanos}, but not
+   * past the next report. Returns the count of work.
+   */
+  public int poll(long timeoutNanos) {
+    int workCount = refusedSessions.size();
+    for (int index = 0; index < workCount; index++) {
+      refusedSessions.remove().end(UnbindCause.NO_SEQUENCER, 0);
+    }
+    long nowNanos = clock.nanoTime();
+    if (nowNanos - reportNanos >= timing.getReportIntervalNanos()) {
+      sendReports(nowNanos);
+    }
+    flush();
+    long maxWaitNanos = reportNanos + timing.getReportIntervalNanos() - nowNanos;
+    return workCount
+        + network.poll(networkHandler, workCount > 0 ? 0 : Math.min(timeoutNanos, maxWaitNanos));
+  }
+
+  /** Ends the current frames, so that the running or the next poll writes them. */
+  public void flush() {
+    for (int index = 0; index < links.size(); index++) {
+      links.get(index).writer.flush();
+    }
+  }
+
+  /** Returns the epoch of the sequencer that gets the next bind, or 0. */
+  public int getLeaderEpoch() {
+    Link leader = findLeader();
+    return leader == null ? 0 : leader.epoch;
+  }
+
+  /**
+   * Starts a session. A later poll calls {@code onBound} or {@code onUnbound}.
+   *
+   * @param token the challenge that the client has repeated, or 0
+   * @param timeoutNanos the timeout of cancel on disconnect, or 0 to end the firm's registration
+   */
+  public IngressSession bind(
+      int firm, long clientId, long token, long timeoutNanos, IngressSession.Listener listener) {
+    if (firm < 0 || firm >= Limits.MAX_FIRMS) {
+      throw new IllegalArgumentException("firm " + firm + " is not below " + Limits.MAX_FIRMS);
+    }
+    Link leader = findLeader();
+    var session = new Session(++lastSessionId, firm, leader, listener);
+    if (leader == null) {
+      refusedSessions.add(session);
+    } else {
+      leader.sessions.put(session.id, session);
+      leader
+          .writer
+          .beginMessage(IngressMessages.BIND, firm, session.id, 3 * Long.BYTES)
+          .putWord(token)
+          .putWord(clientId)
+          .putWord(timeoutNanos);
+    }
+    return session;
+  }
+
+  /** Records a message of a client that has named {@code firm} with {@code timeoutNanos}. */
+  public void markLive(int firm, long timeoutNanos) {
+    // The client can poll for one heartbeat interval after its last message.
+    long endNanos = clock.nanoTime() + timeoutNanos / IngressTiming.HEARTBEATS_PER_TIMEOUT;
+    liveEndNanos[firm] = endNanos;
+    liveFirms.set(firm);
+  }
+
+  private @Nullable Link findLeader() {
+    for (int index = 0; index < links.size(); index++) {
+      Link link = links.get(index);
+      if (link.epoch != 0 && link.epoch == highestEpoch) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  private void sendReports(long nowNanos) {
+    // The peer's messages wait in the socket during a pause of this thread.
+    long elapsedNanos = Math.min(nowNanos - reportNanos, 2L * timing.getReportIntervalNanos());
+    boolean wasPaused = nowNanos - reportNanos > timing.getSilenceNanos();
+    reportNanos = nowNanos;
+    int wordCount = 0;
+    for (int firm = -1; (firm = liveFirms.nextSetBit(firm + 1)) >= 0; ) {
+      long overdueNanos = nowNanos - liveEndNanos[firm];
+      if (!wasPaused || overdueNanos < timing.getSilenceNanos()) {
+        for (; wordCount <= firm / Long.SIZE; wordCount++) {
+          reportWords[wordCount] = 0;
+        }
+        reportWords[firm / Long.SIZE] |= 1L << firm;
+      }
+      liveFirms.set(firm, overdueNanos < 0);
+    }
+    for (int index = 0; index < links.size(); index++) {
+      Link link = links.get(index);
+      link.writer.beginMessage(IngressMessages.LIVE_FIRMS, 0, 0, wordCount * Long.BYTES);
+      for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+        link.writer.putWord(reportWords[wordIndex]);
+      }
+      link.silentNanos += elapsedNanos;
+      if (link.silentNanos > timing.getLinkTimeoutNanos()) {
+        link.connection.close();
+      }
+    }
+  }
+
+  private final class NetworkHandler implements Network.Handler {
+    @Override
+    public void onConnected(Connection connection) {
+      links.add(new Link(connection));
+    }
+
+    @Override
+    public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+      Link link = findLink(connection);
+      if (link != null) {
+        link.silentNanos = 0;
+        try {
+          IngressMessages.readFrame(buffer, offset, length, link);
+        } catch (MalformedDataException _) {
+          connection.close();
+          onClosed(connection, false);
+        }
+      }
+    }
+
+    @Override
+    public void onClosed(Connection connection, boolean isRefused) {
+      Link link = findLink(connection);
+      if (link != null) {
+        links.remove(link);
+        link.endSessions(UnbindCause.LINK_LOST);
+        // A restore can repeat epochs.
+        highestEpoch = links.stream().mapToInt(other -> other.epoch).max().orElse(0);
+      }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Connections have identity.
+    private @Nullable Link findLink(Connection connection) {
+      for (int index = 0; index < links.size(); index++) {
+        if (links.get(index).connection == connection) {
+          return links.get(index);
+        }
+      }
+      return null;
+    }
+  }
+
+  private final class Link implements IngressMessages.Handler {
+    final Connection connection;
+    final LinkWriter writer = new LinkWriter();
+    final Long2ObjectHashMap<Session> sessions = new Long2ObjectHashMap<>();
+
+    /** The sessions with a response or event that is not final. */
+    final ArrayList<Session> openSessions = new ArrayList<>();
+
+    int epoch;
+    long lastFinalStep;
+    long silentNanos;
+
+    Link(Connection connection) {
+      this.connection = connection;
+      writer.setConnection(connection);
+    }
+
+    @Override
+    public void onMessage(
+        int type, int firm, long key, DirectBuffer buffer, int offset, int length) {
+      if (type == IngressMessages.STATUS) {
+        onStatus((int) key, getWord(buffer, offset, 0));
+        return;
+      }
+      if (type < IngressMessages.STATUS) {
+        throw new MalformedDataException("a sequencer sent a message of type " + type);
+      }
+      Session session = sessions.get(key);
+      if (session == null) {
+        return;
+      }
+      switch (type) {
+        case IngressMessages.RESPONSES -> session.onResponses(buffer, offset, length);
+        case IngressMessages.EVENTS -> session.onEvents(buffer, offset, length);
+        case IngressMessages.BOUND -> {
+          session.fenceStep = getWord(buffer, offset, 1);
+          session.listener.onBound(getWord(buffer, offset, 0), session.fenceStep);
+        }
+        default ->
+            session.end(
+                UnbindCause.fromCode((int) getWord(buffer, offset, 0)), getWord(buffer, offset, 1));
+      }
+    }
+
+    private void onStatus(int newEpoch, long finalStep) {
+      epoch = newEpoch;
+      lastFinalStep = finalStep;
+      if (newEpoch > highestEpoch) {
+        highestEpoch = newEpoch;
+        // A paused or isolated predecessor does not end its sessions.
+        for (Link other : List.copyOf(links)) {
+          if (other.epoch != newEpoch) {
+            other.endSessions(UnbindCause.EPOCH_ENDED);
+          }
+        }
+      }
+      for (int index = openSessions.size() - 1; index >= 0 && newEpoch != 0; index--) {
+        if (!openSessions.get(index).notifyFinality(finalStep)) {
+          ArrayListUtil.fastUnorderedRemove(openSessions, index);
+        }
+      }
+    }
+
+    void endSessions(UnbindCause cause) {
+      for (Session session : new ArrayList<>(sessions.values())) {
+        if (!session.isEnded) {
+          session.close();
+          session.listener.onUnbound(cause, 0);
+        }
+      }
+      openSessions.clear();
+    }
+  }
+
+  private static final class Session implements IngressSession {
+    final long id;
+    final int firm;
+    final @Nullable Link link;
+    final Listener listener;
+    boolean isEnded;
+    long fenceStep;
+
+    /** A lower bound of the steps that are not final, or 0 if there is none. */
+    long firstOpenStep;
+
+    long lastOpenStep;
+
+    Session(long id, int firm, @Nullable Link link, Listener listener) {
+      this.id = id;
+      this.firm = firm;
+      this.link = link;
+      this.listener = listener;
+    }
+
+    @Override
+    public void sendRequests(long token, DirectBuffer buffer, int offset, int count) {
+      if (count > IngressMessages.MAX_OPEN_REQUESTS) {
+        throw new IllegalArgumentException("count " + count + " exceeds MAX_OPEN_REQUESTS");
+      }
+      if (link != null && !isEnded && count > 0) {
+        int length = count * IngressMessages.REQUEST_BYTES;
+        link.writer
+            .beginRecords(IngressMessages.REQUESTS, firm, token, length)
+            .putBytes(buffer, offset, length);
+      }
+    }
+
+    @Override
+    public long getFinalStep() {
+      return link == null || isEnded || fenceStep == 0
+          ? 0
+          : Math.max(fenceStep, link.lastFinalStep);
+    }
+
+    @Override
+    public void close() {
+      if (link != null && !isEnded) {
+        link.sessions.remove(id);
+        link.writer.beginMessage(IngressMessages.RELEASE, firm, id, 0);
+      }
+      isEnded = true;
+    }
+
+    void end(UnbindCause cause, long challenge) {
+      if (!isEnded) {
+        isEnded = true;
+        if (link != null) {
+          link.sessions.remove(id);
+        }
+        listener.onUnbound(cause, challenge);
+      }
+    }
+
+    void onResponses(DirectBuffer buffer, int offset, int length) {
+      for (int position = offset; position < offset + length; position += RESPONSE_BYTES) {
+        addOpenStep(IngressMessages.unpackStep(getWord(buffer, position, 0)));
+      }
+      listener.onResponses(buffer, offset, length / RESPONSE_BYTES);
+    }
+
+    void onEvents(DirectBuffer buffer, int offset, int length) {
+      addOpenStep(getWord(buffer, offset, EventWords.STEP));
+      addOpenStep(getWord(buffer, offset + length - EVENT_BYTES, EventWords.STEP));
+      listener.onEvents(buffer, offset, length / EVENT_BYTES);
+    }
+
+    private void addOpenStep(long step) {
+      if (step <= 0 || link == null) {
+        return;
+      }
+      if (firstOpenStep == 0) {
+        link.openSessions.add(this);
+        firstOpenStep = step;
+      }
+      firstOpenStep = Math.min(firstOpenStep, step);
+      lastOpenStep = Math.max(lastOpenStep, step);
+    }
+
+    /** Returns whether a later notice is needed. */
+    boolean notifyFinality(long finalStep) {
+      if (!isEnded && finalStep >= firstOpenStep) {
+        firstOpenStep = finalStep >= lastOpenStep ? 0 : finalStep + 1;
+        listener.onFinality(finalStep);
+      }
+      return !isEnded && firstOpenStep != 0;
+    }
+  }
+}

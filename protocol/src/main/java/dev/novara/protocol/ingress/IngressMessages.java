@@ -1,0 +1,141 @@
+package dev.novara.protocol.ingress;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.lane.EventWords;
+import org.agrona.DirectBuffer;
+
+/**
+ * The messages of the link. A frame holds whole messages. Each is a header of two little-endian
+ * words, and a body of words.
+ *
+ * <pre>
+ * word 0  bits 0-7 type, 16-31 firm, 32-63 bytes of the body
+ * word 1  key: a token, a session id or an epoch
+ * </pre>
+ */
+public final class IngressMessages {
+  /** Key: session id. Body: token, client id, disconnect timeout in ns. */
+  public static final int BIND = 1;
+
+  /** Key: token. Body: request records. */
+  public static final int REQUESTS = 2;
+
+  /** Key: session id. */
+  public static final int RELEASE = 3;
+
+  /** Body: one bit for each firm whose client has polled, up to the last word that is not 0. */
+  public static final int LIVE_FIRMS = 4;
+
+  /** Key: the epoch that the sender serves, or 0. Body: its final step. */
+  public static final int STATUS = 16;
+
+  /** Key: session id. Body: token, fence step. */
+  public static final int BOUND = 17;
+
+  /** Key: session id. Body: {@link UnbindCause} code, challenge or 0. */
+  public static final int UNBOUND = 18;
+
+  /** Key: session id. Body: response records. */
+  public static final int RESPONSES = 19;
+
+  /** Key: session id. Body: records of {@link EventWords}. */
+  public static final int EVENTS = 20;
+
+  public static final int HEADER_BYTES = 2 * Long.BYTES;
+  public static final int MAX_FRAME_BYTES = 64 << 10;
+  public static final int MAX_OPEN_REQUESTS = 1024;
+
+  /** The words of {@code StepBatch}, with the slack in ns in bits 32-62 of the header. */
+  public static final int REQUEST_BYTES = 4 * Long.BYTES;
+
+  /** The result of {@link #packResult}, and the detail. Both are 0 for BUSY. */
+  public static final int RESPONSE_BYTES = 2 * Long.BYTES;
+
+  public static final int EVENT_BYTES = EventWords.WORD_COUNT * Long.BYTES;
+  public static final int FIRM_SET_WORDS = Limits.MAX_FIRMS / Long.SIZE;
+
+  /** Receives the messages of a frame. Their bodies have a valid length for their type. */
+  @FunctionalInterface
+  public interface Handler {
+    void onMessage(int type, int firm, long key, DirectBuffer buffer, int offset, int length);
+  }
+
+  private IngressMessages() {}
+
+  /**
+   * Passes each message of a frame to {@code handler}.
+   *
+   * @throws MalformedDataException at the first message that is not valid
+   */
+  public static void readFrame(DirectBuffer buffer, int offset, int length, Handler handler) {
+    for (int position = offset, end = offset + length; position < end; ) {
+      if (end - position < HEADER_BYTES) {
+        throw new MalformedDataException("a frame ends within a message header");
+      }
+      long header = getWord(buffer, position, 0);
+      int type = (int) header & 0xFFFF;
+      int firm = (int) header >>> 16;
+      int bodyBytes = (int) (header >>> Integer.SIZE);
+      int bodyOffset = position + HEADER_BYTES;
+      if (firm >= Limits.MAX_FIRMS
+          || bodyBytes < 0
+          || bodyBytes > end - bodyOffset
+          || !isValidLength(type, bodyBytes)) {
+        throw new MalformedDataException(
+            "invalid message: type %d, firm %d, %d bytes".formatted(type, firm, bodyBytes));
+      }
+      handler.onMessage(type, firm, getWord(buffer, position, 1), buffer, bodyOffset, bodyBytes);
+      position = bodyOffset + bodyBytes;
+    }
+  }
+
+  /** Returns word {@code index} of the body or record at {@code offset}. */
+  public static long getWord(DirectBuffer buffer, int offset, int index) {
+    return buffer.getLong(offset + index * Long.BYTES, LITTLE_ENDIAN);
+  }
+
+  /** Returns the epoch within which {@code token} is valid. */
+  public static int getEpoch(long token) {
+    return (int) (token >>> Integer.SIZE);
+  }
+
+  /** Returns a request's first word. A {@code slackNanos} of 0 asks for the default. */
+  public static long packRequestHeader(long stepHeader, int slackNanos) {
+    return (stepHeader & 0xFFFFFF) | (long) slackNanos << Integer.SIZE;
+  }
+
+  public static int unpackSlackNanos(long requestHeader) {
+    return (int) (requestHeader >>> Integer.SIZE) & Integer.MAX_VALUE;
+  }
+
+  /** Returns a response's first word. */
+  public static long packResult(long step, int resultCode) {
+    return step << Byte.SIZE | resultCode;
+  }
+
+  public static long unpackStep(long result) {
+    return result >>> Byte.SIZE;
+  }
+
+  /** Returns 0 for BUSY. */
+  public static int unpackResultCode(long result) {
+    return (int) result & 0xFF;
+  }
+
+  private static boolean isValidLength(int type, int bodyBytes) {
+    return switch (type) {
+      case BIND -> bodyBytes == 3 * Long.BYTES;
+      case REQUESTS -> bodyBytes > 0 && bodyBytes % REQUEST_BYTES == 0;
+      case RELEASE -> bodyBytes == 0;
+      case LIVE_FIRMS -> bodyBytes % Long.BYTES == 0 && bodyBytes <= FIRM_SET_WORDS * Long.BYTES;
+      case STATUS -> bodyBytes == Long.BYTES;
+      case BOUND, UNBOUND -> bodyBytes == 2 * Long.BYTES;
+      case RESPONSES -> bodyBytes > 0 && bodyBytes % RESPONSE_BYTES == 0;
+      case EVENTS -> bodyBytes > 0 && bodyBytes % EVENT_BYTES == 0;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,40 @@
+package dev.novara.protocol.ingress;
+
+import org.agrona.DirectBuffer;
+
+/** One bind of a firm at a gateway, from its request until it is unbound or closed. */
+public interface IngressSession {
+  /**
+   * Copies {@code count} request records to the link, at most {@link
+   * IngressMessages#MAX_OPEN_REQUESTS}. The sequencer ignores them unless {@code token} is that of
+   * the firm's current session.
+   */
+  void sendRequests(long token, DirectBuffer buffer, int offset, int count);
+
+  /** Returns a final step through which the listener has all responses and events, or 0. */
+  long getFinalStep();
+
+  /** Lets another client bind the firm. No callback follows. */
+  void close();
+
+  /** Is called only within {@link IngressEndpoint#poll}. A buffer is valid during the call. */
+  interface Listener {
+    /**
+     * Each request of an earlier token is in the log at or before the final {@code fenceStep}, or
+     * is never applied. All the firm's events after that step follow.
+     */
+    void onBound(long token, long fenceStep);
+
+    /** Ends the session. {@code challenge} is 0 unless the cause is CHALLENGE. */
+    void onUnbound(UnbindCause cause, long challenge);
+
+    /** Receives one record for each request, in the order of the requests. */
+    void onResponses(DirectBuffer buffer, int offset, int count);
+
+    /** Receives provisional events, after the responses of the requests that caused them. */
+    void onEvents(DirectBuffer buffer, int offset, int count);
+
+    /** Follows all responses and events through {@code finalStep}, if any of them was open. */
+    void onFinality(long finalStep);
+  }
+}

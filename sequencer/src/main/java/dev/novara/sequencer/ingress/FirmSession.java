@@ -1,0 +1,78 @@
+package dev.novara.sequencer.ingress;
+
+import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.UnbindCause;
+import org.jspecify.annotations.Nullable;
+
+/** What an ingress thread knows of one firm. It exists from the firm's first bind on. */
+final class FirmSession {
+  enum State {
+    UNBOUND,
+    /** A bind was accepted. It waits for the previous session's requests and fence. */
+    DRAINING,
+    /** The bind waits until its fence is final. */
+    FENCING,
+    BOUND
+  }
+
+  final int firm;
+  final RequestQueue queue;
+
+  // The current bind, which the SessionBinder owns.
+  State state = State.UNBOUND;
+  @Nullable GatewayLink link;
+  long sessionId;
+  long clientId;
+  long token;
+  long timeoutNanos;
+
+  /** The last requested fence until it is final, even if its bind has ended. */
+  @Nullable Fence fence;
+
+  long challenge;
+  long challengeNanos;
+  boolean isBinding;
+
+  // The RequestScheduler owns these.
+  boolean isScheduled;
+
+  /**
+   * The count of requests in the lane. They are the first of the queue while the state is BOUND.
+   */
+  int laneCount;
+
+  /** The count of first requests of the queue whose last attempt was BUSY. */
+  int busyCount;
+
+  FirmSession(int firm) {
+    this.firm = firm;
+    queue = new RequestQueue(firm);
+  }
+
+  /** Answers the oldest request. */
+  void sendResponse(long result, long detail) {
+    queue.removeFirst(1);
+    if (link != null) {
+      link.getWriter()
+          .beginRecords(IngressMessages.RESPONSES, firm, sessionId, IngressMessages.RESPONSE_BYTES)
+          .putWord(result)
+          .putWord(detail);
+    }
+  }
+
+  /** Tells the gateway, and then acts as {@link #release}. */
+  void unbind(UnbindCause cause) {
+    if (link != null) {
+      link.sendUnbound(firm, sessionId, cause, 0);
+    }
+    release();
+  }
+
+  /** Invalidates the token, and discards the requests that are not in the lane. */
+  void release() {
+    state = State.UNBOUND;
+    link = null;
+    queue.removeFirst(queue.getCount());
+    busyCount = 0;
+  }
+}

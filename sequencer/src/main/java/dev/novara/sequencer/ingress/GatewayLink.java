@@ -1,0 +1,116 @@
+package dev.novara.sequencer.ingress;
+
+import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.ingress.LinkWriter;
+import dev.novara.protocol.ingress.UnbindCause;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Network.Connection;
+import dev.novara.protocol.net.Principal;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An ingress thread's connection to one gateway, which it opens again after each failure. */
+final class GatewayLink {
+  /** A gateway that is down is retried after one report interval, and then up to this many. */
+  private static final int MAX_RETRY_INTERVALS = 8;
+
+  private final int gatewayIndex;
+  private final InetSocketAddress address;
+  private final Network network;
+  private final IngressTiming timing;
+  private final LinkWriter writer = new LinkWriter();
+  private @Nullable Connection connection;
+  private boolean isOpen;
+  private int retryIntervals;
+  private long retryNanos;
+  private long messageNanos;
+  private long statusNanos;
+  private int sentEpoch;
+  private long sentFinalStep;
+
+  GatewayLink(
+      int gatewayIndex,
+      InetSocketAddress address,
+      Network network,
+      IngressTiming timing,
+      long nowNanos) {
+    this.gatewayIndex = gatewayIndex;
+    this.address = address;
+    this.network = network;
+    this.timing = timing;
+    retryNanos = nowNanos;
+  }
+
+  int getGatewayIndex() {
+    return gatewayIndex;
+  }
+
+  LinkWriter getWriter() {
+    return writer;
+  }
+
+  boolean hasConnection(Connection candidate) {
+    return Objects.equals(connection, candidate);
+  }
+
+  boolean isOpen() {
+    return isOpen;
+  }
+
+  /** Returns whether the gateway has sent a message recently. */
+  boolean isPresent(long nowNanos) {
+    return isOpen && nowNanos - messageNanos <= timing.getSilenceNanos();
+  }
+
+  /** Connects, or closes a silent connection. Call it after the network was polled. */
+  void maintainConnection(long nowNanos) {
+    if (connection == null && nowNanos - retryNanos >= 0) {
+      connection = network.connect(address, Principal.ofGateway(gatewayIndex));
+      messageNanos = nowNanos;
+    } else if (connection != null && nowNanos - messageNanos > timing.getLinkTimeoutNanos()) {
+      connection.close();
+    }
+  }
+
+  void onConnected(Connection opened, long nowNanos) {
+    writer.setConnection(opened);
+    isOpen = true;
+    retryIntervals = 0;
+    messageNanos = nowNanos;
+    statusNanos = nowNanos - timing.getReportIntervalNanos();
+  }
+
+  void onFrame(long nowNanos) {
+    messageNanos = nowNanos;
+  }
+
+  void onClosed(long nowNanos) {
+    writer.setConnection(null);
+    connection = null;
+    isOpen = false;
+    retryIntervals = Math.min(retryIntervals + 1, MAX_RETRY_INTERVALS);
+    retryNanos = nowNanos + (long) retryIntervals * timing.getReportIntervalNanos();
+  }
+
+  /** All responses and events through {@code finalStep} must have been written. */
+  void sendStatus(int epoch, long finalStep, long nowNanos) {
+    if (isOpen
+        && (epoch != sentEpoch
+            || finalStep != sentFinalStep
+            || nowNanos - statusNanos >= timing.getReportIntervalNanos())) {
+      sentEpoch = epoch;
+      sentFinalStep = finalStep;
+      statusNanos = nowNanos;
+      writer.beginMessage(IngressMessages.STATUS, 0, epoch, Long.BYTES).putWord(finalStep);
+    }
+  }
+
+  void sendUnbound(int firm, long sessionId, UnbindCause cause, long challenge) {
+    writer
+        .beginMessage(IngressMessages.UNBOUND, firm, sessionId, 2 * Long.BYTES)
+        .putWord(cause.getCode())
+        .putWord(challenge);
+  }
+}

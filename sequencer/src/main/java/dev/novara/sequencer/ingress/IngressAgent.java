@@ -1,0 +1,291 @@
+package dev.novara.sequencer.ingress;
+
+import static dev.novara.protocol.ingress.IngressMessages.getWord;
+import static java.util.Objects.requireNonNull;
+
+import dev.novara.book.VenueControls;
+import dev.novara.consensus.EventLog;
+import dev.novara.platform.process.Counters;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.ingress.UnbindCause;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Network.Connection;
+import dev.novara.protocol.runtime.IdleMode;
+import dev.novara.sequencer.LaneSeat;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.IdleStrategy;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ingress thread of one shard. It is the only client of the shard's lanes, and serves the
+ * sessions of all gateways. On a standby it only passes on which firms are live.
+ */
+public final class IngressAgent implements Agent {
+  /** A system call takes as long as several batches, so a backlog delays it by up to this time. */
+  private static final long MAX_NETWORK_DELAY_NANOS = 20_000;
+
+  /** An unpinned thread notices events and finality within this time. */
+  private static final long MAX_WAIT_NANOS = 1_000_000;
+
+  private final int shard;
+  private final Network network;
+  private final IngressTiming timing;
+  private final IngressExchange exchange;
+  private final NanoClock clock;
+  private final EventLog eventLog;
+  private final IngressCounters counters;
+  private final GatewayLink[] links;
+  private final SessionBinder binder;
+  private final RequestScheduler scheduler;
+  private final EventForwarder forwarder;
+  private final LinkHandler linkHandler = new LinkHandler();
+  private long epochWord;
+
+  /** All responses and events through this step were written to the links. */
+  private long forwardedStep;
+
+  private long networkNanos;
+  private long checkNanos;
+
+  public IngressAgent(
+      int shard,
+      IngressSetup setup,
+      IngressExchange exchange,
+      LaneSeat lanes,
+      VenueControls controls,
+      NanoClock clock,
+      int firstChallenge,
+      Counters allCounters,
+      EventLog eventLog) {
+    this.shard = shard;
+    this.exchange = exchange;
+    this.clock = clock;
+    this.eventLog = eventLog;
+    network = setup.networks().get(shard);
+    timing = setup.timing();
+    counters = new IngressCounters(allCounters, shard);
+    networkNanos = clock.nanoTime();
+    checkNanos = networkNanos;
+    List<InetSocketAddress> addresses = setup.addresses().get(shard);
+    links = new GatewayLink[addresses.size()];
+    Arrays.setAll(
+        links,
+        index -> new GatewayLink(index, addresses.get(index), network, timing, networkNanos));
+    binder =
+        new SessionBinder(
+            firm -> setup.shards().findShard(firm) == shard,
+            controls,
+            timing,
+            exchange.getFences(),
+            counters,
+            firstChallenge);
+    long laneMask = setup.shards().getLaneMask(shard);
+    scheduler =
+        new RequestScheduler(lanes.control(), lanes.laneAddresses(), laneMask, clock, counters);
+    forwarder = new EventForwarder(lanes.eventFiles(), lanes.seat(), laneMask, binder);
+  }
+
+  @Override
+  public int doWork() {
+    long nowNanos = clock.nanoTime();
+    followEpoch();
+    int workCount = scheduler.pollResponses(nowNanos);
+    boolean isNetworkDue =
+        !scheduler.hasRequests() || nowNanos - networkNanos >= MAX_NETWORK_DELAY_NANOS;
+    if (scheduler.isBatchComplete()) {
+      workCount += isNetworkDue ? forwardLog() : 0;
+      workCount += scheduler.sendBatch(nowNanos);
+    } else if (nowNanos - networkNanos < MAX_NETWORK_DELAY_NANOS + timing.boundNanos()) {
+      // The events and the final step wait for the end of the batch, and go in the same frame.
+      isNetworkDue = false;
+    }
+    return isNetworkDue ? workCount + pollNetwork(0) : workCount;
+  }
+
+  /** Returns how its thread waits. {@code isPinned} says that the thread has a CPU of its own. */
+  public IdleStrategy createIdleStrategy(IdleMode idleMode, boolean isPinned) {
+    return new IdleStrategy() {
+      @Override
+      public void idle(int workCount) {
+        if (workCount == 0) {
+          idle();
+        }
+      }
+
+      @Override
+      public void idle() {
+        waitForWork(idleMode, isPinned);
+      }
+
+      @Override
+      public void reset() {}
+    };
+  }
+
+  private void waitForWork(IdleMode idleMode, boolean isPinned) {
+    if (idleMode == IdleMode.SPIN && (scheduler.hasRequests() || (isPinned && epochWord > 0))) {
+      Thread.onSpinWait();
+    } else {
+      boolean isUrgent = scheduler.hasRequests() || binder.hasOpenBinds();
+      pollNetwork(isUrgent ? IdleMode.SLEEP_NANOS : MAX_WAIT_NANOS);
+    }
+  }
+
+  @Override
+  public String roleName() {
+    return "ingress" + shard;
+  }
+
+  private int getEpoch() {
+    return (int) Math.max(epochWord, 0);
+  }
+
+  private void followEpoch() {
+    long newWord = exchange.getEpochWord();
+    if (newWord != epochWord) {
+      epochWord = newWord;
+      forwardedStep = 0;
+      binder.changeEpoch(getEpoch());
+      exchange.acknowledgeEpochWord(shard, newWord);
+    }
+  }
+
+  /** No request is in a lane, so the responses precede the events that this call forwards. */
+  private int forwardLog() {
+    if (getEpoch() == 0) {
+      return binder.advanceBinds(0, forwarder);
+    }
+    // A step's events are published before it is replicated.
+    forwardedStep = exchange.getFinalStep();
+    return forwarder.forwardEvents() + binder.advanceBinds(forwardedStep, forwarder);
+  }
+
+  private int pollNetwork(long timeoutNanos) {
+    long startNanos = clock.nanoTime();
+    for (GatewayLink link : links) {
+      link.sendStatus(getEpoch(), forwardedStep, startNanos);
+      link.getWriter().flush();
+    }
+    int workCount = network.poll(linkHandler, timeoutNanos);
+    // The start of the poll is the time through which all received messages were read.
+    int presentCount = 0;
+    for (GatewayLink link : links) {
+      link.maintainConnection(startNanos);
+      presentCount += link.isPresent(startNanos) ? 1 : 0;
+    }
+    exchange.publishCycle(shard, presentCount > 0);
+    if (startNanos - checkNanos >= timing.getReportIntervalNanos()) {
+      checkNanos = startNanos;
+      binder.endTimedOutSessions();
+      counters.gateways.setRelease(presentCount);
+    }
+    networkNanos = clock.nanoTime();
+    return workCount;
+  }
+
+  private final class LinkHandler implements Network.Handler, IngressMessages.Handler {
+    private @Nullable GatewayLink frameLink;
+    private long frameNanos;
+
+    @Override
+    public void onConnected(Connection connection) {
+      GatewayLink link = findLink(connection);
+      if (link != null) {
+        link.onConnected(connection, clock.nanoTime());
+        eventLog.log("ingress %d is connected to gateway%d", shard, link.getGatewayIndex());
+      }
+    }
+
+    @Override
+    public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+      frameLink = findLink(connection);
+      if (frameLink == null) {
+        return;
+      }
+      frameNanos = clock.nanoTime();
+      frameLink.onFrame(frameNanos);
+      try {
+        IngressMessages.readFrame(buffer, offset, length, this);
+      } catch (MalformedDataException exception) {
+        eventLog.log(
+            "closing the link to %s: %s", connection.getPeer().getName(), exception.getMessage());
+        connection.close();
+        onClosed(connection, false);
+      }
+    }
+
+    @Override
+    public void onClosed(Connection connection, boolean isRefused) {
+      GatewayLink link = findLink(connection);
+      if (link == null) {
+        return;
+      }
+      if (link.isOpen()) {
+        eventLog.log(
+            "ingress %d has lost gateway%d: %s",
+            shard, link.getGatewayIndex(), connection.getCloseReason());
+      }
+      link.onClosed(clock.nanoTime());
+      binder.unbindSessions(session -> link.equals(session.link), UnbindCause.LINK_LOST);
+    }
+
+    @Override
+    public void onMessage(
+        int type, int firm, long key, DirectBuffer buffer, int offset, int length) {
+      GatewayLink link = requireNonNull(frameLink);
+      switch (type) {
+        case IngressMessages.REQUESTS -> onRequests(link, firm, key, buffer, offset, length);
+        case IngressMessages.BIND ->
+            binder.onBind(
+                link,
+                key,
+                firm,
+                getWord(buffer, offset, 0),
+                getWord(buffer, offset, 1),
+                getWord(buffer, offset, 2),
+                frameNanos);
+        case IngressMessages.RELEASE -> binder.onRelease(link, key, firm);
+        case IngressMessages.LIVE_FIRMS -> {
+          for (int index = 0; index < length / Long.BYTES; index++) {
+            exchange.addLiveFirms(index, getWord(buffer, offset, index));
+          }
+        }
+        default -> throw new MalformedDataException("a gateway sent a message of type " + type);
+      }
+    }
+
+    private void onRequests(
+        GatewayLink link, int firm, long token, DirectBuffer buffer, int offset, int length) {
+      FirmSession session = binder.findBoundSession(firm);
+      if (session == null || !isCurrentToken(session, link, token)) {
+        return;
+      }
+      if (session.queue.tryAdd(buffer, offset, length, frameNanos, timing.getDefaultSlackNanos())) {
+        counters.requests.getAndAddRelease(length / IngressMessages.REQUEST_BYTES);
+        scheduler.schedule(session);
+      } else {
+        session.unbind(UnbindCause.TOO_MANY_REQUESTS);
+      }
+    }
+
+    private static boolean isCurrentToken(FirmSession session, GatewayLink link, long token) {
+      return session.token == token && link.equals(session.link);
+    }
+
+    private @Nullable GatewayLink findLink(Connection connection) {
+      for (GatewayLink link : links) {
+        if (link.hasConnection(connection)) {
+          return link;
+        }
+      }
+      return null;
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.novara.sequencer.ingress;
+
+import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.IngressShards;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * All memory that the replication thread shares with the ingress threads. The public methods belong
+ * to the replication thread.
+ *
+ * <p>The <i>epoch word</i> is the epoch in which sessions can be bound, and after its end the
+ * negated epoch. The sequencer starts no epoch until each ingress thread has acknowledged the end
+ * of the previous one. A paused thread could otherwise publish a request whose client has long
+ * taken it for BUSY.
+ */
+public final class IngressExchange {
+  private static final int WORDS_PER_PADDED_LINE = 16;
+
+  // The first line belongs to the replication thread, and each further one to a shard.
+  private static final int EPOCH_WORD = WORDS_PER_PADDED_LINE;
+  private static final int FINAL_STEP = EPOCH_WORD + 1;
+  private static final int ACKNOWLEDGED_WORD = 0;
+  private static final int REACHES_GATEWAY = 1;
+  private static final int CYCLE_COUNT = 2;
+
+  private final IngressShards shards;
+  private final AtomicLongArray words;
+  private final AtomicLongArray liveFirms = new AtomicLongArray(IngressMessages.FIRM_SET_WORDS);
+  private final Queue<Fence> fences = new ConcurrentLinkedQueue<>();
+  private final long[] cycleCounts;
+  private final long[] advanceNanos;
+
+  public IngressExchange(IngressShards shards) {
+    this.shards = shards;
+    words = new AtomicLongArray((shards.shardCount() + 3) * WORDS_PER_PADDED_LINE);
+    cycleCounts = new long[shards.shardCount()];
+    advanceNanos = new long[shards.shardCount()];
+  }
+
+  /** Returns one bit for each network lane. */
+  public long getLaneMask() {
+    return shards.laneMask();
+  }
+
+  /** {@code epoch} is 0 unless its start is final and the round thread serves it. */
+  public void publishEpoch(int epoch, long finalStep) {
+    long epochWord = epoch != 0 ? epoch : -Math.abs(words.getPlain(EPOCH_WORD));
+    // The ingress threads poll this line, so it is written only after a change.
+    if (epoch != 0 && finalStep != words.getPlain(FINAL_STEP)) {
+      words.setRelease(FINAL_STEP, finalStep);
+    }
+    if (epochWord != words.getPlain(EPOCH_WORD)) {
+      words.setRelease(EPOCH_WORD, epochWord);
+    }
+  }
+
+  /** Returns whether no ingress thread can still publish a request of an earlier epoch. */
+  public boolean isEpochEndAcknowledged() {
+    long epochWord = words.getPlain(EPOCH_WORD);
+    for (int shard = 0; shard < shards.shardCount(); shard++) {
+      if (epochWord > 0 || words.getAcquire(getIndex(shard, ACKNOWLEDGED_WORD)) != epochWord) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the network lanes if each shard has a link to a running gateway, and otherwise 0. */
+  public long getReachedLaneMask() {
+    for (int shard = 0; shard < shards.shardCount(); shard++) {
+      if (words.getAcquire(getIndex(shard, REACHES_GATEWAY)) == 0) {
+        return 0;
+      }
+    }
+    return shards.laneMask();
+  }
+
+  /** Returns the earliest time at which a call has seen the latest cycle of an ingress thread. */
+  public long sampleAdvanceNanos(long nowNanos) {
+    long oldestNanos = nowNanos;
+    for (int shard = 0; shard < cycleCounts.length; shard++) {
+      long count = words.getAcquire(getIndex(shard, CYCLE_COUNT));
+      if (count != cycleCounts[shard] || count == 0) {
+        cycleCounts[shard] = count;
+        advanceNanos[shard] = nowNanos;
+      }
+      oldestNanos = Math.min(oldestNanos, advanceNanos[shard]);
+    }
+    return oldestNanos;
+  }
+
+  /** Returns the requests for fences. The ingress threads add at most one for each firm. */
+  public Queue<Fence> getFences() {
+    return fences;
+  }
+
+  /** Adds to {@code firms} those that a gateway has reported since the last call. */
+  public void drainLiveFirms(BitSet firms) {
+    for (int index = 0; index < liveFirms.length(); index++) {
+      long word = liveFirms.get(index) == 0 ? 0 : liveFirms.getAndSet(index, 0);
+      for (; word != 0; word &= word - 1) {
+        firms.set(index * Long.SIZE + Long.numberOfTrailingZeros(word));
+      }
+    }
+  }
+
+  long getEpochWord() {
+    return words.getAcquire(EPOCH_WORD);
+  }
+
+  /**
+   * The result belongs to the epoch that the caller has last seen and not acknowledged as ended.
+   */
+  long getFinalStep() {
+    return words.getAcquire(FINAL_STEP);
+  }
+
+  void acknowledgeEpochWord(int shard, long epochWord) {
+    words.setRelease(getIndex(shard, ACKNOWLEDGED_WORD), epochWord);
+  }
+
+  void publishCycle(int shard, boolean reachesGateway) {
+    words.setRelease(getIndex(shard, REACHES_GATEWAY), reachesGateway ? 1 : 0);
+    int index = getIndex(shard, CYCLE_COUNT);
+    words.setRelease(index, words.getPlain(index) + 1);
+  }
+
+  void addLiveFirms(int wordIndex, long word) {
+    liveFirms.getAndAccumulate(wordIndex, word, (first, second) -> first | second);
+  }
+
+  private static int getIndex(int shard, int offset) {
+    return (shard + 2) * WORDS_PER_PADDED_LINE + offset;
+  }
+}

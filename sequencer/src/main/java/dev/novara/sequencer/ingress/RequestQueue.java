@@ -1,0 +1,80 @@
+package dev.novara.sequencer.ingress;
+
+import static dev.novara.protocol.ingress.IngressMessages.MAX_OPEN_REQUESTS;
+import static dev.novara.protocol.ingress.IngressMessages.REQUEST_BYTES;
+
+import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.lane.RequestChannel;
+import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The unanswered requests of one firm, each with its deadline. It is outside the heap. */
+final class RequestQueue {
+  private static final int ENTRY_BYTES = REQUEST_BYTES + Long.BYTES;
+
+  private final int firm;
+  private final UnsafeBuffer entries =
+      new UnsafeBuffer(ByteBuffer.allocateDirect(MAX_OPEN_REQUESTS * ENTRY_BYTES));
+  private int headIndex;
+  private int count;
+
+  RequestQueue(int firm) {
+    this.firm = firm;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  /** Appends the request records, whatever firm they name. Returns false if they do not fit. */
+  boolean tryAdd(
+      DirectBuffer buffer, int offset, int length, long nowNanos, int defaultSlackNanos) {
+    if (count + length / REQUEST_BYTES > MAX_OPEN_REQUESTS) {
+      return false;
+    }
+    for (int position = offset; position < offset + length; position += REQUEST_BYTES) {
+      int entryOffset = getOffset(count++);
+      long header = IngressMessages.getWord(buffer, position, 0);
+      int slackNanos = IngressMessages.unpackSlackNanos(header);
+      entries.putLong(
+          entryOffset,
+          StepBatch.packHeader(firm, StepBatch.unpackType(header), StepBatch.unpackFlags(header)));
+      entries.putLong(entryOffset + Long.BYTES, IngressMessages.getWord(buffer, position, 1));
+      entries.putLong(entryOffset + 2 * Long.BYTES, IngressMessages.getWord(buffer, position, 2));
+      entries.putLong(entryOffset + 3 * Long.BYTES, IngressMessages.getWord(buffer, position, 3));
+      entries.putLong(
+          entryOffset + REQUEST_BYTES,
+          nowNanos + (slackNanos == 0 ? defaultSlackNanos : slackNanos));
+    }
+    return true;
+  }
+
+  boolean isExpired(int index, long nowNanos) {
+    return nowNanos - entries.getLong(getOffset(index) + REQUEST_BYTES) > 0;
+  }
+
+  /** Returns false if the lane refuses request {@code index}. */
+  boolean tryStage(int index, RequestChannel channel, long nowNanos) {
+    int offset = getOffset(index);
+    return channel.stage(
+            nowNanos,
+            entries.getLong(offset),
+            entries.getLong(offset + Long.BYTES),
+            entries.getLong(offset + 2 * Long.BYTES),
+            entries.getLong(offset + 3 * Long.BYTES),
+            0)
+        >= 0;
+  }
+
+  void removeFirst(int removedCount) {
+    count -= removedCount;
+    // Restarting at index 0 keeps the entries in use in the cache.
+    headIndex = count == 0 ? 0 : headIndex + removedCount;
+  }
+
+  private int getOffset(int index) {
+    return ((headIndex + index) & (MAX_OPEN_REQUESTS - 1)) * ENTRY_BYTES;
+  }
+}

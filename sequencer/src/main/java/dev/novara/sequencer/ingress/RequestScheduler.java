@@ -1,0 +1,184 @@
+package dev.novara.sequencer.ingress;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.lane.ControlBlock;
+import dev.novara.protocol.lane.RequestChannel;
+import dev.novara.sequencer.ingress.FirmSession.State;
+import java.util.ArrayDeque;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves requests from the firms' queues through the lanes, one batch at a time. A round sheds what
+ * it cannot take, so the batch size follows what the rounds have taken, and the firms share it in
+ * turn. A BUSY request is repeated until its deadline, unless a later one of its firm was applied.
+ */
+final class RequestScheduler {
+  private static final int MIN_BATCH_SIZE = 4;
+  private static final int INITIAL_BATCH_SIZE = 16;
+  private static final int MAX_BATCH_SIZE = 256;
+
+  /** Each lane in a batch costs the round a cache miss, so a turn is not shorter than this. */
+  private static final int MIN_TURN_SIZE = 8;
+
+  private final NanoClock clock;
+  private final IngressCounters counters;
+  private final @Nullable Lane[] lanes;
+  private final ArrayDeque<FirmSession> readySessions = new ArrayDeque<>(Limits.MAX_FIRMS);
+
+  /** The lanes with a request of the current batch. */
+  private long openLanes;
+
+  private int batchSize = INITIAL_BATCH_SIZE;
+  private int sentCount;
+  private int appliedCount;
+
+  RequestScheduler(
+      ControlBlock control,
+      long[] laneAddresses,
+      long laneMask,
+      NanoClock clock,
+      IngressCounters counters) {
+    this.clock = clock;
+    this.counters = counters;
+    lanes = new Lane[laneAddresses.length];
+    for (int lane = 0; lane < lanes.length; lane++) {
+      if ((laneMask >>> lane & 1) != 0) {
+        lanes[lane] = new Lane(new RequestChannel(control, lane, laneAddresses[lane], -1));
+      }
+    }
+  }
+
+  /** Returns whether each request that has entered a lane has its result. */
+  boolean isBatchComplete() {
+    return openLanes == 0;
+  }
+
+  boolean hasRequests() {
+    return openLanes != 0 || !readySessions.isEmpty();
+  }
+
+  /** Call it after requests were added to the session's queue. */
+  void schedule(FirmSession session) {
+    if (!session.isScheduled && session.laneCount == 0 && session.queue.getCount() > 0) {
+      session.isScheduled = true;
+      readySessions.add(session);
+    }
+  }
+
+  /** Reads the responses of the batch, and returns their count. */
+  int pollResponses(long nowNanos) {
+    int count = 0;
+    for (long mask = openLanes; mask != 0; mask &= mask - 1) {
+      Lane lane = getLane(Long.numberOfTrailingZeros(mask));
+      count += lane.channel.poll(nowNanos, lane, Integer.MAX_VALUE);
+      if (lane.sessions.isEmpty()) {
+        openLanes &= ~Long.lowestOneBit(mask);
+      }
+    }
+    if (count > 0 && openLanes == 0) {
+      adaptBatchSize();
+    }
+    return count;
+  }
+
+  /** Sends the next batch, and returns the count of requests that it sent or answered. */
+  int sendBatch(long nowNanos) {
+    int turnCount = readySessions.size();
+    if (turnCount == 0) {
+      return 0;
+    }
+    int turnSize = Math.max(MIN_TURN_SIZE, batchSize / turnCount);
+    int expiredCount = 0;
+    sentCount = 0;
+    appliedCount = 0;
+    for (; turnCount > 0 && sentCount < batchSize; turnCount--) {
+      FirmSession session = readySessions.remove();
+      session.isScheduled = false;
+      for (; session.queue.getCount() > 0 && session.queue.isExpired(0, nowNanos); expiredCount++) {
+        sendBusy(session);
+      }
+      stageRequests(session, Math.min(turnSize, batchSize - sentCount), nowNanos);
+      schedule(session);
+    }
+    for (long mask = openLanes; mask != 0; mask &= mask - 1) {
+      getLane(Long.numberOfTrailingZeros(mask)).channel.publishNow(clock);
+    }
+    counters.batches.getAndAddRelease(sentCount > 0 ? 1 : 0);
+    return sentCount + expiredCount;
+  }
+
+  private void stageRequests(FirmSession session, int maxCount, long nowNanos) {
+    int laneIndex = session.firm % lanes.length;
+    Lane lane = getLane(laneIndex);
+    RequestQueue queue = session.queue;
+    int endIndex = Math.min(maxCount, queue.getCount());
+    int count = 0;
+    while (count < endIndex
+        && !queue.isExpired(count, nowNanos)
+        && queue.tryStage(count, lane.channel, nowNanos)) {
+      count++;
+    }
+    if (count > 0) {
+      session.laneCount = count;
+      session.busyCount = 0;
+      lane.sessions.add(session);
+      openLanes |= 1L << laneIndex;
+      sentCount += count;
+    }
+  }
+
+  private void adaptBatchSize() {
+    if (appliedCount < sentCount) {
+      batchSize = Math.max(MIN_BATCH_SIZE, batchSize - Math.ceilDiv(sentCount - appliedCount, 4));
+    } else if (sentCount == batchSize) {
+      batchSize = Math.min(MAX_BATCH_SIZE, batchSize + 1);
+    }
+  }
+
+  private void sendBusy(FirmSession session) {
+    session.sendResponse(0, 0);
+    counters.busyResponses.incrementRelease();
+  }
+
+  private Lane getLane(int laneIndex) {
+    return requireNonNull(lanes[laneIndex]);
+  }
+
+  private final class Lane implements RequestChannel.ResponseHandler {
+    final RequestChannel channel;
+
+    /** The sessions with requests in the lane, in the order of those requests. */
+    final ArrayDeque<FirmSession> sessions = new ArrayDeque<>(MAX_BATCH_SIZE);
+
+    Lane(RequestChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void onResponse(long sequence, int resultCode, int epoch, long step, long detail) {
+      FirmSession session = sessions.element();
+      boolean isApplied = resultCode != RequestChannel.BUSY;
+      appliedCount += isApplied ? 1 : 0;
+      // An unbound firm reads the result from the log.
+      if (session.state == State.BOUND) {
+        if (isApplied) {
+          // The applied id has passed those of the earlier requests.
+          for (; session.busyCount > 0; session.busyCount--) {
+            sendBusy(session);
+          }
+          session.sendResponse(IngressMessages.packResult(step, resultCode), detail);
+        } else {
+          session.busyCount++;
+        }
+      }
+      if (--session.laneCount == 0) {
+        sessions.remove();
+        schedule(session);
+      }
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package dev.novara.sequencer.ingress;
+
+import dev.novara.book.VenueControls;
+import dev.novara.protocol.Limits;
+import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.ingress.UnbindCause;
+import dev.novara.sequencer.ingress.FirmSession.State;
+import java.util.ArrayList;
+import java.util.Queue;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.agrona.collections.ArrayListUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends the sessions of one shard. {@code model/bind.pml} is a model of it. */
+final class SessionBinder {
+  /** Sends the firm's events after {@code step}, and returns false if some are lost. */
+  @FunctionalInterface
+  interface EventResender {
+    boolean resendEvents(FirmSession session, long step);
+  }
+
+  private final IntPredicate isOwnFirm;
+  private final VenueControls controls;
+  private final IngressTiming timing;
+  private final Queue<Fence> fences;
+  private final IngressCounters counters;
+  private final @Nullable FirmSession[] sessionsByFirm = new FirmSession[Limits.MAX_FIRMS];
+  private final ArrayList<FirmSession> sessions = new ArrayList<>();
+
+  /** The sessions that are DRAINING or FENCING, or were at the last poll. */
+  private final ArrayList<FirmSession> bindingSessions = new ArrayList<>();
+
+  private int epoch;
+  private int challengeCount;
+
+  /** A restore can repeat an epoch, so {@code firstChallenge} should be random. */
+  SessionBinder(
+      IntPredicate isOwnFirm,
+      VenueControls controls,
+      IngressTiming timing,
+      Queue<Fence> fences,
+      IngressCounters counters,
+      int firstChallenge) {
+    this.isOwnFirm = isOwnFirm;
+    this.controls = controls;
+    this.timing = timing;
+    this.fences = fences;
+    this.counters = counters;
+    challengeCount = firstChallenge;
+  }
+
+  /** Returns the session of {@code firm} if it is bound. */
+  @Nullable FirmSession findBoundSession(int firm) {
+    FirmSession session = sessionsByFirm[firm];
+    return session != null && session.state == State.BOUND ? session : null;
+  }
+
+  /** Ends all sessions. {@code newEpoch} is 0 if no bind can be served. */
+  void changeEpoch(int newEpoch) {
+    epoch = newEpoch;
+    for (FirmSession session : sessions) {
+      session.unbind(UnbindCause.EPOCH_ENDED);
+      session.fence = null;
+      session.challenge = 0;
+    }
+  }
+
+  void onBind(
+      GatewayLink link,
+      long sessionId,
+      int firm,
+      long token,
+      long clientId,
+      long timeoutNanos,
+      long nowNanos) {
+    UnbindCause refusal = findRefusal(firm, clientId, timeoutNanos, nowNanos);
+    if (refusal != null) {
+      link.sendUnbound(firm, sessionId, refusal, 0);
+      return;
+    }
+    FirmSession session = getOrCreateSession(firm);
+    if (!isChallengeAnswered(session, token, nowNanos)) {
+      session.challenge = (long) epoch << Integer.SIZE | Integer.toUnsignedLong(++challengeCount);
+      session.challengeNanos = nowNanos;
+      link.sendUnbound(firm, sessionId, UnbindCause.CHALLENGE, session.challenge);
+      return;
+    }
+    session.challenge = 0;
+    session.unbind(UnbindCause.REPLACED);
+    session.state = State.DRAINING;
+    session.link = link;
+    session.sessionId = sessionId;
+    session.clientId = clientId;
+    session.token = token;
+    session.timeoutNanos = timeoutNanos;
+    if (!session.isBinding) {
+      session.isBinding = true;
+      bindingSessions.add(session);
+    }
+  }
+
+  void onRelease(GatewayLink link, long sessionId, int firm) {
+    FirmSession session = sessionsByFirm[firm];
+    if (session != null && link.equals(session.link) && session.sessionId == sessionId) {
+      session.release();
+    }
+  }
+
+  void unbindSessions(Predicate<FirmSession> filter, UnbindCause cause) {
+    for (FirmSession session : sessions) {
+      if (filter.test(session)) {
+        session.unbind(cause);
+      }
+    }
+  }
+
+  boolean hasOpenBinds() {
+    return !bindingSessions.isEmpty();
+  }
+
+  /** Advances the open binds, and returns the count that changed their state. */
+  int advanceBinds(long finalStep, EventResender resender) {
+    int workCount = 0;
+    for (int index = bindingSessions.size() - 1; index >= 0; index--) {
+      FirmSession session = bindingSessions.get(index);
+      boolean isLastFenceFinal = session.fence == null || session.fence.isFinal(finalStep);
+      if (session.state == State.DRAINING && isLastFenceFinal && isDrained(session)) {
+        session.state = State.FENCING;
+        session.fence = new Fence(epoch, session.firm, session.timeoutNanos);
+        fences.add(session.fence);
+        workCount++;
+      } else if (session.state == State.FENCING && isLastFenceFinal) {
+        completeBind(session, finalStep, resender);
+        workCount++;
+      }
+      if (session.state == State.BOUND || session.state == State.UNBOUND) {
+        session.isBinding = false;
+        ArrayListUtil.fastUnorderedRemove(bindingSessions, index);
+      }
+    }
+    return workCount;
+  }
+
+  /**
+   * Ends each session whose registration a cancel on disconnect has ended. Until then the round
+   * answers its orders BUSY.
+   */
+  void endTimedOutSessions() {
+    int boundCount = 0;
+    for (int index = 0; index < sessions.size(); index++) {
+      FirmSession session = sessions.get(index);
+      if (session.state != State.BOUND) {
+        continue;
+      }
+      if (controls.getDisconnectTimeoutNanos(session.firm) == session.timeoutNanos) {
+        boundCount++;
+      } else {
+        session.unbind(UnbindCause.TIMED_OUT);
+      }
+    }
+    counters.sessions.setRelease(boundCount);
+  }
+
+  private @Nullable UnbindCause findRefusal(
+      int firm, long clientId, long timeoutNanos, long nowNanos) {
+    if (!isOwnFirm.test(firm)) {
+      return UnbindCause.NOT_A_NETWORK_FIRM;
+    }
+    if (timeoutNanos != 0 && timeoutNanos < timing.finalityBoundNanos()) {
+      return UnbindCause.INVALID_TIMEOUT;
+    }
+    if (epoch == 0) {
+      return UnbindCause.EPOCH_ENDED;
+    }
+    if (!controls.hasFirm(firm)) {
+      return UnbindCause.UNKNOWN_FIRM;
+    }
+    FirmSession session = sessionsByFirm[firm];
+    return session != null
+            && session.link != null
+            && session.clientId != clientId
+            && session.link.isPresent(nowNanos)
+        ? UnbindCause.FIRM_IN_USE
+        : null;
+  }
+
+  /** A bind that a paused gateway has kept proves nothing about its client. */
+  private boolean isChallengeAnswered(FirmSession session, long token, long nowNanos) {
+    return token != 0
+        && token == session.challenge
+        && nowNanos - session.challengeNanos <= timing.getChallengeTimeoutNanos();
+  }
+
+  private static boolean isDrained(FirmSession session) {
+    return session.laneCount == 0;
+  }
+
+  /** The firm has no request between its fence and {@code finalStep}, which is as good a fence. */
+  private void completeBind(FirmSession session, long finalStep, EventResender resender) {
+    session.state = State.BOUND;
+    session.fence = null;
+    if (session.link != null) {
+      session
+          .link
+          .getWriter()
+          .beginMessage(IngressMessages.BOUND, session.firm, session.sessionId, 2 * Long.BYTES)
+          .putWord(session.token)
+          .putWord(finalStep);
+    }
+    counters.binds.incrementRelease();
+    if (!resender.resendEvents(session, finalStep)) {
+      session.unbind(UnbindCause.EVENTS_LOST);
+    }
+  }
+
+  private FirmSession getOrCreateSession(int firm) {
+    FirmSession session = sessionsByFirm[firm];
+    if (session == null) {
+      session = new FirmSession(firm);
+      sessionsByFirm[firm] = session;
+      sessions.add(session);
+    }
+    return session;
+  }
+}

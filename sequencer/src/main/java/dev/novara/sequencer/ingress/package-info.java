@@ -1,0 +1,5 @@
+/** The ingress threads, which write the network lanes for the sessions of all gateways. */
+@NullMarked
+package dev.novara.sequencer.ingress;
+
+import org.jspecify.annotations.NullMarked;
