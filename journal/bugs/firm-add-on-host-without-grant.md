@@ -1,5 +1,7 @@
 # `firm add` on a host without the lane's grant gave the user a firm that it did not own
 
+*Superseded by [lane grants in the log](../lane-grants-in-the-log.md), which fixes the cause.*
+
 - **Found by:** a model developer, by reading [the fix for concurrent commands](firm-add-passes-lane-grant.md).
 - **Symptom:** Lane 0 was granted for firms 0 and 4 on one host, and `firm add --firm 8` on another exited with 0. The lane's key then read that firm's orders.
 - **Cause:** A grant is a file of its host, and the command took the lack of that file for the lack of a grant.

@@ -1,5 +1,7 @@
 # `lane revoke` and `lane grant`, host by host, leave the first host a revoked key
 
+*Superseded by [lane grants in the log](../lane-grants-in-the-log.md), which fixes the cause.*
+
 - **Found by:** an independent model tester of the operator's tools.
 - **Symptom:** The operator gave a lane to a new user on one host, and then on the other. Every command succeeded, and the first host's user lost its feed.
 - **Cause:** The second `lane revoke` finds a key that a grant has given out, and revokes it.

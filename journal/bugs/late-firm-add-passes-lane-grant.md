@@ -1,5 +1,7 @@
 # A `firm add` that had timed out added its firm after a `lane grant`
 
+*Superseded by [lane grants in the log](../lane-grants-in-the-log.md), which fixes the cause.*
+
 - **Found by:** a model developer, by reading [the fix for concurrent commands](firm-add-passes-lane-grant.md).
 - **Symptom:** A proxy delayed the request for firm 5 beyond the command's timeout. Its lane was granted for firms 1 and 3, and then the firm was added.
 - **Cause:** The lane's lock ends with the command, but its request stays valid for the whole epoch.

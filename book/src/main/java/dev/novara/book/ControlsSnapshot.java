@@ -43,7 +43,7 @@ final class ControlsSnapshot {
    * Reads into {@code controls}, which must be in the initial state.
    *
    * @param version the book snapshot's; version 2 has no words for the firms' origins, and versions
-   *     before 4 have no band interval
+   *     before 4 have no band interval and no lane owners
    */
   static void read(VenueControls controls, int laneCount, int version, DataInput input)
       throws IOException {
@@ -81,6 +81,9 @@ final class ControlsSnapshot {
   private static boolean isValidWord(VenueControls controls, int laneCount, int index, long value) {
     if (value == 0) {
       return false;
+    }
+    if (index >= VenueControls.LANE_OWNERS) {
+      return index - VenueControls.LANE_OWNERS < laneCount && LaneOwnerRules.isValidOwner(value);
     }
     if (index >= FIRM_ORIGINS) {
       return controls.hasFirm(index - FIRM_ORIGINS) && value > 0;

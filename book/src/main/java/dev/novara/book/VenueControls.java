@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  *          + 6     disconnect timeout in ns         32783          band interval in ms, plus 1
  *          + 7     step that revoked its key
  * 32848 + firm     twice the step that added it, plus 1 if its ids may have been reset
+ * 36944 + lane     the encoded LaneOwner
  * </pre>
  */
 public final class VenueControls {
@@ -48,7 +49,8 @@ public final class VenueControls {
   static final int FIRM_ORIGINS = LANE_KEY_STEPS + Limits.MAX_LANES;
 
   private static final long RESET_FLAG = 1;
-  static final int STORED_WORDS = FIRM_ORIGINS + Limits.MAX_FIRMS;
+  static final int LANE_OWNERS = FIRM_ORIGINS + Limits.MAX_FIRMS;
+  static final int STORED_WORDS = LANE_OWNERS + Limits.MAX_LANES;
 
   // These two follow from the stored words.
   private static final int ADDED_FIRM_COUNT = STORED_WORDS;
@@ -183,6 +185,11 @@ public final class VenueControls {
     return words.get(LANE_KEY_STEPS + lane);
   }
 
+  /** Returns the lane's encoded {@code LaneOwner}, or 0 if the lane is not granted. */
+  public long getLaneOwner(int lane) {
+    return words.get(LANE_OWNERS + lane);
+  }
+
   /** Returns the last step that revoked any key, or 0. */
   public long getLastKeyStep() {
     return words.get(LAST_KEY_STEP);
@@ -308,8 +315,10 @@ public final class VenueControls {
   /** Returns 0 for the initial state. */
   long computeHash() {
     long hash = band.computeHash();
-    for (int index = findNextWord(0); index < FIRM_ORIGINS; index = findNextWord(index + 1)) {
-      hash = ((hash ^ hash >>> 29) + index + 1) * 0x9E3779B97F4A7C15L + words.get(index);
+    for (int index = findNextWord(0); index < STORED_WORDS; index = findNextWord(index + 1)) {
+      if (index < FIRM_ORIGINS || index >= LANE_OWNERS) {
+        hash = ((hash ^ hash >>> 29) + index + 1) * 0x9E3779B97F4A7C15L + words.get(index);
+      }
     }
     return hash;
   }
@@ -340,7 +349,7 @@ public final class VenueControls {
     return switch (kind) {
       case HALT, CLOSE -> setWord(HALTED, 1);
       case RESUME -> setWord(HALTED, 0);
-      case ADD_FIRM -> addFirm(firm, step);
+      case ADD_FIRM -> addFirm(firm, step, value);
       case SUSPEND_FIRM -> setWord(firmIndex + SUSPENDED, 1);
       case RESUME_FIRM -> setWord(firmIndex + SUSPENDED, 0);
       case CANCEL_ALL -> ResultCode.ACCEPTED;
@@ -351,6 +360,7 @@ public final class VenueControls {
       case MOVE_PRICE_BAND -> moveBand(value);
       case SET_CANCEL_ON_DISCONNECT -> setDisconnectTimeout(firm, value, step);
       case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, Math.max(step, value));
+      case GRANT_LANE, END_LANE_GRANT -> changeLaneOwner(kind, operand, value);
       case REVOKE_LANE_KEY ->
           operand < 0 || operand >= settings.laneCount()
               ? ResultCode.INVALID_QUANTITY
@@ -359,13 +369,29 @@ public final class VenueControls {
   }
 
   /** Accepts an existing firm, so that a command can be repeated after a failover. */
-  private int addFirm(int firm, long step) {
+  private int addFirm(int firm, long step, long nameHash) {
     if (hasFirm(firm)) {
       return ResultCode.ACCEPTED;
+    }
+    if (!LaneOwnerRules.admitsUser(getLaneOwner(settings.getLane(firm)), nameHash)) {
+      return ResultCode.INVALID_QUANTITY;
     }
     setWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
     setWord(FIRM_ORIGINS + firm, step << 1);
     return setWord(firm * FIRM_WORDS + ADDED, 1);
+  }
+
+  private int changeLaneOwner(ControlKind kind, int lane, long grant) {
+    if (lane < 0 || lane >= settings.laneCount() || !LaneOwnerRules.isValidOwner(grant)) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    long owner = getLaneOwner(lane);
+    if (kind == ControlKind.END_LANE_GRANT) {
+      return setWord(LANE_OWNERS + lane, LaneOwnerRules.removeGrant(owner, grant));
+    }
+    return LaneOwnerRules.admitsGrant(owner, grant)
+        ? setWord(LANE_OWNERS + lane, owner | grant)
+        : ResultCode.INVALID_QUANTITY;
   }
 
   private int setDisconnectTimeout(int firm, long timeoutNanos, long step) {

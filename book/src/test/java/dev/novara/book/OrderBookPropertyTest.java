@@ -6,6 +6,7 @@ import static dev.novara.protocol.OrderFlags.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
@@ -151,6 +152,8 @@ class OrderBookPropertyTest {
     assertThat(controls.getFirmCount()).isEqualTo(expected.firms.size());
     long lastKeyStep = 0;
     for (int lane = 0; lane < ReferenceControls.LANE_COUNT; lane++) {
+      assertThat(LaneOwner.decode(controls.getLaneOwner(lane)))
+          .isEqualTo(expected.laneOwners.getOrDefault(lane, LaneOwner.decode(0)));
       assertThat(controls.getLaneKeyStep(lane))
           .isEqualTo(expected.laneKeySteps.getOrDefault(lane, 0L));
       lastKeyStep = Math.max(lastKeyStep, controls.getLaneKeyStep(lane));

@@ -4,6 +4,7 @@ import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
@@ -124,6 +125,10 @@ final class RandomSteps {
             default ->
                 random.nextInt(3) == 0 ? ControlKind.SET_FIRM_LIMIT : ControlKind.SET_VENUE_LIMIT;
           };
+    }
+    if (kind == ControlKind.GRANT_LANE || kind == ControlKind.END_LANE_GRANT) {
+      var owner = new LaneOwner(random.nextInt(2), random.nextInt(4));
+      return Step.createControl(kind, 0, random.nextInt(2), owner.encode());
     }
     if (kind == ControlKind.MOVE_PRICE_BAND) {
       return Step.createControl(kind, 0, 0, choosePrice(random.nextInt(2)));

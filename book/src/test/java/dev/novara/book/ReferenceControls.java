@@ -4,6 +4,7 @@ import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.VenueLimit;
@@ -26,6 +27,7 @@ final class ReferenceControls {
   final Map<Integer, Long> disconnectTimeouts = new HashMap<>();
   final Map<Integer, Long> firmKeySteps = new HashMap<>();
   final Map<Integer, Long> laneKeySteps = new HashMap<>();
+  final Map<Integer, LaneOwner> laneOwners = new HashMap<>();
   private final Set<Integer> suspendedFirms = new HashSet<>();
   private final Map<LimitKey, Long> limits = new HashMap<>();
   private boolean isHalted;
@@ -42,6 +44,7 @@ final class ReferenceControls {
     copy.disconnectTimeouts.putAll(disconnectTimeouts);
     copy.firmKeySteps.putAll(firmKeySteps);
     copy.laneKeySteps.putAll(laneKeySteps);
+    copy.laneOwners.putAll(laneOwners);
     copy.suspendedFirms.addAll(suspendedFirms);
     copy.limits.putAll(limits);
     copy.isHalted = isHalted;
@@ -74,6 +77,8 @@ final class ReferenceControls {
       case SET_CANCEL_ON_DISCONNECT -> disconnectTimeouts.put(step.firm(), step.targetId());
       case REVOKE_FIRM_KEY ->
           firmKeySteps.merge(step.firm(), Math.max(stepNumber, step.targetId()), Math::max);
+      case GRANT_LANE, END_LANE_GRANT ->
+          changeLaneOwner(kind, step.quantity(), LaneOwner.decode(step.targetId()));
       case REVOKE_LANE_KEY ->
           laneKeySteps.merge(step.quantity(), Math.max(stepNumber, step.targetId()), Math::max);
     }
@@ -160,6 +165,22 @@ final class ReferenceControls {
     return isInBand(BUY, price, referencePrice) && isInBand(SELL, price, referencePrice);
   }
 
+  private boolean admitsUser(int lane, long nameHash) {
+    return !laneOwners.containsKey(lane) || laneOwners.get(lane).nameHash() == nameHash;
+  }
+
+  private void changeLaneOwner(ControlKind kind, int lane, LaneOwner grant) {
+    if (admitsUser(lane, grant.nameHash())) {
+      int mask = laneOwners.containsKey(lane) ? laneOwners.get(lane).sequencerMask() : 0;
+      int newMask =
+          kind == ControlKind.GRANT_LANE
+              ? mask | grant.sequencerMask()
+              : mask & ~grant.sequencerMask();
+      laneOwners.compute(
+          lane, (_, _) -> newMask == 0 ? null : new LaneOwner(grant.nameHash(), newMask));
+    }
+  }
+
   private void setBand(long widthBps) {
     int keptPrice = hasBandInterval || widthBps <= 0 ? 0 : referencePrice;
     int limitCode = VenueLimit.PRICE_BAND_BPS.getCode();
@@ -208,6 +229,17 @@ final class ReferenceControls {
           hasBandInterval && step.targetId() > 0 && step.targetId() <= Integer.MAX_VALUE;
       case SET_CANCEL_ON_DISCONNECT -> step.targetId() >= 0;
       case REVOKE_LANE_KEY -> step.quantity() >= 0 && step.quantity() < LANE_COUNT;
+      case ADD_FIRM ->
+          firms.contains(step.firm()) || admitsUser(step.firm() % LANE_COUNT, step.targetId());
+      case GRANT_LANE, END_LANE_GRANT -> {
+        LaneOwner grant = LaneOwner.decode(step.targetId());
+        yield step.quantity() >= 0
+            && step.quantity() < LANE_COUNT
+            && step.targetId() > 0
+            && grant.isGranted()
+            && (kind == ControlKind.END_LANE_GRANT
+                || admitsUser(step.quantity(), grant.nameHash()));
+      }
       default -> true;
     };
   }

@@ -3,18 +3,21 @@ package dev.novara.cli;
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.cluster.command.ControlSender;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.protocol.net.KeyDirectory;
-import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,30 +39,43 @@ class GrantedFirmsTest {
   }
 
   @Test
-  void firmAddWithoutAResultBlocksAGrantThatOmitsItsFirm() {
+  void delayedFirmAddIsRejectedAfterAGrantThatOmitsItsFirm() {
     Path configFile = cluster.getConfigFile();
-    Path keyDirectory = cluster.getConfig().keyDirectory();
-    // With the firm's key file, the command needs no query before it submits its step.
-    KeyDirectory.open(keyDirectory).issueKeys(List.of(Principal.ofFirm(3)), 0);
-    List<Member> sequencers =
-        Members.listAll(cluster.getConfig()).stream()
-            .filter(member -> member.role() == Role.SEQUENCER)
-            .toList();
-    // The command cannot distinguish this lost request from a delayed one.
-    sequencers.forEach(cluster::kill);
-    try {
-      runNovara("firm", "add", "--firm=3", "--timeout=1", "-c", configFile)
-          .assertUserError("is not final");
-    } finally {
-      sequencers.forEach(cluster::restart);
-    }
-    runNovara("resume", "-c", configFile).assertSuccess();
+    grantLane(1, "1").assertSuccess();
 
-    grantLane(1, "1").assertUserError("novara firm add --firm 3");
+    // This is the step of a command that checked the lane before the grant, and timed out.
+    try (var sender = new ControlSender(cluster.getConfig(), 60)) {
+      assertThat(sender.sendControl(ControlStep.create(ControlKind.ADD_FIRM, 3)).resultCode())
+          .isEqualTo(ResultCode.INVALID_QUANTITY);
+    }
+    runNovara("firm", "resume", "--firm=3", "-c", configFile).assertUserError("does not exist");
 
     grantLane(1, "1,3").assertSuccess();
     runNovara("firm", "add", "--firm=3", "-c", configFile).assertSuccess();
-    assertThat(keyDirectory.resolve("firm3.pending")).doesNotExist();
+  }
+
+  @Test
+  void laneRevokeFailsUntilTheSequencersOfDeletedFilesRestart() {
+    var options =
+        new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping());
+    try (var venue = LocalCluster.start(options)) {
+      Path file = venue.getConfigFile();
+      runNovara("lane", "grant", "--lane=0", "--user=nobody", "--firms=0", "-c", file)
+          .assertSuccess();
+      IoUtil.delete(venue.getConfig().sequencers().getFirst().laneDirectory().toFile(), false);
+      IoUtil.delete(venue.getConfig().countersDirectory().toFile(), false);
+
+      runNovara("lane", "revoke", "--lane=0", "-c", file)
+          .assertUserError("still uses the old files");
+
+      List<Member> members =
+          Members.listAll(venue.getConfig()).stream()
+              .filter(member -> member.role() != Role.REPLICA)
+              .toList();
+      members.forEach(venue::kill);
+      members.forEach(venue::restart);
+      runNovara("lane", "revoke", "--lane=0", "-c", file).assertSuccess();
+    }
   }
 
   @Test

@@ -10,9 +10,12 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.Response;
+import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.platform.grant.LaneGrant;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.LaneOwner;
+import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +53,13 @@ class KilledClusterUpgradeTest {
       LaneGrant grant = LaneGrant.read(config.keyDirectory(), 1);
       assertThat(grant.userName()).isEqualTo("nobody");
       assertThat(grant.firms()).containsExactly(1, 4, 7);
+      try (FeedQueries queries =
+          FeedAccess.load(config, Principal.OPERATOR, Duration.ofMinutes(1)).openQueries()) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .pollInSameThread()
+            .until(() -> queries.getLaneOwners().get(1).nameHash() == LaneOwner.hashName("nobody"));
+      }
       assertOutcomes(config, 0, "final 1", "fill of 5", "revoked 2");
       assertOutcomes(config, 1, "final 2", "final 3", "fill of 2");
     }

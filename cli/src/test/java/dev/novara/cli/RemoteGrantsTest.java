@@ -28,9 +28,9 @@ class RemoteGrantsTest {
   static void startCluster() throws IOException {
     cluster =
         LocalCluster.start(
-            new LocalClusterOptions(new VenueSettings(2, 2, 1_000), CpuLayout.createSleeping()));
-    firstHost = createHostFiles("first");
-    secondHost = createHostFiles("second");
+            new LocalClusterOptions(new VenueSettings(4, 4, 1_000), CpuLayout.createSleeping()));
+    firstHost = createHostFiles("first", 1);
+    secondHost = createHostFiles("second", 0);
   }
 
   @AfterAll
@@ -42,36 +42,61 @@ class RemoteGrantsTest {
   void firmOfALaneThatOneHostHasGrantedIsAddedOnlyIfTheGrantNamesIt() {
     runCommand(firstHost, "lane grant --lane=0 --user=nobody --firms=0").assertSuccess();
 
-    runCommand(secondHost, "firm add --firm=2")
-        .assertUserError("lane 0 may be granted on " + REMOTE_HOST);
-    runCommand(firstHost, "firm add --firm=2 --checked-hosts=" + REMOTE_HOST)
-        .assertUserError("nobody could act as it");
-    runCommand(firstHost, "firm resume --firm=2").assertUserError("does not exist");
+    runCommand(secondHost, "firm add --firm=4").assertUserError("granted on " + REMOTE_HOST);
+    runCommand(secondHost, "firm add --firm=4 --checked-hosts=" + REMOTE_HOST)
+        .assertUserError("granted on " + REMOTE_HOST);
+    runCommand(firstHost, "firm add --firm=4").assertUserError("nobody could act as it");
+    runCommand(firstHost, "firm resume --firm=4").assertUserError("does not exist");
 
-    runCommand(firstHost, "lane grant --lane=0 --user=nobody --firms=0,2").assertSuccess();
-    runCommand(firstHost, "firm add --firm=2").assertSuccess();
+    runCommand(firstHost, "lane grant --lane=0 --user=nobody --firms=0,4").assertSuccess();
+    runCommand(firstHost, "firm add --firm=4").assertSuccess();
   }
 
   @Test
-  void firmOfAnUngrantedLaneIsAddedByTheLastHost() {
-    runCommand(firstHost, "firm add --firm=3").assertUserError("--checked-hosts 127.0.0.1");
-    runCommand(firstHost, "firm add --firm=3 --checked-hosts=127.0.0.1")
-        .assertUserError("not added yet");
-    runCommand(firstHost, "lane grant --lane=1 --user=nobody --firms=1")
-        .assertUserError("firm add --firm 3");
+  void firmOfAnUngrantedLaneIsAddedOnOneHostAndSeenByAGrantOnTheOther() {
+    runCommand(firstHost, "firm add --firm=5").assertSuccess();
 
-    runCommand(secondHost, "firm add --firm=3 --checked-hosts=" + REMOTE_HOST).assertSuccess();
-
-    assertThat(runCommand(firstHost, "firm add --firm=3").assertSuccess()).contains("firm3.key");
+    runCommand(secondHost, "lane grant --lane=1 --user=nobody --firms=1")
+        .assertUserError("also carries the firms [5]");
+    assertThat(runCommand(secondHost, "firm add --firm=5").assertSuccess()).contains("firm5.key");
   }
 
-  /** Returns a cluster file in which sequencer 0 is remote, and the lane directory is unshared. */
-  private static Path createHostFiles(String name) throws IOException {
+  @Test
+  void laneChangesItsUserOnlyAfterEveryHostHasRevokedIt() {
+    runCommand(firstHost, "lane grant --lane=2 --user=nobody --firms=2").assertSuccess();
+    runCommand(secondHost, "lane grant --lane=2 --user=nobody --firms=2").assertSuccess();
+
+    assertThat(runCommand(firstHost, "lane revoke --lane=2").assertSuccess())
+        .contains("still granted on " + REMOTE_HOST);
+    runCommand(firstHost, "lane grant --lane=2 --user=root --firms=2")
+        .assertUserError("granted to another user on " + REMOTE_HOST);
+
+    runCommand(secondHost, "lane revoke --lane=2").assertSuccess();
+    runCommand(firstHost, "lane grant --lane=2 --user=root --firms=2").assertSuccess();
+    runCommand(firstHost, "book --lane=2").assertSuccess();
+  }
+
+  @Test
+  void grantOfALostHostIsRevokedWithItsKey() {
+    runCommand(secondHost, "lane grant --lane=3 --user=nobody --firms=3").assertSuccess();
+    runCommand(firstHost, "lane revoke --lane=3").assertUserError("but on " + REMOTE_HOST);
+
+    runCommand(firstHost, "lane revoke --lane=3 --lost-host=" + REMOTE_HOST).assertSuccess();
+
+    runCommand(secondHost, "book --lane=3").assertUserError("revoked");
+    runCommand(firstHost, "firm add --firm=7").assertSuccess();
+  }
+
+  /** Returns a cluster file with one remote sequencer, and with an unshared lane directory. */
+  private static Path createHostFiles(String name, int remoteIndex) throws IOException {
     Path file = HostFiles.copyKeyDirectory(cluster.getConfigFile(), cluster.getDirectory(), name);
+    String sequencerHost = "\\[\\[sequencer]]\\s+host = ";
     return Files.writeString(
         file,
         Files.readString(file)
-            .replaceFirst("(\\[\\[sequencer]]\\s+host = )\\S+", "$1\"" + REMOTE_HOST + "\"")
+            .replaceFirst(
+                "(?s)((?:%s.*?){%d}%s)\\S+".formatted(sequencerHost, remoteIndex, sequencerHost),
+                "$1\"" + REMOTE_HOST + "\"")
             .replaceFirst("(\\[\\[guard]]\\s+host = )\\S+", "$1\"" + REMOTE_HOST + "\"")
             .replaceAll("(lane_directory = \".*)\"", "$1-" + name + "\""));
   }

@@ -10,7 +10,6 @@ import dev.novara.gateway.store.Store;
 import dev.novara.gateway.transport.FixAcceptor;
 import dev.novara.gateway.transport.Passwords;
 import dev.novara.gateway.transport.TlsFiles;
-import dev.novara.platform.grant.LaneGrant;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
@@ -49,17 +48,8 @@ public final class GatewayCommand extends ServeCommand implements ExtensionComma
 
   private static AutoCloseable startGateway(ClusterConfig config, int index) throws IOException {
     ClusterConfig.Gateway gateway = config.gateways().get(index);
-    for (int lane : gateway.lanes()) {
-      LaneGrant grant = LaneGrant.read(config.keyDirectory(), lane);
-      if (grant != null) {
-        throw grant.createConflictException();
-      }
-      LaneGrant endedGrant = LaneGrant.readEnded(config.keyDirectory(), lane);
-      if (endedGrant != null) {
-        throw endedGrant.createIncompleteRevocationException();
-      }
-    }
     Thread.ofPlatform().name("feed-warm-up").daemon().start(FeedWarmUp::run);
+    LaneOwnershipCheck.checkLanes(config, gateway.lanes());
     Path storeDirectory = gateway.directory().resolve("store");
     Path passwordDirectory = gateway.directory().resolve("passwords");
     PrivateDirectories.createConfidentialDirectory(storeDirectory);

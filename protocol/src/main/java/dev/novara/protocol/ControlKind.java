@@ -11,7 +11,10 @@ public enum ControlKind {
   HALT(1),
   /** Ends a halt. */
   RESUME(2),
-  /** Creates the firm, on lane {@code firm % laneCount}. */
+  /**
+   * Creates the firm, on lane {@code firm % laneCount}. If that lane is granted, the step is
+   * rejected unless its target field holds the {@link LaneOwner#nameHash} of the lane's user.
+   */
   ADD_FIRM(3),
   /** Cancels the firm's orders, and rejects its new orders and replaces. */
   SUSPEND_FIRM(4),
@@ -43,7 +46,14 @@ public enum ControlKind {
    */
   SET_PRICE_BAND(14),
   /** Moves the band's reference price towards the target field, by at most one band. */
-  MOVE_PRICE_BAND(15);
+  MOVE_PRICE_BAND(15),
+  /**
+   * Adds the hosts of the {@link LaneOwner} in the target field to the grant of the lane in the
+   * quantity field. It is rejected while another user has that lane on any host.
+   */
+  GRANT_LANE(16),
+  /** Removes those hosts from that grant, unless it is another user's. */
+  END_LANE_GRANT(17);
 
   private static final ControlKind[] VALUES = values();
 
@@ -64,7 +74,7 @@ public enum ControlKind {
 
   /** Returns whether the step's firm field names a firm. */
   public boolean hasFirm() {
-    return !isPublic() && this != REVOKE_LANE_KEY;
+    return !isPublic() && this != REVOKE_LANE_KEY && this != GRANT_LANE && this != END_LANE_GRANT;
   }
 
   /** Returns whether the step concerns all firms, so that each may see it. */

@@ -67,7 +67,7 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
       case SET_PRICE_BAND ->
           name + " price_band_bps=" + VenueLimit.formatValue(value) + " interval_ms=" + operand;
       case MOVE_PRICE_BAND -> name + " price=" + value;
-      case REVOKE_LANE_KEY -> name + " lane=" + operand;
+      case REVOKE_LANE_KEY, GRANT_LANE, END_LANE_GRANT -> name + " lane=" + operand;
       default -> name;
     };
   }

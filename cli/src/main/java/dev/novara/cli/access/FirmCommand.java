@@ -2,17 +2,18 @@ package dev.novara.cli.access;
 
 import dev.novara.cli.control.ControlOptions;
 import dev.novara.cli.control.LimitOptions;
-import dev.novara.platform.grant.PendingFirmFile;
+import dev.novara.consensus.session.ControlClient;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.runtime.ProcessLock;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,29 +51,25 @@ public final class FirmCommand {
       description = "Creates a firm and its key. Its lane is its number modulo `lanes`.")
   void addFirm(
       @Mixin FirmOptions options,
-      @Option(
-              names = "--checked-hosts",
-              split = ",",
-              paramLabel = "HOST",
-              description =
-                  "The other sequencer hosts on which this command has found no grant of the lane, or that are lost.")
-          @Nullable List<String> checkedHosts) {
+      // Scripts for release 0.5.0 pass it. The log now has the grants of all hosts.
+      @Option(names = "--checked-hosts", hidden = true) @Nullable String unusedHosts) {
     ClusterConfig config = options.control.readConfig();
     int firm = options.getFirm();
     int lane = config.venue().getLane(firm);
     Principal holder = Principal.ofFirm(firm);
     try (var _ = LaneCommand.lockLane(config, lane, ProcessLock::waitForSharedLock)) {
-      LaneCommand.checkNewFirm(
-          config,
-          firm,
-          checkedHosts == null ? List.of() : checkedHosts,
-          options.control.getTimeout());
+      long nameHash = LaneCommand.checkNewFirm(config, firm, options.control.getTimeout());
       var issuer = new KeyIssuer(options.control, holder);
       issuer.skipLostKeys();
-      var pendingFile = new PendingFirmFile(config.keyDirectory(), firm);
-      pendingFile.createFile();
-      options.submitControl(ControlKind.ADD_FIRM, "exists on lane " + lane);
-      pendingFile.deleteFile();
+      ControlClient.Result result =
+          options.control.sendControl(new ControlStep(ControlKind.ADD_FIRM, firm, 0, nameHash));
+      if (result.resultCode() != ResultCode.ACCEPTED) {
+        var loggedGrant = new LoggedGrant(options.control, config, lane);
+        throw new NovaraException(
+            "firm %d would be on lane %d, which is granted on %s to a user that could act as it; choose another number, or list it in 'novara lane grant --firms' there and add it there"
+                .formatted(firm, lane, loggedGrant.formatHosts(loggedGrant.queryOwner())));
+      }
+      options.printOutcome("exists on lane " + lane, result.step());
       issuer.publishCurrentKey();
     }
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());

@@ -171,6 +171,12 @@ final class KeyIssuer {
     }
   }
 
+  /** Returns whether this host's key file holds an earlier key than the current one. */
+  boolean isKeyFileRevoked() {
+    long keyStep = findCurrentKeyStep();
+    return keys.findKeyFileStep(holder).orElse(keyStep) < keyStep;
+  }
+
   /** Makes this host's key file hold a current key that the end of the grant will revoke. */
   void prepareGrantedKey() {
     long keyStep = findCurrentKeyStep();

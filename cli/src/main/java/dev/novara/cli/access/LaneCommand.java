@@ -1,7 +1,5 @@
 package dev.novara.cli.access;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.novara.cli.FeedAccess;
 import dev.novara.cli.control.ControlOptions;
 import dev.novara.client.feed.FeedQueries;
@@ -9,10 +7,9 @@ import dev.novara.cluster.config.Members;
 import dev.novara.platform.file.AccessControlLists;
 import dev.novara.platform.grant.LaneGrant;
 import dev.novara.platform.grant.LaneGrants;
-import dev.novara.platform.grant.PendingFirmFile;
-import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
@@ -26,10 +23,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,7 +35,6 @@ import picocli.CommandLine.Option;
     description = "Gives a lane to a user of this sequencer host, or takes it back.")
 public final class LaneCommand {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
-  private static final long POLL_NANOS = 20_000_000;
 
   /** The options of each subcommand. */
   static final class LaneOptions {
@@ -91,8 +86,11 @@ public final class LaneCommand {
       checkNoRevocationIsPending(config, options.lane);
       openGrants(config).checkNoOtherUser(grant);
       var issuer = new KeyIssuer(options.control, Principal.ofLane(grant.lane()));
-      checkFirms(config, grant, issuer);
-      checkPendingFirms(config, grant);
+      checkFirmNumbers(config, grant);
+      checkNoOtherFirms(config, grant, issuer.submitNeutralStep());
+      new LoggedGrant(options.control, config, grant.lane()).addLocalHost(grant);
+      // From that step on the log refuses other firms, but one can have been added just before it.
+      checkNoOtherFirms(config, grant, 0);
       issuer.prepareGrantedKey();
       openGrants(config).addGrant(grant);
     }
@@ -103,10 +101,22 @@ public final class LaneCommand {
   @Command(
       name = "revoke",
       description = "Ends the grant, also for a running process, and replaces the lane's key.")
-  void revokeLane(@Mixin LaneOptions options) {
+  void revokeLane(
+      @Mixin LaneOptions options,
+      @Option(
+              names = "--lost-host",
+              paramLabel = "HOST",
+              description =
+                  "Ends the grant of this other sequencer host, which will never start again with its files.")
+          @Nullable String lostHost) {
     ClusterConfig config = options.readConfig();
     try (var _ = lockLane(config, options.lane, ProcessLock::waitForLock)) {
-      endGrant(config, options);
+      var revocation = new LaneRevocation(options.control, config, options.lane);
+      if (lostHost == null) {
+        revocation.revokeOnLocalHost();
+      } else {
+        revocation.revokeOnLostHost(lostHost);
+      }
     }
   }
 
@@ -121,82 +131,14 @@ public final class LaneCommand {
         config.keyDirectory().resolve(".lane" + lane + ".lock"), "the grant of lane " + lane);
   }
 
-  private static void endGrant(ClusterConfig config, LaneOptions options) {
-    LaneGrant current = LaneGrant.read(config.keyDirectory(), options.lane);
-    LaneGrant grant =
-        current != null ? current : LaneGrant.readEnded(config.keyDirectory(), options.lane);
-    if (grant == null) {
-      throw new NovaraException("lane " + options.lane + " is not granted on this host");
-    }
-    var issuer = new KeyIssuer(options.control, Principal.ofLane(grant.lane()));
-    // An interrupted command can have ended the grant before it closed every lane directory.
-    if (current != null || !grant.isKeyReplaced(config.keyDirectory())) {
-      openGrants(config).removeGrant(grant);
-    }
-    System.out.printf("%s can no longer open lane %d.%n", grant.userName(), grant.lane());
-    String outcome = "the lane's key was not replaced";
-    try {
-      // A second replacement would revoke the key that the other hosts have written.
-      if (grant.isKeyReplaced(config.keyDirectory())) {
-        // A restore can have lost its step since.
-        issuer.publishRevocation();
-      } else {
-        issuer.replaceGrantedKey();
-        grant.markKeyReplaced(config.keyDirectory());
-      }
-      outcome = "only the lane's key is replaced";
-      waitForNewFiles(config, grant.lane(), options.control.getTimeout());
-    } catch (NovaraException exception) {
-      throw new NovaraException(
-          "repeat 'novara lane revoke --lane %d', because %s: %s"
-              .formatted(grant.lane(), outcome, exception.getMessage()),
-          exception);
-    }
-    grant.deleteEnded(config.keyDirectory());
-  }
-
-  /** Waits until no sequencer of this host maps a replaced file of the lane. */
-  private static void waitForNewFiles(ClusterConfig config, int lane, Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    for (int index = 0; index < config.sequencers().size(); index++) {
-      while (Members.isLocalHost(config.sequencers().get(index).host())
-          && mapsReplacedFile(config.getCountersPath("sequencer" + index), lane)) {
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new NovaraException(
-              "sequencer%d still uses the old files of lane %d: resume or restart it"
-                  .formatted(index, lane));
-        }
-        LockSupport.parkNanos(POLL_NANOS);
-      }
-    }
-  }
-
-  private static boolean mapsReplacedFile(Path countersPath, int lane) {
-    if (Files.notExists(countersPath)) {
-      return false;
-    }
-    Counters.Snapshot counters = Counters.read(countersPath);
-    Path mapsPath = Path.of("/proc/" + counters.processId() + "/maps");
-    String pattern = ".*/lane-" + lane + "\\.(requests|events) \\(deleted\\)";
-    try {
-      return counters.findProcess().isPresent()
-          && Files.readAllLines(mapsPath, ISO_8859_1).stream()
-              .anyMatch(line -> line.matches(pattern));
-    } catch (IOException exception) {
-      if (counters.findProcess().isEmpty()) {
-        return false;
-      }
-      throw IoErrors.createException(
-          "cannot check that lane " + lane + " has new files", exception);
-    }
-  }
-
-  /** Refuses a firm whose lane is or may be granted to a user that does not own it. */
-  static void checkNewFirm(
-      ClusterConfig config, int firm, List<String> checkedHosts, Duration timeout) {
+  /**
+   * Refuses a firm whose lane is granted on this host to a user that does not own it. Returns the
+   * value of the firm's {@code ADD_FIRM} step, with which the log checks the other hosts' grants.
+   */
+  static long checkNewFirm(ClusterConfig config, int firm, Duration timeout) {
     if (getLocalLaneDirectories(config).isEmpty()) {
       throw new NovaraException(
-          "run 'novara firm add' on a sequencer host, because only those know the lanes' grants");
+          "run 'novara firm add' on a sequencer host, because only those know the firms of each grant");
     }
     int lane = config.venue().getLane(firm);
     checkNoRevocationIsPending(config, lane);
@@ -211,10 +153,11 @@ public final class LaneCommand {
           "firm %d would be on lane %d, whose user %s could act as it; choose another number, or list it in 'novara lane grant --firms'"
               .formatted(firm, grant.lane(), grant.userName()));
     }
-    if (grant == null && !isGatewayLane(config, lane)) {
-      checkLaneFilesArePrivate(config, firm, timeout);
-      checkOtherHosts(config, firm, checkedHosts, timeout);
+    if (grant != null) {
+      return LaneOwner.hashName(grant.userName());
     }
+    checkLaneFilesArePrivate(config, firm, timeout);
+    return 0;
   }
 
   /** The key directory can be a copy that lacks this host's grant. */
@@ -238,29 +181,6 @@ public final class LaneCommand {
       return false;
     } catch (IOException exception) {
       throw IoErrors.createException("cannot read the permissions of " + path, exception);
-    }
-  }
-
-  /** Its refusal leaves the firm's pending file, which keeps this host's check valid. */
-  private static void checkOtherHosts(
-      ClusterConfig config, int firm, List<String> checkedHosts, Duration timeout) {
-    List<String> ungrantedHosts = new ArrayList<>();
-    List<String> uncheckedHosts = new ArrayList<>();
-    for (String host :
-        config.sequencers().stream().map(ClusterConfig.Sequencer::host).distinct().toList()) {
-      boolean isChecked = checkedHosts.contains(host) || Members.isLocalHost(host);
-      (isChecked ? ungrantedHosts : uncheckedHosts).add(host);
-    }
-    if (!uncheckedHosts.isEmpty() && !hasFirm(config, firm, timeout)) {
-      new PendingFirmFile(config.keyDirectory(), firm).createFile();
-      throw new NovaraException(
-          "firm %d is not added yet, because lane %d may be granted on %s to a user that could act as it; run 'novara firm add --firm %d --checked-hosts %s' there"
-              .formatted(
-                  firm,
-                  config.venue().getLane(firm),
-                  uncheckedHosts.getFirst(),
-                  firm,
-                  String.join(",", ungrantedHosts)));
     }
   }
 
@@ -293,18 +213,7 @@ public final class LaneCommand {
         .toList();
   }
 
-  private static void checkPendingFirms(ClusterConfig config, LaneGrant grant) {
-    for (int firm = grant.lane(); firm < Limits.MAX_FIRMS; firm += config.venue().laneCount()) {
-      Path path = new PendingFirmFile(config.keyDirectory(), firm).getPath();
-      if (!grant.firms().contains(firm) && !Files.notExists(path)) {
-        throw new NovaraException(
-            "'novara firm add --firm %d' ended without a result, and can still add a firm as which %s could act; name it in --firms, or run 'novara handover', which ends that request, and then delete %s"
-                .formatted(firm, grant.userName(), path));
-      }
-    }
-  }
-
-  private static void checkFirms(ClusterConfig config, LaneGrant grant, KeyIssuer issuer) {
+  private static void checkFirmNumbers(ClusterConfig config, LaneGrant grant) {
     for (int firm : grant.firms()) {
       Ranges.checkRange("--firms", firm, 0, Limits.MAX_FIRMS - 1);
       if (config.venue().getLane(firm) != grant.lane()) {
@@ -313,8 +222,10 @@ public final class LaneCommand {
                 .formatted(firm, config.venue().getLane(firm), grant.lane()));
       }
     }
-    // The replicas can learn that a step is final later than the 'firm add' that submitted it.
-    long barrierStep = issuer.submitNeutralStep();
+  }
+
+  /** Checks the firms that exist after {@code barrierStep} and the last final step. */
+  private static void checkNoOtherFirms(ClusterConfig config, LaneGrant grant, long barrierStep) {
     try (FeedQueries queries =
         FeedAccess.load(config, Principal.OPERATOR, QUERY_TIMEOUT).openQueries()) {
       List<Integer> otherFirms =

@@ -38,6 +38,13 @@ public final class ControlOptions {
     return submitControls(List.of(control));
   }
 
+  /** Blocks until {@code control} is final, and returns its result, which can be a rejection. */
+  public ControlClient.Result sendControl(ControlStep control) {
+    try (var sender = new ControlSender(readConfig(), (int) getTimeout().toSeconds())) {
+      return sender.sendControl(control);
+    }
+  }
+
   /** Makes each of {@code controls} final in turn, and returns the last one's step. */
   public long submitControls(List<ControlStep> controls) {
     try (var sender = new ControlSender(readConfig(), (int) getTimeout().toSeconds())) {

@@ -101,7 +101,12 @@ final class ExportRowParser {
     }
     boolean hasEffect =
         switch (kind) {
-          case SET_CANCEL_ON_DISCONNECT, REVOKE_FIRM_KEY, REVOKE_LANE_KEY -> false;
+          case SET_CANCEL_ON_DISCONNECT,
+              REVOKE_FIRM_KEY,
+              REVOKE_LANE_KEY,
+              GRANT_LANE,
+              END_LANE_GRANT ->
+              false;
           case SET_FIRM_LIMIT, SET_VENUE_LIMIT ->
               operand != VenueLimit.MAX_REQUEST_RATE.getCode()
                   && operand != VenueLimit.BOOK_RESERVE_PERCENT.getCode();

@@ -32,6 +32,7 @@ import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +47,6 @@ import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Lane 0 has the firms 0 and 2, and lane 1 the firms 1 and 3. */
@@ -154,9 +154,6 @@ class IsolationCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a host cannot tell to which user another host has given the current key",
-      withExceptions = AssertionError.class)
   void laneRevokeSparesTheKeyOfAnotherHostsNewUser() throws IOException {
     Path otherHost = copyKeyDirectory("in-turn");
     List.of(otherHost, cluster.getConfigFile()).forEach(IsolationCommandsTest::grantLaneZero);
@@ -171,26 +168,44 @@ class IsolationCommandsTest {
     }
   }
 
-  /** The last command sees the same log and key directory as in the test above. */
   @Test
-  void laneRevokeFromABackupRevokesAKeyThatWasIssuedForAnotherUser() throws IOException {
+  void formerUserGetsNeitherTheLaneNorTheKeyOfTheNextUser() throws IOException {
     Path otherHost = copyKeyDirectory("shared-key");
     List.of(otherHost, cluster.getConfigFile()).forEach(IsolationCommandsTest::grantLaneZero);
-    Path backup = copyKeyDirectory("shared-key-backup");
     runCommand("lane", "revoke", "--lane=0").assertSuccess();
     runCommand("lane", "grant", "--lane=0", "--user=root", "--firms=0,2,6").assertSuccess();
     try {
-      // This logs nothing, and gives the former user the current key.
-      grantLaneZero(otherHost);
-      runNovara("book", "--lane=0", "-c", otherHost).assertSuccess();
+      runNovara("lane", "grant", "--lane=0", "--user=nobody", "--firms=0,2,6", "-c", otherHost)
+          .assertUserError("novara lane revoke");
+      runNovara("book", "--lane=0", "-c", otherHost).assertUserError("revoked");
+
+      // The outdated grant file gets the current key, so its revocation must not spare that key.
+      Files.copy(
+          config.keyDirectory().resolve("lane0.key"),
+          cluster.getDirectory().resolve("shared-key-keys/lane0.key"),
+          StandardCopyOption.REPLACE_EXISTING);
       FeedAccess sharedKey = loadKey(Principal.ofLane(0));
-
-      runNovara("lane", "revoke", "--lane=0", "-c", backup).assertSuccess();
-
+      runNovara("lane", "revoke", "--lane=0", "-c", otherHost).assertSuccess();
       assertKeyIsRevoked(sharedKey, 0);
     } finally {
       runCommand("lane", "revoke", "--lane=0").assertSuccess();
     }
+  }
+
+  @Test
+  void keyDirectoryWithoutTheGrantFileRefusesASecondUserAndRevokesTheFirst() throws IOException {
+    Path oldCopy = copyKeyDirectory("before-grant");
+    grantLaneZero(cluster.getConfigFile());
+    FeedAccess grantedKey = loadKey(Principal.ofLane(0));
+    Files.delete(config.keyDirectory().resolve("lane0.grant"));
+
+    runNovara("lane", "grant", "--lane=0", "--user=root", "--firms=0,2,6", "-c", oldCopy)
+        .assertUserError("novara lane revoke");
+    runCommand("lane", "revoke", "--lane=0").assertSuccess();
+
+    assertThat(getPermissions(config.sequencers().getFirst().laneDirectory())).isEmpty();
+    assertKeyIsRevoked(grantedKey, 0);
+    runCommand("lane", "revoke", "--lane=0").assertUserError("not granted");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.certificate.Certificate;
@@ -37,6 +38,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
@@ -165,6 +167,19 @@ public final class FeedQueries implements AutoCloseable {
    */
   public ControlState getControlState(long minStep) {
     return queryAny(new FeedRequest(FeedRequest.CONTROLS, 0, 0, minStep, 0), ControlState::decode);
+  }
+
+  /** Returns the owners by lane index. It needs the key of the operator or of a lane. */
+  public List<LaneOwner> getLaneOwners() {
+    Function<ByteBuffer, List<LaneOwner>> decoder =
+        buffer ->
+            Stream.generate(buffer::getLong)
+                .limit(Limits.MAX_LANES)
+                .map(LaneOwner::decode)
+                .toList();
+    return queryAny(
+        new FeedRequest(FeedRequest.LANE_OWNERS, 0, 0, 0, 0),
+        bytes -> FeedMessages.decodeFully("lane owners", bytes, decoder));
   }
 
   /**

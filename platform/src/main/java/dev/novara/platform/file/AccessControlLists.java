@@ -97,6 +97,11 @@ public final class AccessControlLists {
     return getPermissions(readEntries(path), USER, userId);
   }
 
+  /** Returns the ids of the users that have an entry of their own. */
+  public static List<Integer> listUserIds(Path path) throws IOException {
+    return readEntries(path).stream().filter(entry -> entry.tag == USER).map(Entry::id).toList();
+  }
+
   /** Also checks that the mask, which {@code chmod} sets, permits {@code permissions}. */
   public static boolean hasUserPermissions(Path path, int userId, int permissions)
       throws IOException {

@@ -100,6 +100,10 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
 
   /** Returns whether the lane still has a grant, without the allocations of {@link #read}. */
   boolean hasFile(Path keyDirectory) {
+    return isStored(keyDirectory, lane);
+  }
+
+  public static boolean isStored(Path keyDirectory, int lane) {
     return Files.exists(getPath(keyDirectory, lane));
   }
 
@@ -174,7 +178,7 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     return firms.stream().map(String::valueOf).collect(joining(","));
   }
 
-  static void syncDirectory(Path directory) throws IOException {
+  private static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }

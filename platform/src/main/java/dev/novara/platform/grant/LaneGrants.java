@@ -212,6 +212,32 @@ public final class LaneGrants {
         && (previous.userId() != grant.userId() || !previous.userName().equals(grant.userName()))) {
       throw previous.createConflictException();
     }
+    for (int userId : listUserIds(grant.lane())) {
+      if (userId != grant.userId()) {
+        throw new NovaraException(
+            "user id %s can open the files of lane %d, although %s has no such grant; run 'novara lane revoke' first"
+                .formatted(Integer.toUnsignedString(userId), grant.lane(), keyDirectory));
+      }
+    }
+  }
+
+  /**
+   * Returns the users that can open the lane's files on this host, whether or not the key directory
+   * has their grants: it can have been replaced by a copy.
+   */
+  public List<Integer> listUserIds(int lane) {
+    List<Integer> userIds = new ArrayList<>();
+    for (Path directory : laneDirectories) {
+      for (String extension : List.of("requests", "events")) {
+        Path path = LaneDirectory.getLanePath(directory, lane, extension);
+        try {
+          userIds.addAll(Files.exists(path) ? AccessControlLists.listUserIds(path) : List.of());
+        } catch (IOException exception) {
+          throw IoErrors.createException("cannot read the permissions of " + path, exception);
+        }
+      }
+    }
+    return userIds.stream().distinct().toList();
   }
 
   /** Opens a new key file to the user of {@code grant}, unless the grant has ended meanwhile. */

@@ -71,7 +71,8 @@ public final class AgentThreads implements AutoCloseable {
     agent.onClose();
   }
 
-  private static void haltProcess(Thread thread, Throwable failure) {
+  /** Reports {@code failure} of {@code thread}, and halts the process. */
+  public static void haltProcess(Thread thread, Throwable failure) {
     try {
       if (failure instanceof NovaraException) {
         System.err.println("novara: " + failure.getMessage());

@@ -58,6 +58,12 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
    */
   public static final int KEY_STEP = 11;
 
+  /**
+   * Returns the encoded {@code LaneOwner} of each lane as i64, at {@code step} or later. Only the
+   * operator gets the names' hashes, and a firm's key may not ask.
+   */
+  public static final int LANE_OWNERS = 12;
+
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);
     FeedMessages.checkLength(length == BYTES, length);

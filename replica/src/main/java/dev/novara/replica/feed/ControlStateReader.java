@@ -2,9 +2,12 @@ package dev.novara.replica.feed;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.VenueControls;
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.feed.ControlState;
+import dev.novara.protocol.feed.FeedMessages;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -30,6 +33,16 @@ final class ControlStateReader {
                         controls.getDisconnectTimeoutNanos(firm),
                         readLimits(limit -> controls.getFirmLimit(firm, limit))))
             .toList());
+  }
+
+  static byte[] encodeLaneOwners(OrderBook book, FirmAccess access) {
+    byte[] bytes = new byte[Limits.MAX_LANES * Long.BYTES];
+    ByteBuffer buffer = FeedMessages.wrapBytes(bytes);
+    long visibleBits = access.isOperator() ? -1 : LaneOwner.ALL_SEQUENCERS;
+    for (int lane = 0; lane < Limits.MAX_LANES; lane++) {
+      buffer.putLong(book.getControls().getLaneOwner(lane) & visibleBits);
+    }
+    return bytes;
   }
 
   private static Map<VenueLimit, Long> readLimits(ToLongFunction<VenueLimit> reader) {

@@ -27,6 +27,10 @@ final class FirmAccess {
     return client.role() == Principal.Role.OPERATOR;
   }
 
+  boolean isAnyLane() {
+    return client.role() == Principal.Role.LANE;
+  }
+
   boolean isLane(int lane) {
     return client.role() == Principal.Role.LANE && client.index() == lane;
   }

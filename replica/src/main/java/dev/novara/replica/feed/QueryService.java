@@ -174,6 +174,13 @@ final class QueryService implements Agent, AutoCloseable {
                 finalStep, () -> ControlStateReader.readState(applier.getBook(), access).encode());
         yield applier.getQueries().submitQuery(query);
       }
+      case FeedRequest.LANE_OWNERS -> {
+        refuseUnless(access.isOperator() || access.isAnyLane(), FeedError.FORBIDDEN);
+        var query =
+            new Query(
+                finalStep, () -> ControlStateReader.encodeLaneOwners(applier.getBook(), access));
+        yield applier.getQueries().submitQuery(query);
+      }
       case FeedRequest.VOTE -> {
         refuseUnless(request.step() >= 1, FeedError.INVALID_REQUEST);
         // Only the applied steps show whether the key was revoked before this one.
