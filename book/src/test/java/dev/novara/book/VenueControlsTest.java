@@ -7,6 +7,7 @@ import static dev.novara.protocol.OrderFlags.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -14,7 +15,6 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueControlsTest {
   private static final int CAPACITY = 160;
@@ -133,9 +133,7 @@ class VenueControlsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a resent request equals a new one",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "a resent request equals a new one", failure = "expected: 8 but was: 2")
   void requestThatIsResentAfterAResetOfIdsIsNotAppliedAgain() {
     Step order = Step.createLimit(0, 1, BUY, 99, 5);
     driver.applyStep(order);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.book.OrderBook;
 import dev.novara.client.LaneFixture.Answer;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits that depend on time, on a manual clock in which each duty cycle takes 300 ns. */
 class FirmGateTest {
@@ -136,7 +136,7 @@ class FirmGateTest {
   @Test
   @ExpectedToFail(
       value = "a later step must wait until the long order has ended",
-      withExceptions = AssertionError.class)
+      failure = "this element did: Answer.clientOrderId=1, type=2, code=0,")
   void longMassCancelMakesNoRequestOfAnotherFirmBusy() {
     assertMassCancelMakesNoOtherRequestBusy(10_000);
   }

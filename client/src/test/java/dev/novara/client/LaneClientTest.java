@@ -9,6 +9,7 @@ import static dev.novara.client.Side.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.SessionRecord;
@@ -18,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The callbacks of a running client. */
 final class LaneClientTest extends MakerTakerFixture {
@@ -611,7 +611,9 @@ final class LaneClientTest extends MakerTakerFixture {
 
   /** The library of release 0.4.0 writes nothing to the record when it offers after a stall. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "it writes the same words as a crashed client's successor",
+      failure = "resting orders.* but was: 1")
   void orderOfAStalledClientThatIgnoresItsTimeoutIsCanceled() {
     SessionRecord record = venue.getEventFiles().getSessionRecord(0);
     record.publishDisconnectTimeout(FINALITY_BOUND_NANOS);
@@ -622,7 +624,7 @@ final class LaneClientTest extends MakerTakerFixture {
     maker.getClient().offer(createOrder(1, SELL));
     runTicks(5 * BOUND_TICKS);
 
-    assertThat(venue.log.getRestingOrderCount()).isZero();
+    assertThat(venue.log.getRestingOrderCount()).as("resting orders").isZero();
   }
 
   @Test

@@ -38,6 +38,7 @@ import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Table;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.SessionRecord;
@@ -61,7 +62,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that starts with an upgraded store, with an old one, or away from the leader. */
 final class GatewayRestartTest {
@@ -125,20 +125,20 @@ final class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "only the upgraded gateway knows that it is a day order",
-      withExceptions = AssertionError.class)
+      failure = "resting orders.* but was: 1")
   void anUpgradedOrderDoesNotOutliveACloseAndAResumeBeforeTheFirstStart() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient().logOn("")) {
       closeBeforeUpgrade(venue, client, 1);
       venue.runCommand("resume");
-      assertThat(venue.countRestingOrders(client.firm)).isZero();
+      assertThat(venue.countRestingOrders(client.firm)).as("resting orders").isZero();
     }
   }
 
   @Test
   @ExpectedToFail(
       value = "no marker is logged while this host does not lead",
-      withExceptions = AssertionError.class)
+      failure = "97=Y.* 150=F.* expected: .I.")
   void anOldCopyRepeatsNoFillThatWasReportedWithoutASequencer() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient().logOn("")) {
@@ -320,7 +320,7 @@ final class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "without the markers, the copy equals a latest store that has had no Logon",
-      withExceptions = AssertionError.class)
+      failure = "cannot check lane 2 for the markers.* to contain: .*old copy")
   void aCopyFromBeforeAnyLogonIsRefusedWithoutAnArchive() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient()) {
@@ -420,7 +420,7 @@ final class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "during a search, the copy and the latest store log markers with equal times",
-      withExceptions = AssertionError.class)
+      failure = "the latest store is accepted")
   void aRefusedCopyDoesNotBlockALatestStoreWithAPendingSearch() throws Exception {
     var options =
         new LocalClusterOptions(new VenueSettings(4, 4, 1000), CpuLayout.createSleeping())
@@ -531,7 +531,7 @@ final class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "a marker names no store, so those of the lane's former gateway are equal",
-      withExceptions = AssertionError.class)
+      failure = "to contain: .is an old copy")
   void theLogExposesAnUnusedCopyFromBeforeALaneWasMoved() throws Exception {
     var options = GatewayCluster.createOptions().setGatewayLanes(List.of(2));
     try (var venue = new GatewayCluster(LocalCluster.start(options))) {
@@ -691,7 +691,7 @@ final class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "a gateway reaches only a sequencer on its own host",
-      withExceptions = AssertionError.class)
+      failure = "58=busy.* expected: .0.")
   void anOrderIsAcceptedWhileAnotherHostLeads() throws Exception {
     try (var venue = startTwoHosts();
         var client = venue.createClient().logOn("")) {
@@ -704,7 +704,7 @@ final class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "store version 1 has no TimeInForce",
-      withExceptions = AssertionError.class)
+      failure = "58=end_of_day.* expected: .r.")
   void anUpgradedGoodTillCancelOrderOutlivesAClose() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient().logOn("")) {

@@ -7,6 +7,7 @@ import static dev.novara.gateway.InProcessFirm.INSTRUMENT;
 import static dev.novara.protocol.ResultCode.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.ExpectedToFail;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Timeouts and the age of orders, on a manual monotonic clock. */
 final class SessionTimingTest {
@@ -109,7 +109,7 @@ final class SessionTimingTest {
   @Test
   @ExpectedToFail(
       value = "it equals an order that a paused machine sends 10 s late",
-      withExceptions = AssertionError.class)
+      failure = "58=stale")
   void anOrderAfterAStepThatIsShorterThanTheSilenceIsNotStale() throws Exception {
     subject.logOn("34=1 52=" + formatTime(-60), "35=A");
     subject.advanceClock(20_000);

@@ -2,6 +2,7 @@ package dev.novara.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -12,7 +13,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rules 2 to 4 of docs/cancel-on-disconnect.md for a sequencer that rebuilds its book. */
 class DisconnectRebuildTest {
@@ -121,7 +121,7 @@ class DisconnectRebuildTest {
   @Test
   @ExpectedToFail(
       value = "a snapshot does not show which firms had a session in the steps that it skips",
-      withExceptions = AssertionError.class)
+      failure = "resting orders.* but was: 5")
   void snapshotWithNewStepsOfOtherFirmsDoesNotRestartTheTimeout() {
     assertSnapshotDoesNotRestartTheTimeout(true);
   }
@@ -144,7 +144,7 @@ class DisconnectRebuildTest {
       failOverToFirstHost(scenario);
       scenario.runMillis(TIMEOUT_MILLIS * 5 / 8);
 
-      assertThat(cluster.finalLog.countOpenOrders(0)).isZero();
+      assertThat(cluster.finalLog.countOpenOrders(0)).as("resting orders").isZero();
     }
   }
 

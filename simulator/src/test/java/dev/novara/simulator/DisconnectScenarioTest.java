@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.LaneClientOptions;
 import dev.novara.client.OfferResult;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The rules of docs/cancel-on-disconnect.md on two hosts. Firm 0 starts unregistered and without
@@ -283,14 +283,14 @@ class DisconnectScenarioTest {
   @Test
   @ExpectedToFail(
       value = "only the active sequencer keeps a cancel for a firm that polls again",
-      withExceptions = AssertionError.class)
+      failure = "resting orders.* but was: 1")
   void cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed() {
     stallClientsWhileDisksStall();
 
     scenario.getActive().kill();
     endDiskStall();
 
-    assertThat(countOrders()).isZero();
+    assertThat(countOrders()).as("resting orders").isZero();
   }
 
   /** The cancel of firm 1 is due first, and so waits in the round thread. Both clients resume. */

@@ -4,17 +4,17 @@ import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.novara.protocol.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The README's known issues. Each test has one assertion, and any other failure is a Violation. */
 final class KnownIssuesTest {
   private static final long HOUR_NANOS = 3_600_000_000_000L;
 
   @Test
-  @ExpectedToFail(value = "no process can answer", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "no process can answer", failure = "maximum response times")
   void responseIsOnTimeWhileTheHostStopsAllResponders() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       List<Service> responders = new ArrayList<>(scenario.cluster.sequencers);
@@ -28,12 +28,13 @@ final class KnownIssuesTest {
       scenario.checkPromises();
 
       assertThat(scenario.streamHistories().map(ClientHistory::getMaxResponseNanos))
+          .as("maximum response times")
           .allMatch(nanos -> nanos <= Scenario.MAX_OBSERVED_RESPONSE_NANOS);
     }
   }
 
   @Test
-  @ExpectedToFail(value = "no quorum flushes", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "no quorum flushes", failure = "delayed notices")
   void finalityIsOnTimeWhileThreeDisksStall() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       scenario.getReplicas(0, 1, 2).forEach(each -> each.setExtraFlushNanos(15 * MILLISECOND));
@@ -42,14 +43,13 @@ final class KnownIssuesTest {
       scenario.checkPromises();
 
       assertThat(scenario.streamHistories().mapToInt(ClientHistory::getDelayedCount).sum())
+          .as("delayed notices")
           .isZero();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a successor ignores the deposed tail",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "a successor ignores the deposed tail", failure = "revoked results")
   void stallOfTheActiveSequencerRevokesNothing() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       for (int count = 0; count < 20; count++) {
@@ -61,12 +61,14 @@ final class KnownIssuesTest {
       }
       scenario.checkPromises();
 
-      assertThat(scenario.countRevokedResults()).isZero();
+      assertThat(scenario.countRevokedResults()).as("revoked results").isZero();
     }
   }
 
   @Test
-  @ExpectedToFail(value = "the majority's clock is trusted", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the majority's clock is trusted",
+      failure = "difference was 3(599|600)\\d{6}L")
   void stepTimesAreRightAfterAStartOnAWrongClockOfAllHosts() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       scenario.cluster.sequencers.forEach(Service::disable);
@@ -82,7 +84,9 @@ final class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a jump is taken for an error", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a jump is taken for an error",
+      failure = "difference was 3(599|600)\\d{6}L")
   void stepTimesFollowARealJumpOfAllClocks() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       scenario.cluster.hosts.forEach(host -> host.advanceUtcClock(HOUR_NANOS));

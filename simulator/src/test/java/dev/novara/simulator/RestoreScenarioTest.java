@@ -2,10 +2,10 @@ package dev.novara.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.simulator.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreScenarioTest {
   private final BackupStore backups = new BackupStore();
@@ -34,7 +34,7 @@ class RestoreScenarioTest {
 
   /** The two look like the survivors of a cluster in which a third replica was rolled back. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "they equal disks whose steps must be kept", failure = "last final step")
   void twoDisksOfAnEarlierRestoreAreRefusedAfterAnInterruptedFirstElection() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
       backups.tryCreateBackup(scenario.getReplica(0));
@@ -71,7 +71,9 @@ class RestoreScenarioTest {
       }
       second.runFor(100 * Profile.MILLISECOND);
 
-      assertThat(second.finalLog.getLastStep()).isEqualTo(second.finalLog.getInheritedStep());
+      assertThat(second.finalLog.getLastStep())
+          .as("last final step")
+          .isEqualTo(second.finalLog.getInheritedStep());
     }
   }
 

@@ -10,13 +10,13 @@ import dev.novara.cli.Main;
 import dev.novara.client.LaneClient;
 import dev.novara.cluster.launch.JvmRole;
 import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.protocol.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@link #main} in a private mount namespace, in which /dev/shm is a small tmpfs. */
 final class FullLaneFileSystemTest {
@@ -39,7 +39,7 @@ final class FullLaneFileSystemTest {
   @Test
   @ExpectedToFail(
       value = "a tmpfs reserves no space for a file that does not exist yet",
-      withExceptions = AssertionError.class)
+      failure = "cannot create .*state: No space left on device")
   void aFirstClientOpensItsLaneAfterAnotherUserHasFilledTheFileSystem() {
     CommandResult result = runInNamespace(FirstClient.class);
     if (result.exitCode() != 0 && !result.errorOutput().contains("lane-1.state")) {

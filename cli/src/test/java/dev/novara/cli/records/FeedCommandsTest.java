@@ -9,6 +9,7 @@ import dev.novara.client.feed.FeedQueries.StatusResult;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.feed.ReplicaStatus;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedCommandsTest {
   private Path configFile;
@@ -107,7 +107,7 @@ class FeedCommandsTest {
   @Test
   @ExpectedToFail(
       value = "the replicas sign a request, and not its result",
-      withExceptions = AssertionError.class)
+      failure = "could not find: ..halted")
   void certificateShowsThatItsOrderWasRejected(@TempDir Path directory) {
     var options = new LocalClusterOptions(new VenueSettings(1, 1, 100), CpuLayout.createSleeping());
     try (LocalCluster cluster = LocalCluster.start(options)) {

@@ -9,6 +9,7 @@ import dev.novara.consensus.session.ControlClient;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.net.Principal;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores, forced elections and formatted replicas. The backup holds two steps. */
 class IncarnationTest {
@@ -86,7 +86,7 @@ class IncarnationTest {
   @Test
   @ExpectedToFail(
       value = "the disks equal those of a cluster that lost power and was never restored",
-      withExceptions = AssertionError.class)
+      failure = "elections.* but was: 1L")
   void fiveOldDisksElectNobodyAfterAReboot() {
     List<MemoryStorage> oldDisks = IntStream.range(0, 5).mapToObj(this::copyDisk).toList();
     restoreBackup();
@@ -99,13 +99,13 @@ class IncarnationTest {
     Proposer proposer = cluster.startSequencer(0);
     cluster.runTimeouts(50);
 
-    assertThat(proposer.getElectionCount()).isZero();
+    assertThat(proposer.getElectionCount()).as("elections").isZero();
   }
 
   @Test
   @ExpectedToFail(
       value = "the only disk with steps could be from an earlier restore",
-      withExceptions = AssertionError.class)
+      failure = "proposer serves")
   void theOnlyCopyOfTheFirstStepsAfterARestoreIsAdopted() {
     finalizeFirstStepAfterARestoreOnThreeReplicas();
     cluster.wipeReplica(1);
@@ -116,7 +116,7 @@ class IncarnationTest {
     Proposer proposer = cluster.startSequencer(0);
     cluster.runTimeouts(50);
 
-    assertThat(proposer.isServing()).isTrue();
+    assertThat(proposer.isServing()).as("proposer serves").isTrue();
   }
 
   @Test

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.codec.ReplicaState;
 import dev.novara.consensus.proposer.Proposer;
+import dev.novara.protocol.ExpectedToFail;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five steps are final on replicas 0 to 2, and the sequencer is down. */
 class RollbackTest {
@@ -84,7 +84,7 @@ class RollbackTest {
   @Test
   @ExpectedToFail(
       value = "disk and memory equal those of two replicas that were only stopped",
-      withExceptions = AssertionError.class)
+      failure = "elections.* but was: 1L")
   void twoHostsThatAreRolledBackWithTheirMemoryLoseNoStep() {
     cluster.killReplica(2);
     for (int index = 0; index < 2; index++) {
@@ -99,7 +99,7 @@ class RollbackTest {
   @Test
   @ExpectedToFail(
       value = "nothing shows a rollback during a reboot",
-      withExceptions = AssertionError.class)
+      failure = "elections.* but was: 1L")
   void theLossOfAllThreeCopiesIsDetected() {
     cluster.hostRecords.clear();
     List.of(0, 1).forEach(this::rollBack);
@@ -172,7 +172,7 @@ class RollbackTest {
   private Proposer assertNoElection() {
     Proposer proposer = cluster.startSequencer(0);
     cluster.runTimeouts(50);
-    assertThat(proposer.getElectionCount()).isZero();
+    assertThat(proposer.getElectionCount()).as("elections").isZero();
     return proposer;
   }
 }

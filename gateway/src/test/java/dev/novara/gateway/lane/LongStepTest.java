@@ -10,13 +10,13 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.gateway.FixClient;
 import dev.novara.gateway.GatewayCluster;
 import dev.novara.gateway.store.LogMarker;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the work behind the delay that {@code gateway/interop/isolation} measures. */
 final class LongStepTest {
@@ -28,7 +28,7 @@ final class LongStepTest {
   @Test
   @ExpectedToFail(
       value = "the firms of a lane share one feed, which passes a step whole before the next",
-      withExceptions = AssertionError.class)
+      failure = "to be less than: 5000L")
   void aFirmsResultDoesNotWaitForAllCancelsOfASuspendedFirm() throws Exception {
     try (var venue = new GatewayCluster();
         var suspended = venue.createClient(1).logOn("");

@@ -12,6 +12,7 @@ import dev.novara.gateway.GatewayCluster;
 import dev.novara.gateway.InProcessFirm;
 import dev.novara.gateway.store.Store;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,6 @@ import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search for the markers of a later store does not stop the latest one. */
 final class UnheldLanesTest {
@@ -64,7 +64,7 @@ final class UnheldLanesTest {
   @Test
   @ExpectedToFail(
       value = "a marker names no store, so the store equals a copy from before an added lane",
-      withExceptions = AssertionError.class)
+      failure = "is an old copy, without the commit of")
   void theLatestStoreGetsARetiredGatewaysLaneAtAReboot() throws Exception {
     var options = GatewayCluster.createOptions().setGatewayLanes(List.of(2));
     try (var venue = new GatewayCluster(LocalCluster.start(options));
@@ -95,9 +95,9 @@ final class UnheldLanesTest {
   @Test
   @ExpectedToFail(
       value = "the only gateway's store equals a copy from before an added lane",
-      withExceptions = AssertionError.class)
+      failure = "lane is searched")
   void aStoreOfRelease4SearchesNoLaneThatItNeverHad(@TempDir Path directory) throws Exception {
-    assertThat(isNewLaneSearchedAfterUpgrade(directory, false)).isFalse();
+    assertThat(isNewLaneSearchedAfterUpgrade(directory, false)).as("lane is searched").isFalse();
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.novara.client.RequestType;
 import dev.novara.client.Side;
 import dev.novara.gateway.FixMessages;
 import dev.novara.gateway.InProcessFirm;
+import dev.novara.protocol.ExpectedToFail;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.Message;
 
 /** Which order a ClOrdID or a book id names. */
@@ -224,11 +224,12 @@ final class OrderIdentityTest {
   @Test
   @ExpectedToFail(
       value = "the log does not record which program sent a request",
-      withExceptions = AssertionError.class)
+      failure = "step is the gateway's own")
   void anEqualOrderUnderTheSameIdIsAnotherPrograms() throws Exception {
     subject.exchange("35=D 11=a 54=1 44=90 38=10");
     LaneRequest request = subject.requests.removeFirst();
     assertThat(request.matches(createResult(request, request.type(), request.getFlags(), 10, 0)))
+        .as("step is the gateway's own")
         .isFalse();
   }
 

@@ -20,6 +20,7 @@ import dev.novara.gateway.orders.Instrument;
 import dev.novara.gateway.orders.LaneRequest;
 import dev.novara.gateway.session.SessionStore;
 import dev.novara.gateway.store.Store.Table;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.ResultCode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class StoreTest {
   private static final Instrument INSTRUMENT = new Instrument("NOVARA", "EUR", BigDecimal.ONE);
@@ -232,7 +232,9 @@ final class StoreTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only that record shows a commit", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "only that record shows a commit",
+      failure = "is an old copy, with 1 of 2 commits")
   void damageToTheLastCommitsStoreIdIsRefused() throws Exception {
     writeCommits("a", "b");
     assertDamageNearStoreIdIsRefused(3);

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
@@ -22,7 +23,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Programs whose listeners throw, or that poll rarely. */
 final class FeedReaderTest extends FeedFixture {
@@ -242,7 +242,9 @@ final class FeedReaderTest extends FeedFixture {
 
   /** That library takes an error code that it does not know for a permanent failure. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "each answer that makes it wait hides the cause from later libraries",
+      failure = "not to contain: .after a restore, keys are refused")
   void libraryOfRelease3KnowsTheErrorForUnconfirmedKeys() {
     replicas.forEach(replica -> replica.areKeysConfirmed = false);
     log.startIncarnation();

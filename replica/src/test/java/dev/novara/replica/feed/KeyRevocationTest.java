@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.client.feed.FeedException;
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.net.Principal;
@@ -15,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyRevocationTest extends FeedFixture {
   private static final Principal FIRM = Principal.ofFirm(1);
@@ -148,7 +148,7 @@ class KeyRevocationTest extends FeedFixture {
   @Test
   @ExpectedToFail(
       value = "a replica needs a record of the revocation",
-      withExceptions = AssertionError.class)
+      failure = "Expecting code to raise a throwable")
   void keyIsRefusedByAReplicaThatHasNoRecordOfItsRevocation() {
     log.addRestingOrders(1, 3);
     applyLog();

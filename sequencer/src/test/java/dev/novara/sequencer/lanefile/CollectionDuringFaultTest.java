@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.novara.platform.file.AddressRange;
 import dev.novara.platform.file.BusErrors;
 import dev.novara.platform.file.DetachableMapping;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.lane.SharedMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A child process acts as a sequencer with no other sequencer on its host. */
 final class CollectionDuringFaultTest {
@@ -22,7 +22,7 @@ final class CollectionDuringFaultTest {
   @Test
   @ExpectedToFail(
       value = "a faulting thread reaches no safepoint",
-      withExceptions = AssertionError.class)
+      failure = "Timed out while spinning to reach a safepoint")
   void aRepairEndsAFaultAfterACollectionHasStarted() throws Exception {
     assertThat(runChild("collect")).contains("faulting", "repaired");
   }
@@ -30,7 +30,7 @@ final class CollectionDuringFaultTest {
   @Test
   @ExpectedToFail(
       value = "the faulting access is repeated until another thread has repaired the file",
-      withExceptions = AssertionError.class)
+      failure = "faulting repaired . not to contain: .faulting")
   void aRoundPassesATruncatedLaneBeforeItsRepair() throws Exception {
     String output = runChild("observe");
     if (!output.contains("repaired")) {

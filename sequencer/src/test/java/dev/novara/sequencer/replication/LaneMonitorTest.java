@@ -3,6 +3,7 @@ package dev.novara.sequencer.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.consensus.codec.Stall;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
@@ -11,7 +12,6 @@ import java.lang.foreign.Arena;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LaneMonitorTest {
   private static final long SAMPLE_NANOS = 100_000_000;
@@ -102,7 +102,7 @@ final class LaneMonitorTest {
   @Test
   @ExpectedToFail(
       value = "the samples equal those of a request that was published at its timestamp",
-      withExceptions = AssertionError.class)
+      failure = "expected: NONE but was: REQUESTS")
   void timestampsThatAreWrongByLessThanASampleIntervalAreNoStall() {
     refusedRequestsWithFalseTimestampsAreNoStall(-50, Stall.NONE);
   }

@@ -3,6 +3,7 @@ package dev.novara.replica.storage.log;
 import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.replica.storage.BlockChain;
 import dev.novara.replica.storage.ReplicaDirectory;
@@ -18,7 +19,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to a flush group costs only the blocks that it touches. */
 class GroupDamageTest {
@@ -98,7 +98,7 @@ class GroupDamageTest {
   @Test
   @ExpectedToFail(
       value = "a replica must not vote for a block that it cannot read",
-      withExceptions = AssertionError.class)
+      failure = "replica is empty")
   void damageToABlockThatIsNotFinalKeepsTheVote() {
     int position = getSegmentBytes();
     BlockChain.appendBlock(log, chain.addBlock());
@@ -106,13 +106,15 @@ class GroupDamageTest {
 
     SimulatedDisk damaged = copyWithDamage(position, position + SECTOR_BYTES, 0xA5);
 
-    assertThat(BlockChain.openDirectory(damaged).getMetadata().isEmpty()).isFalse();
+    assertThat(BlockChain.openDirectory(damaged).getMetadata().isEmpty())
+        .as("replica is empty")
+        .isFalse();
   }
 
   @Test
   @ExpectedToFail(
       value = "a pruned log without a snapshot is discarded at once",
-      withExceptions = AssertionError.class)
+      failure = "replica is empty")
   void damageToTheOnlySnapshotOfAPrunedLogKeepsTheVote() throws Exception {
     SimulatedDisk pruned = BlockChain.createFormattedDisk(8);
     ReplicaDirectory directory = BlockChain.openDirectory(pruned);
@@ -123,7 +125,9 @@ class GroupDamageTest {
 
     pruned.flipBit("%019d.snapshot".formatted(chain.getBlockCount()), 300);
 
-    assertThat(BlockChain.openDirectory(pruned).getMetadata().isEmpty()).isFalse();
+    assertThat(BlockChain.openDirectory(pruned).getMetadata().isEmpty())
+        .as("replica is empty")
+        .isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.replica.storage.BlockChain;
 import dev.novara.replica.storage.DirectoryInspection;
 import dev.novara.replica.storage.StorageSettings;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replica crashes before its metadata names any of its blocks. */
 class SegmentReserveTest {
@@ -110,7 +110,7 @@ class SegmentReserveTest {
   @Test
   @ExpectedToFail(
       value = "the files equal those of a crash before the lost flush",
-      withExceptions = AssertionError.class)
+      failure = "defects.* not to be empty")
   void inspectionFindsZeroedLastGroups() {
     BlockLog log = BlockChain.openDirectory(disk, SETTINGS).getLog();
     int position = (int) log.getWrittenBytes();
@@ -119,13 +119,15 @@ class SegmentReserveTest {
     byte[] content = files.get(log.getSegments().getLast().getFileName());
     Arrays.fill(content, position, content.length, (byte) 0);
 
-    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects()).isNotEmpty();
+    assertThat(DirectoryInspection.inspect(StoredBytes.createDisk(files)).defects())
+        .as("defects")
+        .isNotEmpty();
   }
 
   @Test
   @ExpectedToFail(
       value = "release 0.4.0 wrote no reserve, so the files equal those of an earlier crash",
-      withExceptions = AssertionError.class)
+      failure = "defects.* not to be empty")
   void inspectionFindsACutOfASegmentWithoutAReserve() {
     BlockLog log = BlockChain.openDirectory(disk).getLog();
     int position = (int) log.getWrittenBytes();
@@ -133,7 +135,7 @@ class SegmentReserveTest {
 
     SimulatedDisk cut = copyWithCut(log.getSegments().getLast().getFileName(), position);
 
-    assertThat(DirectoryInspection.inspect(cut).defects()).isNotEmpty();
+    assertThat(DirectoryInspection.inspect(cut).defects()).as("defects").isNotEmpty();
   }
 
   private SimulatedDisk copyWithCut(String name, int length) {
