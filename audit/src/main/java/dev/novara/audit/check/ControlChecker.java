@@ -35,7 +35,6 @@ final class ControlChecker {
 
   void checkControl(long step, ControlStep control) {
     if (control.kind() == ControlKind.MOVE_PRICE_BAND) {
-      findings.addCount("price band moves", 1);
       return;
     }
     if (control.equals(missingBandUpgrade)) {

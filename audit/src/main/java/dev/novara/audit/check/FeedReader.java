@@ -58,7 +58,8 @@ final class FeedReader implements FeedListener {
             step.getResultDetail(),
             step.getRemovedPrice(),
             new ArrayList<>());
-    incompleteStep = new LogStep(step.getStep(), step.getEpoch(), request, outcome);
+    incompleteStep =
+        new LogStep(step.getStep(), step.getEpoch(), step.getTimeMicros(), request, outcome);
   }
 
   @Override

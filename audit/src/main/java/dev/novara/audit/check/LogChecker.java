@@ -60,6 +60,7 @@ final class LogChecker implements Consumer<LogStep> {
   private final boolean permitsUnclaimedMalformedSteps;
   private final boolean permitsProbes;
   private final ControlChecker controlChecker;
+  private final BandMoveChecker bandMoveChecker;
   private final RateChecker rateChecker;
   private final RegistrationChecker registrationChecker;
   private final ConfirmationChecker confirmationChecker;
@@ -70,6 +71,7 @@ final class LogChecker implements Consumer<LogStep> {
 
   private long lastStep;
   private int lastEpoch;
+  private long lastTimeMicros;
   private int unclaimedStepCount;
 
   /** What the target of the last step had before it. */
@@ -96,6 +98,7 @@ final class LogChecker implements Consumer<LogStep> {
     this.lanes = lanes;
     this.findings = findings;
     this.controlChecker = controlChecker;
+    bandMoveChecker = new BandMoveChecker(findings);
     rateChecker = new RateChecker(findings);
     registrationChecker = new RegistrationChecker(findings);
     confirmationChecker = new ConfirmationChecker(history, findings);
@@ -129,6 +132,10 @@ final class LogChecker implements Consumer<LogStep> {
       findings.addViolation(
           Promise.P5, step + " follows step " + lastStep + " of epoch " + lastEpoch);
     }
+    if (step.timeMicros() < lastTimeMicros) {
+      findings.addViolation(Promise.P5, step + " follows a step of the time " + lastTimeMicros);
+    }
+    lastTimeMicros = step.timeMicros();
     if (step.epoch() != lastEpoch) {
       epochByFirstStep.put(step.step(), step.epoch());
     }
@@ -263,6 +270,7 @@ final class LogChecker implements Consumer<LogStep> {
         checkIsRegistered(step);
       } else {
         controlChecker.checkControl(step.step(), control);
+        bandMoveChecker.checkControl(step, control);
         if (control.operand() == VenueLimit.MAX_REQUEST_RATE.getCode()) {
           rateChecker.restartWindows();
         }

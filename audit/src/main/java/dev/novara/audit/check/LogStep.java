@@ -4,7 +4,12 @@ import dev.novara.audit.record.Request;
 import java.util.List;
 
 /** A final step, as the feed reports it. */
-record LogStep(long step, int epoch, Request request, Outcome outcome) {
+record LogStep(long step, int epoch, long timeMicros, Request request, Outcome outcome) {
+  /** Creates a step without a time, as release 0.1.0 logged it. */
+  LogStep(long step, int epoch, Request request, Outcome outcome) {
+    this(step, epoch, 0, request, outcome);
+  }
+
   /** The result of a step. {@code detail} is the word at offset 40 of its feed record. */
   record Outcome(int resultCode, long detail, int removedPrice, List<Event> events) {}
 

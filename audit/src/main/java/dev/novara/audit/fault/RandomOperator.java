@@ -21,6 +21,10 @@ final class RandomOperator {
   /** Exceeds a wave of faults and its recovery. */
   private static final int TIMEOUT_SECONDS = 120;
 
+  /** It is 2 ticks wide, so that the quotes often stay outside half of it for an interval. */
+  private static final ControlStep MOVING_BAND =
+      new ControlStep(ControlKind.SET_PRICE_BAND, 0, 150, 2);
+
   private record Change(ControlStep control, ControlStep inverse) {}
 
   private final ClusterConfig config;
@@ -30,6 +34,7 @@ final class RandomOperator {
   private final List<ControlStep> confirmedControls;
   private @Nullable Thread thread;
   private volatile boolean isStopping;
+  private boolean hasMovingBand;
 
   /** It appends each confirmed control to {@code confirmedControls}. */
   RandomOperator(
@@ -39,6 +44,12 @@ final class RandomOperator {
     this.findings = findings;
     venue = Venue.fromConfig(config);
     random = new SplittableRandom(~seed);
+  }
+
+  /** Replaces the cluster file's band by a narrow one with a short interval, before the start. */
+  void setMovingBand() {
+    hasMovingBand = true;
+    sendControl(MOVING_BAND);
   }
 
   void start() {
@@ -121,6 +132,9 @@ final class RandomOperator {
     }
     return new Change(
         ControlStep.createVenueLimit(limit, value),
-        ControlStep.createVenueLimit(limit, config.limits().getOrDefault(limit, VenueLimit.NONE)));
+        hasMovingBand && limit == VenueLimit.PRICE_BAND_BPS
+            ? MOVING_BAND
+            : ControlStep.createVenueLimit(
+                limit, config.limits().getOrDefault(limit, VenueLimit.NONE)));
   }
 }

@@ -96,6 +96,11 @@ public final class RunCommand implements Callable<Integer> {
       description = "Gives the last lane to a FIX gateway, with a session for each of its firms.")
   private boolean hasGateway;
 
+  @Option(
+      names = "--moving-band",
+      description = "Sets a narrow price band with a short interval, which moves often.")
+  private boolean hasMovingBand;
+
   @Option(names = "--prune", description = "Takes snapshots and prunes at random times.")
   private boolean isPruning;
 
@@ -293,6 +298,9 @@ public final class RunCommand implements Callable<Integer> {
     gateway.getFirms().setStage(FixFirm.Stage.RANDOM);
     var operator =
         new RandomOperator(cluster.getConfig(), seed, history.confirmedControls, findings);
+    if (hasMovingBand) {
+      operator.setMovingBand();
+    }
     operator.start();
     // With --spin, the observer's thread would displace a pinned one.
     if (!isSpinning) {
