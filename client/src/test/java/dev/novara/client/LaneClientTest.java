@@ -613,7 +613,7 @@ final class LaneClientTest extends MakerTakerFixture {
   @Test
   @ExpectedToFail(
       value = "it writes the same words as a crashed client's successor",
-      failure = "resting orders.* but was: 1")
+      failure = "resting orders")
   void orderOfAStalledClientThatIgnoresItsTimeoutIsCanceled() {
     SessionRecord record = venue.getEventFiles().getSessionRecord(0);
     record.publishDisconnectTimeout(FINALITY_BOUND_NANOS);

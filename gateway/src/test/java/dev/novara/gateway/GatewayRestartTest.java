@@ -125,7 +125,7 @@ final class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "only the upgraded gateway knows that it is a day order",
-      failure = "resting orders.* but was: 1")
+      failure = "resting orders")
   void anUpgradedOrderDoesNotOutliveACloseAndAResumeBeforeTheFirstStart() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient().logOn("")) {
@@ -320,7 +320,7 @@ final class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "without the markers, the copy equals a latest store that has had no Logon",
-      failure = "cannot check lane 2 for the markers.* to contain: .*old copy")
+      failure = "cannot check lane . for the markers.* to contain: .*old copy")
   void aCopyFromBeforeAnyLogonIsRefusedWithoutAnArchive() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient()) {

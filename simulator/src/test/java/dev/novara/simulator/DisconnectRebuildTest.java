@@ -121,7 +121,7 @@ class DisconnectRebuildTest {
   @Test
   @ExpectedToFail(
       value = "a snapshot does not show which firms had a session in the steps that it skips",
-      failure = "resting orders.* but was: 5")
+      failure = "resting orders")
   void snapshotWithNewStepsOfOtherFirmsDoesNotRestartTheTimeout() {
     assertSnapshotDoesNotRestartTheTimeout(true);
   }

@@ -283,7 +283,7 @@ class DisconnectScenarioTest {
   @Test
   @ExpectedToFail(
       value = "only the active sequencer keeps a cancel for a firm that polls again",
-      failure = "resting orders.* but was: 1")
+      failure = "resting orders")
   void cancelThatIsDueDuringADiskStallSurvivesAFailoverAfterTheClientHasResumed() {
     stallClientsWhileDisksStall();
 

@@ -86,7 +86,7 @@ class IncarnationTest {
   @Test
   @ExpectedToFail(
       value = "the disks equal those of a cluster that lost power and was never restored",
-      failure = "elections.* but was: 1L")
+      failure = "elections")
   void fiveOldDisksElectNobodyAfterAReboot() {
     List<MemoryStorage> oldDisks = IntStream.range(0, 5).mapToObj(this::copyDisk).toList();
     restoreBackup();

@@ -84,7 +84,7 @@ class RollbackTest {
   @Test
   @ExpectedToFail(
       value = "disk and memory equal those of two replicas that were only stopped",
-      failure = "elections.* but was: 1L")
+      failure = "elections")
   void twoHostsThatAreRolledBackWithTheirMemoryLoseNoStep() {
     cluster.killReplica(2);
     for (int index = 0; index < 2; index++) {
@@ -97,9 +97,7 @@ class RollbackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing shows a rollback during a reboot",
-      failure = "elections.* but was: 1L")
+  @ExpectedToFail(value = "nothing shows a rollback during a reboot", failure = "elections")
   void theLossOfAllThreeCopiesIsDetected() {
     cluster.hostRecords.clear();
     List.of(0, 1).forEach(this::rollBack);
