@@ -11,7 +11,6 @@ a row when its work is in the product.
 | `fd5cddfc` `3298a9e0` | FIX statuses of resent orders, and confirmations of reports | Its changed assertions need a review. |
 | `78a7abfb` `3abc1d55` `8b965322` `4829915e` | Revocations that are reported on a resume | It needs a review. |
 | `0f386cda` | A price band that moves by at most one band in 5 s: controls 14 and 15, and book snapshot version 4 | The interval follows the monotonic clock instead of logged time. The audit and the simulator do not check it. An upgrade logs one more step, which the new fixtures' tests must expect. No test was seen to fail first. |
-| `ce67acd0` | Errors for an unreadable archive, and a refusal of a copy with two restores | Two edited tests were not rerun, and three changed assertions need a review. SIGTERM still waits for a hung prune, and steps before the oldest snapshot still need the archive. |
 | `097dc26e` `fcf24beb` | Servers that wait for neither a log's reader nor a slow scrape; then a disk's write unit | The first commit fails the linter in the tests of cli. The second has never been compiled, adds a group version that needs fuzzing, and does not cover a unit that two files share. |
 
 ## Lane grants

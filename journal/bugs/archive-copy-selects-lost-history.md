@@ -7,4 +7,4 @@
 - **Cost:** One more read of each segment's head, and a scan of each segment in which an incarnation begins.
 - **Failed attempt:** Skipping that incarnation. An independent model tester showed that the files of a rehearsed restore then hid the live history. The files are the same in both cases.
 - **Test:** `LogArchiveTest.copyOfAnArchiveIsRefusedIfAReplacedHistoryHasLaterTimes`, seen to fail before the fix. The wrong clock was not run on real processes.
-- **Still open:** Neither of two restores of one backup names the other, so only times order them. `copyOfAnArchiveSelectsTheSecondRestoreOfABackupDespiteAnEarlierClock` is expected to fail.
+- **Two restores of one backup:** Neither names the other, and the later clock used to win. A copy is now refused if it holds more than one incarnation that no other continues. This also refuses copies whose clocks were right, because the files cannot show that. `copyOfAnArchiveWithTwoRestoresOfOneBackupIsRefused` failed before.

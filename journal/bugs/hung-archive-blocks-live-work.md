@@ -7,6 +7,6 @@
 - **Fix:** `feed-archive` prunes and signs for pruned steps, and `log-cleanup` archives and deletes replaced segments. A copy postpones only its own segment's compaction.
   A replayer that is reading the archive gets no new replay, and another replay's first read waits for it and can be preempted. A subscriber of unpruned steps joins no replay of pruned ones.
 - **Cost:** Two threads. A vote that a prune overtakes is retried by the client. The simulator runs the cleanup in the maintenance agent, so its seeds keep their schedules.
-- **Open:** If both replayers are already replaying pruned steps when reads begin to hang, that replica replays nothing until they return. Its subscribers move to another replica. A replayer that is reserved for the log was not tried: it needs a third book.
-- **Tests:** `HungArchiveTest` and `CompactionTest.aHung*`, which fail with the fix taken out. `twoRunningReplaysOfPrunedStepsBlockNoReplayOfTheLog` is expected to fail.
+- **Second fix:** Only a replay's first read waited for the other replayer, so two running replays could both hang. Every access now takes one shared permit, without blocking. Two replays of pruned steps therefore read in turns; that cost was not measured. A replayer that is reserved for the log was not tried: it needs a third book.
+- **Tests:** `HungArchiveTest` and `CompactionTest.aHung*`, which fail with the fix taken out.
 - **Reproduction:** On real processes with `fsfreeze`, both commands fail on 87f325c8, and a log has up to 1,041 MiB after six minutes. Now they succeed, and each log has 19 MiB. Hung reads ran only in the tests.

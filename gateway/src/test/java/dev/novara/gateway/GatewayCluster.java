@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -153,12 +154,17 @@ public final class GatewayCluster implements AutoCloseable {
    * their rings.
    */
   public void pruneWithoutArchive() {
+    pruneAndChangeArchives(archive -> IoUtil.delete(archive.toFile(), false));
+  }
+
+  /** As {@link #pruneWithoutArchive}, with {@code archiveAction} instead of the deletion. */
+  public void pruneAndChangeArchives(ThrowingConsumer<Path> archiveAction) {
     List.of("snapshot", "prune").forEach(this::runCommand);
     List<Member> replicas = Members.listByRole(config, Role.REPLICA);
     replicas.forEach(cluster::kill);
     config
         .replicas()
-        .forEach(replica -> IoUtil.delete(replica.directory().resolve("archive").toFile(), false));
+        .forEach(replica -> archiveAction.accept(replica.directory().resolve("archive")));
     replicas.forEach(cluster::restart);
     waitUntil(
         () -> CommandResult.runNovara("resume", "-c", cluster.getConfigFile()).exitCode() == 0);

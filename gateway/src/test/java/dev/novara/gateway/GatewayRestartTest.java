@@ -521,6 +521,32 @@ final class GatewayRestartTest {
   }
 
   @Test
+  void searchForMarkersWaitsForAnUnavailableArchive() throws Exception {
+    try (var venue = new GatewayCluster();
+        var client = venue.createClient()) {
+      enterFirstOrderAfterCopy(venue, client);
+      venue.runCommand("halt");
+      venue.pruneAndChangeArchives(
+          archive -> {
+            Files.move(
+                archive,
+                archive.getParent().resolveSibling(archive.getParent().getFileName() + "-volume"));
+            Files.createSymbolicLink(archive, archive.getParent().resolveSibling("mount"));
+          });
+      restoreGatewayDirectory(venue);
+      venue.cluster.restart(GATEWAY);
+      waitUntil(() -> venue.readGatewayLog().contains("lane 1 waits for an archive"));
+
+      Path replica = venue.config.replicas().getFirst().directory();
+      Files.move(
+          replica.resolveSibling(replica.getFileName() + "-volume"),
+          replica.resolveSibling("mount"));
+
+      assertOldCopyIsRefused(venue);
+    }
+  }
+
+  @Test
   void theLogExposesAnUnusedCopyFromBeforeALaneWasAdded() throws Exception {
     var options = GatewayCluster.createOptions().setGatewayLanes(List.of(2));
     try (var venue = new GatewayCluster(LocalCluster.start(options))) {

@@ -29,7 +29,7 @@ public final class InspectCommand implements Callable<Integer> {
   @Override
   public Integer call() throws JsonProcessingException {
     DirectoryInspection inspection =
-        DirectoryInspection.inspect(directory.openDiskWithArchive(), isArchiveCopy);
+        DirectoryInspection.inspect(directory.openDisk(), isArchiveCopy);
     if (printsJson) {
       JsonOutput.print(inspection);
     } else {

@@ -5,7 +5,6 @@ import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.StoredLog;
 import dev.novara.replica.storage.disk.FileSystemDisk;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import picocli.CommandLine.Parameters;
 
@@ -21,16 +20,6 @@ final class ReplicaDirectoryParameter {
 
   FileSystemDisk openDisk() {
     return openDisk(directory);
-  }
-
-  /** Refuses an archive on a failed or unmounted file system, which would read as none. */
-  FileSystemDisk openDiskWithArchive() {
-    FileSystemDisk disk = openDisk();
-    Path archive = directory.resolve(FileSystemDisk.ARCHIVE_NAME);
-    if (disk.openArchive() == null && !Files.notExists(archive, LinkOption.NOFOLLOW_LINKS)) {
-      throw new NovaraException("cannot access " + archive + "; check its file system");
-    }
-    return disk;
   }
 
   StoredLog openLogWithArchive() {

@@ -302,7 +302,7 @@ public final class FeedClient implements AutoCloseable {
         unsubscribe();
         throw new FeedException(
             "no replica serves step " + (getCompleteStep() + 1) + ": " + fatalFailure,
-            false,
+            failures.hasUnavailableArchive() && !isKeyRevoked,
             isKeyRevoked);
       }
       return workCount;
@@ -484,7 +484,10 @@ public final class FeedClient implements AutoCloseable {
       if (type == FeedMessages.ERROR) {
         var error =
             FeedMessages.decodeEnum(FeedError.class, FeedMessages.getOption(buffer, offset));
-        switchReplica(error.getDescription(), !error.isTemporary());
+        boolean isArchiveUnavailable = error == FeedError.ARCHIVE_UNAVAILABLE;
+        failures.setArchiveUnavailable(replicaIndex, isArchiveUnavailable);
+        // An archive usually needs an operator, so the subscriber gets an exception.
+        switchReplica(error.getDescription(), isArchiveUnavailable || !error.isTemporary());
         if (error == FeedError.KEY_REVOKED) {
           // The revocation is a final step, so the other replicas need not be asked.
           fatalFailure = failures.getLastFailure();

@@ -23,7 +23,10 @@ public final class FeedException extends NovaraException {
     this.isKeyRevoked = isKeyRevoked;
   }
 
-  /** Returns true if a query failed only because the replicas were unreachable or not ready. */
+  /**
+   * Returns true if a query failed only because the replicas were unreachable or not ready, or if a
+   * subscription ended while a replica could not read its archive. A repetition can then succeed.
+   */
   public boolean isOutage() {
     return isOutage;
   }

@@ -14,6 +14,7 @@ final class ReplicaFailures {
 
   private final String[] failures;
   private final BitSet refusingReplicas = new BitSet();
+  private final BitSet unavailableArchives = new BitSet();
   private final long timeoutNanos;
   private int failureCount;
   private String lastFailure = "";
@@ -52,6 +53,16 @@ final class ReplicaFailures {
 
   void clearRefusals() {
     refusingReplicas.clear();
+    unavailableArchives.clear();
+  }
+
+  void setArchiveUnavailable(int replicaIndex, boolean isUnavailable) {
+    unavailableArchives.set(replicaIndex, isUnavailable);
+  }
+
+  /** Returns whether a replica may have the steps in an archive that it cannot read now. */
+  boolean hasUnavailableArchive() {
+    return !unavailableArchives.isEmpty();
   }
 
   /**
@@ -66,10 +77,14 @@ final class ReplicaFailures {
             && nowNanos - firstRefusalNanos >= RECOVERY_TIMEOUTS * timeoutNanos);
   }
 
-  /** Names the first permanent refusal, and the failure of each replica that has not refused. */
+  /** Names the first permanent refusal, and each failure that is temporary. */
   String formatFailures() {
     return IntStream.range(0, failures.length)
-        .filter(index -> index == refusingReplicas.nextSetBit(0) || !refusingReplicas.get(index))
+        .filter(
+            index ->
+                index == refusingReplicas.nextSetBit(0)
+                    || !refusingReplicas.get(index)
+                    || unavailableArchives.get(index))
         .mapToObj(index -> failures[index])
         .filter(Objects::nonNull)
         .collect(Collectors.joining("; "));

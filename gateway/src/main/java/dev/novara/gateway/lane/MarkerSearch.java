@@ -30,6 +30,7 @@ final class MarkerSearch implements FeedListener {
   private long lastMarkerStep;
   private long lastMissingStep;
   private String lastFailure = "";
+  private boolean isOutageLogged;
 
   interface StepReader {
     /**
@@ -79,7 +80,7 @@ final class MarkerSearch implements FeedListener {
   /**
    * Blocks until it has read {@code firstStep} to {@code lastStep}, except from the first to the
    * last that no replica has. Returns false if it must be repeated, as for a missing or revoked
-   * key.
+   * key, or an archive that cannot be read.
    */
   boolean tryReadSteps(long firstStep, long lastStep) {
     try {
@@ -141,10 +142,17 @@ final class MarkerSearch implements FeedListener {
           }
         }
       } catch (FeedException exception) {
-        if (exception.isKeyRevoked()) {
+        String failure = String.valueOf(exception.getMessage());
+        if (exception.isOutage() && !isOutageLogged) {
+          isOutageLogged = true;
+          LOGGER.log(
+              Level.WARNING,
+              "the first Logon on lane %d waits for an archive: %s".formatted(lane, failure));
+        }
+        if (exception.isKeyRevoked() || exception.isOutage()) {
           throw exception;
         }
-        lastFailure = String.valueOf(exception.getMessage());
+        lastFailure = failure;
       }
       return Math.min(endStep, feed.getCompleteStep() + 1);
     }

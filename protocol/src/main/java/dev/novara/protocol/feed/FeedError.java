@@ -14,7 +14,9 @@ public enum FeedError {
   NO_SUCH_FILL("the step did not fill that resting order"),
   KEYS_UNCONFIRMED(
       "after a restore, keys are refused until the operator has run `novara key confirm` and"
-          + " copied its public.keys to this replica's host");
+          + " copied its public.keys to this replica's host"),
+  ARCHIVE_UNAVAILABLE(
+      "the replica cannot read its archive; repeat once its file system is available");
 
   private final String description;
 
@@ -32,6 +34,7 @@ public enum FeedError {
         || this == NOT_FINAL
         || this == OVERLOADED
         || this == STORAGE_FAILURE
+        || this == ARCHIVE_UNAVAILABLE
         || this == KEYS_UNCONFIRMED;
   }
 }

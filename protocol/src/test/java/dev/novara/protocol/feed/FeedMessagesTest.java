@@ -114,7 +114,7 @@ class FeedMessagesTest {
     assertThat(Arrays.toString(FeedError.values()))
         .isEqualTo(
             "[UNSUPPORTED_VERSION, INVALID_REQUEST, FORBIDDEN, NOT_SYNCED, NOT_FINAL, PRUNED,"
-                + " OVERLOADED, STORAGE_FAILURE, KEY_REVOKED, NO_SUCH_FILL, KEYS_UNCONFIRMED]");
+                + " OVERLOADED, STORAGE_FAILURE, KEY_REVOKED, NO_SUCH_FILL, KEYS_UNCONFIRMED, ARCHIVE_UNAVAILABLE]");
   }
 
   private static <T> void assertFixture(

@@ -15,6 +15,7 @@ import dev.novara.protocol.net.TcpSettings;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
@@ -63,10 +64,10 @@ public final class FeedAgents implements AutoCloseable {
             revocationLoader,
             clock,
             counters.getCounter(KEYS_UNCONFIRMED_COUNTER));
+    var archivePermit = new Semaphore(1);
     for (int index = 0; index < settings.replaySlotCount(); index++) {
       replayers.add(
-          new Replayer(
-              settings.replayRingCapacity(), venue, directory, clock, this::hasArchiveReader));
+          new Replayer(settings.replayRingCapacity(), venue, directory, clock, archivePermit));
     }
     var scheduler =
         new ReplayScheduler(
@@ -147,10 +148,6 @@ public final class FeedAgents implements AutoCloseable {
     replayers.forEach(Replayer::close);
     queries.close();
     applier.close();
-  }
-
-  private boolean hasArchiveReader() {
-    return replayers.stream().anyMatch(Replayer::isReadingArchive);
   }
 
   /** Lets the server send the applier's records as soon as that has caught up. */

@@ -27,6 +27,7 @@ import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.archive.ArchiveFailureException;
 import dev.novara.replica.storage.archive.LogArchive;
+import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.DiskFullException;
 import dev.novara.replica.storage.log.BlockLog;
 import dev.novara.replica.storage.log.LogDamageException;
@@ -382,6 +383,8 @@ final class QueryService implements Agent, AutoCloseable {
       if (block != null) {
         return block;
       }
+    } catch (DiskFailureException _) {
+      throw new RequestRefusedException(FeedError.ARCHIVE_UNAVAILABLE);
     } catch (NovaraException _) {
       // The replica needs nothing in its archive, so a failure there ends only the query.
     }

@@ -14,7 +14,7 @@ final class Replay {
   /** Written by the replayer. */
   volatile @Nullable FeedError error;
 
-  /** Written by the replayer, while its first read of the archive waits for another replayer's. */
+  /** Written by the replayer, while its read of the archive waits for another replayer's. */
   volatile boolean isAwaitingArchive;
 
   /** Written by the server: the position of the fastest subscriber, which sets the pace. */

@@ -5,9 +5,10 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.feed.FeedError;
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.log.LogDamageException;
 import java.lang.System.Logger.Level;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Semaphore;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +27,13 @@ final class Replayer implements Agent, AutoCloseable {
   private final VenueSettings venue;
   private final ReplicaDirectory directory;
   private final NanoClock clock;
-  private final BooleanSupplier hasArchiveReader;
+  private final Semaphore archivePermit;
   private final FeedRecordRing ring;
   private final WakeUpSignal signal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
   private volatile @Nullable Replay requestedReplay;
   private @Nullable Replay currentReplay;
   private @Nullable BookFollower follower;
   private volatile boolean isReadingArchive;
-  private boolean hasReadArchive;
   private boolean needsArchivedSnapshot;
   private long startPosition;
   private long lastActiveNanos;
@@ -43,8 +43,8 @@ final class Replayer implements Agent, AutoCloseable {
       VenueSettings venue,
       ReplicaDirectory directory,
       NanoClock clock,
-      BooleanSupplier hasArchiveReader) {
-    this.hasArchiveReader = hasArchiveReader;
+      Semaphore archivePermit) {
+    this.archivePermit = archivePermit;
     this.clock = clock;
     this.venue = venue;
     this.directory = directory;
@@ -98,7 +98,6 @@ final class Replayer implements Agent, AutoCloseable {
     try {
       if (replay != currentReplay) {
         currentReplay = replay;
-        hasReadArchive = false;
         needsArchivedSnapshot = !follower.restoreBook(replay.firstStep - 1);
       } else if (!needsArchivedSnapshot) {
         return continueReplay(replay, follower);
@@ -158,12 +157,21 @@ final class Replayer implements Agent, AutoCloseable {
     return 1;
   }
 
-  /** A replay's first read waits for any other one, so a hung archive leaves this thread usable. */
   private boolean tryBeginArchiveRead(Replay replay) {
-    hasReadArchive = hasReadArchive || !hasArchiveReader.getAsBoolean();
-    replay.isAwaitingArchive = !hasReadArchive;
-    isReadingArchive = hasReadArchive;
-    return hasReadArchive;
+    boolean hasPermit = tryBeginArchiveAccess();
+    replay.isAwaitingArchive = !hasPermit;
+    return hasPermit;
+  }
+
+  /** The replayers share one permit, so a hung archive blocks at most one of them. */
+  private boolean tryBeginArchiveAccess() {
+    isReadingArchive = archivePermit.tryAcquire();
+    return isReadingArchive;
+  }
+
+  private void endArchiveAccess() {
+    isReadingArchive = false;
+    archivePermit.release();
   }
 
   private void restoreFromArchive(Replay replay, BookFollower source) {
@@ -172,18 +180,21 @@ final class Replayer implements Agent, AutoCloseable {
     } catch (NovaraException exception) {
       reportMissingStep(replay, exception);
     } finally {
-      isReadingArchive = false;
+      endArchiveAccess();
     }
   }
 
   private boolean readFromArchive(Replay replay, BookFollower source) {
+    if (!tryBeginArchiveRead(replay)) {
+      return false;
+    }
     try {
-      return tryBeginArchiveRead(replay) && source.readArchivedBlock();
+      return source.readArchivedBlock();
     } catch (NovaraException exception) {
       reportMissingStep(replay, exception);
       return false;
     } finally {
-      isReadingArchive = false;
+      endArchiveAccess();
     }
   }
 
@@ -193,22 +204,22 @@ final class Replayer implements Agent, AutoCloseable {
         .log(
             Level.WARNING,
             "cannot replay from step " + replay.firstStep + ": " + cause.getMessage());
-    replay.error = FeedError.PRUNED;
+    replay.error =
+        cause instanceof DiskFailureException ? FeedError.ARCHIVE_UNAVAILABLE : FeedError.PRUNED;
   }
 
   /** The close of an archived file can block as a read does, so it waits for any other access. */
   private void closeIdleFollower() {
-    if (hasArchiveReader.getAsBoolean()) {
+    if (!tryBeginArchiveAccess()) {
       return;
     }
-    isReadingArchive = true;
     try {
       // The server may have assigned a replay before isReadingArchive was set.
       if (requestedReplay == null) {
         closeFollower();
       }
     } finally {
-      isReadingArchive = false;
+      endArchiveAccess();
     }
   }
 

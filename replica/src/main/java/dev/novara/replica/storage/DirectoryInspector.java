@@ -64,7 +64,7 @@ public final class DirectoryInspector implements StoredLog.Visitor {
       directory.defects.add(INTERRUPTION_DEFECT);
     }
     DirectoryInspection inspection = directory.inspectDirectory();
-    if (hasMetadata && !StoredFile.listArchivedFiles(disk).isEmpty()) {
+    if (hasMetadata && disk.openArchive() != null) {
       archive.inspectArchive(StoredLog.openWithArchive(disk), false);
       inspection.defects().addAll(archive.defects);
       inspection.notes().addAll(archive.notes);

@@ -33,9 +33,9 @@ import dev.novara.replica.storage.log.SegmentReader;
 import dev.novara.replica.storage.snapshot.SnapshotCandidates;
 import dev.novara.replica.storage.snapshot.SnapshotStore;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
@@ -84,7 +84,7 @@ public final class StoredLog {
   /**
    * Opens the log with its archive. A directory without metadata, such as a copy of an archive, is
    * read as a set of archived files. Its history is that of the latest final step among them, and
-   * it is refused if the files show that history as replaced.
+   * it is refused if the files show that history as replaced, or hold another one that is not.
    */
   public static StoredLog openWithArchive(Disk disk) {
     if (ReplicaMetadata.readCopies(disk) != null) {
@@ -364,7 +364,7 @@ public final class StoredLog {
   /** Returns a directory with the segment that holds the latest final step, or {@code fallback}. */
   private static Disk findNewestSegment(List<StoredFile> files, Disk fallback) {
     record Ends(StoredFile file, LogPosition finalEnd, LogPosition end, long incarnation) {}
-    // Epochs do not order the histories of two restores, but the times of their steps do.
+    // A replaced history with later steps has continued, as beside a rehearsed restore.
     Comparator<LogPosition> order =
         Comparator.comparingLong(LogPosition::lastTimeMicros)
             .thenComparingInt(LogPosition::epoch)
@@ -383,9 +383,20 @@ public final class StoredLog {
     if (segments.isEmpty()) {
       return fallback;
     }
-    Ends newest =
-        Collections.max(
-            segments, Comparator.comparing(Ends::finalEnd, order).thenComparing(Ends::end, order));
+    segments.sort(
+        Comparator.comparing(Ends::finalEnd, order).thenComparing(Ends::end, order).reversed());
+    var lastFilesByIncarnation = new LinkedHashMap<Long, String>();
+    segments.forEach(
+        ends -> lastFilesByIncarnation.putIfAbsent(ends.incarnation, ends.file.getLocation()));
+    lastFilesByIncarnation.keySet().removeAll(replacedIncarnations);
+    if (lastFilesByIncarnation.size() > 1) {
+      throw new NovaraException(
+          "the files hold %d histories of which none continues another, as after two restores of one backup; they end in %s; move the files of the abandoned ones away"
+              .formatted(
+                  lastFilesByIncarnation.size(),
+                  String.join(" and ", lastFilesByIncarnation.values())));
+    }
+    Ends newest = segments.getFirst();
     if (replacedIncarnations.contains(newest.incarnation)) {
       throw new NovaraException(
           "the files hold two histories: %s has the latest step time, but others show that a restore or forced election replaced its history; move the files of the abandoned one away"

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.client.feed.FeedException;
 import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.protocol.net.Principal;
+import dev.novara.replica.storage.disk.DiskFailureException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -318,6 +320,33 @@ class FeedSubscriptionTest extends FeedFixture {
     assertThatThrownBy(() -> runUntilComplete(subscriber))
         .isInstanceOf(FeedException.class)
         .hasMessageContainingAll("step 1", "pruned", "replica2: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void unreadableArchiveIsAnOutageAndNoLoss(int unreadableCount) {
+    addAndPruneBlocks();
+    for (ScriptedReplica replica : replicas.subList(0, unreadableCount)) {
+      replica.onArchiveAccess =
+          () -> {
+            throw new DiskFailureException("cannot access the archive", new IOException());
+          };
+    }
+    for (ScriptedReplica replica : replicas.subList(unreadableCount, replicas.size())) {
+      replica.disk.listArchivedFiles().forEach(replica.disk.openArchive()::delete);
+    }
+    RecordingSubscriber early = subscribe(OPERATOR, 1, ALL);
+    assertThatThrownBy(() -> runUntilComplete(early))
+        .hasMessageContaining("cannot read its archive")
+        .isInstanceOfSatisfying(
+            FeedException.class, exception -> assertThat(exception.isOutage()).isTrue());
+    assertThatThrownBy(() -> openQueries(OPERATOR).getCertificate(1, keys))
+        .hasMessageContaining("cannot read its archive");
+
+    replicas.forEach(replica -> replica.onArchiveAccess = () -> {});
+    RecordingSubscriber later = subscribe(OPERATOR, 1, ALL);
+    runUntilComplete(later);
+    assertThat(later.rows).isEqualTo(log.rows);
   }
 
   @Test

@@ -92,16 +92,22 @@ class HungArchiveTest extends FeedFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "both replayers were reading the archive when it hung",
-      withExceptions = AssertionError.class)
   void twoRunningReplaysOfPrunedStepsBlockNoReplayOfTheLog() {
     RecordingSubscriber first = subscribe(OPERATOR, prunedStep, ALL);
     runUntil(() -> first.rows.size() > 256);
     RecordingSubscriber second = subscribe(OPERATOR, 1, ALL);
     runUntil(() -> !second.rows.isEmpty());
     runDuringArchiveAccess(
-        () -> {}, () -> runDuringArchiveAccess(() -> {}, this::assertReplaysLog));
+        () -> {},
+        () -> {
+          // The other replay must stop before its next archived block, and not be preempted first.
+          runCycles(1000);
+          assertReplaysLog();
+        });
+    runUntilComplete(first);
+    runUntilComplete(second);
+    assertThat(first.rows).isEqualTo(log.getRows(prunedStep));
+    assertThat(second.rows).isEqualTo(log.rows);
   }
 
   @ParameterizedTest

@@ -53,6 +53,9 @@ public final class ArchiveReader implements AutoCloseable {
   private List<Candidate> listedCandidates = List.of();
   private @Nullable LogReader reader;
 
+  /** The last I/O error since the last listing, of a file that still exists. */
+  private @Nullable DiskFailureException readFailure;
+
   /** The history must cover, and be final for, each block that is requested. */
   public ArchiveReader(
       Supplier<List<StoredFile>> fileLister, Supplier<EpochHistory> historySupplier) {
@@ -66,7 +69,11 @@ public final class ArchiveReader implements AutoCloseable {
     return history.findLastCommonBlock(maxBlockIndex, prefix.history(), blockIndex) == blockIndex;
   }
 
-  /** Returns null if no file has an intact copy. The block is valid until the next call. */
+  /**
+   * Returns null if no file has an intact copy. The block is valid until the next call.
+   *
+   * @throws DiskFailureException in place of null, if a file could not be read
+   */
   public @Nullable BlockHeader readBlock(long blockIndex) {
     BlockHeader block = null;
     if (reader != null && reader.getNextBlockIndex() == blockIndex) {
@@ -94,7 +101,11 @@ public final class ArchiveReader implements AutoCloseable {
 
   /** Returns whether a segment starts with block 1. */
   public boolean hasFirstSegment() {
-    return listCandidates().stream().anyMatch(candidate -> candidate.getBaseIndex() == 0);
+    if (listCandidates().stream().anyMatch(candidate -> candidate.getBaseIndex() == 0)) {
+      return true;
+    }
+    throwIfReadFailed();
+    return false;
   }
 
   /** Explains why {@code blockIndex}, which precedes {@code firstLogSegment}, is unreadable. */
@@ -170,16 +181,33 @@ public final class ArchiveReader implements AutoCloseable {
       }
     }
     close();
+    throwIfReadFailed();
     return null;
   }
 
-  private static @Nullable BlockHeader searchFile(
+  /** Returns null after a failure, because another file may hold the block. */
+  private @Nullable BlockHeader searchFile(
       Candidate candidate, Function<Candidate, @Nullable BlockHeader> search) {
     try {
       return search.apply(candidate);
-    } catch (LogDamageException | DiskFailureException _) {
-      // Another file may hold the block.
+    } catch (LogDamageException _) {
       return null;
+    } catch (DiskFailureException exception) {
+      recordReadFailure(candidate.file, exception);
+      return null;
+    }
+  }
+
+  /** The operator may delete a file at any time, which is no failure. */
+  private void recordReadFailure(StoredFile file, DiskFailureException failure) {
+    if (file.exists()) {
+      readFailure = failure;
+    }
+  }
+
+  private void throwIfReadFailed() {
+    if (readFailure != null) {
+      throw readFailure;
     }
   }
 
@@ -190,6 +218,7 @@ public final class ArchiveReader implements AutoCloseable {
 
   /** Returns the segments whose base is of the history, with the highest base first. */
   private List<Candidate> listCandidates() {
+    readFailure = null;
     listedCandidates =
         fileLister.get().stream()
             .filter(StoredFile::isSegment)
@@ -203,7 +232,7 @@ public final class ArchiveReader implements AutoCloseable {
     return listedCandidates;
   }
 
-  private static @Nullable Candidate readHead(StoredFile file) {
+  private @Nullable Candidate readHead(StoredFile file) {
     try {
       SegmentReader.Head head = file.readSegmentHead();
       return head == null
@@ -212,7 +241,10 @@ public final class ArchiveReader implements AutoCloseable {
               file,
               head.segment(),
               findEpoch(head.prefix().history(), head.segment().base().blockIndex()));
-    } catch (DiskFailureException | UnsupportedVersionException exception) {
+    } catch (DiskFailureException exception) {
+      recordReadFailure(file, exception);
+      return null;
+    } catch (UnsupportedVersionException exception) {
       System.getLogger(ArchiveReader.class.getName())
           .log(System.Logger.Level.WARNING, "ignoring an archived file: " + exception.getMessage());
       return null;

@@ -71,7 +71,11 @@ public interface Disk {
    */
   void addToArchive(String name, String archivedName);
 
-  /** Returns the archive subdirectory, for reading, or null if it does not exist. */
+  /**
+   * Returns the archive subdirectory, or null if it is known not to exist.
+   *
+   * @throws DiskFailureException if it is inaccessible, or its file system is not mounted
+   */
   @Nullable Disk openArchive();
 
   void syncDirectory();

@@ -9,12 +9,15 @@ import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
+import dev.novara.replica.storage.StoredFile;
 import dev.novara.replica.storage.archive.ArchiveFailureException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessMode;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -41,8 +44,15 @@ public final class FileSystemDisk implements Disk {
   /** An empty subdirectory that becomes the archive, because a full disk can create none. */
   private static final String SPARE_ARCHIVE_NAME = "archive.spare";
 
+  /** An empty file in an archive on another mount. The bare mount point lacks it. */
+  private static final String MOUNTED_MARKER_NAME = ".mounted";
+
+  /** An empty file in the directory, which shows that its archive has had the mounted marker. */
+  private static final String EXTERNAL_MARKER_NAME = "archive.external";
+
   private static final Set<String> UNLISTED_NAMES =
-      Set.of(LOCK_NAME, ARCHIVE_NAME, SPARE_ARCHIVE_NAME);
+      Set.of(
+          LOCK_NAME, ARCHIVE_NAME, SPARE_ARCHIVE_NAME, MOUNTED_MARKER_NAME, EXTERNAL_MARKER_NAME);
   private static final OpenOption DIRECT = loadDirectOption();
 
   private final Path directory;
@@ -217,22 +227,25 @@ public final class FileSystemDisk implements Disk {
       // Several replicas can share the archive, and have equal names and even equal files.
       Object inode = Files.getAttribute(directory.resolve(name), "unix:ino");
       Path temporary = archive.resolve(archivedName + "." + inode + FileNames.TEMPORARY_SUFFIX);
-      Path spare = directory.resolve(SPARE_ARCHIVE_NAME);
-      if (isArchiveAbsent() && Files.isDirectory(spare)) {
-        Files.move(spare, archive, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(directory);
+      if (openArchive() == null) {
+        createArchive(archive);
       }
-      createDirectoryDurably(archive);
       PrivateDirectories.removeOthersPermissions(archive);
       Files.deleteIfExists(temporary);
       try {
-        linkOrCopyFile(directory.resolve(name), temporary);
+        if (!tryLinkFile(directory.resolve(name), temporary)) {
+          copyFile(directory.resolve(name), temporary);
+          createMarker(archive, MOUNTED_MARKER_NAME);
+          createMarker(directory, EXTERNAL_MARKER_NAME);
+        }
         Files.move(temporary, archive.resolve(archivedName), StandardCopyOption.ATOMIC_MOVE);
       } finally {
         // Also after a success: rename(2) does nothing if both names link the same file.
         Files.deleteIfExists(temporary);
       }
       syncDirectory(archive);
+    } catch (DiskFailureException exception) {
+      throw new ArchiveFailureException(String.valueOf(exception.getMessage()), exception);
     } catch (IOException exception) {
       NovaraException failure = translateException("add " + name + " to", archive, exception);
       throw failure instanceof DiskFullException
@@ -241,25 +254,67 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
-  private static void linkOrCopyFile(Path source, Path target) throws IOException {
+  private void createArchive(Path archive) throws IOException {
+    if (Files.deleteIfExists(directory.resolve(EXTERNAL_MARKER_NAME))) {
+      syncDirectory(directory);
+    }
+    Path spare = directory.resolve(SPARE_ARCHIVE_NAME);
+    if (Files.isDirectory(spare)) {
+      Files.move(spare, archive, StandardCopyOption.ATOMIC_MOVE);
+      syncDirectory(directory);
+    }
+    createDirectoryDurably(archive);
+  }
+
+  /** Returns false if {@code target} is on another mount, or on one without hard links. */
+  private static boolean tryLinkFile(Path source, Path target) throws IOException {
     try {
       Files.createLink(target, source);
+      return true;
     } catch (FileSystemException _) {
-      // The target is on another file system, or on one without hard links.
-      Files.copy(source, target);
-      try (FileChannel channel = FileChannel.open(target, READ)) {
-        channel.force(true);
-      }
-      if (Files.mismatch(source, target) >= 0) {
-        throw new IOException("the copy differs from the original");
-      }
+      return false;
     }
+  }
+
+  private static void copyFile(Path source, Path target) throws IOException {
+    Files.copy(source, target);
+    try (FileChannel channel = FileChannel.open(target, READ)) {
+      channel.force(true);
+    }
+    if (Files.mismatch(source, target) >= 0) {
+      throw new IOException("the copy differs from the original");
+    }
+  }
+
+  private static void createMarker(Path parent, String name) throws IOException {
+    try {
+      Files.createFile(parent.resolve(name));
+    } catch (FileAlreadyExistsException _) {
+      // Its creator may have crashed before the sync.
+    }
+    syncDirectory(parent);
   }
 
   @Override
   public @Nullable Disk openArchive() {
-    Path archive = directory.resolve(ARCHIVE_NAME);
-    return Files.exists(archive) ? new FileSystemDisk(archive, isDirectPreferred) : null;
+    if (isArchiveAbsent()) {
+      return null;
+    }
+    Path path = directory.resolve(ARCHIVE_NAME);
+    var archive = new FileSystemDisk(path, isDirectPreferred);
+    try {
+      path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
+      if (!Files.notExists(directory.resolve(EXTERNAL_MARKER_NAME))
+          && !Files.exists(path.resolve(MOUNTED_MARKER_NAME))
+          && StoredFile.listFiles(archive).isEmpty()) {
+        throw new IOException(
+            "it has neither archived files nor the file %s; mount its file system, or create that file if the archive is meant to be empty"
+                .formatted(MOUNTED_MARKER_NAME));
+      }
+    } catch (IOException exception) {
+      throw translateException("access", path, exception);
+    }
+    return archive;
   }
 
   @Override

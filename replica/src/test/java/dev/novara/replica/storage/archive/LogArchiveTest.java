@@ -19,6 +19,7 @@ import dev.novara.replica.storage.StoredBytes;
 import dev.novara.replica.storage.StoredFile;
 import dev.novara.replica.storage.StoredLog;
 import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.FileNames;
 import dev.novara.replica.storage.disk.ForwardingDisk;
 import dev.novara.replica.storage.log.BlockLog;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -408,28 +410,60 @@ final class LogArchiveTest {
         .hasMessageContaining("two histories");
   }
 
-  /**
-   * A second restore of the first backup has a lower generation than the history that it replaces.
-   */
   @ParameterizedTest
-  @CsvSource({"0 0, 0 1, 1", "0 1 2, 0 1, 2"})
-  void copyOfAnArchiveSelectsTheRestoredHistory(
-      String lostGenerations, String generations, int lostEpochId) {
-    SortedMap<String, byte[]> files = createArchive(lostGenerations, lostEpochId, 2000);
+  @CsvSource({"0 0, 0 1", "0 1, 0 1 2"})
+  void copyOfAnArchiveSelectsTheRestoredHistory(String lostGenerations, String generations) {
+    SortedMap<String, byte[]> files = createArchive(lostGenerations, 1, 2000);
     files.putAll(createArchive(generations, 1, 5000));
 
     assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findEnd().lastTimeMicros())
         .isEqualTo(5000);
   }
 
-  @Test
-  @ExpectedToFail("Only the times of their steps order two restores of one backup")
-  void copyOfAnArchiveSelectsTheSecondRestoreOfABackupDespiteAnEarlierClock() {
-    SortedMap<String, byte[]> files = createArchive("0 1", 2, 9000);
+  @ParameterizedTest
+  @CsvSource({"0 1, 9000", "0 1, 2000", "0 1 2, 9000", "0 1 2, 2000"})
+  void copyOfAnArchiveWithTwoRestoresOfOneBackupIsRefused(
+      String firstGenerations, long firstTimeMicros) {
+    SortedMap<String, byte[]> files = createArchive(firstGenerations, 2, firstTimeMicros);
     files.putAll(createArchive("0 1", 1, 5000));
 
-    assertThat(StoredLog.openWithArchive(StoredBytes.createDisk(files)).findEnd().lastTimeMicros())
-        .isEqualTo(5000);
+    assertThatThrownBy(() -> StoredLog.openWithArchive(StoredBytes.createDisk(files)))
+        .hasMessageContaining("2 histories")
+        .hasMessageContainingAll(listSegments(files).toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unreadableSegmentIsAnErrorAndNoGap(boolean isHeadCached) {
+    String firstName = listSegments(StoredBytes.readFiles(disk.openArchive())).getFirst();
+    var isFailing = new AtomicBoolean();
+    var archive =
+        new ForwardingDisk(disk.openArchive()) {
+          @Override
+          public File open(String name, Mode mode) {
+            if (isFailing.get() && name.equals(firstName)) {
+              throw new DiskFailureException("cannot open " + name, new IOException());
+            }
+            return super.open(name, mode);
+          }
+        };
+    try (var reader =
+        new ArchiveReader(
+            () -> StoredFile.listFiles(archive), directory.getLog()::getEpochHistory)) {
+      if (isHeadCached) {
+        assertThat(reader.hasFirstSegment()).isTrue();
+      }
+      isFailing.set(true);
+      if (!isHeadCached) {
+        assertThatThrownBy(reader::hasFirstSegment).hasMessageContaining(firstName);
+      }
+      assertThatThrownBy(() -> reader.readBlock(1)).hasMessageContaining(firstName);
+      assertThatThrownBy(() -> reader.readBlockOfStep(1)).hasMessageContaining(firstName);
+      assertThat(reader.readBlock(countArchived(0))).isNotNull();
+
+      isFailing.set(false);
+      assertThat(reader.readBlock(1)).isNotNull();
+    }
   }
 
   /** Returns the archived files of a log with one epoch and one step for each generation. */
@@ -539,6 +573,16 @@ final class LogArchiveTest {
     directory.getLog().getMaintenance().completeCleanup();
 
     assertThat(readPositions(disk)).isEqualTo(expected);
+  }
+
+  @Test
+  void inspectionNamesTheStepsThatAnEmptyArchiveLacks() {
+    emptyArchive();
+
+    assertThat(DirectoryInspection.inspect(disk).notes())
+        .contains(
+            "steps 1 to %d are not in the archive"
+                .formatted(chain.getBlock(countArchived(0)).getLastStep()));
   }
 
   private void emptyArchive() {

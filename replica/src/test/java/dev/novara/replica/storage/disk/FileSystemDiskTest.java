@@ -181,6 +181,38 @@ class FileSystemDiskTest {
     assertThat(path.resolve("file")).hasContent("first");
   }
 
+  @Test
+  void danglingArchiveLinkIsAnError() throws IOException {
+    var disk = new FileSystemDisk(path);
+    assertThat(disk.openArchive()).isNull();
+    Files.createSymbolicLink(path.resolve("archive"), path.resolve("unmounted/archive"));
+
+    assertThatThrownBy(disk::openArchive).isInstanceOf(DiskFailureException.class);
+  }
+
+  @Test
+  void emptyMountPointIsAnErrorForReadersAndWriters(
+      @TempDir(factory = SharedMemory.class) Path volume) throws IOException {
+    Path archive = Files.createSymbolicLink(path.resolve("archive"), volume);
+    var disk = new FileSystemDisk(path);
+    Files.writeString(path.resolve("file"), "first");
+    disk.archive("file");
+    Files.delete(volume.resolve("file-a7937b64b8caa58f"));
+    assertThat(disk.openArchive().listFiles()).isEmpty();
+
+    Files.delete(archive);
+    Files.createDirectory(archive);
+    Files.writeString(path.resolve("file"), "second");
+    assertThatThrownBy(disk::openArchive).hasMessageContaining("mount");
+    assertThatThrownBy(() -> disk.archive("file")).isInstanceOf(ArchiveFailureException.class);
+    assertThat(archive).isEmptyDirectory();
+
+    Files.delete(archive);
+    assertThat(disk.openArchive()).isNull();
+    disk.archive("file");
+    assertThat(disk.openArchive().listFiles()).containsExactly("file-16367aacb67a4a01");
+  }
+
   static final class SharedMemory implements TempDirFactory {
     @Override
     public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context)
