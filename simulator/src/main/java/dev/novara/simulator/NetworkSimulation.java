@@ -70,12 +70,13 @@ final class NetworkSimulation {
       cluster.runFor(RemoteTrading.TIMEOUT_NANOS / 4);
       remote.disconnectFirm(this::failAtRandom);
       remote.drain();
-      new FinalCheck(cluster).run(remote::drain);
+      new FinalCheck(cluster).run();
+      remote.drain();
     } finally {
       // A broken promise explains a lack of progress better than the timeout does.
       remote.checkLog();
     }
-    remote.firms.forEach(firm -> firm.getHistory().checkDrained(environment.coverage()));
+    remote.firms.forEach(firm -> firm.getHistory().addCoverage(environment.coverage()));
   }
 
   private void failAtRandom() {

@@ -208,12 +208,12 @@ final class RemoteHistory {
     return cancelCount;
   }
 
-  /** Call it when the log has stopped growing. */
-  void checkDrained(Coverage coverage) {
-    if (hasOpenResults() || !getLoggedEvents(finalStep, Long.MAX_VALUE).isEmpty()) {
-      throw new Violation(
-          Kind.OUTCOME, "firm " + firm + " lacks results or events after step " + finalStep);
-    }
+  /** Returns whether the firm has no open result, and all its events of the final log. */
+  boolean isDrained() {
+    return !hasOpenResults() && getLoggedEvents(finalStep, Long.MAX_VALUE).isEmpty();
+  }
+
+  void addCoverage(Coverage coverage) {
     coverage.add(Coverage.Event.DISCONNECT_CANCELS, checkLog());
     coverage.add(Coverage.Event.FINAL_RESULTS, finalCount);
     coverage.add(Coverage.Event.BUSY_RESPONSES, busyCount);

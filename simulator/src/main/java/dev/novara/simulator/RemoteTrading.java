@@ -70,13 +70,12 @@ final class RemoteTrading {
                 .allMatch(index -> firms.get(index).getHistory().getFinalCount() > counts[index]));
   }
 
-  /** Stops the firms' requests, and waits until each is bound and has no open result. */
+  /** Stops the firms' requests, and waits until each is bound and has all its outcomes. */
   void drain() {
     firms.forEach(firm -> firm.setOffering(false));
     cluster.waitUntil(
-        "the remote firms have no open result",
-        () ->
-            firms.stream().allMatch(firm -> firm.isBound() && !firm.getHistory().hasOpenResults()));
+        "the remote firms have all their results and events",
+        () -> firms.stream().allMatch(firm -> firm.isBound() && firm.getHistory().isDrained()));
   }
 
   /** Checks each firm's history, and returns the count of cancels on disconnect. */

@@ -5,8 +5,10 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -42,6 +44,11 @@ public final class SimulateCommand implements ExtensionCommand {
   @Option(names = "--trace", description = "Print the faults and state changes of one seed.")
   private boolean isTracing;
 
+  @Option(
+      names = "--network",
+      description = "Add network lanes, gateways, remote firms and their faults.")
+  private boolean hasNetworkLanes;
+
   @Override
   public Integer call() {
     Ranges.checkMinimum("--runs", runCount, 1);
@@ -56,7 +63,7 @@ public final class SimulateCommand implements ExtensionCommand {
 
   private int traceSeed(PrintWriter output) {
     try {
-      printCoverage(Simulation.runSeed(firstSeed, output::println), output);
+      printCoverage(runSeed(firstSeed, output::println), output);
       return 0;
     } catch (Violation violation) {
       output.print("seed " + firstSeed + " failed: ");
@@ -68,7 +75,8 @@ public final class SimulateCommand implements ExtensionCommand {
 
   private int runSeeds(PrintWriter output) {
     Simulation.Report report =
-        Simulation.runSeeds(firstSeed, runCount, maxFailureCount, this::printProgress);
+        Simulation.runSeeds(
+            seed -> runSeed(seed, null), firstSeed, runCount, maxFailureCount, this::printProgress);
     if (report.violations().isEmpty()) {
       printCoverage(report.coverage(), output);
       output.println(report.runCount() + " seeds passed, from seed " + firstSeed);
@@ -80,9 +88,18 @@ public final class SimulateCommand implements ExtensionCommand {
             (seed, violation) ->
                 output.println("seed " + seed + " failed: " + violation.getMessage()));
     output.printf(
-        "%d of %d seeds failed. Repeat one with: novara simulate --seed %d --trace%n",
-        report.violations().size(), report.runCount(), report.violations().firstKey());
+        "%d of %d seeds failed. Repeat one with: novara simulate --seed %d --trace%s%n",
+        report.violations().size(),
+        report.runCount(),
+        report.violations().firstKey(),
+        hasNetworkLanes ? " --network" : "");
     return 1;
+  }
+
+  private Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    return hasNetworkLanes
+        ? NetworkSimulation.runSeed(seed, traceSink)
+        : Simulation.runSeed(seed, traceSink);
   }
 
   private void printProgress(long finishedCount) {

@@ -145,6 +145,17 @@ enum PlantedBug {
       "sequencer.control.OperatorRequests",
       "addRequest",
       replaceCall("get", code -> code.pop2().aconst_null())),
+  BIND_WITH_OLD_CHALLENGE(
+      "sequencer.ingress.SessionBinder",
+      "isChallengeAnswered",
+      replaceField("challenge", code -> code.pop().lload(2))),
+  REQUEST_WITH_OLD_TOKEN(
+      "sequencer.ingress.IngressAgent$LinkHandler", "isCurrentToken", replaceResult(1)),
+  BOUND_BEFORE_FENCE_IS_FINAL("sequencer.ingress.Fence", "isFinal", replaceResult(1)),
+  NO_EVENTS_OF_THE_BIND(
+      "sequencer.ingress.EventForwarder",
+      "resendEvents",
+      replaceCall("tryForwardEntry", code -> code.pop().pop2().pop2().iconst_1())),
   FINAL_BY_STEP_ALONE(
       "client.events.FinalityView",
       "getOutcome",

@@ -7,8 +7,10 @@ import dev.novara.simulator.Violation.Kind;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,6 +47,50 @@ class PlantedBugTest {
                                   .matcher(violation.getMessage())
                                   .lookingAt()));
     }
+  }
+
+  /** As {@link SeedSearch} for clusters with network lanes, until a message matches a pattern. */
+  public static final class NetworkSeedSearch implements Predicate<String> {
+    @Override
+    public boolean test(String pattern) {
+      return LongStream.rangeClosed(1, 400).parallel().anyMatch(seed -> isViolated(seed, pattern));
+    }
+
+    private static boolean isViolated(long seed, String pattern) {
+      try {
+        NetworkSimulation.runSeed(seed, null);
+        return false;
+      } catch (Violation violation) {
+        return Pattern.compile(pattern).matcher(violation.getMessage()).lookingAt();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REQUEST_WITH_OLD_TOKEN, BUSY_APPLIED",
+    "BOUND_BEFORE_FENCE_IS_FINAL, FINAL_CHANGED",
+    "NO_EVENTS_OF_THE_BIND, DIVERGENCE: the final events",
+    "ORDERS_WITHOUT_REGISTRATION, DISCONNECT: the registration of its session",
+    "EARLY_CANCEL_ON_DISCONNECT, DISCONNECT: the orders of a remote firm"
+  })
+  @SuppressWarnings("unchecked")
+  void networkSeedsFindTheBug(PlantedBug bug, String pattern) throws Exception {
+    PlantedBugLoader.enableBug(bug);
+    var search = (Predicate<String>) createInLoader(NetworkSeedSearch.class.getName());
+    assertThat(search.test(pattern)).isTrue();
+  }
+
+  @Test
+  void networkScenarioFindsABindWithAnOldChallenge() throws Exception {
+    PlantedBugLoader.enableBug(PlantedBug.BIND_WITH_OLD_CHALLENGE);
+    Object test = createInLoader(NetworkScenarioTest.class.getName());
+    var method =
+        test.getClass().getDeclaredMethod("bindInAPausedGatewayDoesNotReplaceALaterClient");
+    method.setAccessible(true);
+    assertThatThrownBy(() -> method.invoke(test))
+        .cause()
+        .hasMessageStartingWith(Kind.DISCONNECT + ": ");
   }
 
   @ParameterizedTest

@@ -191,7 +191,8 @@ public final class LaneCommand {
   }
 
   private static boolean isGatewayLane(ClusterConfig config, int lane) {
-    return config.gateways().stream().anyMatch(gateway -> gateway.lanes().contains(lane));
+    return config.isNetworkLane(lane)
+        || config.gateways().stream().anyMatch(gateway -> gateway.lanes().contains(lane));
   }
 
   private static void checkNoRevocationIsPending(ClusterConfig config, int lane) {

@@ -60,11 +60,12 @@ public final class StatusReader implements AutoCloseable {
             .toList();
     ClusterObserver.View view =
         ClusterObserver.readView(
-            ConsensusSettings.from(config),
-            network,
-            SystemNanoClock.INSTANCE,
-            answeringIndexes,
-            timeout);
+                ConsensusSettings.from(config),
+                network,
+                SystemNanoClock.INSTANCE,
+                answeringIndexes,
+                timeout)
+            .withoutClients(config.getNetworkLaneMask());
     long finalStep =
         StatusEvaluator.getFinalStep(
             Members.listByRole(config, Role.REPLICA).stream()

@@ -11,6 +11,7 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.ingress.IngressShards;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,42 @@ class ClusterFileTest {
     assertThatThrownBy(
             () -> readVariant(text -> text.replace("feed_port =", entry.formatted(2048))))
         .hasMessageContaining("write_unit_kib must be from 16 to 1024");
+  }
+
+  @Test
+  void everyGatewayServesTheNetworkLanes() throws IOException {
+    String first =
+        """
+        [[gateway]]
+        host = "192.0.2.1"
+        port = 7410
+        directory = "gateway"
+        network_lanes = [46, 47]
+        binary_port = 7411
+        ingress_ports = [7412, 7413]
+        """;
+    String second = first.replace("192.0.2.1", "192.0.2.2");
+    var shards = IngressShards.from(readVariant(text -> text + first + second));
+    assertThat(IntStream.of(45, 46, 47, 49 + 47).map(shards::findShard))
+        .containsExactly(IngressShards.NO_SHARD, 0, 1, 1);
+
+    Map.of(
+            second.replace("binary_port = 7411", ""),
+            "gateway[1].binary_port and ingress_ports are required",
+            second.replace(", 7413", ""),
+            "gateway[1].ingress_ports must be as long as",
+            second.replace("7413", "7411"),
+            "both name 192.0.2.2:7411",
+            second.replace("46", "49"),
+            "each entry of network_lanes must be from 0 to 48",
+            second + "lanes = [46]\n",
+            "a gateway with lanes needs a lane_directory",
+            second + "lanes = [46]\nlane_directory = \"/run/novara/lanes\"\n",
+            "gateway[1].lanes and network_lanes both name lane 46")
+        .forEach(
+            (table, message) ->
+                assertThatThrownBy(() -> readVariant(text -> text + first + table))
+                    .hasMessageContaining(message));
   }
 
   @Test

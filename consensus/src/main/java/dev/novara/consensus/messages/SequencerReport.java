@@ -140,8 +140,12 @@ public final class SequencerReport {
     networkLaneMask = laneMask;
   }
 
+  public long getLocalClientLaneMask() {
+    return clientLaneMask & ~networkLaneMask;
+  }
+
   private boolean hasLocalClient() {
-    return (clientLaneMask & ~networkLaneMask) != 0;
+    return getLocalClientLaneMask() != 0;
   }
 
   /**

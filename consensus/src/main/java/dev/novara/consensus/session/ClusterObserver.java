@@ -41,7 +41,26 @@ public final class ClusterObserver implements Network.Handler {
    * @param reports by sequencer index; a sequencer that is not present has none
    */
   public record View(
-      int answerCount, Map<Integer, ReplicaFault> faults, Map<Integer, Report> reports) {}
+      int answerCount, Map<Integer, ReplicaFault> faults, Map<Integer, Report> reports) {
+    /** Returns this view without clients on the lanes of {@code laneMask}. */
+    public View withoutClients(long laneMask) {
+      Map<Integer, Report> newReports = new TreeMap<>(reports);
+      newReports.replaceAll(
+          (_, report) ->
+              new Report(
+                  report.state,
+                  report.stall,
+                  report.epoch,
+                  report.appliedStep,
+                  report.lastStep,
+                  report.finalStep,
+                  report.laneDirectoryId,
+                  report.clientLaneMask & ~laneMask,
+                  report.senderLaneMask,
+                  report.syncedCount));
+      return new View(answerCount, faults, newReports);
+    }
+  }
 
   /** A copy of a {@link SequencerReport}. */
   public record Report(

@@ -45,6 +45,28 @@ class KeyDirectoryTest {
   }
 
   @Test
+  void addsOnlyTheMissingKeysOfGateways(@TempDir Path keyDirectory) throws IOException {
+    KeyDirectory oldKeys = KeyDirectory.create(keyDirectory, 1, 1);
+    assertThatThrownBy(() -> oldKeys.checkHasGatewayKeys(1))
+        .hasMessageContaining("key add-gateways");
+    oldKeys.addGatewayKeys(1);
+    String firstKey = Files.readString(oldKeys.getKeyPath(Principal.ofGateway(0)));
+    Files.writeString(
+        oldKeys.getKeyPath(Principal.ofGateway(1)), "the residue of a killed command");
+
+    assertThat(oldKeys.addGatewayKeys(2)).containsExactly(Principal.ofGateway(1));
+
+    KeyDirectory newKeys = KeyDirectory.open(keyDirectory);
+    newKeys.checkHasGatewayKeys(2);
+    assertThat(newKeys.getKeyPath(Principal.ofGateway(0))).hasContent(firstKey);
+    assertThat(
+            newKeys.loadCredentials(Principal.ofGateway(1)).getPairKey(Principal.ofSequencer(0), 0))
+        .isEqualTo(
+            newKeys.loadCredentials(Principal.ofSequencer(0)).getPairKey(Principal.ofGateway(1), 0))
+        .isNotNull();
+  }
+
+  @Test
   void keysArePrivateAndNeverOverwritten() throws IOException {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
         .isEqualTo("rwx------");

@@ -275,7 +275,7 @@ public final class IngressAgent implements Agent {
       }
     }
 
-    private static boolean isCurrentToken(FirmSession session, GatewayLink link, long token) {
+    private boolean isCurrentToken(FirmSession session, GatewayLink link, long token) {
       return session.token == token && link.equals(session.link);
     }
 

@@ -120,13 +120,16 @@ final class SessionBinder {
     return !bindingSessions.isEmpty();
   }
 
-  /** Advances the open binds, and returns the count that changed their state. */
+  /**
+   * Advances the open binds, and returns the count that changed their state. Call it only while no
+   * request is in a lane, so that none follows its fence.
+   */
   int advanceBinds(long finalStep, EventResender resender) {
     int workCount = 0;
     for (int index = bindingSessions.size() - 1; index >= 0; index--) {
       FirmSession session = bindingSessions.get(index);
       boolean isLastFenceFinal = session.fence == null || session.fence.isFinal(finalStep);
-      if (session.state == State.DRAINING && isLastFenceFinal && isDrained(session)) {
+      if (session.state == State.DRAINING && isLastFenceFinal) {
         session.state = State.FENCING;
         session.fence = new Fence(epoch, session.firm, session.timeoutNanos);
         fences.add(session.fence);
@@ -191,10 +194,6 @@ final class SessionBinder {
     return token != 0
         && token == session.challenge
         && nowNanos - session.challengeNanos <= timing.getChallengeTimeoutNanos();
-  }
-
-  private static boolean isDrained(FirmSession session) {
-    return session.laneCount == 0;
   }
 
   /** The firm has no request between its fence and {@code finalStep}, which is as good a fence. */

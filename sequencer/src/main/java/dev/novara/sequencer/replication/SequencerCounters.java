@@ -108,12 +108,12 @@ final class SequencerCounters {
     standbyLag.setRelease(isActive ? 0 : Math.max(0, log.getFinalStep() - appliedStep));
     SequencerReport report = proposer.getOwnReport();
     standbyReady.setRelease(report.getState() == SequencerState.READY ? 1 : 0);
-    clientLanes.setRelease(Long.bitCount(report.getClientLaneMask()));
+    clientLanes.setRelease(Long.bitCount(report.getLocalClientLaneMask()));
     laneDirectoryId.setRelease(report.getLaneDirectoryId());
     for (int lane = 0; lane < laneClientStates.length; lane++) {
       laneClientStates[lane].setRelease(
           SequencerReport.getClientState(
-              report.getClientLaneMask(), report.getSenderLaneMask(), lane));
+              report.getLocalClientLaneMask(), report.getSenderLaneMask(), lane));
     }
     stall.setRelease(report.getStall().value());
     elections.setRelease(proposer.getElectionCount());
