@@ -34,7 +34,9 @@ import dev.novara.cli.trading.OrdersCommand;
 import dev.novara.cluster.command.ExtensionCommand;
 import dev.novara.cluster.command.ReplicaCommand;
 import dev.novara.cluster.command.SequencerCommand;
+import dev.novara.cluster.command.ServeCommand;
 import dev.novara.cluster.config.UserPaths;
+import dev.novara.platform.log.StandardError;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
@@ -112,7 +114,11 @@ public final class Main {
   public static void main(String[] arguments) {
     System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     System.setProperty("java.util.logging.manager", PersistentLogManager.class.getName());
-    int exitCode = createCommandLine(selectCommands(arguments)).execute(arguments);
+    List<Class<?>> commands = selectCommands(arguments);
+    if (commands.stream().allMatch(Main::isServer)) {
+      StandardError.installAsyncStream();
+    }
+    int exitCode = createCommandLine(commands).execute(arguments);
     // A PrintStream reports a full disk or a closed pipe only as an error flag.
     if (exitCode != EXIT_USER_ERROR && System.out.checkError()) {
       if (!isOutputAPipe()) {
@@ -120,7 +126,12 @@ public final class Main {
       }
       exitCode = EXIT_USER_ERROR;
     }
+    StandardError.drainBeforeExit();
     System.exit(exitCode);
+  }
+
+  private static boolean isServer(Class<?> command) {
+    return ServeCommand.class.isAssignableFrom(command) || command == MetricsCommand.class;
   }
 
   /** A write to a pipe fails only if its reader has ended, as {@code head} does on purpose. */

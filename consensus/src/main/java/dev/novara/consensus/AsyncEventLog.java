@@ -8,8 +8,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats and writes messages on its own thread, so that a blocked standard error or a first use of
- * the formatter cannot delay a failover. It drops messages while its queue is full.
+ * Formats and writes messages on its own thread, so that a first use of the formatter cannot delay
+ * a failover. It drops messages while its queue is full.
  */
 public final class AsyncEventLog implements EventLog, AutoCloseable {
   private static final int QUEUE_CAPACITY = 1024;

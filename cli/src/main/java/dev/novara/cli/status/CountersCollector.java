@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,17 +22,24 @@ public final class CountersCollector implements MultiCollector {
 
   private final ClusterConfig config;
   private final boolean exposesLanes;
+  private final LocalMemberCache memberCache;
 
   public CountersCollector(ClusterConfig config, boolean exposesLanes) {
     this.exposesLanes = exposesLanes;
     this.config = config;
+    memberCache =
+        new LocalMemberCache(
+            Members.listAll(config),
+            member -> ProcessObservation.isLocal(config, member),
+            task -> Thread.ofPlatform().name("host-lookup").daemon().start(task));
   }
 
   @Override
   public MetricSnapshots collect() {
     Map<String, MetricFamily> familiesByName = new TreeMap<>();
+    List<Member> localMembers = memberCache.getLocalMembers();
     for (Member member : Members.listAll(config)) {
-      ProcessObservation process = ProcessObservation.read(config, member);
+      ProcessObservation process = ProcessObservation.read(config, member, localMembers::contains);
       if (process.state() == ProcessState.REMOTE) {
         continue;
       }

@@ -10,6 +10,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,19 +41,21 @@ public final class MetricsCommand implements Callable<Integer> {
     Members.leavePinnedCpus(config);
     var registry = new PrometheusRegistry();
     registry.register(new CountersCollector(config, exposesLanes));
-    HTTPServer server = startServer(registry);
+    HTTPServer server = startServer(registry, host, port);
     ShutdownSignal.registerStopAction(server::close);
     System.out.println("Serving http://" + host + ":" + server.getPort() + "/metrics");
     ShutdownSignal.waitForExit();
     return 0;
   }
 
-  private HTTPServer startServer(PrometheusRegistry registry) {
+  static HTTPServer startServer(PrometheusRegistry registry, String host, int port) {
     try {
       return HTTPServer.builder()
           .inetAddress(InetAddress.getByName(host))
           .port(port)
           .registry(registry)
+          // A request occupies its thread while it is read, so slow clients would exhaust a pool.
+          .executorService(Executors.newVirtualThreadPerTaskExecutor())
           .buildAndStart();
     } catch (IOException | IllegalArgumentException exception) {
       throw new NovaraException(

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * The state and counters of one process at one moment.
@@ -27,6 +28,11 @@ public record ProcessObservation(
     Member member, String host, ProcessState state, Map<String, Long> counters) {
 
   public static ProcessObservation read(ClusterConfig config, Member member) {
+    return read(config, member, other -> isLocal(config, other));
+  }
+
+  /** Looks up no host name. {@code isLocal} tells whether a member belongs to this host. */
+  static ProcessObservation read(ClusterConfig config, Member member, Predicate<Member> isLocal) {
     Path path = config.getCountersPath(member.getName());
     String host = Members.getHost(config, member);
     if (Files.exists(path)) {
@@ -43,14 +49,11 @@ public record ProcessObservation(
           "cannot access " + path + "; run this command as the cluster's user");
     }
     return new ProcessObservation(
-        member,
-        host,
-        isLocal(config, member) ? ProcessState.STOPPED : ProcessState.REMOTE,
-        Map.of());
+        member, host, isLocal.test(member) ? ProcessState.STOPPED : ProcessState.REMOTE, Map.of());
   }
 
   /** A wildcard address names no host. A gateway runs on the host of a sequencer. */
-  private static boolean isLocal(ClusterConfig config, Member member) {
+  static boolean isLocal(ClusterConfig config, Member member) {
     String host = Members.getHost(config, member);
     if (!isWildcard(host)) {
       return Members.isLocalHost(host);

@@ -1,5 +1,6 @@
 package dev.novara.cluster.command;
 
+import dev.novara.platform.log.StandardError;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,6 +32,7 @@ public final class ShutdownSignal {
     Runnable hook =
         () -> {
           (waitsForStart ? stopAction.join() : stopAction.getNow(() -> {})).run();
+          StandardError.drainBeforeExit();
           if (!hasFailed.get()) {
             Runtime.getRuntime().halt(0);
           }

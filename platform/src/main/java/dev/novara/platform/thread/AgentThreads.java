@@ -1,5 +1,6 @@
 package dev.novara.platform.thread;
 
+import dev.novara.platform.log.StandardError;
 import dev.novara.protocol.NovaraException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -81,6 +82,7 @@ public final class AgentThreads implements AutoCloseable {
             .log(Level.ERROR, "thread " + thread.getName() + " failed", failure);
         System.err.println("novara: thread " + thread.getName() + " failed: " + failure);
       }
+      StandardError.drainBeforeExit();
     } finally {
       Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
     }

@@ -2,6 +2,7 @@ package dev.novara.sequencer.lanefile;
 
 import dev.novara.platform.file.BusErrors;
 import dev.novara.platform.file.ModificationWatcher;
+import dev.novara.platform.log.StandardError;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2IntHashMap;
@@ -111,6 +112,7 @@ final class LaneFileMonitor implements Agent {
     if (unexplainedSignalTick != NO_TICK && tick - unexplainedSignalTick >= GRACE_TICKS) {
       System.err.println(
           "novara: SIGBUS, and no lane file is damaged; check the other mapped files");
+      StandardError.drainBeforeExit();
       BusErrors.terminateProcess();
     }
   }
