@@ -38,11 +38,15 @@ public record ProcessObservation(
     if (Files.exists(path)) {
       Counters.Snapshot snapshot = Counters.read(path);
       Optional<ProcessStat> stat = snapshot.findProcess();
-      if (stat.isPresent()) {
+      if (stat.isPresent()
+          || snapshot.heartbeat().isRunningInOtherNamespace(System.currentTimeMillis())) {
         ProcessState state =
             snapshot.getValue(Counters.READY) == 1 ? ProcessState.RUNNING : ProcessState.STARTING;
         return new ProcessObservation(
-            member, host, stat.get().isPaused() ? ProcessState.PAUSED : state, snapshot.values());
+            member,
+            host,
+            stat.filter(ProcessStat::isPaused).isPresent() ? ProcessState.PAUSED : state,
+            snapshot.values());
       }
     } else if (!Files.notExists(path)) {
       throw new NovaraException(

@@ -34,6 +34,7 @@ import org.agrona.concurrent.status.CountersReader;
  *   8  format version
  *  16  process id
  *  24  process start time, in clock ticks since boot
+ *  32  the {@link ProcessHeartbeat}, or zeroes up to release 0.5.0
  * 128  Agrona counter values, then Agrona counter metadata
  * </pre>
  */
@@ -46,6 +47,7 @@ public final class Counters {
   private static final int VERSION_OFFSET = 8;
   private static final int PROCESS_ID_OFFSET = 16;
   private static final int START_TICKS_OFFSET = 24;
+  private static final int HEARTBEAT_OFFSET = 32;
   private static final int CAPACITY = 1024;
   private static final int VALUES_OFFSET = 128;
   private static final int VALUES_BYTES = CAPACITY * CountersReader.COUNTER_LENGTH;
@@ -57,7 +59,8 @@ public final class Counters {
   private final Function<String, AtomicCounter> allocator;
 
   /** The content of a counters file. It outlives its process. */
-  public record Snapshot(long processId, long startTicks, Map<String, Long> values) {
+  public record Snapshot(
+      long processId, long startTicks, ProcessHeartbeat heartbeat, Map<String, Long> values) {
     /** Returns the process that created the file, unless it has exited. */
     public Optional<ProcessStat> findProcess() {
       return ProcessStat.read(processId).filter(stat -> stat.startTicks() == startTicks);
@@ -99,6 +102,7 @@ public final class Counters {
     }
     MappedFile file = MappedFile.open(path, true);
     initializer.accept(file);
+    ProcessHeartbeat.startWriter(file.getSegment().asSlice(HEARTBEAT_OFFSET));
     return new Counters(new CountersManager(wrapMetadata(file), wrapValues(file))::newCounter);
   }
 
@@ -129,7 +133,11 @@ public final class Counters {
       Map<String, Long> values = new LinkedHashMap<>();
       new CountersReader(wrapMetadata(file), wrapValues(file))
           .forEach((long value, int _, String name) -> values.put(name, value));
-      return new Snapshot(processId, startTicks, values);
+      return new Snapshot(
+          processId,
+          startTicks,
+          ProcessHeartbeat.readFrom(segment.asSlice(HEARTBEAT_OFFSET)),
+          values);
     }
   }
 

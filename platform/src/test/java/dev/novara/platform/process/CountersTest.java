@@ -30,8 +30,24 @@ class CountersTest {
         .containsExactly(entry("busy_total{lane=\"3\",cause=\"overload\"}", 42L));
     assertThat(snapshot.findProcess()).isPresent();
     var earlierProcess =
-        new Counters.Snapshot(snapshot.processId(), snapshot.startTicks() - 1, snapshot.values());
+        new Counters.Snapshot(
+            snapshot.processId(),
+            snapshot.startTicks() - 1,
+            snapshot.heartbeat(),
+            snapshot.values());
     assertThat(earlierProcess.findProcess()).isEmpty();
+  }
+
+  @Test
+  void heartbeatShowsAProcessOfAnotherNamespaceUntilItsTimeout() {
+    Path path = directory.resolve("guard0.counters");
+    Counters.create(path);
+    ProcessHeartbeat local = Counters.read(path).heartbeat();
+    var foreign = new ProcessHeartbeat(local.namespaceId() + 1, local.timeMillis());
+
+    assertThat(local.isRunningInOtherNamespace(local.timeMillis())).isFalse();
+    assertThat(foreign.isRunningInOtherNamespace(local.timeMillis() + 1_000)).isTrue();
+    assertThat(foreign.isRunningInOtherNamespace(local.timeMillis() + 1_001)).isFalse();
   }
 
   @Test
