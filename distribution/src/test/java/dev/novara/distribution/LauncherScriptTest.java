@@ -152,6 +152,41 @@ class LauncherScriptTest {
     assertThat(directory.resolve("trainings.txt")).content().hasLineCount(2);
   }
 
+  @Test
+  void theCacheIsTrainedAndUsedWithOneSortedClassPath() throws IOException {
+    Files.delete(installationDirectory.resolve("pom.xml"));
+    for (String name :
+        List.of(
+            "lib/b.jar",
+            "lib/a.jar",
+            "lib/C.jar",
+            "conf/jvm/common.options",
+            "conf/jvm/sequencer.options",
+            "../jdk/lib/modules")) {
+      writeFile(installationDirectory.resolve(name), "");
+    }
+    writeFile(
+        directory.resolve("jdk/bin/java"),
+        """
+        #!/bin/sh
+        for option; do
+          case $option in
+            -XX:AOTCacheOutput=*) echo intact >"${option#*=}" ;;
+            -Dnovara.server.class.path=*) echo "${option#*=}" >>class-paths.txt ;;
+          esac
+          [ "$previous" != -cp ] || echo "$option" >>class-paths.txt
+          previous=$option
+        done
+        """);
+
+    runScript("sequencer").assertSuccess();
+
+    assertThat(Files.readAllLines(directory.resolve("class-paths.txt")))
+        .hasSize(3)
+        .containsOnly(
+            "%1$s/lib/C.jar:%1$s/lib/a.jar:%1$s/lib/b.jar".formatted(installationDirectory));
+  }
+
   /** The JVM takes the encoding of paths from the locale. */
   @Test
   void runsJavaInAUtf8LocaleWhateverTheCallerHas() throws IOException {

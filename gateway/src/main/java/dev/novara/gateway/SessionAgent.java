@@ -2,6 +2,7 @@ package dev.novara.gateway;
 
 import dev.novara.client.ResumePoint;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.gateway.lane.LaneAgent;
 import dev.novara.gateway.lane.LaneHistory;
 import dev.novara.gateway.lane.LaneLink;
@@ -79,6 +80,7 @@ public final class SessionAgent implements Agent {
   private final LaneAgent lanes;
   private final UnheldLanes unheldLanes;
   private final NanoClock sessionClock;
+  private final AtomicCounter cycleCount;
   private final AtomicCounter connectionCount;
   private final AtomicCounter messageCount;
   private final AtomicCounter failureCount;
@@ -193,6 +195,7 @@ public final class SessionAgent implements Agent {
     this.lanes = lanes;
     unheldLanes = new UnheldLanes(config, gateway, store, tasks::add);
     instrument = new Instrument(gateway.symbol(), gateway.currency(), gateway.tickSize());
+    cycleCount = counters.getCounter(CounterNames.GATEWAY_CYCLES);
     connectionCount = counters.getCounter("fix_sessions");
     messageCount = counters.getCounter("fix_received_messages_total");
     failureCount = counters.getCounter("fix_busy_requests_total");
@@ -466,6 +469,7 @@ public final class SessionAgent implements Agent {
     hasWork = false;
     if (!store.isCommitting()) {
       lanes.recordSessionCycle();
+      cycleCount.incrementRelease();
       startCommit();
       hasWork = hasMoreOutput || inputCount > 0 || !backlog.isEmpty();
     }

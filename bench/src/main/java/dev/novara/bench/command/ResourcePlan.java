@@ -7,6 +7,7 @@ import dev.novara.bench.workload.Workload;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.MappedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +61,7 @@ record ResourcePlan(
     long availableBytes = ProcessProbe.readAvailableBytes();
     checkSpace("memory", neededBytes, availableBytes);
 
-    long sharedBytes = Files.getFileStore(SHARED_MEMORY_DIRECTORY).getUsableSpace();
+    long sharedBytes = MappedFile.getAvailableBytes(SHARED_MEMORY_DIRECTORY);
     checkSpace(
         "space in " + SHARED_MEMORY_DIRECTORY,
         32 * MIN_LANE_WORDS * Long.BYTES * workload.getActiveLaneCount(),
@@ -111,7 +112,7 @@ record ResourcePlan(
     if (!Files.isDirectory(options.parentDirectory)) {
       throw new NovaraException("--directory " + options.parentDirectory + " is not a directory");
     }
-    long freeBytes = Files.getFileStore(options.parentDirectory).getUsableSpace();
+    long freeBytes = MappedFile.getAvailableBytes(options.parentDirectory);
     long budgetBytes =
         options.logGigabytes != null
             ? (long) (options.logGigabytes * 1e9)

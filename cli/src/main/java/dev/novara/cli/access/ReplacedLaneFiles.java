@@ -75,6 +75,12 @@ final class ReplacedLaneFiles {
       return false;
     }
     Counters.Snapshot counters = Counters.read(countersPath);
+    if (counters.heartbeat().isRunningInOtherNamespace(System.currentTimeMillis())) {
+      throw new NovaraException(
+          "the process of "
+              + countersPath
+              + " is in another PID namespace; run this command there");
+    }
     try {
       return counters.findProcess().isPresent()
           && hasReplacedFile(readMappings(counters.processId()), lane);

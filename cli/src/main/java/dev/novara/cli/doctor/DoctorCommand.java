@@ -4,8 +4,8 @@ import dev.novara.cluster.command.JsonOutput;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.InterruptCpus;
 import dev.novara.cluster.launch.LocalClusterOptions;
-import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.platform.thread.CpuList;
+import dev.novara.platform.thread.HostCpus;
 import dev.novara.protocol.Ranges;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,7 +55,8 @@ public final class DoctorCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Ranges.checkRange("--duration-ms", durationMillis, 1, MAX_DURATION_MILLIS);
     Duration duration = Duration.ofMillis(durationMillis);
-    List<Integer> allowedCpus = cpuList == null ? findUsableCpus() : CpuList.parse(cpuList);
+    List<Integer> allowedCpus =
+        cpuList == null ? HostCpus.LOCAL.findPinnableCpus() : CpuList.parse(cpuList);
     CpuLayout hostLayout =
         CpuLayout.chooseForSequencerHost(allowedCpus).moveRespondersOff(InterruptCpus.findCpus());
     List<Integer> responderCpus = selectResponderCpus(hostLayout, allowedCpus);
@@ -93,15 +93,6 @@ public final class DoctorCommand implements Callable<Integer> {
       report.print(System.out);
     }
     return 0;
-  }
-
-  /**
-   * Isolated CPUs are missing from a process's default affinity, but a thread may be pinned there.
-   */
-  private static List<Integer> findUsableCpus() {
-    var cpus = new TreeSet<>(CpuAffinity.getAllowedCpus());
-    cpus.addAll(HOST_SETTINGS.getIsolatedCpus());
-    return List.copyOf(cpus);
   }
 
   /** Returns the CPUs of the first round thread and the guards, or the last two on a small host. */

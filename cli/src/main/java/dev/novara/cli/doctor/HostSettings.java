@@ -1,11 +1,13 @@
 package dev.novara.cli.doctor;
 
 import dev.novara.platform.thread.CpuList;
+import dev.novara.platform.thread.HostCpus;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** Compares the kernel's settings with those that a production sequencer host needs. */
 public final class HostSettings {
@@ -20,10 +22,6 @@ public final class HostSettings {
   /** Reads the settings from {@code proc} and {@code sys} below {@code root}. */
   public HostSettings(Path root) {
     this.root = root;
-  }
-
-  public List<Integer> getIsolatedCpus() {
-    return readCpuList("isolated");
   }
 
   /** {@code pinnedCpus} must be free of other work. The list is not empty. */
@@ -74,20 +72,25 @@ public final class HostSettings {
             "proc/sys/kernel/numa_balancing",
             List.of("0", UNAVAILABLE),
             "run sysctl kernel.numa_balancing=0"),
-        checkSwap());
+        checkSwap(),
+        checkQuota());
   }
 
   private Check checkCpuList(
       String name, String fileName, List<Integer> pinnedCpus, String remedy) {
-    List<Integer> cpus = readCpuList(fileName);
+    List<Integer> cpus = new HostCpus(root).readCpuList(fileName);
     return new Check(
         name, cpus.containsAll(pinnedCpus), cpus.isEmpty() ? "none" : CpuList.format(cpus), remedy);
   }
 
-  /** The kernel prints an empty set as an empty line or as "(null)". */
-  private List<Integer> readCpuList(String fileName) {
-    String text = readSetting(CPU_DIRECTORY + fileName);
-    return !text.isEmpty() && Character.isDigit(text.charAt(0)) ? CpuList.parse(text) : List.of();
+  /** A process that exceeds its quota is stopped for the rest of a period, usually of 100 ms. */
+  private Check checkQuota() {
+    OptionalInt cpuCount = new HostCpus(root).readQuotaCpuCount();
+    return new Check(
+        "no CPU quota",
+        cpuCount.isEmpty(),
+        cpuCount.isEmpty() ? "none" : cpuCount.getAsInt() + " CPUs",
+        "remove the cgroup's CPU limit (CPUQuota=, --cpus), and use a cpuset instead");
   }
 
   private Check checkInterrupts(List<Integer> pinnedCpus) {

@@ -8,7 +8,7 @@ import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.InterruptCpus;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
-import dev.novara.platform.thread.CpuAffinity;
+import dev.novara.platform.thread.HostCpus;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
@@ -86,7 +86,9 @@ final class StarterCluster {
   private boolean hasNoLimits;
 
   LocalClusterOptions createOptions() {
-    return createOptions(CpuLayout.chooseForLocalCluster(), CpuLayout.MIN_LOCAL_CLUSTER_CPUS);
+    return createOptions(
+        CpuLayout.chooseForLocalCluster(HostCpus.LOCAL.findSpinnableCpus()),
+        CpuLayout.MIN_LOCAL_CLUSTER_CPUS);
   }
 
   /** Writes the file of a cluster on this host. */
@@ -103,7 +105,7 @@ final class StarterCluster {
           "--replica-hosts must name " + Limits.REPLICA_COUNT + " hosts, but is " + replicaHosts);
     }
     CpuLayout layout =
-        CpuLayout.chooseForSequencerHost(CpuAffinity.getAllowedCpus())
+        CpuLayout.chooseForSequencerHost(HostCpus.LOCAL.findSpinnableCpus())
             .moveRespondersOff(InterruptCpus.findCpus());
     LocalClusterOptions options = createOptions(layout, CpuLayout.MIN_SEQUENCER_HOST_CPUS);
     List<Integer> ports =

@@ -14,10 +14,12 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The state and counters of one process at one moment.
@@ -75,21 +77,30 @@ public record ProcessObservation(
   }
 
   /**
-   * A gateway on the wildcard address that never started has files on no host. It is stopped if all
-   * other sequencer hosts refuse a connection to its port.
+   * Sets the state of another host's gateway from a probe of its port. One on the wildcard address
+   * can be on any sequencer host, so it has the best state that a probe of those finds.
+   *
+   * @param portProbe returns REMOTE, PAUSED or STOPPED for a host and port
    */
-  ProcessObservation checkWildcardGateway(
-      ClusterConfig config, BiPredicate<String, Integer> isRefused) {
-    if (member.role() != Role.GATEWAY || state != ProcessState.REMOTE || !isWildcard(host)) {
+  ProcessObservation checkRemoteGateway(
+      ClusterConfig config, BiFunction<String, Integer, ProcessState> portProbe) {
+    if (member.role() != Role.GATEWAY || state != ProcessState.REMOTE) {
       return this;
     }
     int port = config.gateways().get(member.index()).port();
-    return config.sequencers().stream()
-            .map(ClusterConfig.Sequencer::host)
-            .distinct()
-            .allMatch(other -> Members.isLocalHost(other) || isRefused.test(other, port))
-        ? withState(ProcessState.STOPPED)
-        : this;
+    Stream<String> hosts =
+        isWildcard(host)
+            ? config.sequencers().stream()
+                .map(ClusterConfig.Sequencer::host)
+                .distinct()
+                .filter(other -> !Members.isLocalHost(other))
+            : Stream.of(host);
+    List<ProcessState> states = hosts.map(other -> portProbe.apply(other, port)).toList();
+    return withState(
+        Stream.of(ProcessState.REMOTE, ProcessState.PAUSED)
+            .filter(states::contains)
+            .findFirst()
+            .orElse(ProcessState.STOPPED));
   }
 
   /** Marks a running local sequencer or guard whose lane directory was deleted or replaced. */

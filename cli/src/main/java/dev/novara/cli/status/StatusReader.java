@@ -17,10 +17,6 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import dev.novara.sequencer.replication.ReplicationAgent;
-import java.io.IOException;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashSet;
@@ -85,7 +81,8 @@ public final class StatusReader implements AutoCloseable {
     List<ProcessObservation> processes =
         Members.listAll(config).stream()
             .map(member -> observeProcess(member, finalStep).checkLaneDirectory(config))
-            .map(process -> process.checkWildcardGateway(config, this::isRefused))
+            .map(
+                process -> process.checkRemoteGateway(config, new GatewayProbe(timeout)::probePort))
             .map(
                 process ->
                     process.member().role() == Role.REPLICA
@@ -96,7 +93,8 @@ public final class StatusReader implements AutoCloseable {
     return StatusEvaluator.evaluate(
         RelayedObservations.completeAll(
             processes, view, member -> Files.exists(config.getCountersPath(member.getName()))),
-        results);
+        results,
+        config.gateways().stream().flatMap(gateway -> gateway.lanes().stream()).toList());
   }
 
   /**
@@ -147,16 +145,6 @@ public final class StatusReader implements AutoCloseable {
     return indexes;
   }
 
-  /** Any other failure, as through a firewall that drops packets, shows nothing. */
-  private boolean isRefused(String host, int port) {
-    try (var socket = new Socket()) {
-      socket.connect(new InetSocketAddress(host, port), Math.toIntExact(timeout.toMillis()));
-      return false;
-    } catch (IOException exception) {
-      return exception instanceof ConnectException;
-    }
-  }
-
   @Override
   public void close() {
     queries.close();
@@ -164,22 +152,26 @@ public final class StatusReader implements AutoCloseable {
   }
 
   /**
-   * A frozen cgroup or a stuck thread looks like a running process, so a sequencer has to show
-   * progress: a new round cycle if it is active, and otherwise a book that has reached {@code
-   * finalStep}.
+   * A frozen cgroup or a stuck thread looks like a running process, so a process has to show
+   * progress: a new cycle if it is a gateway or the active sequencer, and for a standby a book that
+   * has reached {@code finalStep}.
    */
   private ProcessObservation observeProcess(Member member, long finalStep) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos() + config.electionTimeoutNanos();
     ProcessObservation process = ProcessObservation.read(config, member);
-    long cycleCount = process.getCounter(ReplicationAgent.ROUND_CYCLES_COUNTER);
-    while (member.role() == Role.SEQUENCER && process.state() == ProcessState.RUNNING) {
-      boolean isActive = process.getCounter(CounterNames.ACTIVE) == 1;
+    String cycleCounter =
+        member.role() == Role.GATEWAY
+            ? CounterNames.GATEWAY_CYCLES
+            : ReplicationAgent.ROUND_CYCLES_COUNTER;
+    long cycleCount = process.getCounter(cycleCounter);
+    while ((member.role() == Role.SEQUENCER || member.role() == Role.GATEWAY)
+        && process.state() == ProcessState.RUNNING) {
+      boolean isActive =
+          member.role() == Role.GATEWAY || process.getCounter(CounterNames.ACTIVE) == 1;
       long appliedStep =
           process.getCounter(CounterNames.FINAL_STEP)
               - process.getCounter(CounterNames.STANDBY_LAG);
-      if (isActive
-          ? process.getCounter(ReplicationAgent.ROUND_CYCLES_COUNTER) != cycleCount
-          : appliedStep >= finalStep) {
+      if (isActive ? process.getCounter(cycleCounter) != cycleCount : appliedStep >= finalStep) {
         break;
       }
       if (System.nanoTime() - deadlineNanos > 0) {

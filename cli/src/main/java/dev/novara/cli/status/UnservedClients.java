@@ -1,25 +1,29 @@
 package dev.novara.cli.status;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.novara.cluster.launch.CounterNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The clients on other lane directories than that of the active sequencer. */
+/**
+ * The clients on other lane directories than that of the active sequencer. An idle gateway holds
+ * its lanes too, so they count only while it sends requests.
+ */
 final class UnservedClients {
   private final ProcessObservation leader;
+  private final List<Integer> gatewayLanes;
 
   /** One sequencer of each such directory that has a client. */
   private final Map<Long, ProcessObservation> standbysByDirectoryId = new LinkedHashMap<>();
 
-  UnservedClients(ProcessObservation leader, List<ProcessObservation> sequencers) {
+  UnservedClients(
+      ProcessObservation leader, List<ProcessObservation> sequencers, List<Integer> gatewayLanes) {
+    this.gatewayLanes = gatewayLanes;
     this.leader = leader;
     for (ProcessObservation sequencer : sequencers) {
       long directoryId = sequencer.getCounter(CounterNames.LANE_DIRECTORY_ID);
       if (directoryId != leader.getCounter(CounterNames.LANE_DIRECTORY_ID)
-          && sequencer.getCounter(CounterNames.CLIENT_LANES) > 0) {
+          && !listWaitingLanes(sequencer).isEmpty()) {
         standbysByDirectoryId.putIfAbsent(directoryId, sequencer);
       }
     }
@@ -38,13 +42,20 @@ final class UnservedClients {
   }
 
   private String describeDirectory(ProcessObservation standby) {
-    String lanes =
-        standby.getCountersByLabel(CounterNames.LANE_CLIENT_STATE).entrySet().stream()
-            .filter(lane -> lane.getValue() != 0)
-            .map(Map.Entry::getKey)
-            .collect(joining(", "));
+    String lanes = String.join(", ", listWaitingLanes(standby));
     return "no sequencer serves the clients on these lanes of %s on %s, because %s is active: %s"
         .formatted(standby.member().getName(), standby.host(), leader.member().getName(), lanes);
+  }
+
+  private List<String> listWaitingLanes(ProcessObservation sequencer) {
+    return sequencer.getCountersByLabel(CounterNames.LANE_CLIENT_STATE).entrySet().stream()
+        .filter(
+            lane ->
+                gatewayLanes.contains(Integer.valueOf(lane.getKey()))
+                    ? lane.getValue() == CounterNames.SENDING
+                    : lane.getValue() != 0)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static boolean hasSender(ProcessObservation sequencer) {

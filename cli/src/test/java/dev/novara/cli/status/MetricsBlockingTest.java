@@ -8,6 +8,7 @@ import dev.novara.cluster.config.Role;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ class MetricsBlockingTest {
     try (HTTPServer server = MetricsCommand.startServer(new PrometheusRegistry(), HOST, 0)) {
       try {
         for (int index = 0; index < 40; index++) {
-          sockets.add(new Socket(HOST, server.getPort()));
+          sockets.add(new Socket(InetAddress.ofLiteral(HOST), server.getPort()));
           sockets.getLast().getOutputStream().write("GET /metrics".getBytes(US_ASCII));
         }
         Socket scraper = sockets.getLast();

@@ -52,9 +52,15 @@ final class ProcessObservationTest {
             .replaceAll("(\\[\\[(sequencer|guard)]]\\s+host = )\\S+", "$1\"192.0.2.1\""));
     ClusterConfig config = ClusterFile.read(file);
     ProcessObservation remote = ProcessObservation.read(config, gateway.member());
-    assertThat(remote.checkWildcardGateway(config, (_, _) -> false).state())
+    assertThat(remote.checkRemoteGateway(config, (_, _) -> ProcessState.REMOTE).state())
         .isEqualTo(ProcessState.REMOTE);
-    assertThat(remote.checkWildcardGateway(config, (host, _) -> host.equals("192.0.2.1")).state())
+    assertThat(
+            remote
+                .checkRemoteGateway(
+                    config,
+                    (host, _) ->
+                        host.equals("192.0.2.1") ? ProcessState.STOPPED : ProcessState.REMOTE)
+                .state())
         .isEqualTo(ProcessState.STOPPED);
   }
 

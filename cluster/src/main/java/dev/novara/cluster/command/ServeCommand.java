@@ -1,5 +1,6 @@
 package dev.novara.cluster.command;
 
+import dev.novara.cluster.config.ListenAddressCheck;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
@@ -72,6 +73,7 @@ public abstract class ServeCommand implements Callable<Integer> {
               + config.keyDirectory()
               + " does not exist: copy the cluster's keys there, or create a new cluster with 'novara format'");
     }
+    ListenAddressCheck.checkMember(config, member);
     CpuAffinity.restrictProcess(
         Members.getBackgroundCpus(config, member, CpuAffinity.getAllowedCpus()));
     AutoCloseable process = startProcess(config, index);

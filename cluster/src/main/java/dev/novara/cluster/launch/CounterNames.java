@@ -2,6 +2,9 @@ package dev.novara.cluster.launch;
 
 /** The counters of the replication code that the launcher and {@code status} interpret. */
 public final class CounterNames {
+  /** Grows while a gateway's session thread runs and its store commits. */
+  public static final String GATEWAY_CYCLES = "gateway_cycles_total";
+
   public static final String ACTIVE = "active";
   public static final String EPOCH = "epoch";
   public static final String REPLICA_STATE = "replica_state";

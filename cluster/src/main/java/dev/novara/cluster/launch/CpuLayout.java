@@ -1,6 +1,7 @@
 package dev.novara.cluster.launch;
 
 import dev.novara.platform.thread.CpuAffinity;
+import dev.novara.platform.thread.HostCpus;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.runtime.IdleMode;
 import java.util.ArrayList;
@@ -46,9 +47,11 @@ public record CpuLayout(
   private static final int MAX_REPLICA_CPUS = 20;
   private static final int CPUS_PER_REPLICA_CPU = 4;
 
-  /** Returns the layout of a whole cluster on the CPUs that the calling thread may use. */
+  /** Returns the layout of a whole cluster on the calling thread's CPUs, within its quota. */
   public static CpuLayout chooseForLocalCluster() {
-    return chooseForLocalCluster(CpuAffinity.getAllowedCpus());
+    int quotaCpuCount = HostCpus.LOCAL.readQuotaCpuCount().orElse(Integer.MAX_VALUE);
+    return chooseForLocalCluster(
+        CpuAffinity.getAllowedCpus().stream().limit(quotaCpuCount).toList());
   }
 
   /** Returns a layout of five replicas, two or three sequencers and two guards. */
@@ -140,7 +143,7 @@ public record CpuLayout(
   public static String describeSleepingMode(int minimumCpuCount) {
     return "%d CPUs are available, and a cluster needs %d to spin; threads sleep instead, under a bound of %d us and a finality bound of %d ms"
         .formatted(
-            CpuAffinity.getAllowedCpus().size(),
+            HostCpus.LOCAL.findSpinnableCpus().size(),
             minimumCpuCount,
             TimeUnit.NANOSECONDS.toMicros(SLEEP_BOUND_NANOS),
             TimeUnit.NANOSECONDS.toMillis(SLEEP_FINALITY_BOUND_NANOS));

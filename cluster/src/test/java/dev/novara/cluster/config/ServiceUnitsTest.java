@@ -17,4 +17,11 @@ class ServiceUnitsTest {
     assertThat(Files.readAllLines(Path.of("../conf/systemd/novara-" + role + "@.service")))
         .contains("ReadWritePaths=-" + keyDirectory);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sequencer", "guard", "replica", "gateway"})
+  void serverStartsAfterTheClockIsSet(String role) throws IOException {
+    assertThat(Files.readAllLines(Path.of("../conf/systemd/novara-" + role + "@.service")))
+        .anyMatch(line -> line.matches("After=.*time-sync.target.*"));
+  }
 }

@@ -64,8 +64,6 @@ public final class AccessControlLists {
       Libc.findFunction("getpwnam", FunctionDescriptor.of(ADDRESS, ADDRESS));
   private static final MethodHandle GETPWUID =
       Libc.findFunction("getpwuid", FunctionDescriptor.of(ADDRESS, JAVA_INT));
-  private static final MethodHandle STRERROR =
-      Libc.findFunction("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
 
   private record Entry(int tag, int permissions, int id) {}
 
@@ -198,12 +196,8 @@ public final class AccessControlLists {
   }
 
   private static IOException createException(Path path, MemorySegment state) {
-    var message = (MemorySegment) call(STRERROR, getErrno(state));
     return new IOException(
-        "access control list of "
-            + path
-            + ": "
-            + message.reinterpret(Integer.MAX_VALUE).getString(0));
+        "access control list of " + path + ": " + Libc.describeError(getErrno(state)));
   }
 
   private static Object call(MethodHandle function, Object... arguments) {

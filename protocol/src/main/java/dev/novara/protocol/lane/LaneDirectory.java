@@ -175,7 +175,7 @@ public final class LaneDirectory implements AutoCloseable {
     var events = new EventSettings(settings);
     long requiredBytes =
         ControlBlock.SIZE_BYTES + laneCount * laneBytes + EventFiles.getSizeBytes(events);
-    long availableBytes = Files.getFileStore(directory).getUsableSpace();
+    long availableBytes = MappedFile.getAvailableBytes(directory);
     if (availableBytes < requiredBytes) {
       removeIfUnused(directory);
       throw new NovaraException(

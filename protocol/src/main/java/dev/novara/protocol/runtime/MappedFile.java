@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -80,5 +81,11 @@ public final class MappedFile implements AutoCloseable {
   @Override
   public void close() {
     arena.close();
+  }
+
+  /** Returns the free bytes of the file system. A tmpfs without a size limit reports no blocks. */
+  public static long getAvailableBytes(Path directory) throws IOException {
+    FileStore store = Files.getFileStore(directory);
+    return store.getTotalSpace() == 0 ? Long.MAX_VALUE : store.getUsableSpace();
   }
 }

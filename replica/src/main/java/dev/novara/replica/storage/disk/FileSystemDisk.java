@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.novara.platform.file.PageCache;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.Libc;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
 import dev.novara.replica.storage.StoredFile;
@@ -42,6 +43,9 @@ public final class FileSystemDisk implements Disk {
   public static final String LOCK_NAME = "lock";
 
   /** An empty subdirectory that becomes the archive, because a full disk can create none. */
+  private static final int ENOSPC = 28;
+
+  private static final int EDQUOT = 122;
   private static final String SPARE_ARCHIVE_NAME = "archive.spare";
 
   /** An empty file in an archive on another mount. The bare mount point lacks it. */
@@ -364,11 +368,12 @@ public final class FileSystemDisk implements Disk {
     return FileChannel.open(path, READ, access);
   }
 
-  // The JDK reports errno only as strerror text. These are ENOSPC and EDQUOT.
+  // The JDK reports errno only as strerror text, which depends on the C library and the locale.
   private static NovaraException translateException(
       String operation, Path path, IOException exception) {
     String message = String.valueOf(exception.getMessage());
-    if (message.contains("No space left on device") || message.contains("Disk quota exceeded")) {
+    if (message.contains(Libc.describeError(ENOSPC))
+        || message.contains(Libc.describeError(EDQUOT))) {
       return new DiskFullException(path.toString());
     }
     return new DiskFailureException(
