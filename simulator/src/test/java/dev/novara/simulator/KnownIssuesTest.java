@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues. Each test has one assertion, and any other failure is a Violation. */
+/**
+ * Cases of docs/guarantees.md's fault model. Each test has one assertion, and any other failure is
+ * a Violation.
+ */
 final class KnownIssuesTest {
   private static final long HOUR_NANOS = 3_600_000_000_000L;
 
