@@ -79,6 +79,50 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <!-- Generates the codecs of the module's sbe.schema. -->
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.6.4</version>
+          <executions>
+            <execution>
+              <phase>generate-sources</phase>
+              <goals>
+                <goal>java</goal>
+              </goals>
+              <configuration>
+                <mainClass>uk.co.real_logic.sbe.SbeTool</mainClass>
+                <includeProjectDependencies>false</includeProjectDependencies>
+                <includePluginDependencies>true</includePluginDependencies>
+                <systemProperties>
+                  <systemProperty>
+                    <key>sbe.output.dir</key>
+                    <value>${project.build.directory}/generated-sources/sbe</value>
+                  </systemProperty>
+                  <systemProperty>
+                    <key>sbe.java.generate.interfaces</key>
+                    <value>true</value>
+                  </systemProperty>
+                </systemProperties>
+                <arguments>
+                  <argument>${project.basedir}/src/main/sbe/${sbe.schema}</argument>
+                </arguments>
+                <sourceRoot>${project.build.directory}/generated-sources/sbe</sourceRoot>
+              </configuration>
+            </execution>
+          </executions>
+          <dependencies>
+            <dependency>
+              <groupId>uk.co.real-logic</groupId>
+              <artifactId>sbe-tool</artifactId>
+              <version>1.38.1</version>
+            </dependency>
+          </dependencies>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

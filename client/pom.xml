@@ -8,6 +8,10 @@
   </parent>
   <artifactId>novara-client</artifactId>
 
+  <properties>
+    <sbe.schema>trading.xml</sbe.schema>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.novara</groupId>
@@ -31,6 +35,10 @@
 
   <build>
     <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

@@ -15,6 +15,6 @@ public enum BusyCause {
   NO_SEQUENCER,
   /** A short stall, of either side, or the request's slack let its deadline pass. Retry at once. */
   DEADLINE,
-  /** An earlier client sent the request, so its cause is no longer known. */
+  /** An earlier client or a {@link RemoteClient} sent the request, so its cause is not known. */
   UNKNOWN
 }

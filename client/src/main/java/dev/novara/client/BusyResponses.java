@@ -1,7 +1,5 @@
 package dev.novara.client;
 
-import dev.novara.client.lane.BusyCauseReader;
-import dev.novara.client.recovery.ClientState;
 import java.util.function.Consumer;
 
 /**
@@ -9,15 +7,15 @@ import java.util.function.Consumer;
  * only during a callback.
  */
 public final class BusyResponses {
-  private final ClientState state;
+  private final SavedRequests requests;
   private final Response response;
   private long firstSequence;
   private long nextSequence;
   private long endSequence;
 
-  public BusyResponses(ClientState state, BusyCauseReader causeReader) {
-    this.state = state;
-    response = new Response(causeReader);
+  public BusyResponses(SavedRequests requests, BusyCauseSource causeSource) {
+    this.requests = requests;
+    response = new Response(causeSource);
   }
 
   public BusyResponses wrap(long firstSequence, long endSequence) {
@@ -49,14 +47,14 @@ public final class BusyResponses {
       throw new IllegalStateException("the client is closed");
     }
     return response
-        .wrapBusy(endSequence - 1, state.getRequestAddress(endSequence - 1))
+        .wrapBusy(endSequence - 1, requests.getRequestAddress(endSequence - 1))
         .getBusyCause();
   }
 
   /** Passes each response to {@code observer}, and does not count that as its delivery. */
   void peekEach(Consumer<Response> observer) {
     for (long sequence = nextSequence; sequence < endSequence; sequence++) {
-      observer.accept(response.wrapBusy(sequence, state.getRequestAddress(sequence)));
+      observer.accept(response.wrapBusy(sequence, requests.getRequestAddress(sequence)));
     }
   }
 
@@ -66,8 +64,9 @@ public final class BusyResponses {
    */
   public void deliverEach(LaneListener listener) {
     while (nextSequence < endSequence) {
-      listener.onResponse(response.wrapBusy(nextSequence, state.getRequestAddress(nextSequence)));
-      state.answeredEnd = ++nextSequence;
+      listener.onResponse(
+          response.wrapBusy(nextSequence, requests.getRequestAddress(nextSequence)));
+      requests.setAnsweredEnd(++nextSequence);
     }
   }
 }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A client that is opened on the same state file continues where the last one stopped. If that
  * one crashed inside {@link #poll}, the callbacks of that poll are repeated.
  */
-public final class LaneClient implements AutoCloseable {
+public final class LaneClient implements OrderClient {
   /** The {@code limit} of {@link #poll()}. */
   public static final int DEFAULT_POLL_LIMIT = 256;
 
@@ -198,6 +198,7 @@ public final class LaneClient implements AutoCloseable {
   }
 
   /** Enqueues {@code request}, and any staged requests before it. */
+  @Override
   public OfferResult offer(OrderRequest request) {
     OfferResult result = stage(request, clock.nanoTime());
     publishNow();
@@ -208,6 +209,7 @@ public final class LaneClient implements AutoCloseable {
    * Adds {@code request} to a batch. The response bound runs from {@code nowNanos}, a reading of
    * {@link System#nanoTime}, so call {@link #publish} within a fraction of a microsecond.
    */
+  @Override
   public OfferResult stage(OrderRequest request, long nowNanos) {
     return sender.stage(request, nowNanos);
   }
@@ -238,6 +240,7 @@ public final class LaneClient implements AutoCloseable {
   }
 
   /** Enqueues the staged requests with one store. */
+  @Override
   public void publish() {
     if (!isClosed) {
       sender.publish();
@@ -253,6 +256,7 @@ public final class LaneClient implements AutoCloseable {
   }
 
   /** Calls the listener for what has happened, and returns the count of callbacks. */
+  @Override
   public int poll() {
     return poll(clock.nanoTime(), DEFAULT_POLL_LIMIT);
   }
@@ -302,6 +306,7 @@ public final class LaneClient implements AutoCloseable {
     return exception.limitTo(state.getResumePoint().getStep() - 1);
   }
 
+  @Override
   public ConnectionState getConnectionState() {
     ConnectionState sessionState = session.getConnectionState();
     if (isClosed
@@ -364,6 +369,7 @@ public final class LaneClient implements AutoCloseable {
   }
 
   /** Counts as a poll for cancel on disconnect, and makes no callback. */
+  @Override
   public void publishHeartbeat() {
     if (!isClosed) {
       session.publishHeartbeat(clock.nanoTime());
@@ -376,21 +382,25 @@ public final class LaneClient implements AutoCloseable {
   }
 
   /** Returns the {@link Response#getSequence} of the next request that is enqueued. */
+  @Override
   public long getNextSequence() {
     return state.raiseToFloor(sender.getNextSequence());
   }
 
   /** Returns how many requests can be staged before the next poll, closed intervals aside. */
+  @Override
   public int getFreeSlotCount() {
     return sender.getFreeSlotCount();
   }
 
   /** Returns the count of requests that have had no first response. */
+  @Override
   public int getUnansweredCount() {
     return (int) (sender.getNextSequence() - state.answeredEnd);
   }
 
   /** Returns true if a request is unanswered, or a result or event is neither final nor revoked. */
+  @Override
   public boolean hasOpenResults() {
     return getUnansweredCount() != 0
         || state.results.head != state.results.deliveredEnd
@@ -398,6 +408,7 @@ public final class LaneClient implements AutoCloseable {
   }
 
   /** Returns the highest step that this client knows to be final. */
+  @Override
   public long getFinalStep() {
     return finality.getFinalStep();
   }
@@ -418,11 +429,13 @@ public final class LaneClient implements AutoCloseable {
    * was made. It is 0 until the venue's first restore or forced election, and each of those starts
    * another. The id and a step number together never name two final steps.
    */
+  @Override
   public long getIncarnation(int epoch) {
     return finality.getIncarnation(epoch);
   }
 
   /** Returns the final step up to which every event of this lane has been delivered. */
+  @Override
   public long getDeliveredEventStep() {
     return Math.max(0, Math.min(state.eventStep - 1, finality.getFinalStep(state.eventEpoch)));
   }
@@ -432,6 +445,7 @@ public final class LaneClient implements AutoCloseable {
    * earlier step has had all its outcomes. Some of that step and of later ones may have had theirs
    * too, and are then repeated. It allocates.
    */
+  @Override
   public ResumePoint getResumePoint() {
     if (isClosed) {
       throw new IllegalStateException("the client is closed");

@@ -98,7 +98,7 @@ final class LaneTracker implements LaneListener {
    * Starts the query of the orders on {@code executor} once no request of this lane, old or new,
    * can still change them, and applies its result. Events may continue meanwhile.
    */
-  void loadOrdersIfDue(LaneClient client, OrderQuery query, Executor executor) {
+  void loadOrdersIfDue(OrderClient client, OrderQuery query, Executor executor) {
     if (queryStep >= 0) {
       return;
     }
@@ -159,11 +159,11 @@ final class LaneTracker implements LaneListener {
   }
 
   /** Returns true once the orders are loaded, and the positions have caught up with them. */
-  boolean isLoaded(LaneClient client) {
+  boolean isLoaded(OrderClient client) {
     return queryStep >= 0 && client.getDeliveredEventStep() >= queryStep;
   }
 
-  Checkpoint createCheckpoint(LaneClient client) {
+  Checkpoint createCheckpoint(OrderClient client) {
     ResumePoint point = client.getResumePoint();
     checkpointStep = Math.max(point.getStep(), checkpointStep);
     fillsSinceCheckpoint.removeIf(fill -> fill.step < checkpointStep);

@@ -18,7 +18,8 @@ import org.agrona.concurrent.SystemNanoClock;
  * before it are sent at once, directly ahead of it. One that finds no slot, is refused or gets BUSY
  * while a later request of its firm is applied can no longer use its id, and times out early.
  *
- * <p>Call {@link #poll} in the client's duty cycle, and {@link #onResponse} from its listener.
+ * <p>Call {@link #poll(OrderClient)} in the client's duty cycle, and {@link #onResponse} from its
+ * listener.
  */
 public final class RequestRetrier {
   private static final long NO_SEQUENCE = -1;
@@ -78,7 +79,10 @@ public final class RequestRetrier {
     return entries.isEmpty() && timedOutRequests.isEmpty();
   }
 
-  /** Returns true if a request that is submitted now would be sent by the next {@link #poll}. */
+  /**
+   * Returns true if a request that is submitted now would be sent by the next {@link
+   * #poll(OrderClient)}.
+   */
   public boolean isReady() {
     long nowNanos = clock.nanoTime();
     return isIdle() && orderBackOff.isDue(nowNanos) && cancelBackOff.isDue(nowNanos);
@@ -88,7 +92,7 @@ public final class RequestRetrier {
    * Offers the requests that are due to {@code client}, and reports those that have timed out. An
    * exception from the timeout handler is passed on, and the next poll repeats that call.
    */
-  public void poll(LaneClient client) {
+  public void poll(OrderClient client) {
     sendDueRequests(client);
     while (!timedOutRequests.isEmpty()) {
       // The handler may submit, and may decide by isReady.
@@ -102,7 +106,12 @@ public final class RequestRetrier {
     }
   }
 
-  void sendDueRequests(LaneClient client) {
+  /** The same as {@link #poll(OrderClient)}, for programs that were compiled against 0.5.0. */
+  public void poll(LaneClient client) {
+    poll((OrderClient) client);
+  }
+
+  void sendDueRequests(OrderClient client) {
     if (isIdle()) {
       return;
     }
@@ -150,7 +159,7 @@ public final class RequestRetrier {
   }
 
   /** Sends the orders after the last one in flight, and then the first cancel. */
-  private boolean sendThroughCancel(LaneClient client, long nowNanos) {
+  private boolean sendThroughCancel(OrderClient client, long nowNanos) {
     int remainingSentCount = sentEntries.size();
     for (Entry entry : entries) {
       if (entry.isCancel) {
@@ -171,7 +180,7 @@ public final class RequestRetrier {
     return false;
   }
 
-  private OfferResult sendEntry(LaneClient client, Entry entry) {
+  private OfferResult sendEntry(OrderClient client, Entry entry) {
     long sequence = client.getNextSequence();
     OfferResult result = client.offer(entry.request);
     if (result == OfferResult.ENQUEUED) {

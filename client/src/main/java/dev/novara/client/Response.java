@@ -1,6 +1,5 @@
 package dev.novara.client;
 
-import dev.novara.client.lane.BusyCauseReader;
 import dev.novara.client.recovery.ClientState;
 import dev.novara.client.recovery.OpenQueue;
 import dev.novara.protocol.OrderFlags;
@@ -37,10 +36,10 @@ public final class Response {
   private boolean isBusy;
   private long busySequence;
 
-  private final BusyCauseReader busyCauseReader;
+  private final BusyCauseSource busyCauseSource;
 
-  public Response(BusyCauseReader busyCauseReader) {
-    this.busyCauseReader = busyCauseReader;
+  public Response(BusyCauseSource busyCauseSource) {
+    this.busyCauseSource = busyCauseSource;
   }
 
   public Response wrap(long entryAddress) {
@@ -84,7 +83,7 @@ public final class Response {
 
   /** Returns why the response is BUSY. Only this call pays for finding out. */
   public BusyCause getBusyCause() {
-    return isBusy ? busyCauseReader.readCause(busySequence, getEnqueueNanos()) : BusyCause.NONE;
+    return isBusy ? busyCauseSource.readCause(busySequence, getEnqueueNanos()) : BusyCause.NONE;
   }
 
   public RejectReason getRejectReason() {

@@ -30,16 +30,22 @@ public record TradingConfig(
     return new TradingConfig(
         Path.of(laneDirectory),
         Path.of(keyDirectory),
-        Arrays.stream(feedAddresses.split(",", -1)).map(TradingConfig::parseAddress).toList(),
+        parseAddresses("feed", feedAddresses),
         Path.of(checkpointFile));
   }
 
-  private static InetSocketAddress parseAddress(String text) {
+  /** {@code kind} names the addresses in an error. */
+  static List<InetSocketAddress> parseAddresses(String kind, String list) {
+    return Arrays.stream(list.split(",", -1)).map(text -> parseAddress(kind, text)).toList();
+  }
+
+  private static InetSocketAddress parseAddress(String kind, String text) {
     try {
       URI uri = new URI("//" + text).parseServerAuthority();
       return new InetSocketAddress(uri.getHost(), uri.getPort());
     } catch (URISyntaxException | IllegalArgumentException exception) {
-      throw new NovaraException("the feed address '" + text + "' is not HOST:PORT", exception);
+      throw new NovaraException(
+          "the " + kind + " address '" + text + "' is not HOST:PORT", exception);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.novara.client;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.client.recovery.Futures;
+import dev.novara.client.remote.GatewayConnector;
 import dev.novara.client.trading.Checkpoint;
 import dev.novara.client.trading.CheckpointWriter;
 import dev.novara.client.trading.HeartbeatNetwork;
@@ -14,17 +15,22 @@ import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link LaneClient} with what every trading program needs: an {@link OrderTracker} for each
+ * An {@link OrderClient} with what every trading program needs: an {@link OrderTracker} for each
  * firm, and a {@link RequestRetrier}. One thread uses it. Unlike the bare client, it allocates.
  *
  * <p>It stores the final positions in a checkpoint file every second and at {@link #close}. The
@@ -38,49 +44,54 @@ public final class TradingSession implements AutoCloseable {
   private static final Executor QUERY_EXECUTOR =
       task -> Thread.ofPlatform().name("novara-order-query").daemon().start(task);
 
-  private final TradingConfig config;
-  private final int[] firms;
-  private final Credentials credentials;
-  private final LaneTracker tracker;
+  /** What a lane's key lets a session ask the replicas. */
+  private record ReplicaAccess(Credentials credentials, List<InetSocketAddress> feedAddresses) {
+    /** Runs on another thread, so it has its own connections. */
+    OpenOrders queryOpenOrders(int firm, long afterOrderId, long minStep) {
+      try (var queries = FeedQueries.create(credentials, feedAddresses, QUERY_TIMEOUT)) {
+        return queries.getOpenOrders(firm, afterOrderId, minStep);
+      }
+    }
+  }
 
+  private final Path checkpointFile;
+  private final int[] firms;
+  private final LaneTracker tracker;
+  private final LaneTracker.OrderQuery orderQuery;
   private final RequestRetrier retrier;
   private final CheckpointWriter checkpointWriter;
-  private final LaneClient client;
-  private final FeedQueries queries;
+  private final OrderClient client;
+
+  // Both are null in a remote session.
+  private final @Nullable ReplicaAccess replicas;
+  private final @Nullable FeedQueries queries;
+
   private long nextQueryNanos = System.nanoTime();
   private Thread pollingThread = Thread.currentThread();
   private boolean isLoaded;
   private boolean isClosed;
 
   private TradingSession(
-      TradingConfig config, TradingListener listener, LaneClientOptions options, int[] firms) {
-    this.config = config;
+      Checkpoint checkpoint,
+      Path checkpointFile,
+      int[] firms,
+      TradingListener listener,
+      Function<LaneListener, OrderClient> clientFactory,
+      LaneTracker.OrderQuery orderQuery,
+      @Nullable ReplicaAccess replicas) {
+    this.checkpointFile = checkpointFile;
     this.firms = firms;
-    int lane = findLane(LaneClient.readSettings(config.laneDirectory()).venue(), firms);
-    credentials = KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
-    Checkpoint checkpoint = loadCheckpoint(config, credentials, lane, firms);
+    this.orderQuery = orderQuery;
+    this.replicas = replicas;
     tracker = new LaneTracker(checkpoint, firms);
     retrier = new RequestRetrier(listener::onTimeout);
-    checkpointWriter = new CheckpointWriter(config.checkpointFile());
-    options
-        .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.feedAddresses()))
-        .setResumePoint(checkpoint.point());
-    client =
-        LaneClient.open(
-            config.laneDirectory(),
-            lane,
-            new TrackingListener(tracker, retrier, listener),
-            options);
+    checkpointWriter = new CheckpointWriter(checkpointFile);
+    client = clientFactory.apply(new TrackingListener(tracker, retrier, listener));
     try {
       // An unusable path is reported before the first order.
       waitWithHeartbeats(
-          CompletableFuture.runAsync(
-              () -> checkpoint.write(config.checkpointFile()), QUERY_EXECUTOR));
-      var network =
-          new HeartbeatNetwork(
-              new TcpNetwork(credentials, TcpSettings.FEED_CLIENT), this::publishHeartbeat);
-      queries =
-          new FeedQueries(network, SystemNanoClock.INSTANCE, config.feedAddresses(), QUERY_TIMEOUT);
+          CompletableFuture.runAsync(() -> checkpoint.write(checkpointFile), QUERY_EXECUTOR));
+      queries = replicas == null ? null : createQueries(replicas);
     } catch (RuntimeException exception) {
       client.close();
       throw exception;
@@ -95,7 +106,48 @@ public final class TradingSession implements AutoCloseable {
    */
   public static TradingSession open(
       TradingConfig config, TradingListener listener, LaneClientOptions options, int... firms) {
-    return new TradingSession(config, listener, options, firms.clone());
+    int lane = findLane(LaneClient.readSettings(config.laneDirectory()).venue(), firms);
+    Credentials credentials =
+        KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.ofLane(lane));
+    Checkpoint checkpoint = loadCheckpoint(config, credentials, lane, firms);
+    options
+        .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.feedAddresses()))
+        .setResumePoint(checkpoint.point());
+    var replicas = new ReplicaAccess(credentials, config.feedAddresses());
+    return new TradingSession(
+        checkpoint,
+        config.checkpointFile(),
+        firms.clone(),
+        listener,
+        tracking -> LaneClient.open(config.laneDirectory(), lane, tracking, options),
+        replicas::queryOpenOrders,
+        replicas);
+  }
+
+  /**
+   * Opens a session of the firm of {@code config} through the gateways. Poll until {@link
+   * #isReady}.
+   *
+   * @param checkpointFile holds the position; it must be on a disk that outlives a reboot
+   * @param options the session sets their resume point
+   * @throws NovaraException as {@link RemoteClient#open} does, or if the checkpoint is not usable
+   */
+  public static TradingSession open(
+      RemoteConfig config,
+      Path checkpointFile,
+      TradingListener listener,
+      LaneClientOptions options) {
+    Checkpoint checkpoint = Checkpoint.readRemote(checkpointFile, config.firm());
+    options.setResumePoint(checkpoint.point());
+    var connector = new GatewayConnector(config);
+    return new TradingSession(
+        checkpoint,
+        checkpointFile,
+        new int[] {config.firm()},
+        listener,
+        tracking -> RemoteClient.open(config, tracking, options),
+        (_, afterOrderId, minStep) -> connector.queryOrders(afterOrderId, minStep),
+        null);
   }
 
   /**
@@ -128,7 +180,9 @@ public final class TradingSession implements AutoCloseable {
   public boolean isReady() {
     return isLoaded
         && client.getConnectionState() == ConnectionState.CONNECTED
-        && client.canOfferOrder()
+        && (client instanceof LaneClient lane
+            ? lane.canOfferOrder()
+            : client.getFreeSlotCount() > 0)
         && retrier.isReady();
   }
 
@@ -168,8 +222,13 @@ public final class TradingSession implements AutoCloseable {
   }
 
   /** Returns the client, to offer requests without retries. The trackers follow those too. */
-  public LaneClient getClient() {
+  public OrderClient getOrderClient() {
     return client;
+  }
+
+  /** Returns {@link #getOrderClient} of a session on a lane. A remote session has none. */
+  public LaneClient getClient() {
+    return requireLane(client instanceof LaneClient lane ? lane : null);
   }
 
   /**
@@ -178,25 +237,29 @@ public final class TradingSession implements AutoCloseable {
    * disconnect.
    */
   public FeedQueries getQueries() {
-    return queries;
+    return requireLane(queries);
   }
 
   /** Loads a depth book with the lane's key. The caller polls and closes it. */
   public DepthBook openDepthBook() {
+    ReplicaAccess access = requireLane(replicas);
     return waitWithHeartbeats(
         CompletableFuture.supplyAsync(
-            () -> DepthBook.open(credentials, config.feedAddresses(), QUERY_TIMEOUT),
+            () -> DepthBook.open(access.credentials, access.feedAddresses, QUERY_TIMEOUT),
             QUERY_EXECUTOR));
   }
 
   /** Writes the checkpoint, and releases the lane. */
   @Override
   public void close() {
-    client.checkClosable();
+    if (client instanceof LaneClient lane) {
+      lane.checkClosable();
+    } else if (client instanceof RemoteClient remote) {
+      remote.checkClosable();
+    }
     if (!isClosed) {
       isClosed = true;
-      AutoCloseable lastCheckpoint =
-          () -> tracker.createCheckpoint(client).write(config.checkpointFile());
+      AutoCloseable lastCheckpoint = () -> tracker.createCheckpoint(client).write(checkpointFile);
       CloseHelper.closeAll(checkpointWriter::finishWrite, lastCheckpoint, queries, client);
     }
   }
@@ -218,7 +281,7 @@ public final class TradingSession implements AutoCloseable {
 
   private void loadOrders() {
     try {
-      tracker.loadOrdersIfDue(client, this::queryOpenOrders, QUERY_EXECUTOR);
+      tracker.loadOrdersIfDue(client, orderQuery, QUERY_EXECUTOR);
       isLoaded = tracker.isLoaded(client);
     } catch (FeedException exception) {
       if (!exception.isOutage()) {
@@ -228,11 +291,18 @@ public final class TradingSession implements AutoCloseable {
     }
   }
 
-  /** Runs on another thread, so it has its own connections. */
-  private OpenOrders queryOpenOrders(int firm, long afterOrderId, long minStep) {
-    try (var ownQueries = FeedQueries.create(credentials, config.feedAddresses(), QUERY_TIMEOUT)) {
-      return ownQueries.getOpenOrders(firm, afterOrderId, minStep);
+  private FeedQueries createQueries(ReplicaAccess access) {
+    var network =
+        new HeartbeatNetwork(
+            new TcpNetwork(access.credentials, TcpSettings.FEED_CLIENT), this::publishHeartbeat);
+    return new FeedQueries(network, SystemNanoClock.INSTANCE, access.feedAddresses, QUERY_TIMEOUT);
+  }
+
+  private static <T> T requireLane(@Nullable T value) {
+    if (value == null) {
+      throw new IllegalStateException("a remote session has neither a lane nor its key");
     }
+    return value;
   }
 
   private static Checkpoint loadCheckpoint(

@@ -175,7 +175,7 @@ public final class GatewayCluster implements AutoCloseable {
     waitUntil(() -> runCommand("tail", "--from", leaders.queryFinalStep(1)).contains(",cancel,"));
   }
 
-  int countRestingOrders(int firm) {
+  public int countRestingOrders(int firm) {
     var credentials = KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR);
     try (var queries =
         FeedQueries.create(credentials, config.getFeedAddresses(), Duration.ofMinutes(1))) {

@@ -63,8 +63,8 @@ final class StarterCluster {
       names = "--network-lanes",
       paramLabel = "N",
       description =
-          "How many lanes before the --gateway-lanes are traded with the binary protocol, through any gateway. Default: ${DEFAULT-VALUE}.")
-  private int networkLaneCount;
+          "How many lanes before the --gateway-lanes are traded with the binary protocol, through any gateway. Default: 0, or 1 with several --gateways.")
+  private @Nullable Integer networkLaneOption;
 
   @Option(
       names = "--gateways",
@@ -124,6 +124,7 @@ final class StarterCluster {
     int fixLaneCount = requireNonNullElse(gatewayLaneCount, laneCount > EXAMPLE_LANE_COUNT ? 1 : 0);
     Ranges.checkRange("--gateway-lanes", fixLaneCount, 0, laneCount);
     int firstFixLane = laneCount - fixLaneCount;
+    int networkLaneCount = requireNonNullElse(networkLaneOption, gatewayCount > 1 ? 1 : 0);
     Ranges.checkRange("--network-lanes", networkLaneCount, 0, firstFixLane);
     Ranges.checkRange("--gateways", gatewayCount, 1, networkLaneCount == 0 ? 1 : MAX_GATEWAYS);
     Ranges.checkRange("--ingress-threads", ingressThreadCount, 1, Math.max(networkLaneCount, 1));

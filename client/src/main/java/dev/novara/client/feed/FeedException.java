@@ -3,6 +3,7 @@ package dev.novara.client.feed;
 import dev.novara.protocol.NovaraException;
 
 /** No replica could serve a request. The message names the cause for each one that was tried. */
+@SuppressWarnings("InvalidBlockTag") // Error Prone does not know the tag @hidden.
 public final class FeedException extends NovaraException {
   private static final long serialVersionUID = 1;
 
@@ -13,7 +14,10 @@ public final class FeedException extends NovaraException {
     this(message, false);
   }
 
-  FeedException(String message, boolean isOutage) {
+  /**
+   * @hidden
+   */
+  public FeedException(String message, boolean isOutage) {
     this(message, isOutage, false);
   }
 

@@ -7,13 +7,16 @@ import dev.novara.protocol.NovaraException;
 /**
  * Checks that the steps before a subscription are those of the incarnation in which the program saw
  * them.
+ *
+ * @hidden
  */
-record StartCheck(long fromStep, long incarnation) {
+@SuppressWarnings("InvalidBlockTag") // Error Prone does not know the tag @hidden.
+public record StartCheck(long fromStep, long incarnation) {
   /** Step 1 has no predecessor that could have been replaced. */
-  static final StartCheck NONE = new StartCheck(1, 0);
+  public static final StartCheck NONE = new StartCheck(1, 0);
 
   /** Checks the first {@code entry} of the incarnation that follows {@code previousEpoch}. */
-  void verifyIncarnation(int previousEpoch, EpochHistory.Entry entry) {
+  public void verifyIncarnation(int previousEpoch, EpochHistory.Entry entry) {
     long id = Incarnations.getId(entry.epoch(), entry.id());
     if (hasReached(previousEpoch) && entry.firstStep() < fromStep) {
       throw new HistoryDivergedException(
@@ -34,7 +37,7 @@ record StartCheck(long fromStep, long incarnation) {
   }
 
   /** Refuses a replica that has passed {@link #fromStep} in {@code history}, an earlier one. */
-  void verifyHistory(EpochHistory history, long step) {
+  public void verifyHistory(EpochHistory history, long step) {
     if (step >= fromStep && !hasReached(history.getLastEpoch())) {
       throw new NovaraException(describeAbsence());
     }

@@ -1,6 +1,7 @@
 package dev.novara.client.lane;
 
 import dev.novara.client.BusyCause;
+import dev.novara.client.BusyCauseSource;
 import dev.novara.client.events.FinalityView;
 import dev.novara.client.recovery.ClientState;
 import dev.novara.protocol.lane.ControlBlock;
@@ -8,7 +9,7 @@ import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.SheddingCause;
 
 /** Derives a {@link BusyCause} when it is asked for, from cache lines that clients read anyway. */
-public final class BusyCauseReader {
+public final class BusyCauseReader implements BusyCauseSource {
   private final ControlBlock control;
   private final FinalityView finality;
   private final long firstOwnSequence;
@@ -19,6 +20,7 @@ public final class BusyCauseReader {
     firstOwnSequence = state.getPublishedEnd();
   }
 
+  @Override
   public BusyCause readCause(long sequence, long enqueueNanos) {
     if (sequence < firstOwnSequence) {
       return BusyCause.UNKNOWN;

@@ -4,6 +4,7 @@ import dev.novara.client.LaneListener;
 import dev.novara.client.OrderEvent;
 import dev.novara.client.Response;
 import dev.novara.client.ResumePoint;
+import dev.novara.client.SavedRequests;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.UnsupportedVersionException;
@@ -34,7 +35,7 @@ import org.agrona.UnsafeApi;
  * offset 448  open results, open events, unanswered requests, then the {@link KnownHistory}
  * </pre>
  */
-public final class ClientState {
+public final class ClientState implements SavedRequests {
   static final int FORMAT_VERSION = 3;
 
   /** "NOVASTAT" in little-endian byte order. */
@@ -516,6 +517,12 @@ public final class ClientState {
     }
   }
 
+  @Override
+  public void setAnsweredEnd(long endSequence) {
+    answeredEnd = endSequence;
+  }
+
+  @Override
   public long getRequestAddress(long sequence) {
     return requestsAddress + (sequence & (requestCapacity - 1)) * REQUEST_BYTES;
   }

@@ -131,19 +131,24 @@ public final class RequestRecovery {
   private boolean isRequestOf(FeedStep step, long sequence) {
     long header = state.getRequestWord(sequence, 0);
     long priceQuantity = state.getRequestWord(sequence, 3);
-    int type = step.getType();
-    if (type == OrderType.MALFORMED) {
-      return step.getRejectionTag()
-          == RejectionTag.computeTag(
-              lane, header, state.getRequestWord(sequence, 1), state.getRequestWord(sequence, 2));
+    long orderId = state.getRequestWord(sequence, 1);
+    long targetId = state.getRequestWord(sequence, 2);
+    if (step.getType() == OrderType.MALFORMED) {
+      return step.getRejectionTag() == RejectionTag.computeTag(lane, header, orderId, targetId);
     }
+    return isRequestOf(step, header, orderId, targetId, priceQuantity);
+  }
+
+  /** Returns whether a request with these words is logged as {@code step}, which names a firm. */
+  public static boolean isRequestOf(
+      FeedStep step, long header, long orderId, long targetId, long priceQuantity) {
+    int type = step.getType();
     int quantity = (int) (priceQuantity >> Integer.SIZE);
     boolean isAmend = StepBatch.unpackType(header) == OrderType.AMEND;
     // The log holds 0 for a field that the type does not use.
     if (StepBatch.unpackFirm(header) != step.getFirm()
-        || state.getRequestWord(sequence, 1) != step.getClientOrderId()
-        || (StepFormat.hasTarget(type)
-            && state.getRequestWord(sequence, 2) != step.getTargetOrderId())
+        || orderId != step.getClientOrderId()
+        || (StepFormat.hasTarget(type) && targetId != step.getTargetOrderId())
         || (StepFormat.hasPrice(type) && (int) priceQuantity != step.getPrice())) {
       return false;
     }

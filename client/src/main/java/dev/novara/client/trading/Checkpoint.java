@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Checkpoint(
     int lane, ResumePoint point, Map<Integer, Long> positions, @Nullable Set<Integer> firms) {
+  /** The lane of a remote session's checkpoint, which has one firm. */
+  public static final int NO_LANE = -1;
+
   private static final String POSITION_PREFIX = "position.";
 
   public Checkpoint(int lane, ResumePoint point, Map<Integer, Long> positions) {
@@ -91,6 +94,16 @@ public record Checkpoint(
     }
   }
 
+  /** Reads the {@code file} of a remote session of {@code firm}. */
+  public static Checkpoint readRemote(Path file, int firm) {
+    Checkpoint stored = read(file, NO_LANE);
+    if (stored.firms != null && !stored.firms.equals(Set.of(firm))) {
+      throw new NovaraException(
+          "the checkpoint " + file + " is of the firms " + stored.firms + ", not of firm " + firm);
+    }
+    return new Checkpoint(NO_LANE, stored.point, stored.positions, Set.of(firm));
+  }
+
   /** Replaces {@code file} atomically, with content that is on the disk. */
   public void write(Path file) {
     var text = new StringBuilder("lane=" + lane + "\nstep=" + point.getStep() + "\n");
@@ -118,7 +131,8 @@ public record Checkpoint(
 
   private static Checkpoint parse(Properties properties, int lane) {
     if (takeNumber(properties, "lane") != lane) {
-      throw new NovaraException("it does not belong to lane " + lane);
+      throw new NovaraException(
+          lane == NO_LANE ? "it belongs to a lane client" : "it does not belong to lane " + lane);
     }
     long step = takeNumber(properties, "step");
     ResumePoint point =

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * <p>A change discards the replica's replay. So a backlog causes at most one change, after which
  * the feed client's own timeouts apply until the backlog is delivered.
  */
-final class FeedStallDetector {
+public final class FeedStallDetector {
   static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The timeout doubles up to this one, because every replica needs time to apply a long step. */
@@ -32,7 +32,7 @@ final class FeedStallDetector {
    * @param progress any number that changes whenever the feed has delivered something
    * @param roundTripNanos that of the feed's link; the other links may be no faster
    */
-  boolean isStalled(
+  public boolean isStalled(
       boolean isBehind, boolean hasBacklog, long progress, long roundTripNanos, long nowNanos) {
     boolean hasProgress = progress != lastProgress;
     if (hasProgress && !hasBacklog) {

@@ -1,33 +1,21 @@
 package dev.novara.gateway.transport;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.novara.gateway.SessionAgent;
-import dev.novara.protocol.IoErrors;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.System.Logger.Level;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
-import org.agrona.CloseHelper;
 import quickfix.Message;
 
 /**
@@ -36,38 +24,21 @@ import quickfix.Message;
  * application.
  */
 public final class FixAcceptor implements AutoCloseable {
-  private static final System.Logger LOGGER = System.getLogger(FixAcceptor.class.getName());
-  private static final int MAX_UNAUTHENTICATED_COUNT = 4096;
-
   /** One of them is the session. The others are being refused or closed. */
   private static final int MAX_CONNECTIONS_PER_FIRM = 8;
 
   private static final long DISCARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(10);
 
-  /** It replaces {@link #LOGON_TIMEOUT} once the firm has authenticated, and the gateway works. */
+  /** It replaces the logon timeout once the firm has authenticated, and the gateway works. */
   private static final Duration LANE_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_WARNINGS_PER_SECOND = 20;
 
   private final SSLContext tlsContext;
   private final Passwords passwords;
   private final SessionAgent sessions;
-  private final ServerSocket serverSocket;
-
-  /** It leaves most file descriptors to the sessions, the store and the lanes. */
-  private final long maxUnauthenticatedCount =
-      Math.min(
-          MAX_UNAUTHENTICATED_COUNT,
-          ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-                  .getMaxFileDescriptorCount()
-              / 4);
-
-  private final SequencedSet<Socket> unauthenticatedSockets = new LinkedHashSet<>();
+  private final LogonListener listener;
   private final Map<Connection, Logon> logons = new ConcurrentHashMap<>();
-  private final AtomicInteger warningCount = new AtomicInteger();
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
   public FixAcceptor(
       InetSocketAddress address,
@@ -77,25 +48,18 @@ public final class FixAcceptor implements AutoCloseable {
     this.tlsContext = tlsContext;
     this.passwords = passwords;
     this.sessions = sessions;
-    try {
-      serverSocket = new ServerSocket();
-      serverSocket.bind(address, MAX_UNAUTHENTICATED_COUNT);
-    } catch (IOException exception) {
-      throw IoErrors.createException("cannot listen on " + address, exception);
-    }
-    var unused = timer.scheduleWithFixedDelay(this::runTimer, 1, 1, TimeUnit.SECONDS);
-    Thread.ofPlatform().name("fix-acceptor").start(this::acceptConnections);
+    listener = new LogonListener(address);
+    listener.start("fix-acceptor", this::serveSocket, this::checkPasswords);
   }
 
   public int getPort() {
-    return serverSocket.getLocalPort();
+    return listener.getPort();
   }
 
   /** Logs every firm out, and waits briefly for their confirmations. */
   @Override
   public void close() {
-    CloseHelper.quietClose(serverSocket);
-    timer.shutdownNow();
+    listener.close();
     sessions.postShutdown();
     long deadlineNanos = System.nanoTime() + LOGOUT_TIMEOUT.toNanos();
     while (!logons.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
@@ -104,62 +68,13 @@ public final class FixAcceptor implements AutoCloseable {
     logons.keySet().forEach(Connection::abort);
   }
 
-  private void acceptConnections() {
-    while (!serverSocket.isClosed()) {
-      try {
-        Socket socket = serverSocket.accept();
-        addUnauthenticatedSocket(socket);
-        Future<?> logonTimeout = scheduleClose(socket, LOGON_TIMEOUT);
-        Thread.startVirtualThread(() -> serveSocket(socket, logonTimeout));
-      } catch (IOException exception) {
-        if (!serverSocket.isClosed()) {
-          LOGGER.log(Level.WARNING, "cannot accept a connection: " + exception.getMessage());
-          LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-        }
-      }
-    }
-  }
-
-  private synchronized void addUnauthenticatedSocket(Socket socket) {
-    if (unauthenticatedSockets.size() == maxUnauthenticatedCount) {
-      closeIfUnauthenticated(unauthenticatedSockets.getFirst());
-    }
-    unauthenticatedSockets.add(socket);
-  }
-
-  private Future<?> scheduleClose(Socket socket, Duration timeout) {
-    return timer.schedule(
-        () -> closeIfUnauthenticated(socket), timeout.toSeconds(), TimeUnit.SECONDS);
-  }
-
-  private synchronized boolean removeUnauthenticatedSocket(Socket socket) {
-    return unauthenticatedSockets.remove(socket);
-  }
-
-  private void closeIfUnauthenticated(Socket socket) {
-    if (removeUnauthenticatedSocket(socket)) {
-      CloseHelper.quietClose(socket);
-    }
-  }
-
-  private void runTimer() {
-    warningCount.set(0);
+  private void checkPasswords() {
     logons.forEach(
         (connection, logon) -> {
-          if (isRevoked(logon)) {
-            LOGGER.log(Level.WARNING, "the password of firm " + logon.firm() + " was revoked");
+          if (listener.isRevoked(passwords, logon.firm(), logon.password())) {
             connection.abort();
           }
         });
-  }
-
-  private boolean isRevoked(Logon logon) {
-    try {
-      return !passwords.isValid(logon.firm(), logon.password());
-    } catch (IOException exception) {
-      logWarning("cannot check the password of firm " + logon.firm() + ": " + exception);
-      return false;
-    }
   }
 
   private void checkPassword(Logon logon) throws ProtocolException {
@@ -184,8 +99,9 @@ public final class FixAcceptor implements AutoCloseable {
     logons.put(connection, logon);
   }
 
-  private void serveSocket(Socket socket, Future<?> logonTimeout) {
-    try (socket) {
+  private void serveSocket(SocketChannel channel, Future<?> logonTimeout)
+      throws IOException, InterruptedException {
+    try (Socket socket = channel.socket()) {
       socket.setTcpNoDelay(true);
       var tlsSocket = (SSLSocket) tlsContext.getSocketFactory().createSocket(socket, null, true);
       var input = new BufferedInputStream(tlsSocket.getInputStream());
@@ -196,23 +112,14 @@ public final class FixAcceptor implements AutoCloseable {
       Logon logon = Logon.parse(message, System.nanoTime());
       checkPassword(logon);
       logonTimeout.cancel(false);
-      var unused = scheduleClose(socket, LANE_TIMEOUT);
+      var unused = listener.scheduleClose(channel, LANE_TIMEOUT);
       if (!sessions.waitForLane(logon.firm(), LANE_TIMEOUT)) {
         throw new ProtocolException("the lane of firm " + logon.firm() + " is not available");
       }
       var connection = new Connection(socket, tlsSocket);
       addConnection(connection, logon);
-      removeUnauthenticatedSocket(socket);
+      listener.keepOpen(channel);
       serveSession(connection, logon, input);
-    } catch (ProtocolException exception) {
-      logWarning("refused " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
-    } catch (SSLException exception) {
-      logWarning(
-          "TLS failed with " + socket.getRemoteSocketAddress() + ": " + exception.getMessage());
-    } catch (IOException | InterruptedException | RejectedExecutionException exception) {
-      LOGGER.log(Level.DEBUG, "no logon from " + socket.getRemoteSocketAddress(), exception);
-    } finally {
-      removeUnauthenticatedSocket(socket);
     }
   }
 
@@ -233,7 +140,7 @@ public final class FixAcceptor implements AutoCloseable {
           LockSupport.parkNanos(1);
         } else {
           hasWarned = true;
-          logWarning("ignoring garbled input of firm " + logon.firm());
+          listener.logWarning("ignoring garbled input of firm " + logon.firm());
         }
       }
     } catch (IOException exception) {
@@ -249,12 +156,6 @@ public final class FixAcceptor implements AutoCloseable {
     while (true) {
       input.skipNBytes(MessageReader.MAX_BODY_BYTES);
       LockSupport.parkNanos(DISCARD_INTERVAL_NANOS);
-    }
-  }
-
-  private void logWarning(String text) {
-    if (warningCount.incrementAndGet() <= MAX_WARNINGS_PER_SECOND) {
-      LOGGER.log(Level.WARNING, text);
     }
   }
 }

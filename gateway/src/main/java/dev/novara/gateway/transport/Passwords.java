@@ -35,7 +35,7 @@ public final class Passwords {
    *
    * @throws IOException if the file cannot be read for another cause, such as a lack of descriptors
    */
-  boolean isValid(int firm, String password) throws IOException {
+  public boolean isValid(int firm, String password) throws IOException {
     try {
       String expected = Files.readString(getPath(firm), ISO_8859_1).strip();
       return !expected.isEmpty()

@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -54,8 +55,8 @@ public final class TlsFiles {
 
   private TlsFiles() {}
 
-  /** Loads the files. Without a certificate, it first creates a self-signed one for host. */
-  public static SSLContext loadContext(Path directory, String host) throws IOException {
+  /** Loads the files. Without a certificate, it first creates a self-signed one for the hosts. */
+  public static SSLContext loadContext(Path directory, String... hosts) throws IOException {
     Path certificateFile = directory.resolve("tls.crt");
     Path keyFile = directory.resolve("tls.key");
     try {
@@ -63,7 +64,7 @@ public final class TlsFiles {
       Path newCertificateFile = directory.resolve("tls.crt.new");
       if (Files.notExists(certificateFile)
           && (Files.notExists(keyFile) || Files.exists(newCertificateFile))) {
-        createFiles(newCertificateFile, keyFile, host);
+        createFiles(newCertificateFile, keyFile, hosts);
         PrivateFiles.moveFile(newCertificateFile, certificateFile);
       }
       Certificate[] chain;
@@ -83,8 +84,10 @@ public final class TlsFiles {
         throw new NovaraException(
             keyFile + " is not the key of the first certificate in " + certificateFile);
       }
-      if (chain.length == 1 && chain[0] instanceof X509Certificate certificate) {
-        chain[0] = addHost(certificateFile, certificate, key, host);
+      for (String host : hosts) {
+        if (chain.length == 1 && chain[0] instanceof X509Certificate certificate) {
+          chain[0] = addHost(certificateFile, certificate, key, host);
+        }
       }
       keyStore.setKeyEntry("gateway", key, new char[0], chain);
       var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
@@ -124,12 +127,15 @@ public final class TlsFiles {
     }
   }
 
-  private static void createFiles(Path certificateFile, Path keyFile, String host)
+  private static void createFiles(Path certificateFile, Path keyFile, String[] hosts)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     var generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(256);
     KeyPair keys = generator.generateKeyPair();
-    writePem(certificateFile, createCertificate(keys, List.of(createHostName(host))));
+    writePem(
+        certificateFile,
+        createCertificate(
+            keys, Stream.of(hosts).distinct().map(TlsFiles::createHostName).toList()));
     writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null).generate());
   }
 

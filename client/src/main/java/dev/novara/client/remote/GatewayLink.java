@@ -1,0 +1,208 @@
+package dev.novara.client.remote;
+
+import dev.novara.client.remote.GatewayConnection.LogoutException;
+import dev.novara.client.remote.codec.HeartbeatEncoder;
+import dev.novara.client.remote.codec.LogoutDecoder;
+import dev.novara.client.remote.codec.UnbindEncoder;
+import dev.novara.client.remote.codec.UnboundDecoder;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one gateway connected, and measures its silence. */
+final class GatewayLink {
+  /** A connection with a heartbeat that is unanswered for this long is closed. */
+  static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long STANDBY_HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final String name;
+  private final Supplier<CompletableFuture<GatewayConnection>> connector;
+  private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+  private @Nullable CompletableFuture<GatewayConnection> attempt;
+  private @Nullable GatewayConnection connection;
+  private @Nullable SelectionKey key;
+  private long reconnectNanos;
+  private long reconnectDelayNanos = MIN_RECONNECT_NANOS;
+  private String lastFailure = "";
+  private boolean isRefused;
+
+  /** Whether the messages of an abandoned bind are being discarded. */
+  private boolean isUnbinding;
+
+  private long lastReceiveNanos;
+  private long lastSendNanos;
+  private boolean isProbePending;
+  private long probeNanos;
+
+  GatewayLink(String name, Supplier<CompletableFuture<GatewayConnection>> connector) {
+    this.name = name;
+    this.connector = connector;
+    attempt = connector.get();
+  }
+
+  @Nullable GatewayConnection getConnection() {
+    return connection;
+  }
+
+  /** Returns whether a Bind can be sent. */
+  boolean isAvailable() {
+    return connection != null && !isUnbinding;
+  }
+
+  /** Returns whether the last logon was refused, and a retry would be too. */
+  boolean isRefused() {
+    return isRefused;
+  }
+
+  /** Returns an empty string before the first failure. */
+  String getLastFailure() {
+    return lastFailure;
+  }
+
+  long getLastReceiveNanos() {
+    return lastReceiveNanos;
+  }
+
+  long getLastSendNanos() {
+    return lastSendNanos;
+  }
+
+  /** Returns for how long a heartbeat has been followed by no input, or 0. */
+  long getSilenceNanos(long nowNanos) {
+    return isProbePending ? nowNanos - probeNanos : 0;
+  }
+
+  /** Connects, and serves a connection that has no bind. */
+  void pollStandby(long nowNanos) {
+    GatewayConnection current = connection;
+    if (current == null) {
+      pollAttempt(nowNanos);
+      return;
+    }
+    try {
+      MessageReader reader = current.reader();
+      do {
+        for (; reader.hasMessage(); reader.consumeMessage()) {
+          if (reader.getTemplateId() == LogoutDecoder.TEMPLATE_ID) {
+            throw LogoutException.decode(reader);
+          }
+          isUnbinding &= reader.getTemplateId() != UnboundDecoder.TEMPLATE_ID;
+        }
+      } while (read(current, nowNanos));
+      if (nowNanos - lastSendNanos > STANDBY_HEARTBEAT_NANOS) {
+        sendHeartbeat(current, nowNanos);
+      }
+      checkSilence(nowNanos);
+      current.writer().writeTo(current.stream());
+    } catch (IOException exception) {
+      fail(exception, nowNanos);
+    }
+  }
+
+  /** Reads once, and returns whether anything has arrived. */
+  boolean read(GatewayConnection current, long nowNanos) throws IOException {
+    if (current.reader().readFrom(current.stream()) == 0) {
+      return false;
+    }
+    lastReceiveNanos = nowNanos;
+    isProbePending = false;
+    return true;
+  }
+
+  void checkSilence(long nowNanos) throws SocketTimeoutException {
+    if (getSilenceNanos(nowNanos) > CLOSE_TIMEOUT_NANOS) {
+      throw new SocketTimeoutException("no answer to a heartbeat");
+    }
+  }
+
+  /** Appends a heartbeat, which the gateway answers at once. */
+  void sendHeartbeat(GatewayConnection current, long nowNanos) {
+    current.writer().append(heartbeat);
+    lastSendNanos = nowNanos;
+    if (!isProbePending) {
+      isProbePending = true;
+      probeNanos = nowNanos;
+    }
+  }
+
+  boolean isProbePending() {
+    return isProbePending;
+  }
+
+  void recordSend(long nowNanos) {
+    lastSendNanos = nowNanos;
+  }
+
+  /** Abandons the bind, but keeps the connection: a new handshake would add to an overload. */
+  void startUnbind(GatewayConnection current, String reason) {
+    current.writer().append(new UnbindEncoder());
+    isUnbinding = true;
+    recordFailure(reason);
+  }
+
+  void recordFailure(String reason) {
+    lastFailure = name + ": " + reason;
+  }
+
+  /** Makes {@code selector} report this connection's input, until {@link #clearInterest}. */
+  void register(GatewayConnection current, Selector selector, Object attachment)
+      throws IOException {
+    key = current.stream().register(selector, attachment);
+  }
+
+  void clearInterest() {
+    if (key != null && key.isValid()) {
+      key.interestOps(0);
+    }
+  }
+
+  void fail(Throwable failure, long nowNanos) {
+    close();
+    recordFailure(failure.getMessage() == null ? failure.toString() : failure.getMessage());
+    reconnectNanos = nowNanos + reconnectDelayNanos;
+    reconnectDelayNanos = Math.min(2 * reconnectDelayNanos, MAX_RECONNECT_NANOS);
+  }
+
+  void close() {
+    if (attempt != null && !attempt.cancel(false) && !attempt.isCompletedExceptionally()) {
+      attempt.resultNow().close();
+    }
+    if (connection != null) {
+      connection.close();
+    }
+    attempt = null;
+    connection = null;
+    key = null;
+  }
+
+  private void pollAttempt(long nowNanos) {
+    if (attempt == null && nowNanos - reconnectNanos >= 0) {
+      attempt = connector.get();
+    }
+    if (attempt == null || !attempt.isDone()) {
+      return;
+    }
+    if (attempt.isCompletedExceptionally()) {
+      Throwable failure = attempt.exceptionNow();
+      isRefused = failure instanceof LogoutException logout && logout.isPermanent;
+      fail(failure, nowNanos);
+      return;
+    }
+    connection = attempt.resultNow();
+    attempt = null;
+    isRefused = false;
+    isUnbinding = false;
+    isProbePending = false;
+    lastReceiveNanos = nowNanos;
+    lastSendNanos = nowNanos;
+    reconnectDelayNanos = MIN_RECONNECT_NANOS;
+  }
+}

@@ -1,0 +1,80 @@
+package dev.novara.client.remote;
+
+import dev.novara.client.HistoryVerifier;
+import dev.novara.client.ResumePoint;
+import dev.novara.client.RevokedSteps;
+import dev.novara.client.feed.StartCheck;
+import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.NovaraException;
+import java.net.ProtocolException;
+
+/** The final epochs that the current gateway has named, checked against all that was known. */
+final class RemoteHistory {
+  private record EndedEpoch(int getEpoch, long getFirstStep, int getNextEpoch)
+      implements RevokedSteps {}
+
+  private final HistoryVerifier verifier;
+  private final StartCheck startCheck;
+  private long clusterId;
+  private EpochHistory history = EpochHistory.EMPTY;
+
+  RemoteHistory(ResumePoint point) {
+    verifier = new HistoryVerifier(point, point.getStep() - 1);
+    clusterId = point.clusterId;
+    startCheck =
+        point.history.length > 0 || point.getStep() == 1
+            ? StartCheck.NONE
+            : new StartCheck(point.getStep(), Math.max(0, point.incarnation));
+  }
+
+  void verifyCluster(long gatewayClusterId) {
+    if (clusterId != 0 && clusterId != gatewayClusterId) {
+      throw new NovaraException(
+          "the client's position is of cluster %016x, but the gateway serves cluster %016x"
+              .formatted(clusterId, gatewayClusterId));
+    }
+    clusterId = gatewayClusterId;
+  }
+
+  /** Makes {@code entry} the last one, at {@code index}. */
+  void putEntry(int index, EpochHistory.Entry entry) throws ProtocolException {
+    if (index < 0 || index > history.entries().size()) {
+      throw new ProtocolException(
+          "historyIndex is " + index + " after " + history.entries().size() + " epochs");
+    }
+    EpochHistory prefix = history.getFirstEntries(index);
+    if (Incarnations.getGeneration(entry.epoch())
+        != Incarnations.getGeneration(prefix.getLastEpoch())) {
+      startCheck.verifyIncarnation(prefix.getLastEpoch(), entry);
+    }
+    try {
+      history = prefix.withEntry(entry);
+    } catch (MalformedDataException exception) {
+      throw new ProtocolException(exception.getMessage());
+    }
+  }
+
+  /** Checks the epochs before anything of {@code finalStep} is delivered, and returns its epoch. */
+  int verifyStep(long finalStep) {
+    verifier.verifyFinality(finalStep, history);
+    startCheck.verifyHistory(history, finalStep);
+    return history.getEpochOfStep(finalStep);
+  }
+
+  EpochHistory getEpochs() {
+    return history;
+  }
+
+  /** Returns the steps that the start of entry {@code index} has revoked. */
+  RevokedSteps getRevokedSteps(int index) {
+    EpochHistory.Entry entry = history.entries().get(index);
+    return new EndedEpoch(
+        history.getFirstEntries(index).getLastEpoch(), entry.firstStep(), entry.epoch());
+  }
+
+  ResumePoint getResumePoint(long step) {
+    return new ResumePoint(step, clusterId, verifier.getResumePoint(step).history);
+  }
+}

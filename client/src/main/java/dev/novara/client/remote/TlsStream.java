@@ -1,0 +1,149 @@
+package dev.novara.client.remote;
+
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_TASK;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+
+/** TLS 1.3 on a socket. It blocks exactly if the socket does. */
+public final class TlsStream implements ByteStream {
+  private final SocketChannel socket;
+  private final SSLEngine engine;
+  private final ByteBuffer noBytes = ByteBuffer.allocate(0);
+
+  /** Holds the unread records before its position. */
+  private final ByteBuffer input;
+
+  /** Holds the unwritten records between its position and its limit. */
+  private final ByteBuffer output;
+
+  private TlsStream(SocketChannel socket, SSLEngine engine) {
+    this.socket = socket;
+    this.engine = engine;
+    input = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    output = ByteBuffer.allocate(input.capacity()).flip();
+  }
+
+  /** Runs the handshake on {@code socket}, which must block. */
+  public static TlsStream runHandshake(SocketChannel socket, SSLEngine engine) throws IOException {
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    engine.beginHandshake();
+    var stream = new TlsStream(socket, engine);
+    while (stream.advanceHandshake()) {
+      if (!stream.unwrapRecord(stream.noBytes)) {
+        stream.readSocket();
+      }
+    }
+    return stream;
+  }
+
+  /** Leaves no complete record behind, so that a selector reports all further input. */
+  @Override
+  public int read(ByteBuffer destination) throws IOException {
+    int startPosition = destination.position();
+    unwrapRecords(destination);
+    if (destination.position() == startPosition && readSocket() > 0) {
+      unwrapRecords(destination);
+    }
+    return destination.position() - startPosition;
+  }
+
+  @Override
+  public boolean write(ByteBuffer source) throws IOException {
+    while (flushOutput()) {
+      if (!source.hasRemaining()) {
+        return true;
+      }
+      wrapRecord(source);
+    }
+    return false;
+  }
+
+  @Override
+  public SelectionKey register(Selector selector, Object attachment) throws IOException {
+    return socket.register(selector, SelectionKey.OP_READ, attachment);
+  }
+
+  /** Sends no alert: the protocol gives a truncated stream no meaning. */
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private void unwrapRecords(ByteBuffer destination) throws IOException {
+    while (input.position() > 0 && unwrapRecord(destination)) {
+      // A key update needs an answer.
+      advanceHandshake();
+    }
+  }
+
+  /** Does all that needs no input, and returns whether the handshake continues. */
+  private boolean advanceHandshake() throws IOException {
+    while (true) {
+      var status = engine.getHandshakeStatus();
+      if (status == NEED_TASK) {
+        engine.getDelegatedTask().run();
+      } else if (status != NEED_WRAP) {
+        return status != NOT_HANDSHAKING;
+      } else if (flushOutput()) {
+        wrapRecord(noBytes);
+        flushOutput();
+      } else {
+        throw new SSLException("the peer requests a key update, but does not read");
+      }
+    }
+  }
+
+  /** Returns false if the record is incomplete. */
+  private boolean unwrapRecord(ByteBuffer destination) throws IOException {
+    SSLEngineResult result = engine.unwrap(input.flip(), destination);
+    if (input.position() == 0) {
+      input.position(input.limit()).limit(input.capacity());
+    } else {
+      input.compact();
+    }
+    return switch (result.getStatus()) {
+      case OK -> true;
+      case BUFFER_UNDERFLOW -> false;
+      case CLOSED -> throw new EOFException("the peer closed the connection");
+      case BUFFER_OVERFLOW -> throw new SSLException("a TLS record exceeds the input buffer");
+    };
+  }
+
+  private void wrapRecord(ByteBuffer source) throws IOException {
+    SSLEngineResult result = engine.wrap(source, output.clear());
+    output.flip();
+    if (result.getStatus() != SSLEngineResult.Status.OK) {
+      throw new SSLException("cannot encrypt a TLS record: " + result.getStatus());
+    }
+  }
+
+  private int readSocket() throws IOException {
+    if (!input.hasRemaining()) {
+      throw new SSLException("a TLS record exceeds " + input.capacity() + " bytes");
+    }
+    int byteCount = socket.read(input);
+    if (byteCount < 0) {
+      throw new EOFException("the peer closed the connection");
+    }
+    return byteCount;
+  }
+
+  private boolean flushOutput() throws IOException {
+    if (output.hasRemaining()) {
+      socket.write(output);
+    }
+    return !output.hasRemaining();
+  }
+}

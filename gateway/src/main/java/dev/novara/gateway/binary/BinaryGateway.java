@@ -1,0 +1,86 @@
+package dev.novara.gateway.binary;
+
+import dev.novara.client.feed.FeedClient;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.gateway.log.LogFollower;
+import dev.novara.gateway.log.ReplicaQueries;
+import dev.novara.gateway.transport.SharedFiles;
+import dev.novara.platform.process.Counters;
+import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.CpuAffinity;
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.ingress.IngressShards;
+import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.net.Credentials;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.TcpNetwork;
+import dev.novara.protocol.net.TcpSettings;
+import dev.novara.protocol.runtime.IdleMode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.concurrent.NoOpIdleStrategy;
+import org.agrona.concurrent.SleepingIdleStrategy;
+import org.agrona.concurrent.SystemNanoClock;
+
+/** Starts the threads that serve the binary protocol. */
+public final class BinaryGateway {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
+  private static final long FOLLOWER_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+  /** In a spinning cluster, a shard's thread sleeps only after this long without a request. */
+  private static final long SPIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private BinaryGateway() {}
+
+  /** Returns the listening port, which the caller closes before {@code threads}. */
+  public static AutoCloseable start(
+      ClusterConfig config, int index, Counters counters, AgentThreads threads) throws IOException {
+    ClusterConfig.Gateway gateway = config.gateways().get(index);
+    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    Credentials credentials = keys.loadCredentials(Principal.ofGateway(index));
+    IngressShards shards = IngressShards.from(config);
+    SharedFiles files = SharedFiles.load(config, index);
+    var acceptor =
+        new BinaryAcceptor(
+            new InetSocketAddress(gateway.host(), gateway.binaryPort()),
+            files.tlsContext(),
+            files.passwords(),
+            firm -> shards.findShard(firm) != IngressShards.NO_SHARD,
+            keys.getClusterId(),
+            config.finalityBoundNanos());
+    Supplier<FeedQueries> queryFactory =
+        () -> FeedQueries.create(credentials, config.getFeedAddresses(), QUERY_TIMEOUT);
+    // A client chooses the minStep of its order query, so no bind may wait behind one.
+    var orderQueries = new ReplicaQueries(queryFactory, "order-queries");
+    var follower =
+        new LogFollower(
+            listener -> FeedClient.create(credentials, config.getFeedAddresses(), listener),
+            new ReplicaQueries(queryFactory, "replay-queries")::findFirstOrderStep,
+            acceptor::hasLogins,
+            SystemNanoClock.INSTANCE);
+    List<ShardAgent> agents = new ArrayList<>();
+    for (int shard = 0; shard < shards.shardCount(); shard++) {
+      var network = new TcpNetwork(credentials, TcpSettings.INGRESS);
+      network.listen(gateway.getIngressAddress(shard));
+      agents.add(
+          new ShardAgent(
+              shard,
+              network,
+              IngressTiming.from(config),
+              follower,
+              orderQueries,
+              config.idleMode() == IdleMode.SPIN ? SPIN_NANOS : 0,
+              counters.getCounter("binary_sessions", "shard", shard)));
+    }
+    threads.start(follower, new SleepingIdleStrategy(FOLLOWER_SLEEP_NANOS), CpuAffinity.UNPINNED);
+    agents.forEach(agent -> threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED));
+    acceptor.start(login -> agents.get(shards.findShard(login.firm)).addLogin(login));
+    return acceptor;
+  }
+}

@@ -1,0 +1,225 @@
+package dev.novara.gateway.binary;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.novara.gateway.binary.BinaryAcceptor.Login;
+import dev.novara.gateway.log.LogFollower;
+import dev.novara.gateway.log.Replay;
+import dev.novara.gateway.log.ReplicaQueries;
+import dev.novara.protocol.feed.OpenOrders;
+import dev.novara.protocol.ingress.IngressEndpoint;
+import dev.novara.protocol.ingress.IngressMessages;
+import dev.novara.protocol.ingress.IngressSession;
+import dev.novara.protocol.ingress.IngressTiming;
+import dev.novara.protocol.net.TcpNetwork;
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.SystemNanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.concurrent.status.AtomicCounter;
+
+/**
+ * Serves the connections of one shard's firms, and that shard's links to the sequencers, in one
+ * selector. A request therefore crosses no thread in the gateway.
+ */
+final class ShardAgent implements Agent, Venue {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long BLOCKING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The wait while another thread prepares a replay or a query's result. */
+  private static final long SHORT_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+  private final int shard;
+  private final TcpNetwork network;
+  private final IngressEndpoint endpoint;
+  private final LogFollower follower;
+  private final ReplicaQueries queries;
+  private final long finalityBoundNanos;
+  private final long spinNanos;
+  private final AtomicCounter boundSessionCount;
+  private final Queue<Login> newLogins = new ConcurrentLinkedQueue<>();
+  private final IdentityHashMap<BinarySession, Member> members = new IdentityHashMap<>();
+  private final List<BinarySession> scheduledSessions = new ArrayList<>();
+  private final UnsafeBuffer requestRecords =
+      new UnsafeBuffer(new byte[IngressMessages.MAX_OPEN_REQUESTS * IngressMessages.REQUEST_BYTES]);
+  private long checkNanos = System.nanoTime();
+  private long lastRequestNanos = checkNanos;
+
+  /** {@code spinNanos} is how long the thread keeps polling after a client's message. */
+  ShardAgent(
+      int shard,
+      TcpNetwork network,
+      IngressTiming timing,
+      LogFollower follower,
+      ReplicaQueries queries,
+      long spinNanos,
+      AtomicCounter boundSessionCount) {
+    this.shard = shard;
+    this.network = network;
+    this.follower = follower;
+    this.queries = queries;
+    this.spinNanos = spinNanos;
+    this.boundSessionCount = boundSessionCount;
+    finalityBoundNanos = timing.finalityBoundNanos();
+    endpoint = new IngressEndpoint(network, SystemNanoClock.INSTANCE, timing);
+  }
+
+  /** Takes over a connection from another thread. */
+  void addLogin(Login login) {
+    newLogins.add(login);
+    network.wakeUp();
+  }
+
+  @Override
+  public String roleName() {
+    return "binary-" + shard;
+  }
+
+  @Override
+  public int doWork() {
+    long waitNanos = scheduledSessions.isEmpty() ? BLOCKING_WAIT_NANOS : SHORT_WAIT_NANOS;
+    int workCount = endpoint.poll(System.nanoTime() - lastRequestNanos < spinNanos ? 0 : waitNanos);
+    long nowNanos = System.nanoTime();
+    for (Login login = newLogins.poll(); login != null; login = newLogins.poll()) {
+      openSession(login, nowNanos);
+    }
+    if (nowNanos - checkNanos > CHECK_INTERVAL_NANOS) {
+      checkNanos = nowNanos;
+      checkSessions(nowNanos);
+    }
+    pollScheduledSessions(nowNanos);
+    return workCount;
+  }
+
+  @Override
+  public void onClose() {
+    members.keySet().forEach(session -> session.logOut(false, "the gateway is stopping"));
+    endpoint.poll(0);
+    network.close();
+  }
+
+  @Override
+  public boolean hasSequencer() {
+    return endpoint.getLeaderEpoch() != 0;
+  }
+
+  @Override
+  public IngressSession bind(
+      int firm,
+      long clientId,
+      long challenge,
+      long timeoutNanos,
+      IngressSession.Listener listener) {
+    return endpoint.bind(firm, clientId, challenge, timeoutNanos, listener);
+  }
+
+  @Override
+  public void markLive(int firm, long timeoutNanos) {
+    endpoint.markLive(firm, timeoutNanos);
+  }
+
+  @Override
+  public void startReplay(Replay replay) {
+    follower.startReplay(replay);
+  }
+
+  @Override
+  public CompletableFuture<OpenOrders> findOpenOrders(int firm, long afterOrderId, long minStep) {
+    return queries.findOpenOrders(firm, afterOrderId, minStep);
+  }
+
+  @Override
+  public void schedulePoll(BinarySession session) {
+    scheduledSessions.add(session);
+  }
+
+  private void openSession(Login login, long nowNanos) {
+    var session =
+        new BinarySession(
+            login.firm,
+            login.stream,
+            login.reader,
+            this,
+            requestRecords,
+            finalityBoundNanos,
+            nowNanos);
+    try {
+      members.put(session, new Member(session, login));
+      // The acceptor may have read more than the Logon.
+      session.receiveMessages(nowNanos);
+    } catch (IOException _) {
+      login.close("the connection closed");
+    }
+  }
+
+  private void checkSessions(long nowNanos) {
+    int boundCount = 0;
+    for (Member member : members.values()) {
+      if (member.login.isRevoked) {
+        member.session.logOut(true, "the password was revoked");
+      }
+      member.session.checkIdleTimeout(nowNanos);
+      boundCount += member.session.isBound() ? 1 : 0;
+    }
+    boundSessionCount.setRelease(boundCount);
+  }
+
+  private void pollScheduledSessions(long nowNanos) {
+    int keptCount = 0;
+    for (int index = 0; index < scheduledSessions.size(); index++) {
+      BinarySession session = scheduledSessions.get(index);
+      if (session.poll(nowNanos)) {
+        scheduledSessions.set(keptCount++, session);
+      }
+      String closeReason = session.getCloseReason();
+      if (closeReason != null) {
+        Member member = members.remove(session);
+        if (member != null) {
+          member.login.close(closeReason);
+        }
+      } else if (session.isWriteBlocked()) {
+        requireNonNull(members.get(session))
+            .key
+            .interestOps(SelectionKey.OP_READ | SelectionKey.OP_WRITE);
+      }
+    }
+    while (scheduledSessions.size() > keptCount) {
+      scheduledSessions.removeLast();
+    }
+  }
+
+  private final class Member implements TcpNetwork.KeyHandler {
+    final BinarySession session;
+    final Login login;
+    final SelectionKey key;
+
+    Member(BinarySession session, Login login) throws IOException {
+      this.session = session;
+      this.login = login;
+      key = login.stream.register(network.getSelector(), this);
+    }
+
+    @Override
+    public int onReady(SelectionKey readyKey) {
+      if (readyKey.isWritable()) {
+        readyKey.interestOps(SelectionKey.OP_READ);
+        session.onWritable();
+      }
+      if (readyKey.isReadable()) {
+        long nowNanos = System.nanoTime();
+        if (session.receiveMessages(nowNanos) > 0 && session.hasUnansweredRequests()) {
+          lastRequestNanos = nowNanos;
+        }
+      }
+      return 1;
+    }
+  }
+}

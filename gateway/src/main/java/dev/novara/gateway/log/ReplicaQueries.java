@@ -1,0 +1,33 @@
+package dev.novara.gateway.log;
+
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.feed.OpenOrders;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Runs blocking queries in turn on a thread of their own. One that was canceled is skipped. */
+public final class ReplicaQueries {
+  private final FeedQueries queries;
+  private final ExecutorService executor;
+
+  public ReplicaQueries(Supplier<FeedQueries> factory, String threadName) {
+    queries = factory.get();
+    executor =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+
+  public CompletableFuture<Long> findFirstOrderStep(int firm, long minStep) {
+    return startQuery(source -> source.getFirstOrderStep(firm, minStep));
+  }
+
+  public CompletableFuture<OpenOrders> findOpenOrders(int firm, long afterOrderId, long minStep) {
+    return startQuery(source -> source.getOpenOrders(firm, afterOrderId, minStep));
+  }
+
+  private <T> CompletableFuture<T> startQuery(Function<FeedQueries, T> query) {
+    return CompletableFuture.supplyAsync(() -> query.apply(queries), executor);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.novara.gateway.transport;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.novara.protocol.IoErrors;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.SocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLException;
+import org.agrona.CloseHelper;
+
+/** A listening port that limits the count and the age of connections that have not logged on. */
+public final class LogonListener implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(LogonListener.class.getName());
+  private static final int MAX_UNAUTHENTICATED_COUNT = 4096;
+  private static final Duration LOGON_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_WARNINGS_PER_SECOND = 20;
+
+  public interface Handler {
+    /**
+     * Runs on a virtual thread. The blocking {@code socket} is closed afterwards, and by {@code
+     * logonTimeout}, unless {@link #keepOpen} was called.
+     */
+    void serveSocket(SocketChannel socket, Future<?> logonTimeout)
+        throws IOException, InterruptedException;
+  }
+
+  private final ServerSocketChannel serverSocket;
+
+  /** It leaves most file descriptors to the sessions, the store and the lanes. */
+  private final long maxUnauthenticatedCount =
+      Math.min(
+          MAX_UNAUTHENTICATED_COUNT,
+          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                  .getMaxFileDescriptorCount()
+              / 4);
+
+  private final SequencedSet<SocketChannel> unauthenticatedSockets = new LinkedHashSet<>();
+  private final AtomicInteger warningCount = new AtomicInteger();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+  public LogonListener(InetSocketAddress address) {
+    try {
+      serverSocket = ServerSocketChannel.open();
+      serverSocket.socket().bind(address, MAX_UNAUTHENTICATED_COUNT);
+    } catch (IOException exception) {
+      throw IoErrors.createException("cannot listen on " + address, exception);
+    }
+  }
+
+  /** Starts to accept connections, and runs {@code periodicTask} once a second. */
+  public void start(String threadName, Handler handler, Runnable periodicTask) {
+    var unused =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              warningCount.set(0);
+              periodicTask.run();
+            },
+            1,
+            1,
+            TimeUnit.SECONDS);
+    Thread.ofPlatform().name(threadName).start(() -> acceptConnections(handler));
+  }
+
+  public int getPort() {
+    return serverSocket.socket().getLocalPort();
+  }
+
+  /** Makes the caller the owner of {@code socket}, which has logged on. */
+  public void keepOpen(SocketChannel socket) {
+    removeUnauthenticatedSocket(socket);
+  }
+
+  /** Returns whether a password that was right no longer is. */
+  public boolean isRevoked(Passwords passwords, int firm, String password) {
+    try {
+      if (passwords.isValid(firm, password)) {
+        return false;
+      }
+      LOGGER.log(Level.WARNING, "the password of firm " + firm + " was revoked");
+      return true;
+    } catch (IOException exception) {
+      logWarning("cannot check the password of firm " + firm + ": " + exception);
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    CloseHelper.quietClose(serverSocket);
+    timer.shutdownNow();
+  }
+
+  Future<?> scheduleClose(SocketChannel socket, Duration timeout) {
+    return timer.schedule(
+        () -> closeIfUnauthenticated(socket), timeout.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  void logWarning(String text) {
+    if (warningCount.incrementAndGet() <= MAX_WARNINGS_PER_SECOND) {
+      LOGGER.log(Level.WARNING, text);
+    }
+  }
+
+  private void acceptConnections(Handler handler) {
+    while (serverSocket.isOpen()) {
+      try {
+        SocketChannel socket = serverSocket.accept();
+        addUnauthenticatedSocket(socket);
+        Thread.startVirtualThread(() -> serveSocket(socket, handler));
+      } catch (IOException exception) {
+        if (serverSocket.isOpen()) {
+          LOGGER.log(Level.WARNING, "cannot accept a connection: " + exception.getMessage());
+          LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+        }
+      }
+    }
+  }
+
+  private void serveSocket(SocketChannel socket, Handler handler) {
+    SocketAddress peer = socket.socket().getRemoteSocketAddress();
+    try {
+      handler.serveSocket(socket, scheduleClose(socket, LOGON_TIMEOUT));
+    } catch (ProtocolException exception) {
+      logWarning("refused " + peer + ": " + exception.getMessage());
+    } catch (SSLException exception) {
+      logWarning("TLS failed with " + peer + ": " + exception.getMessage());
+    } catch (IOException | InterruptedException | RejectedExecutionException exception) {
+      LOGGER.log(Level.DEBUG, "no logon from " + peer, exception);
+    } finally {
+      closeIfUnauthenticated(socket);
+    }
+  }
+
+  private synchronized void addUnauthenticatedSocket(SocketChannel socket) {
+    if (unauthenticatedSockets.size() == maxUnauthenticatedCount) {
+      closeIfUnauthenticated(unauthenticatedSockets.getFirst());
+    }
+    unauthenticatedSockets.add(socket);
+  }
+
+  private synchronized boolean removeUnauthenticatedSocket(SocketChannel socket) {
+    return unauthenticatedSockets.remove(socket);
+  }
+
+  private void closeIfUnauthenticated(SocketChannel socket) {
+    if (removeUnauthenticatedSocket(socket)) {
+      CloseHelper.quietClose(socket);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.novara.gateway.transport;
+
+import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.PrivateDirectories;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import javax.net.ssl.SSLContext;
+
+/** The certificate and the passwords that are valid at every gateway: those of gateway 0. */
+public record SharedFiles(SSLContext tlsContext, Passwords passwords) {
+  /** Only the host of gateway 0 creates missing files, so that no two hosts have different ones. */
+  public static SharedFiles load(ClusterConfig config, int gatewayIndex) throws IOException {
+    ClusterConfig.Gateway first = config.gateways().getFirst();
+    Path directory = first.directory();
+    var passwords = new Passwords(directory.resolve("passwords"));
+    if (!config.gateways().get(gatewayIndex).host().equals(first.host())) {
+      if (Files.notExists(directory.resolve("tls.crt"))) {
+        throw new NovaraException(
+            "copy tls.crt, tls.key and passwords from %s on %s, where gateway 0 creates them"
+                .formatted(directory, first.host()));
+      }
+      return new SharedFiles(TlsFiles.loadContext(directory), passwords);
+    }
+    PrivateDirectories.createConfidentialDirectory(directory.resolve("passwords"));
+    // Gateways of one host start at the same time.
+    try (var lockFile =
+        FileChannel.open(
+            directory.resolve("shared.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      var unused = lockFile.lock();
+      for (int firm = 0; firm < config.venue().firmCount(); firm++) {
+        if (config.isNetworkLane(config.venue().getLane(firm))) {
+          passwords.createIfMissing(firm);
+        }
+      }
+      String[] hosts =
+          config.gateways().stream().map(ClusterConfig.Gateway::host).toArray(String[]::new);
+      return new SharedFiles(TlsFiles.loadContext(directory, hosts), passwords);
+    }
+  }
+}

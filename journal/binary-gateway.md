@@ -1,0 +1,45 @@
+# The binary protocol, and how a gateway reads the log
+
+## Problem
+
+A remote firm had only FIX, through the one gateway that owned its lane, and only while that gateway's host led. It needs a way in
+that survives the loss of any host. The sequencer's half is the bind. This entry has the gateway's half and the client.
+
+## Where results come from
+
+| Option | For | Against |
+|---|---|---|
+| Everything but first responses from the final log | Makers get no revocation, and the link carries no events | A fill arrives after the quorum flush, the replica's apply and its feed: the FIX gateway measured 1.6-2.3 ms for the last two alone. One paused replica makes every notice late. |
+| **Live output from the leader, and the log only for a bind's replay** | The same timing and callbacks as a lane | Two sources must be joined |
+
+The fence joins them. The replay ends at it, live output starts after it, and the gateway holds the live part until the replay is complete. A client
+therefore sees one ordered stream, and every failure has the same recovery.
+
+## How the gateway follows the log
+
+None of these was measured against another; the figures are estimates.
+
+| Option | Result |
+|---|---|
+| A non-voting replica with its own book, as first designed | It receives a few bytes a step, but applies all steps of the local lanes too, needs a snapshot and a book's memory, and starts in seconds. A client that resumes before the gateway's start needs the replicas' feed anyway. |
+| A subscription for each bind | No steady cost. But a replica's ring holds 50 ms at 20M steps/s, which is less than a failover, and older steps come from a snapshot, in seconds. 300 binds would scan the ring 300 times. |
+| **One steady subscription, with a ring for each firm** | 64 bytes for each record. No book and no disk. The fallback for old steps is the same code with another first step. |
+
+One ring for all firms would let the busiest firm displace the records of the others, and needs links to find a firm's records. A firm's own ring is sorted by step,
+so a replay needs no cursor that an overwrite could invalidate. It grows only while its oldest record is younger than a second.
+
+Replays of old steps share a pass, because a replica has only two replay threads. A pass waits 100 ms in all for slow readers, and then goes on without them.
+
+## The protocol
+
+- **No repeating groups.** With fixed messages, the SBE header's `blockLength` frames the stream, and a Python client needs one `struct` format a message. It costs 8 bytes a request.
+- **Logon and Bind are separate,** so that the client's spare connections are authenticated, and a failover includes no TLS handshake and no read of a password file.
+- **The gateway puts the token on requests,** but only on those that follow that bind's Bound on that connection. It never binds by itself, so a paused gateway's requests have an old token.
+- **The client asks for heartbeats.** Unrequested ones every 5 ms would be 60,000 TLS writes a second for 300 idle firms, which is more than one thread made in the prototype.
+  A late response alone does not condemn a gateway, because the sequencer can be the late one.
+- **A silent gateway gets Unbind, not a close.** If the silence is overload, 300 new handshakes would add to it.
+
+## Limits
+
+A malformed or rate-limited request is logged without its firm. A lane finds it again by a tag, but a network lane is shared by firms that do not trust each other, so
+such a request gets BUSY if its response was lost. Neither changes the book or uses an id up.
