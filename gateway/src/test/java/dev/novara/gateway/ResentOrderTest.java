@@ -116,7 +116,8 @@ final class ResentOrderTest {
     completeOrderAndDisconnect();
     subject.logOn("34=1 141=Y", "35=A", "97=Y", "97=Y");
     String request = fields.startsWith("35=F") ? "35=F 34=2 11=a 54=1" : ORDER;
-    subject.receive(request + " 97=Y " + fields, "35=j 379=a 58=ambiguous_cl_ord_id");
+    String answer = fields.startsWith("35=") ? "35=j 379=a" : "150=8 39=8 11=a";
+    subject.receive(request + " 97=Y " + fields, answer + " 58=ambiguous_cl_ord_id");
     subject.receive(ORDER + " 34=3 97=Y", "150=I 39=2");
     assertThat(subject.requests).isEmpty();
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecType;
+import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.TimeInForce;
@@ -53,10 +54,18 @@ public final class CommandHandler {
             && !isDuplicate(command.clOrdId(), false)
             && (orders.mayHaveLostReuse(command.clOrdId(), precedesReset)
                 || !matchesOrder(command, findOrder(command.clOrdId())));
-    if (isAmbiguous) {
+    if (!isAmbiguous) {
+      return false;
+    }
+    Order order = findOrder(command.clOrdId());
+    if (command.kind() == Kind.NEW && order != null && order.contradicts(command)) {
+      // It is another order, which has never arrived, so OrdStatus Rejected is true.
+      Rejection rejection = Rejection.create(AMBIGUOUS_ID_TEXT, OrdRejReason.DUPLICATE_ORDER);
+      sendReject(command, null, rejection, createStamp());
+    } else {
       reportSink.accept(reports.createUnknownIdReject(command, AMBIGUOUS_ID_TEXT));
     }
-    return isAmbiguous;
+    return true;
   }
 
   public void executeCommand(Command command) {

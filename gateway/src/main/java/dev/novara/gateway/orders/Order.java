@@ -44,6 +44,9 @@ public final class Order {
   /** Whether other ClOrdIDs than {@link #clOrdId} name the order. */
   boolean hasAliases;
 
+  /** Whether another program has lowered {@link #quantity}. */
+  boolean isReducedByLaneClient;
+
   /** Set only in an upgraded order: a replacement has stated TimeInForce 1. */
   boolean isGoodTillCancel;
 
@@ -144,6 +147,12 @@ public final class Order {
         && (command.account().isEmpty() || account.equals(command.account()))
         && (command.kind() == Command.Kind.REPLACE
             || (type == command.type() && permitsTimeInForce(command.timeInForce())));
+  }
+
+  /** Returns whether the new order {@code command} cannot be the one that entered this order. */
+  boolean contradicts(Command command) {
+    boolean hasFirstTerms = clOrdId.equals(command.clOrdId()) && !isReducedByLaneClient;
+    return side != command.side() || (hasFirstTerms && !hasTerms(command));
   }
 
   boolean isDone() {

@@ -240,6 +240,7 @@ public final class ResultHandler {
   private void removeQuantity(Order order, int quantity, CancelCause cause, Stamp stamp) {
     if (quantity < order.getLeavesQuantity()) {
       order.quantity -= quantity;
+      order.isReducedByLaneClient = true;
     } else if (cause == CancelCause.END_OF_DAY) {
       order.isExpired = true;
     } else {
