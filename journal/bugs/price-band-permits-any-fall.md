@@ -15,5 +15,9 @@ A buy from a lone ask at 1 passed too, and so did a series of trades that each m
 `replay` can turn off its own sequencer's moves.
 
 Costs: a lone quote that stands for minutes still draws the reference to itself. A best quote outside the band blocks the orders that
-cross it until the reference arrives or the operator cancels it. The interval is measured on the monotonic clock, from which logged times derive;
-while those run at half speed after a backward jump of UTC, two moves can be 2.5 s of logged time apart.
+cross it until the reference arrives or the operator cancels it.
+
+The first version measured the interval on the monotonic clock. Logged times run at half speed after a backward jump of UTC, and in
+`ControlScenarioTest` two moves with an interval of 300 ms were then 200 ms apart in the log. The time of the last logged step is no
+substitute, because it stands still in an idle log, which is exactly the state after a gap. So the encoder publishes the time that it
+would log every 10 ms, and the mover runs on that.

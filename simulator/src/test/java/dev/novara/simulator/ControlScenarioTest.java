@@ -9,6 +9,7 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
+import dev.novara.protocol.block.BlockHeader;
 import dev.novara.simulator.FinalLog.Input;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,54 @@ class ControlScenarioTest {
     scenario.runMillis(20);
     assertThat(scenario.cluster.finalLog.countOpenOrders(0)).isOne();
     return scenario;
+  }
+
+  @Test
+  void bandMovesAreOneIntervalOfLoggedTimeApartAfterUtcJumpsBack() {
+    int intervalMillis = 300;
+    try (var scenario = new Scenario(1, Scenario.ONE_HOST)) {
+      stopLoad(scenario);
+      for (int firm = 0; firm < 6; firm++) {
+        applyControls(scenario, ControlStep.create(ControlKind.CANCEL_ALL, firm));
+      }
+      applyControls(scenario, new ControlStep(ControlKind.SET_PRICE_BAND, 0, intervalMillis, 1000));
+      scenario.applyRequest(createSellOrder(0, 1));
+      assertThat(scenario.applyRequest(createBuyOrder(1000))).isEqualTo(ResultCode.FILLED);
+      // Logged time now advances at half speed.
+      scenario.cluster.hosts.forEach(host -> host.advanceUtcClock(-3_000_000_000L));
+      assertThat(scenario.applyRequest(createBuyOrder(1))).isEqualTo(ResultCode.RESTING);
+
+      scenario.runMillis(2000);
+
+      long[] timesMicros = findBandMoveTimes(scenario.cluster.finalLog);
+      assertThat(timesMicros).hasSizeGreaterThan(1);
+      for (int index = 1; index < timesMicros.length; index++) {
+        assertThat(timesMicros[index] - timesMicros[index - 1])
+            .isGreaterThanOrEqualTo(intervalMillis * 1000L);
+      }
+    }
+  }
+
+  private static long[] findBandMoveTimes(FinalLog log) {
+    return log.getBlocks().stream()
+        .filter(block -> block.getStepCount() == 1)
+        .filter(block -> isBandMove(log.getStep(block.getFirstStep()).input()))
+        .mapToLong(BlockHeader::getLastTimeMicros)
+        .toArray();
+  }
+
+  private static boolean isBandMove(Input input) {
+    ControlStep control =
+        ControlStep.decode(input.header(), input.targetOrderId(), input.priceQuantity());
+    return control != null && control.kind() == ControlKind.MOVE_PRICE_BAND;
+  }
+
+  private Input createBuyOrder(int price) {
+    return new Input(
+        StepBatch.packHeader(0, OrderType.LIMIT, OrderFlags.BUY),
+        ++lastOrderId,
+        0,
+        StepBatch.packPriceQuantity(price, 1));
   }
 
   private static void assertOnlyFirmZeroIsCancelled(Scenario scenario) {

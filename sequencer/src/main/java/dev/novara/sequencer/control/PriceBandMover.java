@@ -7,12 +7,12 @@ import dev.novara.protocol.ControlStep;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Logs {@link ControlKind#MOVE_PRICE_BAND} once all samples of the book in one interval require a
+ * Logs {@link ControlKind#MOVE_PRICE_BAND} once all samples of the book in one interval of logged time require a
  * move in the same direction. Each move and each epoch restarts the interval. The round thread
  * calls {@link #sampleBook}, and the replication thread the other methods.
  */
 public final class PriceBandMover {
-  private static final long SAMPLE_INTERVAL_NANOS = 100_000_000;
+  private static final long SAMPLE_INTERVAL_MICROS = 100_000;
 
   private final VenueControls controls;
   private final ControlSubmitter submitter;
@@ -23,12 +23,12 @@ public final class PriceBandMover {
   private int sampledReferencePrice;
   private int sampledDistance;
 
-  private long requestNanos;
+  private long requestMicros;
 
-  /** The sign of all sampled distances since {@link #directionStartNanos}. */
+  /** The sign of all sampled distances since {@link #directionStartMicros}. */
   private int direction;
 
-  private long directionStartNanos;
+  private long directionStartMicros;
   private boolean isMoveOpen;
 
   /** Whether the last sample was requested after the last move and the start of the epoch. */
@@ -49,19 +49,19 @@ public final class PriceBandMover {
   }
 
   /** Returns the count of submitted steps. */
-  int poll(long nowNanos) {
+  int poll(long logTimeMicros) {
     if (isMoveOpen
-        || (isSampleCurrent && nowNanos - requestNanos < SAMPLE_INTERVAL_NANOS)
+        || (isSampleCurrent && logTimeMicros - requestMicros < SAMPLE_INTERVAL_MICROS)
         || isSampleRequested) {
       return 0;
     }
     int newDirection = isSampleCurrent ? Integer.signum(sampledDistance) : 0;
     if (newDirection != direction) {
       direction = newDirection;
-      directionStartNanos = nowNanos;
+      directionStartMicros = logTimeMicros;
     }
-    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(controls.getBandIntervalMillis());
-    if (direction != 0 && intervalNanos > 0 && nowNanos - directionStartNanos >= intervalNanos) {
+    long intervalMicros = TimeUnit.MILLISECONDS.toMicros(controls.getBandIntervalMillis());
+    if (direction != 0 && intervalMicros > 0 && logTimeMicros - directionStartMicros >= intervalMicros) {
       int price = sampledReferencePrice + sampledDistance;
       var move = new ControlStep(ControlKind.MOVE_PRICE_BAND, 0, 0, price);
       if (submitter.trySubmit(move, (_, _) -> reset())) {
@@ -69,7 +69,7 @@ public final class PriceBandMover {
         return 1;
       }
     }
-    requestNanos = nowNanos;
+    requestMicros = logTimeMicros;
     isSampleCurrent = true;
     isSampleRequested = true;
     return 0;

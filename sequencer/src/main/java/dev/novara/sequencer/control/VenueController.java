@@ -37,6 +37,8 @@ public final class VenueController implements ControlHandler {
   /** The epoch in which it issues steps, or 0. */
   private int epoch;
 
+  private long logTimeMicros;
+
   /** {@code limits} are those of the cluster file. */
   public VenueController(
       Map<VenueLimit, Long> limits,
@@ -91,6 +93,11 @@ public final class VenueController implements ControlHandler {
     disconnectMonitor.setRebuilding(isRebuilding);
   }
 
+  /** Sets the time that a step would have in the log, on which the price band's interval runs. */
+  public void setLogTimeMicros(long timeMicros) {
+    logTimeMicros = timeMicros;
+  }
+
   /** Reports steps that the book gets only within a snapshot. Each can be any firm's session. */
   public void onSkippedSteps() {
     disconnectMonitor.restartSilence();
@@ -122,6 +129,6 @@ public final class VenueController implements ControlHandler {
     return operatorRequests.poll(epoch, finalStep)
         + disconnectMonitor.poll(nowNanos, epoch, finalStep)
         + (fenceSubmitter == null ? 0 : fenceSubmitter.poll(epoch, finalStep))
-        + (epoch == 0 ? 0 : bandMover.poll(nowNanos));
+        + (epoch == 0 ? 0 : bandMover.poll(logTimeMicros));
   }
 }

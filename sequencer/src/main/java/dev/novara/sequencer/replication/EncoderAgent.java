@@ -27,6 +27,8 @@ public final class EncoderAgent implements Agent {
   /** Each drain takes cache lines from the round thread, so drains are spaced. */
   private static final int DRAINS_PER_SEAL_INTERVAL = 32;
 
+  private static final long TIME_PUBLICATION_INTERVAL_NANOS = 10_000_000;
+
   private final long sealNanos;
   private final StepQueue stepQueue;
   private final EventPublisher eventPublisher;
@@ -50,6 +52,7 @@ public final class EncoderAgent implements Agent {
   private long servedRequestCount;
   private long nextSealNanos;
   private long nextDrainNanos;
+  private long nextTimeNanos;
 
   public EncoderAgent(
       ConsensusSettings settings,
@@ -90,6 +93,9 @@ public final class EncoderAgent implements Agent {
     if (nowNanos - nextDrainNanos < 0) {
       return 0;
     }
+    if (nowNanos - nextTimeNanos >= 0) {
+      publishLogTime(nowNanos);
+    }
     boolean isStopped = queues.getWord(Word.STOPPED_EPOCH) == epoch;
     int drainedCount = drainStepQueue(nowNanos);
     if (isSealDue(nowNanos, isStopped)) {
@@ -111,6 +117,13 @@ public final class EncoderAgent implements Agent {
     eventPublisher.startEpoch(epoch, epochStart.lastStep() + 1);
     nextSealNanos = clock.nanoTime();
     nextDrainNanos = nextSealNanos;
+    nextTimeNanos = nextSealNanos;
+  }
+
+  private void publishLogTime(long nowNanos) {
+    stepClock.update();
+    queues.setWord(Word.LOG_TIME_MICROS, stepClock.applyAsLong(0));
+    nextTimeNanos = nowNanos + TIME_PUBLICATION_INTERVAL_NANOS;
   }
 
   private int drainStepQueue(long nowNanos) {

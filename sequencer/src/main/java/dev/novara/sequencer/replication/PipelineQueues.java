@@ -56,6 +56,8 @@ public final class PipelineQueues implements StepPipeline {
     /** The last epoch whose committed steps are all in the step queue. */
     STOPPED_EPOCH,
     APPLIED_STEP,
+    /** The UTC time in microseconds that the active encoder would have logged recently. */
+    LOG_TIME_MICROS,
     LOADING_SNAPSHOT,
     LOADED_SNAPSHOT_COUNT,
     ROUND_CYCLE_COUNT,

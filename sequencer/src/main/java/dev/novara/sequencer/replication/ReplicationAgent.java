@@ -154,6 +154,7 @@ public final class ReplicationAgent implements Agent {
     int activeEpoch = (int) queues.getWord(Word.ACTIVE_EPOCH);
     int finalEpoch = log.getFinalHistory().getLastEpoch();
     controller.setRebuilding(detectRebuild(activeEpoch != 0));
+    controller.setLogTimeMicros(queues.getWord(Word.LOG_TIME_MICROS));
     if (log.consumeSkippedSteps()) {
       controller.onSkippedSteps();
     }

@@ -97,7 +97,7 @@ class PriceBandMoverTest {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
       mover.sampleBook(book);
       submitter.poll();
-      if (mover.poll(nowMillis * 1_000_000) > 0) {
+      if (mover.poll(nowMillis * 1000) > 0) {
         assertThat(nowMillis - lastMoveMillis).isGreaterThanOrEqualTo(BAND_INTERVAL_MILLIS);
         lastMoveMillis = nowMillis;
         prices.add(book.getBandReferencePrice());
