@@ -35,19 +35,12 @@ class KilledClusterUpgradeTest {
   @EnumSource(from = "VERSION_4")
   void logKeysGrantAndClientStatesOpenWhole(StoredCluster stored) throws IOException {
     Path configFile = stored.unpackFiles(directory);
+    // This module has no gateway. GatewayUpgradeTest starts it on the same files.
+    Files.writeString(configFile, Files.readString(configFile).split("\\[\\[gateway]]", 2)[0]);
     try (var cluster = LocalCluster.start(configFile, directory.resolve("logs"))) {
       ClusterConfig config = cluster.getConfig();
       assertThat(runNovara("trades", "-c", configFile).assertSuccess())
           .isEqualTo(stored.readOutput("trades.csv"));
-      // The first line has the final step, which the gateway's start advances.
-      assertThat(
-              runNovara("book", "-c", configFile, "--key-of-firm", 1)
-                  .assertSuccess()
-                  .lines()
-                  .skip(1))
-          .containsExactlyElementsOf(stored.readOutput("book.txt").lines().skip(1).toList());
-      assertThat(runNovara("controls", "-c", configFile).assertSuccess().lines())
-          .containsAll(stored.readOutput("controls.txt").lines().skip(1).toList());
       runNovara("book", "-c", configFile, "--key-of-firm", 7).assertSuccess();
       runNovara("book", "-c", configFile, "--key-of-firm", 3).assertUserError("revoked");
       LaneGrant grant = LaneGrant.read(config.keyDirectory(), 1);
@@ -60,7 +53,9 @@ class KilledClusterUpgradeTest {
             .pollInSameThread()
             .until(() -> queries.getLaneOwners().get(1).nameHash() == LaneOwner.hashName("nobody"));
       }
-      assertOutcomes(config, 0, "final 1", "fill of 5", "revoked 2");
+      assertOnlyUpgradeStepsFollow(stored, configFile);
+      // Each client was told of its order 1 while it polled for the response to its order 2.
+      assertOutcomes(config, 0, "revoked 2");
       assertOutcomes(config, 1, "final 2", "final 3", "fill of 2");
     }
   }
@@ -80,6 +75,23 @@ class KilledClusterUpgradeTest {
 
     assertThat(runNovara("trades", "--directory", replica).assertSuccess())
         .isEqualTo(stored.readOutput("trades.csv"));
+  }
+
+  /** The upgrade logs the price band's new rule, and each sequencer logs the grant of lane 1. */
+  private static void assertOnlyUpgradeStepsFollow(StoredCluster stored, Path configFile)
+      throws IOException {
+    String storedBook = stored.readOutput("book.txt");
+    long firstStep = Long.parseLong(storedBook.split("[ ,]", 4)[2]) + 1;
+    List<String> rows =
+        runNovara("tail", "-c", configFile, "--from", firstStep).assertSuccess().lines().toList();
+    assertThat(rows.get(1)).contains("set_price_band");
+    assertThat(rows.stream().skip(2)).isNotEmpty().allMatch(row -> row.contains("grant_lane"));
+    // The first line of each output has the final step.
+    assertThat(
+            runNovara("book", "-c", configFile, "--key-of-firm", 1).assertSuccess().lines().skip(1))
+        .containsExactlyElementsOf(storedBook.lines().skip(1).toList());
+    assertThat(runNovara("controls", "-c", configFile).assertSuccess().lines())
+        .containsAll(stored.readOutput("controls.txt").lines().skip(1).toList());
   }
 
   private void assertOutcomes(ClusterConfig config, int lane, String... expectedOutcomes) {

@@ -7,9 +7,9 @@ import dev.novara.protocol.ControlStep;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Logs {@link ControlKind#MOVE_PRICE_BAND} once all samples of the book in one interval of logged time require a
- * move in the same direction. Each move and each epoch restarts the interval. The round thread
- * calls {@link #sampleBook}, and the replication thread the other methods.
+ * Logs {@link ControlKind#MOVE_PRICE_BAND} once all samples of the book in one interval of logged
+ * time require a move in the same direction. Each move and each epoch restarts the interval. The
+ * round thread calls {@link #sampleBook}, and the replication thread the other methods.
  */
 public final class PriceBandMover {
   private static final long SAMPLE_INTERVAL_MICROS = 100_000;
@@ -61,7 +61,9 @@ public final class PriceBandMover {
       directionStartMicros = logTimeMicros;
     }
     long intervalMicros = TimeUnit.MILLISECONDS.toMicros(controls.getBandIntervalMillis());
-    if (direction != 0 && intervalMicros > 0 && logTimeMicros - directionStartMicros >= intervalMicros) {
+    if (direction != 0
+        && intervalMicros > 0
+        && logTimeMicros - directionStartMicros >= intervalMicros) {
       int price = sampledReferencePrice + sampledDistance;
       var move = new ControlStep(ControlKind.MOVE_PRICE_BAND, 0, 0, price);
       if (submitter.trySubmit(move, (_, _) -> reset())) {
