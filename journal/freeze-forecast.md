@@ -44,3 +44,33 @@ and overloaded rounds, which use the whole bound, had 341,000-523,000 late respo
 Only guard 0 made the forecast, and a run that killed it had 48,722 late responses. Now every guard learns the freezes. If all wrote the
 interval, one with a series of its own CPU would overwrite the others'. So a guard writes only if the published interval is its own, or
 started over 0.9 ms ago.
+
+That rule is replaced; see below.
+
+## Losing the lock
+
+Most runs of the open have 1,000-5,000 late responses, but some had 40,000-150,000, which is the count without a forecast. In the one that was
+examined, nearly all were in host freezes. I ran 0.5.0 forty times on 20 CPUs, with each guard's stalls and series recorded. **No run had more than
+5,359 late responses, so the failure itself was not reproduced.** The records show how close it is:
+
+| Of 80 guards | Count |
+|---|---|
+| Learned a freeze as several series: the 4 ms tick as 8 + 8 ms or 8 + 16 + 16 ms, or a 10 ms timer as 20 + 20 ms | 17 |
+| Had all eight series in use at some time, and could learn nothing new | 14 |
+
+A guard that starts on a busy CPU misses some stalls, and finds a multiple of the true period. The stalls that this series predicts never
+enter the history, so the true period is never found, and the series never ends, because its stalls are real. One guard spent six of its eight
+entries on three freezes. Short-lived series of sleeping threads, with periods of 10.002 to 640 ms, took the rest. A slightly worse start leaves a frequent
+freeze without an entry for the whole run. The other guard cannot help, because only the first to publish may write the interval.
+
+Two tests force these cases. Both predicted none of 50 freezes before the change, and now predict all, apart from the four that start a series.
+
+| Option | Verdict |
+|---|---|
+| Keep predicted stalls in the history, so that the true period is found | The search is quadratic. A history that still spans the 100 ms series would occupy the guard for about 20 µs, by estimate. Not built. |
+| Merge series whose phases interleave | It needs a case for each factor. Not built. |
+| 32 series, and a new one replaces the one with the longest period | Built. Multiples cost only entries. |
+| Each guard publishes its interval if it is earlier than the published one | Built. It removes the ownership rule, and the lanes close for the freezes that either guard knows. A guard repeats the comparison every 50 µs, because two can write at once. |
+
+My first guess was that the two 10 ms timers drift through the tick and pull its series away. A replay of 30 s of stalls from each of 12 idle CPUs
+missed 0.7-0.9% of the freezes on every CPU, and no second had more than 42 misses, which were at the start.

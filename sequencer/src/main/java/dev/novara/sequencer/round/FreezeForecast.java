@@ -5,8 +5,9 @@ import dev.novara.protocol.lane.ControlBlock;
 /**
  * Learns the periodic stalls of the thread that calls it, and closes the lanes for one bound before
  * each, so that no request is in flight when the host freezes. Timer ticks of a virtual machine and
- * its hypervisor cause such stalls on all cores at once. Every guard learns them. One publishes the
- * intervals, until another finds its last one outdated. See {@code journal/freeze-forecast.md}.
+ * its hypervisor cause such stalls on all cores at once. Every guard learns them, and publishes its
+ * next interval unless another guard has published an earlier one. See {@code
+ * journal/freeze-forecast.md}.
  */
 final class FreezeForecast {
   /** Stalls that start this close to a prediction confirm it. */
@@ -18,10 +19,16 @@ final class FreezeForecast {
   /** Whatever the bound: under overload, requests wait for most of it even without a stall. */
   private static final int MIN_STALL_NANOS = 5000;
 
+  /** Another guard can overwrite an interval, so each compares it with its own this often. */
+  private static final int CHECK_INTERVAL_NANOS = 50_000;
+
   private static final int MIN_PERIOD_NANOS = 900_000;
   private static final int MAX_CLOSED_NANOS = 100_000;
   private static final int HISTORY_LENGTH = 64;
-  private static final int MAX_SERIES_COUNT = 8;
+
+  /** One freeze is often learned as several series, whose periods are multiples of its own. */
+  private static final int MAX_SERIES_COUNT = 32;
+
   private static final int INITIAL_SCORE = 2;
   private static final int MAX_SCORE = 16;
 
@@ -29,7 +36,7 @@ final class FreezeForecast {
   private static final int CONFIRMATION_COUNT = 4;
 
   private final ControlBlock control;
-  private final int boundNanos;
+  private final int leadNanos;
 
   /** Start times of the stalls that no series predicted, newest first. */
   private final long[] history = new long[HISTORY_LENGTH];
@@ -40,12 +47,11 @@ final class FreezeForecast {
   private int historyCount;
   private int seriesCount;
   private long previousNanos = Long.MAX_VALUE;
-  private long expiryNanos = Long.MAX_VALUE;
-  private long publishedStartNanos;
+  private long nextCheckNanos = Long.MAX_VALUE;
 
   FreezeForecast(ControlBlock control) {
     this.control = control;
-    boundNanos = control.getSettings().boundNanos();
+    leadNanos = Math.min(control.getSettings().boundNanos() + MARGIN_NANOS, MAX_CLOSED_NANOS);
   }
 
   /** Takes every clock read of a spinning thread. */
@@ -57,7 +63,7 @@ final class FreezeForecast {
         findSeries(stallStartNanos);
       }
       publishNextInterval(nowNanos);
-    } else if (nowNanos > expiryNanos) {
+    } else if (nowNanos > nextCheckNanos) {
       publishNextInterval(nowNanos);
     }
   }
@@ -77,18 +83,27 @@ final class FreezeForecast {
 
   /** Starts a series with the shortest period that links {@code startNanos} to earlier stalls. */
   private void findSeries(long startNanos) {
-    for (int index = 0; index < historyCount && seriesCount < MAX_SERIES_COUNT; index++) {
+    for (int index = 0; index < historyCount; index++) {
       long periodNanos = startNanos - history[index];
       if (periodNanos >= MIN_PERIOD_NANOS && hasPredecessors(index, periodNanos)) {
-        periods[seriesCount] = periodNanos;
-        nextStarts[seriesCount] = startNanos + periodNanos;
-        scores[seriesCount++] = INITIAL_SCORE;
+        int series = seriesCount < MAX_SERIES_COUNT ? seriesCount++ : findRarestSeries();
+        periods[series] = periodNanos;
+        nextStarts[series] = startNanos + periodNanos;
+        scores[series] = INITIAL_SCORE;
         return;
       }
     }
     System.arraycopy(history, 0, history, 1, HISTORY_LENGTH - 1);
     history[0] = startNanos;
     historyCount = Math.min(historyCount + 1, HISTORY_LENGTH);
+  }
+
+  private int findRarestSeries() {
+    int rarestSeries = 0;
+    for (int series = 1; series < seriesCount; series++) {
+      rarestSeries = periods[series] > periods[rarestSeries] ? series : rarestSeries;
+    }
+    return rarestSeries;
   }
 
   private boolean hasPredecessors(int index, long periodNanos) {
@@ -123,14 +138,13 @@ final class FreezeForecast {
         earliestNanos = Math.min(earliestNanos, nextStarts[series]);
       }
     }
-    expiryNanos = earliestNanos + TOLERANCE_NANOS;
-    long startNanos = control.readClosedStartNanos(nowNanos);
-    boolean isOutdated = startNanos == 0 || nowNanos - startNanos > MIN_PERIOD_NANOS;
-    if (isOutdated ? seriesCount > 0 : startNanos == publishedStartNanos) {
-      int leadNanos = Math.min(boundNanos + MARGIN_NANOS, MAX_CLOSED_NANOS);
-      publishedStartNanos = earliestNanos - leadNanos;
-      control.writeClosedInterval(
-          publishedStartNanos, seriesCount == 0 ? 0 : leadNanos + TOLERANCE_NANOS);
+    nextCheckNanos = Math.min(earliestNanos + TOLERANCE_NANOS, nowNanos + CHECK_INTERVAL_NANOS);
+    long publishedNanos = control.readClosedStartNanos(nowNanos);
+    int lengthNanos = leadNanos + TOLERANCE_NANOS;
+    boolean hasEnded = publishedNanos == 0 || publishedNanos + lengthNanos <= nowNanos;
+    long startNanos = earliestNanos - leadNanos;
+    if (seriesCount > 0 && (hasEnded || startNanos < publishedNanos - MARGIN_NANOS)) {
+      control.writeClosedInterval(startNanos, lengthNanos);
     }
   }
 }

@@ -7,6 +7,8 @@ import dev.novara.protocol.lane.LaneSettings;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FreezeForecastTest {
   private static final long MILLISECOND = 1_000_000;
@@ -59,6 +61,60 @@ class FreezeForecastTest {
         }
       }
       assertThat(predictedCount).isEqualTo(48);
+    }
+  }
+
+  @Test
+  void aGuardThatDoesNotSeeAFreezeDoesNotSuppressTheOthersForecast() {
+    try (var lanes =
+        new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
+      var first = new FreezeForecast(lanes.getControl());
+      var second = new FreezeForecast(lanes.getControl());
+      int predictedCount = 0;
+      for (long now = 1000; now < 400 * MILLISECOND; now += 1000) {
+        if ((now + MILLISECOND) % (2 * MILLISECOND + 2000) >= FREEZE_NANOS) {
+          first.recordClockRead(now);
+        }
+        if ((now - 1) % (4 * MILLISECOND) >= FREEZE_NANOS) {
+          second.recordClockRead(now);
+        }
+        if (now >= 200 * MILLISECOND && now % (4 * MILLISECOND) == 0) {
+          predictedCount += lanes.getControl().isClosed(now) ? 1 : 0;
+        }
+      }
+      assertThat(predictedCount).isEqualTo(50);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 40})
+  void rareSeriesLeaveRoomForAFrequentOne(int rareSeriesCount) {
+    long rarePeriodNanos = 100 * MILLISECOND;
+    long frequentStartNanos = (rareSeriesCount + 4) * rarePeriodNanos;
+    var starts = new TreeSet<Long>();
+    for (int series = 0; series < rareSeriesCount; series++) {
+      long start = series * rarePeriodNanos + (long) series * series * 53_000 + 120_000;
+      for (; start < frequentStartNanos + 2 * rarePeriodNanos; start += rarePeriodNanos) {
+        starts.add(start);
+      }
+    }
+    for (int count = 0; count < 50; count++) {
+      starts.add(frequentStartNanos + count * 4L * MILLISECOND);
+    }
+    try (var lanes =
+        new ScratchLanes(new LaneSettings(new VenueSettings(1, 1, 1), 1, 5000, 1), 0)) {
+      var forecast = new FreezeForecast(lanes.getControl());
+      int predictedCount = 0;
+      for (long now = 1000; !starts.isEmpty(); now += 1000) {
+        forecast.recordClockRead(now);
+        if (starts.first() <= now) {
+          boolean isFrequent = starts.removeFirst() % (4 * MILLISECOND) == 0;
+          predictedCount += isFrequent && lanes.getControl().isClosed(now) ? 1 : 0;
+          now += FREEZE_NANOS;
+        }
+      }
+      // The first four freezes start the series.
+      assertThat(predictedCount).isEqualTo(46);
     }
   }
 
