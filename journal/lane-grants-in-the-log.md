@@ -31,9 +31,12 @@ The order of the commands' parts keeps one invariant: the log names every host o
 
 ## Stored grants
 
-The file stays, because a start must open the lane without waiting for an election. A sequencer logs each of its host's grants at every start. That one mechanism covers 0.5.0's grants, a restore that lost the step, and a copied key directory.
+The file stays, because a start must open the lane without waiting for an election. At each start, a sequencer logs any grant of its host that the log lacks. That one mechanism covers 0.5.0's grants and a restore that lost the step.
 
 **A wrong first version** logged every file. A test's file of an unknown user, which no start applies, then blocked its lane for three later tests. Only a grant whose user has the stored id is logged now.
+
+**A wrong second version** logged the file of an old copy of the key directory too, which gave a revoked lane back to its user. A model tester found that by reading. The end of a grant always revokes the lane's key, so a file
+that the log lacks is now discarded if its directory's key is revoked. A step number in the file was rejected: a control step has no room for it, and 0.5.0's files lack one.
 
 ## Deleted shared memory
 
@@ -42,6 +45,7 @@ The replicas' reports were rejected as the source, because they omit a paused se
 
 ## Limits
 
+- An old copy's lane is open from the start until the replicas answer. Opening it only after their answer would close that window, but a lane would then stay closed on a host without `operator.key`, or with only a guard running.
 - A host that has not started since the upgrade has not logged its grants.
 - Two hosts of 0.5.0 could give one lane to two user names. Both keep their access, and the second host logs an error until one is revoked.
 

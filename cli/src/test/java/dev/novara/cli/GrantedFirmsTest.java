@@ -1,5 +1,12 @@
 package dev.novara.cli;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import java.nio.file.Files;
+import dev.novara.platform.grant.LaneGrant;
+import dev.novara.platform.grant.LaneGrants;
+import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.net.Principal;
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +59,30 @@ class GrantedFirmsTest {
 
     grantLane(1, "1,3").assertSuccess();
     runNovara("firm", "add", "--firm=3", "-c", configFile).assertSuccess();
+  }
+
+  @Test
+  void startClosesAGrantThatAnOldCopyOfTheKeyDirectoryRevives() throws IOException {
+    var options = new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping());
+    try (var venue = LocalCluster.start(options)) {
+      Path file = venue.getConfigFile();
+      Path keyDirectory = venue.getConfig().keyDirectory();
+      runNovara("lane", "grant", "--lane=0", "--user=nobody", "--firms=0", "-c", file).assertSuccess();
+      HostFiles.copyKeyDirectory(file, venue.getDirectory(), "backup");
+      runNovara("lane", "revoke", "--lane=0", "-c", file).assertSuccess();
+      var sequencer = new Member(Role.SEQUENCER, 1);
+      venue.kill(sequencer);
+      Files.move(keyDirectory, venue.getDirectory().resolve("replaced-keys"));
+      Files.move(venue.getDirectory().resolve("backup-keys"), keyDirectory);
+
+      venue.restart(sequencer);
+
+      await().atMost(Duration.ofMinutes(2)).until(() -> !LaneGrant.isStored(keyDirectory, 0));
+      assertThat(new LaneGrants(keyDirectory, venue.getConfig().getLaneDirectories()).listUserIds(0)).isEmpty();
+      try (FeedQueries queries = FeedAccess.load(venue.getConfig(), Principal.OPERATOR, Duration.ofMinutes(1)).openQueries()) {
+        assertThat(queries.getLaneOwners().getFirst().isGranted()).isFalse();
+      }
+    }
   }
 
   @Test

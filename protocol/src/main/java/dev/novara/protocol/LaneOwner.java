@@ -36,4 +36,9 @@ public record LaneOwner(long nameHash, int sequencerMask) {
   public boolean isOtherUser(String userName) {
     return isGranted() && nameHash != hashName(userName);
   }
+
+  /** Returns whether the user of {@code grant} has the lane on all hosts of {@code grant}. */
+  public boolean includesGrant(LaneOwner grant) {
+    return nameHash == grant.nameHash && (grant.sequencerMask & ~sequencerMask) == 0;
+  }
 }

@@ -72,7 +72,7 @@ public final class LaneCommand {
         AccessControlLists.findUserId(userName)
             .orElseThrow(
                 () -> new NovaraException("--user " + userName + " is no user of this host"));
-    if (getLocalLaneDirectories(config).isEmpty()) {
+    if (Members.listLocalLaneDirectories(config).isEmpty()) {
       throw new NovaraException("no sequencer of the cluster file runs on this host");
     }
     if (isGatewayLane(config, options.lane)) {
@@ -136,7 +136,7 @@ public final class LaneCommand {
    * value of the firm's {@code ADD_FIRM} step, with which the log checks the other hosts' grants.
    */
   static long checkNewFirm(ClusterConfig config, int firm, Duration timeout) {
-    if (getLocalLaneDirectories(config).isEmpty()) {
+    if (Members.listLocalLaneDirectories(config).isEmpty()) {
       throw new NovaraException(
           "run 'novara firm add' on a sequencer host, because only those know the firms of each grant");
     }
@@ -163,7 +163,7 @@ public final class LaneCommand {
   /** The key directory can be a copy that lacks this host's grant. */
   private static void checkLaneFilesArePrivate(ClusterConfig config, int firm, Duration timeout) {
     int lane = config.venue().getLane(firm);
-    for (Path directory : getLocalLaneDirectories(config)) {
+    for (Path directory : Members.listLocalLaneDirectories(config)) {
       Path path = LaneDirectory.getLanePath(directory, lane, "requests");
       if (isWritableByAnotherUser(path) && !hasFirm(config, firm, timeout)) {
         throw new NovaraException(
@@ -203,15 +203,7 @@ public final class LaneCommand {
   }
 
   static LaneGrants openGrants(ClusterConfig config) {
-    return new LaneGrants(config.keyDirectory(), getLocalLaneDirectories(config));
-  }
-
-  private static List<Path> getLocalLaneDirectories(ClusterConfig config) {
-    return config.sequencers().stream()
-        .filter(sequencer -> Members.isLocalHost(sequencer.host()))
-        .map(ClusterConfig.Sequencer::laneDirectory)
-        .distinct()
-        .toList();
+    return new LaneGrants(config.keyDirectory(), Members.listLocalLaneDirectories(config));
   }
 
   private static void checkFirmNumbers(ClusterConfig config, LaneGrant grant) {

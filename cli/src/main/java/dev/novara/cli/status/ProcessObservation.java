@@ -87,7 +87,8 @@ public record ProcessObservation(
     if (member.role() != Role.GATEWAY || state != ProcessState.REMOTE) {
       return this;
     }
-    int port = config.gateways().get(member.index()).port();
+    ClusterConfig.Gateway gateway = config.gateways().get(member.index());
+    int port = gateway.lanes().isEmpty() ? gateway.binaryPort() : gateway.port();
     Stream<String> hosts =
         isWildcard(host)
             ? config.sequencers().stream()

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a cluster's status from the local processes and the replicas' answers. */
 final class StatusEvaluator {
+  private static final String INGRESS_GATEWAYS = "ingress_gateways";
   private static final String LANES_WITHOUT_FEED = "fix_lanes_without_feed";
 
   private final List<ProcessObservation> processes;
@@ -101,6 +102,10 @@ final class StatusEvaluator {
     boolean hasOutageCause = !problems.isEmpty();
     boolean areAllClientsUnserved = observedLeader != null && addUnservedClients(observedLeader);
     boolean isAvailable = !hasOutageCause && !areAllClientsUnserved;
+    if (observedLeader != null && observedLeader.getCountersByLabel(INGRESS_GATEWAYS).containsValue(0L)) {
+      problems.add(
+          leaderName + " reaches no gateway, so the firms of network lanes cannot trade: check the gateways and their ingress ports");
+    }
     if (voterCount < Math.min(followerCount, countAbleReplicas())) {
       problems.add(
           "%s gets votes from only %d of %d synced replicas: check their disks and links"

@@ -1,5 +1,6 @@
 package dev.novara.cluster.config;
 
+import java.nio.file.Path;
 import dev.novara.cluster.command.EnumNames;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
@@ -95,6 +96,14 @@ public final class Members {
     } catch (IOException _) {
       return false;
     }
+  }
+
+  public static List<Path> listLocalLaneDirectories(ClusterConfig config) {
+    return config.sequencers().stream()
+        .filter(sequencer -> isLocalHost(sequencer.host()))
+        .map(ClusterConfig.Sequencer::laneDirectory)
+        .distinct()
+        .toList();
   }
 
   /** Moves this process off the CPUs that any responder is pinned to, if it may use others. */

@@ -294,6 +294,24 @@ public final class LaneGrants {
     }
   }
 
+  /**
+   * Removes a grant whose end the log has recorded, and whose key is revoked. The lane's files come
+   * first, because the key directory can be read-only.
+   */
+  public void discardGrant(LaneGrant grant) {
+    if (listUserIds(grant.lane()).contains(grant.userId())) {
+      for (Path directory : listPreparedDirectories()) {
+        try (var _ = lockGrant(directory, grant, ProcessLock::waitForLock)) {
+          LaneFileReplacement.replaceFiles(directory, grant.lane());
+        } catch (IOException exception) {
+          throw IoErrors.createException("cannot close lane " + grant.lane(), exception);
+        }
+      }
+    }
+    removeGrant(grant);
+    grant.deleteEnded(keyDirectory);
+  }
+
   /** Excludes other commands, also for other lanes: a user's grants share list entries. */
   private ProcessLock lockAllGrants() throws IOException {
     PrivateDirectories.checkOwnership(keyDirectory);
