@@ -1,15 +1,10 @@
 package dev.novara.cli;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import java.nio.file.Files;
-import dev.novara.platform.grant.LaneGrant;
-import dev.novara.platform.grant.LaneGrants;
-import dev.novara.client.feed.FeedQueries;
-import dev.novara.protocol.net.Principal;
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ControlSender;
 import dev.novara.cluster.config.Member;
 import dev.novara.cluster.config.Members;
@@ -17,12 +12,17 @@ import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.platform.grant.LaneGrant;
+import dev.novara.platform.grant.LaneGrants;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.net.Principal;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterAll;
@@ -63,11 +63,13 @@ class GrantedFirmsTest {
 
   @Test
   void startClosesAGrantThatAnOldCopyOfTheKeyDirectoryRevives() throws IOException {
-    var options = new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping());
+    var options =
+        new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping());
     try (var venue = LocalCluster.start(options)) {
       Path file = venue.getConfigFile();
       Path keyDirectory = venue.getConfig().keyDirectory();
-      runNovara("lane", "grant", "--lane=0", "--user=nobody", "--firms=0", "-c", file).assertSuccess();
+      runNovara("lane", "grant", "--lane=0", "--user=nobody", "--firms=0", "-c", file)
+          .assertSuccess();
       HostFiles.copyKeyDirectory(file, venue.getDirectory(), "backup");
       runNovara("lane", "revoke", "--lane=0", "-c", file).assertSuccess();
       var sequencer = new Member(Role.SEQUENCER, 1);
@@ -78,8 +80,12 @@ class GrantedFirmsTest {
       venue.restart(sequencer);
 
       await().atMost(Duration.ofMinutes(2)).until(() -> !LaneGrant.isStored(keyDirectory, 0));
-      assertThat(new LaneGrants(keyDirectory, venue.getConfig().getLaneDirectories()).listUserIds(0)).isEmpty();
-      try (FeedQueries queries = FeedAccess.load(venue.getConfig(), Principal.OPERATOR, Duration.ofMinutes(1)).openQueries()) {
+      assertThat(
+              new LaneGrants(keyDirectory, venue.getConfig().getLaneDirectories()).listUserIds(0))
+          .isEmpty();
+      try (FeedQueries queries =
+          FeedAccess.load(venue.getConfig(), Principal.OPERATOR, Duration.ofMinutes(1))
+              .openQueries()) {
         assertThat(queries.getLaneOwners().getFirst().isGranted()).isFalse();
       }
     }

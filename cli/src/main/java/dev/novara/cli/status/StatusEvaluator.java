@@ -102,9 +102,11 @@ final class StatusEvaluator {
     boolean hasOutageCause = !problems.isEmpty();
     boolean areAllClientsUnserved = observedLeader != null && addUnservedClients(observedLeader);
     boolean isAvailable = !hasOutageCause && !areAllClientsUnserved;
-    if (observedLeader != null && observedLeader.getCountersByLabel(INGRESS_GATEWAYS).containsValue(0L)) {
+    if (observedLeader != null
+        && observedLeader.getCountersByLabel(INGRESS_GATEWAYS).containsValue(0L)) {
       problems.add(
-          leaderName + " reaches no gateway, so the firms of network lanes cannot trade: check the gateways and their ingress ports");
+          leaderName
+              + " reaches no gateway, so the firms of network lanes cannot trade: check the gateways and their ingress ports");
     }
     if (voterCount < Math.min(followerCount, countAbleReplicas())) {
       problems.add(

@@ -165,7 +165,8 @@ public final class StatusReader implements AutoCloseable {
             : ReplicationAgent.ROUND_CYCLES_COUNTER;
     long cycleCount = process.getCounter(cycleCounter);
     // A gateway without FIX lanes has no session thread.
-    while ((member.role() == Role.SEQUENCER || process.counters().containsKey(CounterNames.GATEWAY_CYCLES))
+    while ((member.role() == Role.SEQUENCER
+            || process.counters().containsKey(CounterNames.GATEWAY_CYCLES))
         && process.state() == ProcessState.RUNNING) {
       boolean isActive =
           member.role() == Role.GATEWAY || process.getCounter(CounterNames.ACTIVE) == 1;

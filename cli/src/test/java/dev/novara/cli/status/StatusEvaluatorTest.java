@@ -338,8 +338,19 @@ class StatusEvaluatorTest {
   @ParameterizedTest
   @CsvSource({"0, DEGRADED", "1, HEALTHY"})
   void leaderOfNetworkLanesMustReachAGateway(long gatewayCount, Health expectedHealth) {
-    putProcess(Role.SEQUENCER, 0, ProcessState.RUNNING,
-        Map.of("active", 1L, "epoch", 7L, "synced_replicas", 5L, "ingress_gateways{shard=\"0\"}", gatewayCount));
+    putProcess(
+        Role.SEQUENCER,
+        0,
+        ProcessState.RUNNING,
+        Map.of(
+            "active",
+            1L,
+            "epoch",
+            7L,
+            "synced_replicas",
+            5L,
+            "ingress_gateways{shard=\"0\"}",
+            gatewayCount));
 
     assertThat(evaluateStatus().health()).isEqualTo(expectedHealth);
   }

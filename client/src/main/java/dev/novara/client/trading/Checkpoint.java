@@ -6,12 +6,12 @@ import dev.novara.client.ResumePoint;
 import dev.novara.client.recovery.KnownHistory;
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.AtomicFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Base64;
@@ -114,16 +114,18 @@ public record Checkpoint(
           "firms=" + firms.stream().map(String::valueOf).collect(Collectors.joining(",")) + "\n");
     }
     text.append("history=" + Base64.getEncoder().encodeToString(point.encode()) + "\n");
-    Path temporaryFile = Path.of(file + ".tmp");
     try {
-      Files.writeString(
-          temporaryFile,
-          text,
-          ISO_8859_1,
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      AtomicFiles.replaceFile(
+          file,
+          Path.of(file + ".tmp"),
+          temporaryFile ->
+              Files.writeString(
+                  temporaryFile,
+                  text,
+                  ISO_8859_1,
+                  StandardOpenOption.CREATE,
+                  StandardOpenOption.TRUNCATE_EXISTING,
+                  StandardOpenOption.SYNC));
     } catch (IOException exception) {
       throw IoErrors.createException("cannot write the checkpoint " + file, exception);
     }

@@ -1,21 +1,13 @@
 package dev.novara.cluster.command;
 
 import dev.novara.cluster.config.Members;
-import dev.novara.platform.file.AccessControlLists;
 import dev.novara.platform.grant.LaneGrant;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.LaneOwner;
-import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.ResultCode;
-import java.lang.System.Logger.Level;
-import java.util.OptionalInt;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Creates the steps that record this host's lane grants in the log. */
 public final class GrantSteps {

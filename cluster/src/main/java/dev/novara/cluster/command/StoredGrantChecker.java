@@ -14,7 +14,6 @@ import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
 
@@ -49,7 +48,10 @@ final class StoredGrantChecker {
     for (int lane = 0; lane < config.venue().laneCount(); lane++) {
       int grantLane = lane;
       if (LaneGrant.isStored(config.keyDirectory(), lane)) {
-        Thread.ofPlatform().name("grant-checker").daemon().start(() -> new StoredGrantChecker(config, grantLane).checkUntilDone());
+        Thread.ofPlatform()
+            .name("grant-checker")
+            .daemon()
+            .start(() -> new StoredGrantChecker(config, grantLane).checkUntilDone());
       }
     }
   }
@@ -62,10 +64,13 @@ final class StoredGrantChecker {
         }
       } catch (NovaraException exception) {
         if (attempt % ATTEMPTS_PER_REPORT == 0) {
-          LOGGER.log(Level.ERROR, "cannot check the grant of lane " + lane + ": " + exception.getMessage());
+          LOGGER.log(
+              Level.ERROR,
+              "cannot check the grant of lane " + lane + ": " + exception.getMessage());
         }
       }
-      LockSupport.parkNanos(Math.min(attempt * MIN_RETRY_INTERVAL.toNanos(), MAX_RETRY_INTERVAL.toNanos()));
+      LockSupport.parkNanos(
+          Math.min(attempt * MIN_RETRY_INTERVAL.toNanos(), MAX_RETRY_INTERVAL.toNanos()));
     }
   }
 
@@ -83,11 +88,15 @@ final class StoredGrantChecker {
     Principal holder = Principal.ofLane(lane);
     ControlStep grantStep = GrantSteps.createGrantStep(config, grant);
     boolean isKeyRevoked;
-    try (FeedQueries queries = FeedQueries.create(keys.loadCredentials(Principal.OPERATOR), config.getFeedAddresses(), TIMEOUT)) {
+    try (FeedQueries queries =
+        FeedQueries.create(
+            keys.loadCredentials(Principal.OPERATOR), config.getFeedAddresses(), TIMEOUT)) {
       if (queries.getLaneOwners().get(lane).includesGrant(LaneOwner.decode(grantStep.value()))) {
         return true;
       }
-      isKeyRevoked = queries.getKeyStep(holder) > Math.max(keys.findKeyFileStep(holder).orElse(0), keys.findLastKeyStep(holder));
+      isKeyRevoked =
+          queries.getKeyStep(holder)
+              > Math.max(keys.findKeyFileStep(holder).orElse(0), keys.findLastKeyStep(holder));
     }
     if (!grant.equals(LaneGrant.read(config.keyDirectory(), lane))) {
       return false;

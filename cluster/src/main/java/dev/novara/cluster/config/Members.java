@@ -1,6 +1,5 @@
 package dev.novara.cluster.config;
 
-import java.nio.file.Path;
 import dev.novara.cluster.command.EnumNames;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.ClusterConfig;
@@ -9,6 +8,7 @@ import dev.novara.protocol.Ranges;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

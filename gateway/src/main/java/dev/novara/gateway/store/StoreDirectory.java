@@ -3,8 +3,8 @@ package dev.novara.gateway.store;
 import com.sleepycat.je.DbInternal;
 import com.sleepycat.je.Environment;
 import com.sleepycat.je.log.FileManager;
-import dev.novara.gateway.transport.PrivateFiles;
 import dev.novara.platform.file.PageCache;
+import dev.novara.protocol.runtime.AtomicFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,7 +33,7 @@ final class StoreDirectory {
   /** Makes recovery read what the disk has, also after a kill, a copy or a failed flush. */
   void prepareRecovery() throws IOException {
     for (Path file : listLogFiles(directory)) {
-      PrivateFiles.flushPath(file);
+      AtomicFiles.flushPath(file);
       PageCache.evictFile(file);
     }
     // This process, or one that was killed, can have created an entry in each of these. Neither has
@@ -45,7 +45,7 @@ final class StoreDirectory {
             && Files.isWritable(parent)
             && Files.isReadable(parent);
         parent = parent.getParent()) {
-      PrivateFiles.flushPath(parent);
+      AtomicFiles.flushPath(parent);
     }
   }
 
@@ -59,7 +59,7 @@ final class StoreDirectory {
     // A background thread takes a number before it creates the file.
     boolean isCreated = Files.exists(directory.resolve(FileManager.getFileName(fileNumber)));
     try {
-      PrivateFiles.flushPath(directory);
+      AtomicFiles.flushPath(directory);
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot flush " + directory, exception);
     }

@@ -1,6 +1,7 @@
 package dev.novara.gateway.transport;
 
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.AtomicFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -65,7 +66,7 @@ public final class TlsFiles {
       if (Files.notExists(certificateFile)
           && (Files.notExists(keyFile) || Files.exists(newCertificateFile))) {
         createFiles(newCertificateFile, keyFile, hosts);
-        PrivateFiles.moveFile(newCertificateFile, certificateFile);
+        AtomicFiles.renameDurably(newCertificateFile, certificateFile);
       }
       Certificate[] chain;
       try (InputStream input = Files.newInputStream(certificateFile)) {

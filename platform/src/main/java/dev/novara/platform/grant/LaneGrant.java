@@ -1,17 +1,14 @@
 package dev.novara.platform.grant;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.UnsupportedVersionException;
+import dev.novara.protocol.runtime.AtomicFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -76,26 +73,25 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
 
   /** Creates or replaces the file, atomically and durably. */
   void write(Path keyDirectory) throws IOException {
-    writeFile(keyDirectory, getPath(keyDirectory, lane), new Properties());
+    writeFile(getPath(keyDirectory, lane), new Properties());
     if (isRevoked(keyDirectory)) {
       // Unlike a deletion, an empty file overwrites the record in an older copy of keyDirectory.
-      Path emptyFile = Files.createTempFile(keyDirectory, ".", ".tmp");
-      Files.move(emptyFile, getRevokedPath(keyDirectory, lane), ATOMIC_MOVE);
-      syncDirectory(keyDirectory);
+      AtomicFiles.replaceDurably(getRevokedPath(keyDirectory, lane), _ -> {});
     }
   }
 
-  private void writeFile(Path keyDirectory, Path path, Properties properties) throws IOException {
+  private void writeFile(Path path, Properties properties) throws IOException {
     properties.setProperty("version", Integer.toString(VERSION));
     properties.setProperty("user", userName);
     properties.setProperty("user_id", Integer.toUnsignedString(userId));
     properties.setProperty("firms", formatFirms());
-    Path temporary = Files.createTempFile(keyDirectory, ".", ".tmp");
-    try (OutputStream output = Files.newOutputStream(temporary, WRITE, SYNC)) {
-      properties.store(output, null);
-    }
-    Files.move(temporary, path, ATOMIC_MOVE);
-    syncDirectory(keyDirectory);
+    AtomicFiles.replaceDurably(
+        path,
+        temporaryFile -> {
+          try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+            properties.store(output, null);
+          }
+        });
   }
 
   /** Returns whether the lane still has a grant, without the allocations of {@link #read}. */
@@ -123,9 +119,8 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
   }
 
   void markEnded(Path keyDirectory) throws IOException {
-    writeFile(keyDirectory, getRevokedPath(keyDirectory, lane), new Properties());
-    Files.move(getPath(keyDirectory, lane), getEndedPath(keyDirectory, lane), ATOMIC_MOVE);
-    syncDirectory(keyDirectory);
+    writeFile(getRevokedPath(keyDirectory, lane), new Properties());
+    AtomicFiles.renameDurably(getPath(keyDirectory, lane), getEndedPath(keyDirectory, lane));
   }
 
   /** Records in the file of this ended grant that its user's key is revoked. */
@@ -134,7 +129,7 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
     var properties = new Properties();
     properties.setProperty(KEY_REPLACED, "true");
     try {
-      writeFile(keyDirectory, path, properties);
+      writeFile(path, properties);
     } catch (IOException exception) {
       throw IoErrors.createException("cannot write " + path, exception);
     }
@@ -154,7 +149,7 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
   public void deleteEnded(Path keyDirectory) {
     try {
       Files.deleteIfExists(getEndedPath(keyDirectory, lane));
-      syncDirectory(keyDirectory);
+      AtomicFiles.flushPath(keyDirectory);
     } catch (IOException exception) {
       throw IoErrors.createException(
           "cannot delete " + getEndedPath(keyDirectory, lane), exception);
@@ -176,12 +171,6 @@ public record LaneGrant(int lane, String userName, int userId, List<Integer> fir
 
   public String formatFirms() {
     return firms.stream().map(String::valueOf).collect(joining(","));
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
   }
 
   private static Path getRevokedPath(Path keyDirectory, int lane) {

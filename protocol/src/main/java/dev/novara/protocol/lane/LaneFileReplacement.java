@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.runtime.AtomicFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -11,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /**
  * Replaces a lane's files with new ones, because the kernel cannot take a mapping from a process,
@@ -120,13 +120,13 @@ public final class LaneFileReplacement {
   }
 
   private static void replaceFile(Path path, long sizeBytes) throws IOException {
-    Path temporary = Files.createTempFile(path.toAbsolutePath().getParent(), ".", ".tmp");
-    try (var file = new RandomAccessFile(temporary.toFile(), "rw")) {
-      file.setLength(sizeBytes);
-      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(temporary);
-    }
+    AtomicFiles.replaceFile(
+        path,
+        temporaryFile -> {
+          try (var file = new RandomAccessFile(temporaryFile.toFile(), "rw")) {
+            file.setLength(sizeBytes);
+          }
+        });
   }
 
   private static Path getRequestPath(Path directory, int lane) {

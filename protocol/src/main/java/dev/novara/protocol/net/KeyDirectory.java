@@ -8,11 +8,11 @@ import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.net.Principal.Role;
+import dev.novara.protocol.runtime.AtomicFiles;
 import dev.novara.protocol.runtime.PrivateDirectories;
 import dev.novara.protocol.runtime.ProcessLock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,9 +82,7 @@ public final class KeyDirectory {
       }
       publicFile.replaceDurably(PUBLIC_PERMISSIONS);
       for (Path path : List.of(directory, parent)) {
-        try (FileChannel channel = FileChannel.open(path)) {
-          channel.force(true);
-        }
+        AtomicFiles.flushPath(path);
       }
     } catch (IOException exception) {
       throw IoErrors.createException("cannot create keys in " + directory, exception);

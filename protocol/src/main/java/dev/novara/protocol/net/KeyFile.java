@@ -6,14 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.novara.protocol.IoErrors;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.runtime.AtomicFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Properties;
@@ -74,16 +73,15 @@ final class KeyFile {
 
   /** Creates or replaces the file atomically and durably, with {@code permissions}. */
   void replaceDurably(String permissions) throws IOException {
-    Path directory = path.toAbsolutePath().resolveSibling("");
-    Path temporary = Files.createTempFile(directory, ".", ".tmp");
-    Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(permissions));
-    try (OutputStream output = Files.newOutputStream(temporary, WRITE, SYNC)) {
-      properties.store(output, null);
-    }
-    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    AtomicFiles.replaceDurably(
+        path,
+        temporaryFile -> {
+          Files.setPosixFilePermissions(
+              temporaryFile, PosixFilePermissions.fromString(permissions));
+          try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+            properties.store(output, null);
+          }
+        });
   }
 
   /** Creates the file durably with {@code permissions}, such as {@code rw-------}. */

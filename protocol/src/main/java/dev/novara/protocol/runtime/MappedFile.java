@@ -12,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.function.Consumer;
 
 /** A whole file, mapped shared, with its page table entries populated. */
@@ -33,22 +32,26 @@ public final class MappedFile implements AutoCloseable {
    */
   public static void create(Path path, long sizeBytes, Consumer<MappedFile> initializer) {
     try {
-      Path temporary = Files.createTempFile(path.toAbsolutePath().getParent(), ".", ".tmp");
-      try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
-        ByteBuffer zeros = ByteBuffer.allocate(FILL_BYTES);
-        for (long position = 0; position < sizeBytes; ) {
-          position +=
-              channel.write(zeros.clear().limit((int) Math.min(FILL_BYTES, sizeBytes - position)));
-        }
-        try (MappedFile file = open(temporary, true)) {
-          initializer.accept(file);
-        }
-        Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(temporary);
-      }
+      AtomicFiles.replaceFile(
+          path,
+          temporaryFile -> {
+            writeZeros(temporaryFile, sizeBytes);
+            try (MappedFile file = open(temporaryFile, true)) {
+              initializer.accept(file);
+            }
+          });
     } catch (IOException exception) {
       throw IoErrors.createException("cannot create " + path, exception);
+    }
+  }
+
+  private static void writeZeros(Path path, long sizeBytes) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, WRITE)) {
+      ByteBuffer zeros = ByteBuffer.allocate(FILL_BYTES);
+      for (long position = 0; position < sizeBytes; ) {
+        position +=
+            channel.write(zeros.clear().limit((int) Math.min(FILL_BYTES, sizeBytes - position)));
+      }
     }
   }
 

@@ -10,11 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
 import dev.novara.protocol.EpochHistory;
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
-import dev.novara.protocol.feed.FeedError;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedStep;
 import dev.novara.protocol.net.Principal;
@@ -238,23 +236,6 @@ final class FeedReaderTest extends FeedFixture {
           .isEqualTo(log.getLaneRows(index % 3, index < 3 ? 1 : sweepStep, false));
       assertThat(subscribers.get(index).client.getLastFailure()).isEmpty();
     }
-  }
-
-  /** That library takes an error code that it does not know for a permanent failure. */
-  @Test
-  @ExpectedToFail(
-      value = "each answer that makes it wait hides the cause from later libraries",
-      failure = "not to contain: .after a restore, keys are refused")
-  void libraryOfRelease3KnowsTheErrorForUnconfirmedKeys() {
-    replicas.forEach(replica -> replica.areKeysConfirmed = false);
-    log.startIncarnation();
-    log.addRandomBlocks(1);
-    applyLog();
-    RecordingSubscriber subscriber = subscribe(Principal.ofLane(1), 1, ALL);
-    runCycles(TIMEOUT_CYCLES);
-
-    assertThat(subscriber.client.getLastFailure())
-        .doesNotContain(FeedError.KEYS_UNCONFIRMED.getDescription());
   }
 
   @Test
