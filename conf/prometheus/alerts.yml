@@ -1,8 +1,11 @@
 # Example alert rules. They assume one cluster, with `novara metrics` on each of its hosts, in a
-# scrape job named "novara". docs/operations.md has the runbook for each.
+# scrape job named "novara". docs/monitoring.md names the runbook of each.
 groups:
   - name: novara
     rules:
+      # The leader's count omits a replica with a full disk, and includes one whose exporter is down.
+      - record: novara:voting_replicas
+        expr: max(novara_synced_replicas and novara_active == 1) or count(novara_replica_state == 2) or vector(0)
       - alert: NovaraNoLeader
         expr: absent(novara_active == 1)
         for: 5s
@@ -10,11 +13,23 @@ groups:
         annotations:
           summary: No sequencer is active, so every request is answered BUSY.
       - alert: NovaraNoQuorum
-        expr: (count(novara_replica_state == 2) or vector(0)) < 3
+        expr: novara:voting_replicas < 3
         for: 5s
         labels: {severity: critical}
         annotations:
-          summary: Fewer than 3 replicas are synced, so no step becomes final.
+          summary: Fewer than 3 replicas vote, so no step becomes final.
+      - alert: NovaraNoSpareReplica
+        expr: novara:voting_replicas == 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Only 3 replicas vote, so the loss of one more stops the venue.
+      - alert: NovaraNoStandby
+        expr: absent(novara_standby_ready == 1 and novara_active == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No standby can take over, so the loss of the active sequencer stops the venue.
       - alert: NovaraStalled
         expr: novara_stall > 0
         for: 5s
