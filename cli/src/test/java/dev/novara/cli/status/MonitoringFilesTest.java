@@ -21,15 +21,22 @@ class MonitoringFilesTest {
   @Test
   void eachFaultRaisesExactlyItsCriticalAlerts() {
     assumeTrue(
-        CommandResult.runProcess(new ProcessBuilder("sh", "-c", "command -v promtool")).exitCode() == 0,
+        CommandResult.runProcess(new ProcessBuilder("sh", "-c", "command -v promtool")).exitCode()
+            == 0,
         "promtool is not installed");
 
-    CommandResult.runProcess(new ProcessBuilder("promtool", "test", "rules", "src/test/resources/alert-cases.yml"))
+    CommandResult.runProcess(
+            new ProcessBuilder("promtool", "test", "rules", "src/test/resources/alert-cases.yml"))
         .assertSuccess();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"prometheus/alerts.yml", "prometheus/gateway-alerts.yml", "grafana/dashboard.json"})
+  @ValueSource(
+      strings = {
+        "prometheus/alerts.yml",
+        "prometheus/gateway-alerts.yml",
+        "grafana/dashboard.json"
+      })
   void fileNamesOnlyExistingMetrics(String fileName) throws IOException {
     List<String> metricNames =
         ResourceBundle.getBundle("dev.novara.cli.status.metric-help").keySet().stream()
@@ -43,6 +50,7 @@ class MonitoringFilesTest {
   }
 
   private static String getServedName(MetricSnapshot snapshot) {
-    return snapshot.getMetadata().getPrometheusName() + (snapshot instanceof CounterSnapshot ? "_total" : "");
+    return snapshot.getMetadata().getPrometheusName()
+        + (snapshot instanceof CounterSnapshot ? "_total" : "");
   }
 }

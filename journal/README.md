@@ -1,0 +1,109 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the attempts that failed. An entry describes the code at the time of writing, and [docs](../docs/) describes the present.
+Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md) have their own index.
+
+## Foundations
+
+- [Prior work: deadline admission and pipelined quorum finality](prior-work.md)
+- [Topologies of the first-response path](topologies.md)
+- [Modules and class paths](modules.md)
+- [Package layout](package-layout.md)
+- [Platform assumptions](platform-assumptions.md)
+- [Launching processes](process-launch.md)
+- [Misread input](input-formats.md)
+- [What the fixes of 0.5.0 cost](cost-of-correctness.md)
+
+## Rounds and lanes
+
+- [BUSY as a range in time](decision-word.md)
+- [Rounds: topology, length and admission](rounds.md). *Its figures are superseded by the later entries on the round.*
+- [The compact round](compact-round.md). *Superseded by [the lean round](lean-round.md).*
+- [The lean round](lean-round.md)
+- [Hiding the round's cache misses](round-latency.md)
+- [The first request after an idle spell](idle-caches.md)
+- [Which CPU runs the round](cpu-exchange.md)
+- [Host freezes](freeze-forecast.md)
+- [A firm's share of the sequencer's time](firm-time-share.md)
+- [Damaged lane files](truncated-lane-files.md). *Partly superseded: slots now have the checksums that it rejects.*
+- [Bug notes](bugs/README.md#rounds-and-lanes)
+
+## Book and controls
+
+- [Book layout](book-layout.md)
+- [The book's loop for passive steps](book-loop.md)
+- [Prefetching in the book](book-prefetch.md)
+- [A burst trie of prices](price-tree.md)
+- [Controls, limits and cancel on disconnect](controls.md)
+- [Step times](step-times.md)
+- [Streaming and speed of `replay`](replay-speed.md)
+- [Bug notes](bugs/README.md#book-and-controls)
+
+## Replication and elections
+
+- [Election and recovery rules](election-rules.md). *Corrected by [the election model](election-model.md).*
+- [The election model, and the rules that it corrected](election-model.md)
+- [A history of any length](epoch-history.md)
+- [Incarnations, and what a restore keeps](incarnations.md)
+- [Failover time](failover.md)
+- [Which sequencer leads](leader-placement.md)
+- [Limiting a standby's lag](standby-lag.md)
+- [Admission on the finality deadline](finality-admission.md)
+- [Block size, seal interval and fan-out](block-pipeline.md)
+- [Transport: authentication without stalling the vote](transport.md)
+- [Bug notes](bugs/README.md#replication-and-elections)
+
+## Storage, archives and backups
+
+- [Block codec](block-codec.md)
+- [Log layout and recovery](log-recovery.md)
+- [Direct writes into growing files](disk-writes.md)
+- [Slow flushes in a local cluster](flush-latency.md)
+- [Segment compaction and the trade record](segment-compaction.md)
+- [Priority of the voter and flush threads](replica-scheduling.md)
+- [Growth of a replica's resident memory](replica-memory.md)
+- [Bug notes](bugs/README.md#storage-archives-and-backups)
+
+## Feed
+
+- [Feed: results from any position](feed.md)
+- [Serving pruned steps](archived-feed.md)
+- [Certificates: binding one step without showing the block](certificates.md)
+- [Bug notes](bugs/README.md#feed)
+
+## Clients
+
+- [Events, finality and restarts in the lane client](client-events-and-finality.md)
+- [Where a client starts, and what it knows after a restart](client-start-and-tracking.md)
+- [Bug notes](bugs/README.md#clients)
+
+## Gateways and network trading
+
+- [FIX gateway](fix-gateway.md)
+- [FIX reports and isolation](fix-reports.md)
+- [Binding a network session](network-bind.md)
+- [The binary protocol, and how a gateway reads the log](binary-gateway.md)
+- [Bug notes](bugs/README.md#gateways-and-network-trading)
+
+## Keys and grants
+
+- [Isolation: keys that can be revoked, and a feed that shows only effects](isolation.md). *Its grants are superseded by [grants in the log](lane-grants-in-the-log.md).*
+- [Isolation between firms on a spinning cluster](isolation-while-spinning.md)
+- [Lane grants are steps in the log](lane-grants-in-the-log.md)
+- [Bug notes](bugs/README.md#keys-and-grants)
+
+## Operations
+
+- [What `status` believes](status.md)
+- [Runs on separate machines](separate-machines.md)
+- [Bug notes](bugs/README.md#operations)
+
+## Tests and measurement
+
+- [The deterministic simulator](simulator.md)
+- [The independent audit](audit.md)
+- [The independent history checker on 0.5.0](history-checker.md)
+- [Measuring and checking every request](benchmark-measurement.md)
+- [The load generator](load-generator.md)
+- [Parallel tests](parallel-tests.md)
+- [Bug notes](bugs/README.md#tests-and-measurement)
