@@ -6,6 +6,7 @@ import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ControlState;
 import dev.novara.protocol.feed.OpenOrders;
@@ -112,6 +113,10 @@ public final class ClusterCheck {
       if (!logChecker.getBook().getControls().isEqualTo(controls)) {
         findings.addViolation(Promise.CONTROLS, "the log does not give " + controls);
       }
+      List<LaneOwner> owners = queries.getLaneOwners();
+      if (!logChecker.getBook().getGrants().isEqualTo(owners)) {
+        findings.addViolation(Promise.CONTROLS, "the log does not give the grants " + owners);
+      }
       checkCertificates(queries, history.isPruned ? finalStep : 1, finalStep);
       int firm = venue.firmCount() - 1;
       // Release 0.1.0 formatted no firm keys.
@@ -168,7 +173,7 @@ public final class ClusterCheck {
       throws IOException {
     List<LaneChecker> lanes = new ArrayList<>();
     List<Timings> laneTimings = new ArrayList<>();
-    for (int lane = 0; lane < venue.laneCount(); lane++) {
+    for (int lane = 0; lane < venue.getClientCount(); lane++) {
       Path path = RecordFile.getPath(recordDirectory, lane);
       if (lane != history.uncheckedLane && !Files.exists(path)) {
         throw new NovaraException(path + " does not exist: every lane must be recorded");

@@ -3,6 +3,7 @@ package dev.novara.audit.check;
 import dev.novara.audit.check.LaneChecker.Result;
 import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Entry.Kind;
+import dev.novara.audit.record.Venue;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.OrderType;
@@ -48,7 +49,7 @@ final class DisconnectTimeChecker {
   /** By {@code timeNanos}, the venue had applied requests for {@code servedNanos}. */
   private record ServedTime(long timeNanos, long servedNanos) {}
 
-  private final int laneCount;
+  private final Venue venue;
   private final IntFunction<List<Entry>> entriesByLane;
   private final IntUnaryOperator hostByEpoch;
   private final RunHistory history;
@@ -56,6 +57,7 @@ final class DisconnectTimeChecker {
   private final Map<Integer, Registration> registrationsByFirm = new HashMap<>();
   private final List<Cancel> untimedCancels = new ArrayList<>();
   private final Map<List<Integer>, long[]> pollTimes = new HashMap<>();
+  private final RemoteSilences remoteSilences = new RemoteSilences();
 
   /** Spans {@link #MARGIN_NANOS} of served time. No cancel can be logged in a stall. */
   private final Deque<ServedTime> marginTimes = new ArrayDeque<>(List.of(new ServedTime(0, 0)));
@@ -65,12 +67,12 @@ final class DisconnectTimeChecker {
 
   /** {@code hostByEpoch} gives the index of the lane directory of an epoch's sequencer. */
   DisconnectTimeChecker(
-      int laneCount,
+      Venue venue,
       IntFunction<List<Entry>> entriesByLane,
       IntUnaryOperator hostByEpoch,
       RunHistory history,
       Findings findings) {
-    this.laneCount = laneCount;
+    this.venue = venue;
     this.entriesByLane = entriesByLane;
     this.hostByEpoch = hostByEpoch;
     this.history = history;
@@ -90,6 +92,9 @@ final class DisconnectTimeChecker {
     if (step.request().type() == OrderType.CONTROL) {
       ControlStep control = ReferenceControls.decodeControl(step.request());
       if (control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
+        if (control.value() > 0) {
+          remoteSilences.setTimeout(firm, control.value());
+        }
         registrationsByFirm.compute(
             firm,
             (_, _) -> control.value() > 0 ? new Registration(control.value(), offerNanos) : null);
@@ -98,7 +103,7 @@ final class DisconnectTimeChecker {
       return;
     } else if (step.request().type() == OrderType.DISCONNECT_CANCEL) {
       Registration registration = registrationsByFirm.get(firm);
-      if (registration != null && firm % laneCount != history.uncheckedLane) {
+      if (registration != null && venue.getClientIndex(firm) != history.uncheckedLane) {
         long decisionNanos = Math.max(registration.startNanos, marginTimes.getFirst().timeNanos);
         long minNanos = Math.min(offerNanos - MARGIN_NANOS, decisionNanos);
         untimedCancels.add(new Cancel(step, registration.timeoutNanos, minNanos));
@@ -106,13 +111,25 @@ final class DisconnectTimeChecker {
     } else if (result != null && !result.isReplayed()) {
       untimedCancels.forEach(cancel -> checkIsNotEarly(cancel, result.response().timeNanos()));
       untimedCancels.clear();
+      if (venue.isNetworkFirm(result.offer().firm())) {
+        remoteSilences.addResult(result);
+      }
       advanceTime(step, result.offer().timeNanos());
     }
   }
 
   /** Only the polls on the sequencer's own host are certain to have reached it. */
   private void checkIsNotEarly(Cancel cancel, long maxNanos) {
-    int lane = cancel.step.request().firm() % laneCount;
+    int firm = cancel.step.request().firm();
+    if (venue.isNetworkFirm(firm)) {
+      findings.addCount("timed disconnect cancels of remote firms", 1);
+      if (!remoteSilences.hasSilence(firm, cancel.timeoutNanos, cancel.minNanos, maxNanos)) {
+        findings.addViolation(
+            Promise.DISCONNECT, "the firm had a result within each timeout before " + cancel.step);
+      }
+      return;
+    }
+    int lane = venue.getClientIndex(firm);
     long[] times =
         pollTimes.computeIfAbsent(
             List.of(lane, hostByEpoch.applyAsInt(cancel.step.epoch())), this::listPollTimes);
@@ -154,7 +171,7 @@ final class DisconnectTimeChecker {
         (firm, registration) -> {
           registration.startNanos = Math.min(registration.startNanos, nowNanos);
           boolean isSilent =
-              history.clientOutages.getOrDefault(firm % laneCount, List.of()).stream()
+              history.clientOutages.getOrDefault(venue.getClientIndex(firm), List.of()).stream()
                   .anyMatch(outage -> outage.contains(previousNanos) && outage.contains(nowNanos));
           registration.silentNanos =
               isSilent ? registration.silentNanos + Math.min(elapsedNanos, MAX_STEP_GAP_NANOS) : 0;

@@ -77,7 +77,7 @@ final class LogChecker implements Consumer<LogStep> {
   /** What the target of the last step had before it. */
   private int targetQuantity;
 
-  /** {@code lanes} has every lane by index, already checked unless it was truncated. */
+  /** {@code lanes} has every client by index, already checked unless it was truncated. */
   LogChecker(
       Venue venue,
       List<LaneChecker> lanes,
@@ -89,11 +89,7 @@ final class LogChecker implements Consumer<LogStep> {
     lastLegacyEpoch = history.lastLegacyEpoch;
     disconnectTimeChecker =
         new DisconnectTimeChecker(
-            venue.laneCount(),
-            lane -> lanes.get(lane).getEntries(),
-            hostByEpoch,
-            history,
-            findings);
+            venue, lane -> lanes.get(lane).getEntries(), hostByEpoch, history, findings);
     this.venue = venue;
     this.lanes = lanes;
     this.findings = findings;
@@ -267,7 +263,11 @@ final class LogChecker implements Consumer<LogStep> {
     } else if (request.type() == OrderType.CONTROL) {
       ControlStep control = ReferenceControls.decodeControl(request);
       if (control.kind() == ControlKind.SET_CANCEL_ON_DISCONNECT) {
-        checkIsRegistered(step);
+        if (control.value() == 0 && venue.isNetworkFirm(control.firm())) {
+          findings.addCount("binds without a registration", 1);
+        } else {
+          checkIsRegistered(step);
+        }
       } else {
         controlChecker.checkControl(step.step(), control);
         bandMoveChecker.checkControl(step, control);
@@ -340,7 +340,8 @@ final class LogChecker implements Consumer<LogStep> {
       code = ResultCode.INVALID_FLAGS;
     } else if (request.orderId() < 1) {
       code = ResultCode.INVALID_ID;
-    } else if (request.firm() >= venue.firmCount() || request.firm() % venue.laneCount() != lane) {
+    } else if (request.firm() >= venue.firmCount()
+        || venue.getClientIndex(request.firm()) != lane) {
       code = ResultCode.INVALID_FIRM;
     } else if (resultCode == ResultCode.RATE_LIMIT && getRateLimit(request) != VenueLimit.NONE) {
       // Whether the rate was exceeded depends on revoked requests too, which the log lacks.
@@ -449,7 +450,7 @@ final class LogChecker implements Consumer<LogStep> {
   }
 
   private LaneChecker getLane(int firm) {
-    return lanes.get(firm % venue.laneCount());
+    return lanes.get(venue.getClientIndex(firm));
   }
 
   private static long getNextFinalStep(LaneChecker lane) {

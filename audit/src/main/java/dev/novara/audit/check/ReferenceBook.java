@@ -50,6 +50,7 @@ final class ReferenceBook {
   private final Map<Integer, Long> lastIdByFirm = new HashMap<>();
   private final Map<Integer, Long> positionByFirm = new HashMap<>();
   private final ReferenceControls controls;
+  private final ReferenceGrants grants = new ReferenceGrants();
   private final int capacity;
   private int orderCount;
 
@@ -60,6 +61,10 @@ final class ReferenceBook {
 
   ReferenceControls getControls() {
     return controls;
+  }
+
+  ReferenceGrants getGrants() {
+    return grants;
   }
 
   /** Returns the quantity bought minus the quantity sold. */
@@ -164,6 +169,12 @@ final class ReferenceBook {
                   .flatMap(orders -> orders.values().stream())
                   .filter(order -> order.isDayOrder)
                   .toList());
+      case GRANT_LANE, END_LANE_GRANT ->
+          new Outcome(
+              grants.applyControl(control) ? ResultCode.ACCEPTED : ResultCode.INVALID_QUANTITY,
+              0,
+              0,
+              List.of());
       default -> new Outcome(ResultCode.ACCEPTED, 0, 0, List.of());
     };
   }

@@ -3,6 +3,7 @@ package dev.novara.audit.check;
 import dev.novara.audit.check.LaneChecker.Result;
 import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Request;
+import dev.novara.protocol.OrderType;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -31,7 +32,8 @@ final class ReplayChecker {
 
   /** {@code unresolvedOffers} had no response, or a result without an outcome. */
   void startReplay(long resumeStep, Stream<Entry> unresolvedOffers) {
-    unresolvedOffers.forEach(offer -> unresolvedCounts.merge(offer.toRequest(), 1, Integer::sum));
+    unresolvedOffers.forEach(
+        offer -> unresolvedCounts.merge(createKey(offer.toRequest()), 1, Integer::sum));
     resultsToRepeat.clear();
     eventsToRepeat.clear();
     finalResults.reversed().stream()
@@ -53,19 +55,31 @@ final class ReplayChecker {
     Request request = replayed.offer().toRequest();
     Result original = resultsToRepeat.pollFirst();
     if (original != null) {
-      if (!original.offer().toRequest().equals(request)
+      Request originalKey = createKey(original.offer().toRequest());
+      if (!(originalKey.equals(request) || originalKey.equals(createAmendKey(request)))
           || original.response().step() != replayed.response().step()
           || original.response().detail() != replayed.response().detail()) {
         reporter.accept(Promise.P4, replayed + " is replayed instead of the final " + original);
       }
       return false;
     }
-    if (unresolvedCounts.getOrDefault(request, 0) == 0) {
+    Request key = unresolvedCounts.getOrDefault(request, 0) > 0 ? request : createAmendKey(request);
+    if (unresolvedCounts.getOrDefault(key, 0) == 0) {
       reporter.accept(Promise.P2, replayed + " is replayed, but no such request was open");
       return false;
     }
-    unresolvedCounts.merge(request, -1, Integer::sum);
+    unresolvedCounts.merge(key, -1, Integer::sum);
     return true;
+  }
+
+  private static Request createKey(Request offered) {
+    return offered.type() == OrderType.AMEND ? createAmendKey(offered) : offered;
+  }
+
+  /** A replay shows an amend as the replace or cancel that was logged, with the same ids. */
+  private static Request createAmendKey(Request request) {
+    return new Request(
+        request.firm(), OrderType.AMEND, 0, request.orderId(), request.targetOrderId(), 0, 0);
   }
 
   /** Returns true if {@code event} is a new final event. */

@@ -1,6 +1,7 @@
 package dev.novara.audit.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.novara.audit.check.ClusterCheck;
 import dev.novara.audit.check.Findings;
@@ -34,6 +35,8 @@ final class AuditCluster implements AutoCloseable {
    * @param isSpinning uses the pinned layout and the real bounds, and no proxies
    * @param hasTruncatedLane gives the last lane a recorder of its own, for {@link LaneTruncator}
    * @param hasGateway gives the last lane to a FIX gateway instead
+   * @param ingressThreadCount unless it is 0, it adds two gateways, which serve the last two other
+   *     lanes
    */
   record Settings(
       int laneCount,
@@ -45,7 +48,12 @@ final class AuditCluster implements AutoCloseable {
       boolean hasSecondHost,
       boolean isSpinning,
       boolean hasTruncatedLane,
-      boolean hasGateway) {}
+      boolean hasGateway,
+      int ingressThreadCount) {
+    boolean hasNetworkLanes() {
+      return ingressThreadCount > 0;
+    }
+  }
 
   private static final int MAX_SPINNING_RECORDER_COUNT = 16;
 
@@ -98,6 +106,13 @@ final class AuditCluster implements AutoCloseable {
                 "--book-capacity=" + settings.bookCapacity()));
     if (!isFirstRelease()) {
       options.add("--gateway-lanes=" + (settings.hasGateway() ? 1 : 0));
+    }
+    if (settings.hasNetworkLanes()) {
+      options.addAll(
+          List.of(
+              "--network-lanes=2",
+              "--gateways=2",
+              "--ingress-threads=" + settings.ingressThreadCount()));
     }
     if (!settings.isSpinning()) {
       options.add("--sleep");
@@ -160,6 +175,15 @@ final class AuditCluster implements AutoCloseable {
     return config.replicas().get(replicas.indexOf(replica)).directory();
   }
 
+  boolean hasFixGateway() {
+    return settings.hasGateway();
+  }
+
+  /** Returns the gateways that serve network lanes: all or none. */
+  List<ManagedProcess> getNetworkGateways() {
+    return settings.hasNetworkLanes() ? gateways : List.of();
+  }
+
   /** Returns the index of the lane directory that the gateway uses. */
   int getGatewayHostIndex() {
     return gatewayHostIndex;
@@ -167,7 +191,7 @@ final class AuditCluster implements AutoCloseable {
 
   /** Changes the table of the stopped gateway. Both hosts see its directory. */
   void moveGateway(int hostIndex) throws IOException {
-    if (hostIndex != gatewayHostIndex) {
+    if (hasFixGateway() && hostIndex != gatewayHostIndex) {
       gatewayHostIndex = hostIndex;
       findings.addCount("gateway moves", 1);
       Path file = directory.resolve(gateways.getFirst().getName() + ".toml");
@@ -345,9 +369,28 @@ final class AuditCluster implements AutoCloseable {
         ((ObjectNode) replica).put(key, network.addLink(route, replica.required(key).asInt()));
       }
     }
+    for (int gatewayIndex = 0;
+        settings.hasNetworkLanes() && gatewayIndex < config.gateways().size();
+        gatewayIndex++) {
+      addGatewayProxies(
+          new Route(processName, "gateway" + gatewayIndex),
+          (ObjectNode) copy.required("gateway").required(gatewayIndex));
+    }
     Path file = directory.resolve(processName + ".toml");
     EditableToml.writeTree(file, copy);
     return file;
+  }
+
+  private void addGatewayProxies(Route route, ObjectNode gateway) throws IOException {
+    if (route.source().startsWith("client")) {
+      gateway.put("binary_port", network.addLink(route, gateway.required("binary_port").asInt()));
+    } else if (route.source().startsWith("sequencer")) {
+      JsonNode ports = gateway.required("ingress_ports");
+      ArrayNode proxyPorts = gateway.putArray("ingress_ports");
+      for (JsonNode port : ports) {
+        proxyPorts.add(network.addLink(route, port.asInt()));
+      }
+    }
   }
 
   @Override

@@ -28,7 +28,7 @@ final class FixFirms {
   FixFirms(Supplier<ClusterConfig> configSupplier, long seed, Findings findings) {
     this.findings = findings;
     ClusterConfig config = configSupplier.get();
-    if (!config.gateways().isEmpty()) {
+    if (config.gateways().stream().anyMatch(gateway -> !gateway.lanes().isEmpty())) {
       int lane = config.gateways().getFirst().lanes().getFirst();
       for (int firm : Venue.fromConfig(config).getFirms(lane)) {
         firms.add(new FixFirm(firm, () -> configSupplier.get().gateways().getFirst(), seed));

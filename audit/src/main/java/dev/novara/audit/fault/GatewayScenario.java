@@ -63,7 +63,7 @@ final class GatewayScenario {
 
   /** The running gateway has reported steps that a restore has removed, so it must exit. */
   void startAfreshAfterRestore(RandomOperator operator) throws IOException, InterruptedException {
-    if (cluster.gateways.isEmpty()) {
+    if (!cluster.hasFixGateway()) {
       return;
     }
     ManagedProcess gateway = cluster.gateways.getFirst();

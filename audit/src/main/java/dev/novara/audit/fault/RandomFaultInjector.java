@@ -268,8 +268,14 @@ final class RandomFaultInjector {
       case KILL_SEQUENCER -> stop(sequencer, false);
       case KILL_GUARD -> stop(choose(cluster.guards, random), false);
       case KILL_GATEWAY -> {
-        Fault fault = stop(cluster.gateways.getFirst(), random.nextInt(4) == 0);
-        cluster.moveGateway(random.nextInt(cluster.getConfig().getLaneDirectories().size()));
+        ManagedProcess gateway =
+            cluster.gateways.size() == 1
+                ? cluster.gateways.getFirst()
+                : choose(cluster.gateways, random);
+        Fault fault = stop(gateway, random.nextInt(4) == 0);
+        if (gateway.equals(cluster.gateways.getFirst())) {
+          cluster.moveGateway(random.nextInt(cluster.getConfig().getLaneDirectories().size()));
+        }
         yield fault;
       }
       case KILL_CLIENT -> stop(choose(cluster.recorders, random), false);
@@ -314,9 +320,18 @@ final class RandomFaultInjector {
                   random));
       case PARTITION_SEQUENCER -> partition(sequencer, random);
       case PARTITION_OTHER ->
-          partition(choose(concatenate(cluster.replicas, cluster.recorders), random), random);
+          partition(
+              choose(
+                  concatenate(
+                      concatenate(cluster.replicas, cluster.recorders),
+                      cluster.getNetworkGateways()),
+                  random),
+              random);
       case CLOSE_CONNECTIONS -> {
         String name = (random.nextBoolean() ? sequencer : replica).getName();
+        if (!cluster.getNetworkGateways().isEmpty() && random.nextBoolean()) {
+          name = choose(concatenate(cluster.gateways, cluster.recorders), random).getName();
+        }
         cluster.network.closeConnections(name);
         yield new Fault(name, () -> {});
       }
@@ -389,7 +404,8 @@ final class RandomFaultInjector {
     String direction = choose(List.of("to", "from", "to and from"), random);
     boolean isPartial = random.nextBoolean();
     List<String> peers =
-        concatenate(cluster.replicas, cluster.sequencers).stream()
+        concatenate(concatenate(cluster.replicas, cluster.sequencers), cluster.getNetworkGateways())
+            .stream()
             .map(ManagedProcess::getName)
             .filter(
                 peer -> !peer.equals(process.getName()) && (!isPartial || random.nextInt(5) < 3))

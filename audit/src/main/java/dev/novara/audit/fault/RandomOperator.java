@@ -7,6 +7,7 @@ import dev.novara.cluster.command.ControlSender;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.VenueLimit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +36,7 @@ final class RandomOperator {
   private @Nullable Thread thread;
   private volatile boolean isStopping;
   private boolean hasMovingBand;
+  private boolean hasGrants;
 
   /** It appends each confirmed control to {@code confirmedControls}. */
   RandomOperator(
@@ -50,6 +52,10 @@ final class RandomOperator {
   void setMovingBand() {
     hasMovingBand = true;
     sendControl(MOVING_BAND);
+  }
+
+  void enableGrants() {
+    hasGrants = true;
   }
 
   void start() {
@@ -100,6 +106,9 @@ final class RandomOperator {
 
   /** The values cut through the ranges of the recorders' requests. */
   private Change drawChange() {
+    if (hasGrants && random.nextBoolean()) {
+      return drawGrant();
+    }
     // The firms with low numbers send most requests.
     int firm = random.nextInt(random.nextInt(venue.firmCount()) + 1);
     return switch (random.nextInt(16)) {
@@ -117,6 +126,18 @@ final class RandomOperator {
       case 13, 14 -> drawLimit(firm, VenueLimit.PRICE_BAND_BPS, 1, 25);
       default -> drawLimit(firm, VenueLimit.BOOK_RESERVE_PERCENT, 0, 101);
     };
+  }
+
+  /** Two users compete for two lanes on two hosts. The end need not be that of the grant. */
+  private Change drawGrant() {
+    int lane = random.nextInt(2);
+    return new Change(
+        new ControlStep(ControlKind.GRANT_LANE, 0, lane, drawOwner()),
+        new ControlStep(ControlKind.END_LANE_GRANT, 0, lane, drawOwner()));
+  }
+
+  private long drawOwner() {
+    return new LaneOwner(random.nextInt(1, 3), random.nextInt(1, 4)).encode();
   }
 
   private static Change createChange(ControlKind kind, ControlKind inverseKind, int firm) {

@@ -9,6 +9,7 @@ import dev.novara.audit.check.RecordRestoreCommand;
 import dev.novara.audit.check.RunHistory;
 import dev.novara.audit.fix.FixFirm;
 import dev.novara.audit.record.RecordCommand;
+import dev.novara.audit.record.Venue;
 import dev.novara.protocol.NovaraException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,6 +98,14 @@ public final class RunCommand implements Callable<Integer> {
   private boolean hasGateway;
 
   @Option(
+      names = "--remote",
+      description = "Adds two network lanes, whose firms each trade through two gateways.")
+  private boolean hasRemoteFirms;
+
+  @Option(names = "--grants", description = "Also logs lane grants and their ends.")
+  private boolean hasGrants;
+
+  @Option(
       names = "--moving-band",
       description = "Sets a narrow price band with a short interval, which moves often.")
   private boolean hasMovingBand;
@@ -123,8 +132,11 @@ public final class RunCommand implements Callable<Integer> {
               + Runtime.getRuntime().availableProcessors()
               + " are allowed");
     }
-    if (isShort && hasGateway) {
-      throw new NovaraException("--short excludes --fix");
+    if (hasRemoteFirms && oldInstallation != null) {
+      throw new NovaraException("--remote excludes --upgrade-from");
+    }
+    if (isShort && (hasGateway || hasRemoteFirms)) {
+      throw new NovaraException("--short excludes --fix and --remote");
     }
     int failureCount = 0;
     for (long seed = firstSeed; seed < firstSeed + runCount; seed++) {
@@ -155,9 +167,11 @@ public final class RunCommand implements Callable<Integer> {
   private AuditCluster.Settings chooseSettings(long seed) {
     boolean hasTruncatedLane =
         !hasGateway
+            && !hasRemoteFirms
             && (faultKinds != null
                 ? !Collections.disjoint(faultKinds, LANE_DAMAGE_KINDS)
                 : !isShort && seed % 5 == 0);
+    int ingressThreadCount = hasRemoteFirms ? 1 + (int) (seed % 2) : 0;
     if (isSpinning) {
       return new AuditCluster.Settings(
           49,
@@ -169,14 +183,15 @@ public final class RunCommand implements Callable<Integer> {
           false,
           true,
           hasTruncatedLane,
-          hasGateway);
+          hasGateway,
+          ingressThreadCount);
     }
     if (isShort) {
       return new AuditCluster.Settings(
-          4, 20, 2_000, 500, 20_000, 2, false, false, hasTruncatedLane, false);
+          4, 20, 2_000, 500, 20_000, 2, false, false, hasTruncatedLane, false, 0);
     }
     return new AuditCluster.Settings(
-        6,
+        hasRemoteFirms ? 8 : 6,
         40,
         seed % 4 == 0 ? 300 : 100_000,
         seed % 2 == 0 ? 150 : 500,
@@ -185,7 +200,8 @@ public final class RunCommand implements Callable<Integer> {
         seed % 3 == 0,
         false,
         hasTruncatedLane,
-        hasGateway);
+        hasGateway,
+        ingressThreadCount);
   }
 
   private String chooseLoad() {
@@ -212,7 +228,7 @@ public final class RunCommand implements Callable<Integer> {
     if (!chooseSettings(seed).hasTruncatedLane()) {
       kinds.removeAll(LANE_DAMAGE_KINDS);
     }
-    if (!hasGateway) {
+    if (!hasGateway && !hasRemoteFirms) {
       kinds.remove(FaultKind.KILL_GATEWAY);
     }
     if (isShort && faultKinds == null) {
@@ -287,7 +303,7 @@ public final class RunCommand implements Callable<Integer> {
       throw new NovaraException("the new cluster did not become healthy; see " + cluster.directory);
     }
     cluster.startRecorders(seed, chooseLoad());
-    for (int lane = 0; lane < cluster.getConfig().venue().laneCount(); lane++) {
+    for (int lane = 0; lane < Venue.fromConfig(cluster.getConfig()).getClientCount(); lane++) {
       history.clientOutages.put(lane, cluster.getClient(lane).getOutages());
     }
     gateway.getFirms().start();
@@ -300,6 +316,9 @@ public final class RunCommand implements Callable<Integer> {
         new RandomOperator(cluster.getConfig(), seed, history.confirmedControls, findings);
     if (hasMovingBand) {
       operator.setMovingBand();
+    }
+    if (hasGrants) {
+      operator.enableGrants();
     }
     operator.start();
     // With --spin, the observer's thread would displace a pinned one.

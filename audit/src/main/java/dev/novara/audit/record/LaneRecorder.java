@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * lane uses {@code publishNow}. One lane forges its handles, two are trading sessions with their
  * state file in the lane directory, and one resumes from a stored point if its state file is lost.
  */
-final class LaneRecorder {
+final class LaneRecorder implements Recorder {
   private static final int BATCH_SIZE = 16;
 
   /** A lane that is this far behind its schedule offers larger batches, to poll less often. */
@@ -112,8 +112,8 @@ final class LaneRecorder {
     client = openClient();
   }
 
-  /** Polls, and offers at most one batch. Returns a work count. */
-  int offerLoad() {
+  @Override
+  public int offerLoad() {
     long nowNanos = System.nanoTime();
     int workCount = pollClient(nowNanos);
     double dueCount = (nowNanos - scheduleNanos) * 1e-9 * trafficShare * load.getRate(nowNanos);
@@ -128,21 +128,23 @@ final class LaneRecorder {
     return workCount + count;
   }
 
-  /** Polls without an offer, and returns the count of callbacks. */
-  int poll() {
+  @Override
+  public int poll() {
     return pollClient(System.nanoTime());
   }
 
-  boolean isRecovering() {
+  @Override
+  public boolean isRecovering() {
     return !isReady() || client.getConnectionState() != ConnectionState.CONNECTED;
   }
 
-  void requestCrash() {
+  @Override
+  public void requestCrash() {
     listener.requestCrash();
   }
 
-  /** Returns true, and closes the client, once a new request is final and nothing is open. */
-  boolean drain() {
+  @Override
+  public boolean drain() {
     if (pollClient(System.nanoTime()) > 0 || client.hasOpenResults() || !isReady()) {
       return false;
     }
@@ -166,7 +168,8 @@ final class LaneRecorder {
     return session == null || session.isReady();
   }
 
-  void closeClient() {
+  @Override
+  public void closeClient() {
     if (session != null) {
       session.close();
     } else {

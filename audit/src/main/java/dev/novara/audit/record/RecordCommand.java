@@ -54,7 +54,7 @@ public final class RecordCommand implements Callable<Integer> {
 
   @Option(
       names = "--index",
-      description = "This recorder takes the lanes that equal it modulo --processes.")
+      description = "This recorder takes the clients whose index equals it modulo --processes.")
   private int processIndex;
 
   @Option(
@@ -107,20 +107,22 @@ public final class RecordCommand implements Callable<Integer> {
     ClusterConfig cluster = ClusterFile.read(config);
     var loadCycle = new LoadCycle(load);
     Files.createDirectories(directory);
-    List<LaneRecorder> recorders = new ArrayList<>();
-    int laneCount = cluster.venue().laneCount();
+    List<Recorder> recorders = new ArrayList<>();
+    Venue venue = Venue.fromConfig(cluster);
     for (int lane :
-        IntStream.range(0, laneCount)
+        IntStream.range(0, venue.getClientCount())
             .filter(l -> l % processCount == processIndex && l != skippedLane)
             .toArray()) {
       recorders.add(
-          new LaneRecorder(
-              cluster,
-              directory,
-              lane,
-              seed,
-              loadCycle,
-              isSpinning ? SPINNING_PREALLOCATED_BYTES : 0));
+          venue.isRemoteClient(lane)
+              ? new RemoteRecorder(cluster, directory, lane, seed, loadCycle)
+              : new LaneRecorder(
+                  cluster,
+                  directory,
+                  lane,
+                  seed,
+                  loadCycle,
+                  isSpinning ? SPINNING_PREALLOCATED_BYTES : 0));
     }
     Path recoveryCrashFile = getRecoveryCrashFile(directory, processIndex);
     int crashCount = (int) recoveryCrashFile.toFile().length();
@@ -128,47 +130,47 @@ public final class RecordCommand implements Callable<Integer> {
       Files.write(recoveryCrashFile, new byte[crashCount - 1]);
       crashDuringRecovery(recorders);
     }
-    LaneRecorder[] lanes = recorders.toArray(LaneRecorder[]::new);
+    Recorder[] lanes = recorders.toArray(Recorder[]::new);
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(durationSeconds);
     Path stopFile = directory.resolve(STOP_FILE_NAME);
     while (System.nanoTime() < endNanos && !Files.exists(stopFile)) {
       if (Files.exists(getCrashFile(directory, processIndex))) {
-        recorders.forEach(LaneRecorder::requestCrash);
+        recorders.forEach(Recorder::requestCrash);
       }
       offerLoad(lanes, System.nanoTime() + STOP_CHECK_PERIOD_NANOS);
     }
     while (!recorders.isEmpty()) {
-      recorders.removeIf(LaneRecorder::drain);
+      recorders.removeIf(Recorder::drain);
       LockSupport.parkNanos(200_000);
     }
     return 0;
   }
 
   /** Halts after up to 4,096 callbacks: between polls, after a close, or in a later callback. */
-  private static void crashDuringRecovery(List<LaneRecorder> recorders) {
+  private static void crashDuringRecovery(List<Recorder> recorders) {
     var random = new SplittableRandom();
     long callbackCount = random.nextInt(4) == 0 ? 0 : 1 << random.nextInt(13);
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
     while (callbackCount > 0
         && System.nanoTime() < deadlineNanos
-        && recorders.stream().anyMatch(LaneRecorder::isRecovering)) {
-      callbackCount -= recorders.stream().mapToInt(LaneRecorder::poll).sum();
+        && recorders.stream().anyMatch(Recorder::isRecovering)) {
+      callbackCount -= recorders.stream().mapToInt(Recorder::poll).sum();
       LockSupport.parkNanos(100_000);
     }
     if (random.nextInt(3) == 0) {
-      recorders.forEach(LaneRecorder::requestCrash);
+      recorders.forEach(Recorder::requestCrash);
       return;
     }
     if (random.nextBoolean()) {
-      recorders.forEach(LaneRecorder::closeClient);
+      recorders.forEach(Recorder::closeClient);
     }
     Runtime.getRuntime().halt(CRASH_EXIT_CODE);
   }
 
-  private void offerLoad(LaneRecorder[] lanes, long endNanos) {
+  private void offerLoad(Recorder[] lanes, long endNanos) {
     while (System.nanoTime() < endNanos) {
       int workCount = 0;
-      for (LaneRecorder lane : lanes) {
+      for (Recorder lane : lanes) {
         workCount += lane.offerLoad();
       }
       if (workCount == 0 && !isSpinning) {

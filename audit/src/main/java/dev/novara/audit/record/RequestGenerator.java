@@ -29,7 +29,6 @@ final class RequestGenerator {
     random = new SplittableRandom(seed);
     nextOrderId = firstOrderId;
     firms = venue.getFirms(lane);
-    // A replay shows an amend as the replace or cancel that was logged, which no offer equals.
     sendsAmends = !Venue.hasResumePoint(lane);
     targetsByFirm = new long[venue.firmCount()][TARGET_COUNT];
     cumulativeWeights = new double[firms.length];

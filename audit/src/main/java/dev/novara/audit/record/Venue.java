@@ -4,9 +4,17 @@ import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.VenueSettings;
 import java.util.stream.IntStream;
 
-/** The settings that decide results and deadlines. */
+/**
+ * The settings that decide results and deadlines. Each local lane has one client, and each firm of
+ * a network lane has its own. A lane's first client has the lane's index.
+ */
 public record Venue(
-    int laneCount, int firmCount, int bookCapacity, long boundNanos, long finalityBoundNanos) {
+    int laneCount,
+    int firmCount,
+    int bookCapacity,
+    long boundNanos,
+    long finalityBoundNanos,
+    long networkLaneMask) {
   public static Venue fromConfig(ClusterConfig config) {
     VenueSettings settings = config.venue();
     return new Venue(
@@ -14,7 +22,8 @@ public record Venue(
         settings.firmCount(),
         settings.bookCapacity(),
         config.boundNanos(),
-        config.finalityBoundNanos());
+        config.finalityBoundNanos(),
+        config.getNetworkLaneMask());
   }
 
   /** Returns whether the recorder registers {@code firm} for cancel on disconnect. */
@@ -32,7 +41,31 @@ public record Venue(
     return hasTradingSession(lane) || lane == 3;
   }
 
-  public int[] getFirms(int lane) {
-    return IntStream.iterate(lane, firm -> firm < firmCount, firm -> firm + laneCount).toArray();
+  public boolean isNetworkFirm(int firm) {
+    return (networkLaneMask >>> (firm % laneCount) & 1) != 0;
+  }
+
+  public boolean isRemoteClient(int clientIndex) {
+    return clientIndex >= laneCount || isNetworkFirm(clientIndex);
+  }
+
+  public int getClientCount() {
+    return laneCount
+        + (int) IntStream.range(laneCount, firmCount).filter(this::isNetworkFirm).count();
+  }
+
+  public int getClientIndex(int firm) {
+    int lane = firm % laneCount;
+    if (firm < laneCount || !isNetworkFirm(firm)) {
+      return lane;
+    }
+    int laneRank = Long.bitCount(networkLaneMask & ((1L << lane) - 1));
+    return laneCount + (firm / laneCount - 1) * Long.bitCount(networkLaneMask) + laneRank;
+  }
+
+  public int[] getFirms(int clientIndex) {
+    return IntStream.range(0, firmCount)
+        .filter(firm -> getClientIndex(firm) == clientIndex)
+        .toArray();
   }
 }

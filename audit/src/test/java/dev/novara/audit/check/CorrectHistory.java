@@ -25,7 +25,7 @@ import java.util.Set;
  */
 @SuppressWarnings("EnumOrdinal") // Entries store ordinals.
 abstract class CorrectHistory {
-  static final Venue VENUE = new Venue(1, 4, 10, 5_000, 10_000_000);
+  static final Venue VENUE = new Venue(1, 4, 10, 5_000, 10_000_000, 0);
   static final Request SELL = new Request(0, OrderType.LIMIT, OrderFlags.SELL, 1, 0, 100, 5);
   static final Request BUSY_BUY = new Request(1, OrderType.LIMIT, OrderFlags.BUY, 2, 0, 90, 1);
   static final Request REVOKED_BUY = new Request(2, OrderType.IOC, OrderFlags.BUY, 1, 0, 100, 1);

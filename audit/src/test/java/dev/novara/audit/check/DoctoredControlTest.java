@@ -6,6 +6,7 @@ import dev.novara.audit.check.LogStep.Outcome;
 import dev.novara.audit.record.Request;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Plants errors in the times of steps and in the moves of the price band. */
+/** Plants errors in the times of steps, the moves of the price band and lane grants. */
 class DoctoredControlTest extends CorrectHistory {
   private static final ControlStep MOVE = new ControlStep(ControlKind.MOVE_PRICE_BAND, 0, 0, 110);
 
@@ -48,6 +49,31 @@ class DoctoredControlTest extends CorrectHistory {
     setBand(1_000, 5);
     setBand(999, 6);
     assertThat(checkHistory()).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void acceptsASecondUserAfterTheLastHostHasEndedTheGrant() {
+    appendGrant(ControlKind.GRANT_LANE, new LaneOwner(1, 0b11), ResultCode.ACCEPTED);
+    appendGrant(ControlKind.END_LANE_GRANT, new LaneOwner(1, 0b01), ResultCode.ACCEPTED);
+    appendGrant(ControlKind.GRANT_LANE, new LaneOwner(2, 0b01), ResultCode.INVALID_QUANTITY);
+    appendGrant(ControlKind.END_LANE_GRANT, new LaneOwner(1, 0b10), ResultCode.ACCEPTED);
+    appendGrant(ControlKind.GRANT_LANE, new LaneOwner(2, 0b01), ResultCode.ACCEPTED);
+    assertThat(checkHistory()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 3"})
+  void rejectsASecondUserWhileAHostStillHasTheFirst(long endedNameHash, int endedMask) {
+    appendGrant(ControlKind.GRANT_LANE, new LaneOwner(1, 0b11), ResultCode.ACCEPTED);
+    appendGrant(
+        ControlKind.END_LANE_GRANT, new LaneOwner(endedNameHash, endedMask), ResultCode.ACCEPTED);
+    appendGrant(ControlKind.GRANT_LANE, new LaneOwner(2, 0b01), ResultCode.ACCEPTED);
+    assertThat(checkHistory()).containsExactly(Promise.MATCHING);
+  }
+
+  private void appendGrant(ControlKind kind, LaneOwner owner, int resultCode) {
+    confirmedControls.add(new ControlStep(kind, 0, 0, owner.encode()));
+    appendControl(0, confirmedControls.getLast(), resultCode);
   }
 
   private void setBand(long timeMicros, int intervalMillis) {

@@ -8,6 +8,7 @@ import dev.novara.audit.fix.FixRecord;
 import dev.novara.audit.record.Entry;
 import dev.novara.audit.record.Entry.Kind;
 import dev.novara.audit.record.Request;
+import dev.novara.audit.record.Venue;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
@@ -27,7 +28,7 @@ class DoctoredDisconnectTest extends CorrectHistory {
 
   private final List<Entry> polls = new ArrayList<>();
   private final DisconnectTimeChecker timeChecker =
-      new DisconnectTimeChecker(1, _ -> polls, _ -> 0, history, findings);
+      new DisconnectTimeChecker(VENUE, _ -> polls, _ -> 0, history, findings);
   private final FixRecord session =
       new FixRecord(FIRM, new ArrayList<>(), new ArrayList<>(), List.of());
 
@@ -43,6 +44,30 @@ class DoctoredDisconnectTest extends CorrectHistory {
     applyRequests(0, 5_000);
     timeChecker.checkStep(new LogStep(1, 1, CANCEL, RESTS), null);
     applyRequests(5_000, 5_100);
+
+    assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
+  }
+
+  /**
+   * The remote firm has a result every 100 ms, except during the gap. The cancel is at 5,000 ms.
+   */
+  @ParameterizedTest
+  @CsvSource({"4400, 6000, false", "4700, 6000, true", "4000, 4500, false", "1000, 2000, true"})
+  void rejectsACancelOfARemoteFirmWithoutARecentSilence(
+      int gapStartMillis, int gapEndMillis, boolean isEarly) {
+    var venue = new Venue(2, 4, 10, 5_000, 10_000_000, 0b10);
+    var checker = new DisconnectTimeChecker(venue, _ -> polls, _ -> 0, history, findings);
+    var ownOrder = new Request(FIRM, OrderType.LIMIT, 0, 1, 0, 90, 1);
+    checker.checkStep(createRegistration(FIRM), null);
+    for (int millis = 0; millis < 5_100; millis += 10) {
+      if (millis == 5_000) {
+        checker.checkStep(new LogStep(1, 1, CANCEL, RESTS), null);
+      }
+      boolean isOwn = millis % 100 == 0 && (millis <= gapStartMillis || millis >= gapEndMillis);
+      Request request = isOwn ? ownOrder : SELL;
+      Entry offer = Entry.createOffer(millis * MILLISECOND, 0, request);
+      checker.checkStep(new LogStep(1, 1, request, RESTS), new Result(offer, offer, false));
+    }
 
     assertThat(findings.getBrokenPromises().contains(Promise.DISCONNECT)).isEqualTo(isEarly);
   }

@@ -124,7 +124,7 @@ class DoctoredRecordTest extends CorrectHistory {
 
   @Test
   void permitsUnclaimedStepsOnlyOfATruncatedLane() {
-    var venue = new Venue(2, 2, 10, 5_000, 10_000_000);
+    var venue = new Venue(2, 2, 10, 5_000, 10_000_000, 0);
     var intactLane =
         new LaneChecker(
             0, List.of(entries.getLast()), venue, history, findings, new Timings(venue));
