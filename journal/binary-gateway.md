@@ -39,6 +39,14 @@ Replays of old steps share a pass, because a replica has only two replay threads
   A late response alone does not condemn a gateway, because the sequencer can be the late one.
 - **A silent gateway gets Unbind, not a close.** If the silence is overload, 300 new handshakes would add to it.
 
+## Tests
+
+`BinarySimulationTest` runs the production client, sessions and log follower on a manual clock, between models of a sequencer and a replica. It compares the callbacks with the log after
+failovers, restarts, pauses and throwing callbacks. A sequencer that accepts old tokens is its planted bug.
+
+It has no TLS, and so missed the one bug that a model tester found with real load: a client failed on every full TLS record that followed a short one, and again in each replay.
+`SSLEngine` reports BUFFER_OVERFLOW from the header of a record that is still incomplete, and I had taken that status for impossible. `TlsStreamTest` failed before the fix.
+
 ## Limits
 
 A malformed or rate-limited request is logged without its firm. A lane finds it again by a tag, but a network lane is shared by firms that do not trust each other, so

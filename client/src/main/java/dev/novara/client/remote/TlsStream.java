@@ -115,9 +115,10 @@ public final class TlsStream implements ByteStream {
     }
     return switch (result.getStatus()) {
       case OK -> true;
-      case BUFFER_UNDERFLOW -> false;
+      // The engine checks the space from a record's header, before it has the rest. Every
+      // complete record fits, because the destination has space for all of the input.
+      case BUFFER_UNDERFLOW, BUFFER_OVERFLOW -> false;
       case CLOSED -> throw new EOFException("the peer closed the connection");
-      case BUFFER_OVERFLOW -> throw new SSLException("a TLS record exceeds the input buffer");
     };
   }
 

@@ -45,7 +45,7 @@ final class CallbackChecker implements TradingListener {
   public void onFinal(Response response) {
     hook.run();
     assertThat(createEntry(response)).isEqualTo(openResults.poll());
-    assertThat(openEvents).noneMatch(event -> event.step <= response.getStep());
+    assertThat(openEvents.isEmpty() || openEvents.peek().step > response.getStep()).isTrue();
     finalRequests.add(createEntry(response));
   }
 

@@ -1,0 +1,176 @@
+package dev.novara.gateway.binary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.novara.client.ConnectionState;
+import dev.novara.client.LaneClientOptions;
+import dev.novara.client.feed.HistoryDivergedException;
+import dev.novara.protocol.Incarnations;
+import dev.novara.protocol.ingress.UnbindCause;
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class BinarySimulationTest {
+  private static final int TICKS_PER_BOUND =
+      (int) (SimulatedGateway.FINALITY_BOUND_NANOS / BinarySimulation.TICK_NANOS);
+
+  private final BinarySimulation subject = new BinarySimulation(1);
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("novara.seeds", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void callbacksMatchTheLogUnderRandomFaults(long seed) {
+    var simulation = new BinarySimulation(seed);
+    var random = new Random(~seed);
+    simulation.hasFailingCallbacks = seed % 2 == 0;
+    for (int tick = 0; tick < 4000; tick++) {
+      simulation.tick();
+      for (int count = random.nextInt(3); count > 0; count--) {
+        simulation.trySendOrder();
+      }
+      int index = random.nextInt(2);
+      switch (random.nextInt(1000)) {
+        case 0, 1, 2, 3, 4 -> simulation.sequencer.failOver();
+        case 5, 6 -> simulation.restartGateway(index);
+        case 7, 8, 9 -> simulation.pauseTicks[random.nextInt(3)] = random.nextInt(300);
+        case 10 -> simulation.restartClient(new LaneClientOptions());
+        case 11 -> simulation.sequencer.endSession(UnbindCause.EVENTS_LOST);
+        case 12 -> simulation.gateways[index].hasSequencer = random.nextInt(4) > 0;
+        case 13 -> simulation.log.appendOrder(0, 1, random.nextInt(12_000));
+        default -> simulation.log.appendOrder(0, 1, random.nextInt(2));
+      }
+    }
+    simulation.gateways[0].hasSequencer = true;
+    simulation.checkHistory();
+  }
+
+  @Test
+  void aPausedGatewayIsLeftAfterThreeBoundsAndItsRequestsAreNeverApplied() {
+    assertThat(sendThroughPausedGateway()).isBetween(3 * TICKS_PER_BOUND, 5 * TICKS_PER_BOUND);
+    assertThat(subject.checker.busyIds).hasSize(10);
+    subject.checkHistory();
+  }
+
+  @Test
+  void theCheckFindsASequencerThatAcceptsOldTokens() {
+    subject.sequencer.acceptsOldTokens = true;
+    sendThroughPausedGateway();
+    assertThatThrownBy(subject::checkHistory).hasMessageContaining("BUSY requests");
+  }
+
+  @Test
+  void aLateSequencerDoesNotMakeTheClientLeaveItsGateway() {
+    subject.runUntilSettled();
+    subject.isFinalityStalled = true;
+    sendOrders();
+    runTicks(100 * TICKS_PER_BOUND);
+    assertThat(subject.client.getLastFailure()).isEmpty();
+    assertThat(subject.client.hasOpenResults()).isTrue();
+  }
+
+  @Test
+  void aClientThatDoesNotReadGetsItsEventsAsAReplay() {
+    subject.runUntilSettled();
+    subject.pauseTicks[2] = 1000;
+    subject.log.appendOrder(0, 1, 100_000);
+    for (int tick = 0; tick < 1000; tick++) {
+      subject.tick();
+      assertThat(subject.gateways[1].sessions.getFirst().output.writer.getByteCount())
+          .isLessThan(Binding.MAX_LIVE_BYTES + 1024);
+    }
+    subject.checkHistory();
+    assertThat(subject.client.getLastFailure()).contains("EVENTS_LOST");
+  }
+
+  @Test
+  void aResumeBeforeTheRetainedRecordsGetsThemFromAReplica() {
+    subject.runUntilSettled();
+    subject.pauseTicks[2] = 8000;
+    subject.sequencer.endSession(UnbindCause.LINK_LOST);
+    for (int tick = 0; tick < 8000; tick++) {
+      subject.log.appendOrder(0, 1, 1);
+      subject.tick();
+    }
+    subject.checkHistory();
+  }
+
+  @Test
+  void aResumeStepThatNoReplicaHasIsAnError() {
+    subject.log.appendOrder(0, 1, 1);
+    subject.log.finalStep = 1;
+    subject.log.firstStoredStep = 2;
+    assertThatThrownBy(subject::runUntilSettled).hasMessageContaining("no replica serves step 1");
+  }
+
+  @Test
+  void aRestoreThatLosesKnownStepsIsAnError() {
+    subject.runUntilSettled();
+    sendOrders();
+    subject.runUntilSettled();
+    subject.sequencer.endSession(UnbindCause.LINK_LOST);
+    subject.log.startEpoch(Incarnations.getInitialPromise(1) + 1, 2);
+
+    assertThatThrownBy(() -> subject.runUntil(() -> false))
+        .isInstanceOfSatisfying(
+            HistoryDivergedException.class,
+            exception -> assertThat(exception.getLastCommonStep()).isEqualTo(2));
+    assertThat(subject.trySendOrder()).isFalse();
+  }
+
+  @Test
+  void onlyAPollingClientKeepsItsRegistrationAlive() {
+    Duration timeout = Duration.ofMillis(100);
+    subject.restartClient(new LaneClientOptions().setCancelOnDisconnect(timeout, ModelLog.FIRM));
+    subject.runUntilSettled();
+    SimulatedGateway gateway = subject.gateways[subject.client.getGatewayIndex()];
+    gateway.liveMarkCount = 0;
+    runTicks(200);
+    assertThat(gateway.liveMarkCount).isGreaterThanOrEqualTo(9);
+
+    subject.pauseTicks[2] = 1000;
+    runTicks(20);
+    gateway.liveMarkCount = 0;
+    runTicks(900);
+    assertThat(gateway.liveMarkCount).isZero();
+  }
+
+  @Test
+  void aClientLeavesAGatewayThatReachesNoSequencer() {
+    subject.gateways[1].hasSequencer = false;
+    subject.tick();
+    assertThat(subject.client.getConnectionState()).isEqualTo(ConnectionState.RECOVERING);
+    subject.runUntilSettled();
+    assertThat(subject.client.getGatewayIndex()).isZero();
+    assertThat(subject.client.getLastFailure()).contains("NO_SEQUENCER");
+  }
+
+  /** Returns the count of ticks until the requests are answered. */
+  private int sendThroughPausedGateway() {
+    subject.runUntilSettled();
+    subject.pauseTicks[subject.client.getGatewayIndex()] = 1000;
+    sendOrders();
+    int tickCount = subject.runUntilSettled();
+    runTicks(1100);
+    return tickCount;
+  }
+
+  private void sendOrders() {
+    for (int count = 0; count < 10; count++) {
+      assertThat(subject.trySendOrder()).isTrue();
+    }
+  }
+
+  private void runTicks(int count) {
+    for (int tick = 0; tick < count; tick++) {
+      subject.tick();
+    }
+  }
+}
