@@ -214,12 +214,8 @@ public final class LaneClient implements OrderClient {
     return sender.stage(request, nowNanos);
   }
 
-  /**
-   * Loads what {@link #stageBatch} will read for {@code batch}. Call it before the clock is read.
-   */
-  public void prepareBatch(StepBatch batch) {
-    channel.findHandles(batch.getWords(), batch.getCount());
-  }
+  /** Does nothing. It remains for programs that were written for releases up to 0.5.0. */
+  public void prepareBatch(StepBatch batch) {}
 
   /**
    * Stages the requests of {@code batch} as {@link #stage} does, but checks for a refusal once.

@@ -11,11 +11,9 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
-import dev.novara.protocol.lane.DecisionWord;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.lane.TailWord;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -25,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One stray store into a slot never gives a wrong response, and never changes what is applied. */
 class ChangedSlotTest {
@@ -95,7 +92,17 @@ class ChangedSlotTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"16, 0", "32, 0", "16, 5000", "24, 5000", "32, 5000", "32, 21474836485000", "32, -1"})
+  @CsvSource({
+    "8, 0",
+    "24, 0",
+    "8, 5000",
+    "16, 5000",
+    "24, 5000",
+    "24, 21474836485000",
+    "24, -1",
+    "32, 9223372036854775807",
+    "48, 0"
+  })
   void requestWhoseChecksumIsOverwrittenTooIsNotApplied(int startOffset, long value) {
     try (var venue = new Venue()) {
       long slot = venue.sendBuyOrder();
@@ -105,46 +112,6 @@ class ChangedSlotTest {
       venue.runRound();
 
       assertThat(venue.book.getLastStep()).isOne();
-    }
-  }
-
-  /** The sender knows that it sent a checksum, so it takes a lost round's response 0 for damage. */
-  @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, true"})
-  void requestWithoutAChecksumGetsThePlainResponse(boolean isRoundWon, boolean isRestarted) {
-    try (var venue = new Venue()) {
-      long slot = venue.sendBuyOrder();
-      MEMORY.putLong(slot + LaneLayout.RESPONSE_OFFSET, 0);
-      MEMORY.putLong(slot + LaneLayout.HANDLE_OFFSET, 0);
-      long tail = venue.lanes.laneAddresses[0];
-      MEMORY.putLong(tail, MEMORY.getLong(tail) & ~TailWord.CHECKSUM_FLAG);
-      if (!isRoundWon) {
-        long word = venue.lanes.control.readDecision();
-        venue.lanes.control.exchangeDecision(
-            word, DecisionWord.replaceCutoff(word, venue.lanes.clock.nanoTime()));
-      }
-      venue.runRound();
-
-      assertThat(MEMORY.getLong(slot + LaneLayout.RESPONSE_OFFSET))
-          .isEqualTo(isRoundWon ? 1L << 40 | 2 << 8 | ResultCode.FILLED : 0);
-      assertThat(MEMORY.getLong(slot + LaneLayout.STEP_OFFSET)).isEqualTo(2);
-      venue.lanes.expireBound();
-      LaneFixture.Client client = isRestarted ? venue.lanes.new Client(0, 1) : venue.client;
-      assertThat(client.poll().getLast())
-          .isEqualTo(isRoundWon ? FILL : new Answer(2, OrderType.LIMIT, 0, 0, 0, 0));
-    }
-  }
-
-  /** That library takes the low byte of a response for its result code. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void libraryOfRelease4CanReadAResponseThatThisOneLeftInTheLane() {
-    try (var venue = new Venue()) {
-      long slot = venue.sendBuyOrder();
-      venue.runRound();
-
-      assertThat(MEMORY.getLong(slot + LaneLayout.RESPONSE_OFFSET) & 0xFF)
-          .isEqualTo(ResultCode.FILLED);
     }
   }
 

@@ -9,8 +9,6 @@ import dev.novara.client.trading.Checkpoint;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.feed.FeedStep;
-import dev.novara.protocol.lane.LaneLayout;
-import dev.novara.protocol.lane.TailWord;
 import dev.novara.protocol.runtime.MappedFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -25,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
-import org.agrona.UnsafeApi;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -677,15 +674,10 @@ final class ClientStartTest implements LaneListener {
   }
 
   @Test
-  void answersARequestThatRelease2LeftInTheLane(@TempDir Path directory) throws IOException {
+  void answersARequestThatAStateOfVersion2HasOpen(@TempDir Path directory) throws IOException {
     settle();
     venue.setSequencerStopped(true);
     client.offer(createOrder());
-    long slot = venue.getLaneAddress(0) + LaneLayout.getRingOffset(ScriptedVenue.SETTINGS, 0);
-    UnsafeApi.putLong(slot + LaneLayout.RESPONSE_OFFSET, 0);
-    UnsafeApi.putLong(slot + LaneLayout.HANDLE_OFFSET, 0);
-    long tail = venue.getLaneAddress(0) + LaneLayout.getTailOffset(0);
-    UnsafeApi.putLong(tail, UnsafeApi.getLong(tail) & ~TailWord.CHECKSUM_FLAG);
     int versionOffset = 8;
     state.set(ValueLayout.JAVA_LONG, versionOffset, 2);
     Path file = Files.write(directory.resolve("state"), state.toArray(ValueLayout.JAVA_BYTE));

@@ -75,6 +75,37 @@ class CutoffLeadTest {
     assertAppliedRequestsAreNotBusy();
   }
 
+  /** A step takes 25 ns, or 100 times more or less while the planner learns its cost. */
+  @ParameterizedTest
+  @CsvSource({
+    "5000, 2500, 25",
+    "5000, 0, 25",
+    "5000, 25, 2500",
+    "20000, 2500, 25",
+    "20000, 1, 100"
+  })
+  void admissionRecoversFromAnEstimateThatIsWrongBy100Times(
+      int boundNanos, long learnedStepNanos, long stepNanos) {
+    start(boundNanos);
+    for (int round = 0; round < 1000; round++) {
+      runRound(200, learnedStepNanos);
+    }
+    for (int round = 0; round < 1000; round++) {
+      runRound(200, stepNanos);
+    }
+    int earlierCount = appliedIds.size();
+    for (int round = 0; round < 100; round++) {
+      runRound(200, stepNanos);
+    }
+
+    long minRoundSteps = boundNanos / 4 / stepNanos;
+    assertThat(appliedIds.size() - earlierCount).isGreaterThanOrEqualTo(100 * (int) minRoundSteps);
+    for (int round = 0; round < 20; round++) {
+      runRound(3, 0);
+    }
+    assertAppliedRequestsAreNotBusy();
+  }
+
   private void start(int boundNanos) {
     var memory =
         new SharedMemory() {

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.UnsafeApi;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +35,7 @@ final class DamagedRequestsTest implements LaneListener {
     venue.close();
   }
 
-  /** The three slots start at offsets 4096, 4160 and 4224, and the tail word is at 0. */
+  /** For {@link #fillLane}, the three slots start at 4096, 4160 and 4224. The tail word is at 0. */
   @ParameterizedTest
   @CsvSource({
     "0, 6144, 0",
@@ -155,12 +156,17 @@ final class DamagedRequestsTest implements LaneListener {
     settle();
   }
 
-  @SuppressWarnings("restricted")
+  /** The offsets are those of a first ring whose slots are in sequence order. */
   private void fillLane(int startOffset, int endOffset, byte value) {
-    MemorySegment.ofAddress(venue.getLaneAddress(0))
-        .reinterpret(LaneLayout.getSizeBytes(ScriptedVenue.SETTINGS))
-        .asSlice(startOffset, endOffset - startOffset)
-        .fill(value);
+    long ringOffset = LaneLayout.getRingOffset(ScriptedVenue.SETTINGS, 0);
+    long ringBytes = LaneLayout.getRingOffset(ScriptedVenue.SETTINGS, 1) - ringOffset;
+    for (long offset = startOffset; offset < endOffset; offset++) {
+      long sequence = (offset - ringOffset) / LaneLayout.SLOT_BYTES;
+      long slotOffset = ringOffset + LaneLayout.getSlotOffset(ScriptedVenue.SETTINGS, sequence);
+      boolean isInRing = offset >= ringOffset && offset < ringOffset + ringBytes;
+      long fileOffset = isInRing ? slotOffset + offset % LaneLayout.SLOT_BYTES : offset;
+      UnsafeApi.putByte(venue.getLaneAddress(0) + fileOffset, value);
+    }
   }
 
   private void sendOrders(int count) {

@@ -15,7 +15,7 @@ import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SessionRecord;
 import dev.novara.protocol.lane.SharedMemory;
-import dev.novara.protocol.lane.TailWord;
+import dev.novara.protocol.lane.SlotChecksum;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -92,7 +92,11 @@ public final class LaneFuzzer {
       case 0, 1, 2, 3 -> offerOnFaultyLane(createRequest(FAULTY_LANE, index, value));
       case 4, 5 -> correctClient.offer(createRequest(CORRECT_LANE, index, value));
       case 6, 7, 8, 9 -> flipRingBits(index, value);
-      case 10 -> flipBits(LaneLayout.getTailOffset(FAULTY_LANE), value);
+      case 10 ->
+          flipBits(
+              LaneLayout.getTailOffset(FAULTY_LANE)
+                  + (index % 4 == 0 ? LaneLayout.CANCEL_FLAGS_OFFSET : 0),
+              value);
       case 11 -> writeEventFile(index, value);
       case 12 -> {
         if (index % 4 == 0) {
@@ -132,16 +136,24 @@ public final class LaneFuzzer {
   private void flipRingBits(int index, long mask) {
     long ringOffset = LaneLayout.getRingOffset(SETTINGS, venue.getActiveSeat());
     long tailWord = SharedMemory.DIRECT.getLong(getAddress(LaneLayout.getTailOffset(FAULTY_LANE)));
-    long slotIndex = (index % 2 == 0 ? tailWord - 1 : index >> 8) & (SETTINGS.ringCapacity() - 1);
+    long slotOffset =
+        ringOffset + LaneLayout.getSlotOffset(SETTINGS, index % 2 == 0 ? tailWord - 1 : index >> 8);
     int wordOffset = index / 2 * Long.BYTES % LaneLayout.SLOT_BYTES;
-    // A malicious client omits the checksum, without which a changed request reaches the book.
-    flipBits(
-        LaneLayout.getTailOffset(FAULTY_LANE),
-        (index & 0x60) == 0 ? 0 : tailWord & TailWord.CHECKSUM_FLAG);
     // A random mask would nearly always change the tag.
-    flipBits(
-        ringOffset + slotIndex * LaneLayout.SLOT_BYTES + wordOffset,
-        (index & 0x80) == 0 ? 1L << mask : mask);
+    flipBits(slotOffset + wordOffset, (index & 0x80) == 0 ? 1L << mask : mask);
+    if ((index & 0x60) != 0) {
+      // A malicious client corrects the checksum, so that a changed request reaches the book.
+      long slot = getAddress(slotOffset);
+      SharedMemory memory = SharedMemory.DIRECT;
+      memory.putLong(
+          slot + LaneLayout.CHECKSUM_OFFSET,
+          SlotChecksum.hashRequest(
+              memory.getLong(slot + LaneLayout.HEADER_OFFSET),
+              memory.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET),
+              memory.getLong(slot + LaneLayout.TARGET_ORDER_ID_OFFSET),
+              memory.getLong(slot + LaneLayout.PRICE_QUANTITY_OFFSET),
+              memory.getLong(slot + LaneLayout.TIMESTAMP_OFFSET)));
+    }
   }
 
   private void flipBits(long offset, long mask) {

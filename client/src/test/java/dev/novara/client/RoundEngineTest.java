@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundEngineTest {
@@ -214,6 +215,21 @@ class RoundEngineTest {
         .containsExactly(OrderType.CANCEL);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 41 50", "3, 10 41 50", "5, 10 41 50 59 60"})
+  void shedsALanesCancelsLastAndKeepsItsOrder(int allowance, String expectedIds) {
+    for (int id = 1; id <= 60; id++) {
+      client.send(
+          id == 10 || id == 41 || id == 50 ? OrderType.CANCEL : OrderType.IOC, 0, 100, 1, 0);
+    }
+    sequencer.gate.setStepLimit(allowance);
+    runRound();
+
+    assertThat(sequencer.drainOrderIds())
+        .map(String::valueOf)
+        .containsExactly(expectedIds.split(" "));
+  }
+
   @Test
   void overloadedRoundReachesTheQueueBeforeTheEngineStops() {
     client.sendOrders(5);
@@ -269,7 +285,7 @@ class RoundEngineTest {
     long tailWord = 0;
     for (int sequence = 0; sequence < 16; sequence++) {
       long header = LaneLayout.packHeader(StepBatch.packHeader(0, OrderType.IOC, 0), 0, sequence);
-      long slot = ringAddress + (long) sequence * LaneLayout.SLOT_BYTES;
+      long slot = ringAddress + LaneLayout.getSlotOffset(lanes.control.getSettings(), sequence);
       LaneLayout.writeRequest(
           SharedMemory.DIRECT,
           slot,
@@ -277,15 +293,11 @@ class RoundEngineTest {
           timestamp,
           sequence + 1,
           0,
-          StepBatch.packPriceQuantity(1, 1),
-          0);
+          StepBatch.packPriceQuantity(1, 1));
       // The true time in the tail word keeps the sweep from skipping the lane.
       tailWord =
           TailWord.advance(
-              tailWord,
-              header,
-              lanes.clock.nanoTime(),
-              TailWord.getStampShift(LaneFixture.BOUND_NANOS));
+              tailWord, 1, lanes.clock.nanoTime(), TailWord.getStampShift(LaneFixture.BOUND_NANOS));
     }
     SharedMemory.DIRECT.putLongRelease(laneAddress + LaneLayout.getTailOffset(0), tailWord);
     clients.get(1).sendOrders(4);

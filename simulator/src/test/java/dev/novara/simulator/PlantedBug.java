@@ -79,7 +79,12 @@ enum PlantedBug {
       new Edit("protocol.lane.SlotChecker", "isNextResponse", replaceResult(1))),
   IGNORE_LOST_EXCHANGE("sequencer.round.DecisionWriter", "tryCommit", replaceResult(1)),
   CUTOFF_FAR_AHEAD_OF_CLOCK(
-      "sequencer.round.DecisionWriter", "tryCommit", replaceCall("min", CodeBuilder::pop2)),
+      new Edit(
+          "sequencer.round.RoundPlanner",
+          "chooseCutoff",
+          replaceCall("max", code -> code.pop2().loadConstant(6_000_000L).ladd())),
+      new Edit(
+          "sequencer.round.DecisionWriter", "tryCommit", replaceCall("min", CodeBuilder::pop2))),
   COUNT_REPLICA_WITH_HUNG_DISK("consensus.proposer.Replicator", "isVoteOverdue", replaceResult(0)),
   FIXED_ELECTION_TIMEOUT(
       "consensus.election.Candidacy",

@@ -78,7 +78,6 @@ final class LaneChecker {
   private long busyCount;
   private long refusalCount;
   private long repeatCount;
-  private long forgedCount = -1;
   private int index;
   private int resumeIndex = -1;
 
@@ -186,10 +185,6 @@ final class LaneChecker {
         .forEach(result -> report(Promise.P6, "no outcome for " + result.response()));
     openEvents.values().forEach(event -> report(Promise.P6, "no outcome for " + event));
     replay.finish();
-    if (forgedCount == 0) {
-      report(Promise.MATCHING, "every request with a forged handle was BUSY");
-    }
-    findings.addCount("applied requests with a forged handle", Math.max(0, forgedCount));
     views.add(FirmViews.fromCallbacks(finalResults, finalEvents));
     if (!trackerEntries.isEmpty()) {
       // A firm's provisional position precedes its final one, and the last one counts.
@@ -257,12 +252,8 @@ final class LaneChecker {
       }
       case REPLAYED -> checkReplayedStep(entry);
       case TRACKED_POSITION, TRACKED_ORDER -> trackerEntries.add(entry);
-      case HANDLES -> {
-        findings.addCount("handles for forging", entry.detail());
-        forgedCount = Math.max(0, forgedCount) + entry.step();
-      }
       case CONNECTED -> connections.add(entry);
-      case POLL -> {}
+      case POLL, HANDLES -> {}
     }
   }
 

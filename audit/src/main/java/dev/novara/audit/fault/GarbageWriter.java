@@ -82,6 +82,9 @@ final class GarbageWriter {
       // A random id would make all later requests of its firm duplicates.
       words[wordIndex] = drawWord();
     }
+    if (wordIndex != LaneMapping.CHECKSUM_WORD) {
+      words[LaneMapping.CHECKSUM_WORD] = LaneMapping.computeChecksum(words);
+    }
     for (int seat = 0; seat < mapping.getSeatCount(); seat++) {
       for (int index = 0; index < words.length; index++) {
         mapping.setWord(seat, tag, index, words[index]);

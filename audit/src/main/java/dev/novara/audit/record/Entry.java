@@ -61,10 +61,7 @@ public record Entry(
     TRACKED_POSITION,
     /** A tracker's resting order after the drain. The flags are its side. */
     TRACKED_ORDER,
-    /**
-     * Since the previous such entry, the detail is the count of handles that the forger read, and
-     * the step the count of applied requests with a target whose handle it had changed.
-     */
+    /** Is only in records of earlier releases, and is ignored. */
     HANDLES,
     /** The client threw HistoryDivergedException. The step is the last common one. */
     DIVERGED,

@@ -18,14 +18,13 @@ public final class LaneMapping {
   public static final int TAG_MASK = 0xFF_FFFF;
   public static final int TAG_SHIFT = 40;
   public static final int HEADER_WORD = 0;
-  public static final int TIMESTAMP_WORD = 1;
-  public static final int ORDER_ID_WORD = 2;
-  public static final int TARGET_WORD = 3;
-  public static final int PRICE_QUANTITY_WORD = 4;
-  public static final int RESPONSE_WORD = 5;
-  public static final int HANDLE_WORD = 6;
+  public static final int ORDER_ID_WORD = 1;
+  public static final int PRICE_QUANTITY_WORD = 3;
+  public static final int TIMESTAMP_WORD = 4;
+  public static final int CHECKSUM_WORD = 6;
   public static final int DETAIL_WORD = 7;
 
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final long SLOT_BYTES = 64;
   private static final long FIRST_SLOT_OFFSET = 4_096;
 
@@ -48,6 +47,15 @@ public final class LaneMapping {
     }
   }
 
+  /** Returns the checksum of the request in the slot's {@code words}. */
+  public static long computeChecksum(long[] words) {
+    long sum = 0;
+    for (int index = HEADER_WORD; index < TIMESTAMP_WORD; index++) {
+      sum = (sum + words[index]) * MULTIPLIER;
+    }
+    return ((sum + 2 * words[TIMESTAMP_WORD]) * MULTIPLIER) >>> 1 | Long.MIN_VALUE;
+  }
+
   public int getSeatCount() {
     return settings.seatCount();
   }
@@ -60,16 +68,14 @@ public final class LaneMapping {
     JAVA_LONG.varHandle().setRelease(memory, tailOffset, word);
   }
 
-  public long getWord(int seat, int tag, int wordIndex) {
-    return memory.get(JAVA_LONG, getOffset(seat, tag, wordIndex));
-  }
-
   public void setWord(int seat, int tag, int wordIndex, long value) {
     memory.set(JAVA_LONG, getOffset(seat, tag, wordIndex), value);
   }
 
   private long getOffset(int seat, int tag, int wordIndex) {
-    long slotIndex = (long) seat * settings.ringCapacity() + (tag & (settings.ringCapacity() - 1));
+    int indexBits = Integer.numberOfTrailingZeros(settings.ringCapacity());
+    long ringIndex = Integer.toUnsignedLong(Integer.reverse(tag)) >>> (Integer.SIZE - indexBits);
+    long slotIndex = (long) seat * settings.ringCapacity() + ringIndex;
     return FIRST_SLOT_OFFSET + slotIndex * SLOT_BYTES + (long) wordIndex * Long.BYTES;
   }
 }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Offers one lane's share of the load on schedule, and records it. One thread uses it. Bit 0 of the
  * lane selects {@code stageBatch}, and bit 1 an override of {@code onBusyResponses}. Every third
- * lane uses {@code publishNow}. One lane forges its handles, two are trading sessions with their
- * state file in the lane directory, and one resumes from a stored point if its state file is lost.
+ * lane uses {@code publishNow}. Two lanes are trading sessions with their state file in the lane
+ * directory, and one resumes from a stored point if its state file is lost.
  */
 final class LaneRecorder implements Recorder {
   private static final int BATCH_SIZE = 16;
@@ -36,7 +36,6 @@ final class LaneRecorder implements Recorder {
   private static final int OVERLOAD_BACKLOG = 1_024;
 
   private static final int OVERLOAD_BATCH_SIZE = 64;
-  private static final int FORGING_LANE = 1;
   private static final int MAX_BACKLOG = 4_096;
   private static final long MARKER_PERIOD_NANOS = 10_000_000;
   private static final long RESUME_POINT_PERIOD_NANOS = 500_000_000;
@@ -61,7 +60,6 @@ final class LaneRecorder implements Recorder {
 
   private LaneClient client;
   private @Nullable RecordedSession session;
-  private @Nullable HandleForger forger;
   private int hostIndex;
   private long generation;
   private long openNanos;
@@ -190,9 +188,6 @@ final class LaneRecorder implements Recorder {
       return 1;
     }
     record.markPollComplete();
-    if (forger != null) {
-      forger.collectHandles(client.getUnansweredCount());
-    }
     if (connectStartNanos.isPresent() && client.getConnectionState() == ConnectionState.CONNECTED) {
       record.add(
           Entry.createMarker(Kind.CONNECTED, System.nanoTime(), connectStartNanos.getAsLong(), 0));
@@ -219,9 +214,6 @@ final class LaneRecorder implements Recorder {
     if (refusalCount > 0) {
       record.add(Entry.createMarker(Kind.REFUSALS, nowNanos, refusalCount, 0));
       refusalCount = 0;
-    }
-    if (forger != null) {
-      record.add(forger.takeCounts(nowNanos));
     }
     if (session == null
         && Venue.hasResumePoint(lane)
@@ -260,9 +252,6 @@ final class LaneRecorder implements Recorder {
     record.setTimes(firstIndex, nowNanos);
     int stagedCount =
         (lane & 1) != 0 ? client.stageBatch(batch, nowNanos) : stageEachRequest(nowNanos);
-    if (forger != null) {
-      forger.forgeHandles(firstSequence, stagedCount, nowNanos);
-    }
     if (lane % 3 == 0) {
       publishNow(firstIndex, nowNanos);
     } else {
@@ -321,10 +310,6 @@ final class LaneRecorder implements Recorder {
       session = new RecordedSession(config, listener, createOptions(), firms);
       recordResume(session.getResumeStep());
       return session.getClient();
-    }
-    if (lane == FORGING_LANE) {
-      forger = new HandleForger(new LaneMapping(laneDirectory, lane), record.size());
-      listener.setAppliedListener(forger::countAppliedRequest);
     }
     LaneClientOptions options =
         createOptions()

@@ -8,7 +8,6 @@ import dev.novara.client.Response;
 import dev.novara.client.Side;
 import dev.novara.client.TradingListener;
 import dev.novara.protocol.feed.FeedStep;
-import java.util.function.LongConsumer;
 
 /** Appends every callback to the record, with a clock reading that is taken inside the callback. */
 // The ordinals are stored codes, and the checker decodes them with the same enums.
@@ -17,7 +16,6 @@ final class RecordingListener implements TradingListener {
   private final RecordFile record;
   private final RequestGenerator generator;
   private final boolean recordsBusyRanges;
-  private LongConsumer appliedListener = _ -> {};
   private boolean isCrashRequested;
   private long lastAppliedNanos;
   private long lastFinalSequence = -1;
@@ -26,11 +24,6 @@ final class RecordingListener implements TradingListener {
     this.recordsBusyRanges = recordsBusyRanges;
     this.record = record;
     this.generator = generator;
-  }
-
-  /** {@code listener} gets the sequence number of each response other than BUSY. */
-  void setAppliedListener(LongConsumer listener) {
-    appliedListener = listener;
   }
 
   /** Makes about every 16th callback halt the process, after it is recorded. */
@@ -60,7 +53,6 @@ final class RecordingListener implements TradingListener {
     long nowNanos = appendResult(Kind.RESPONSE, response);
     if (!response.isBusy()) {
       lastAppliedNanos = nowNanos;
-      appliedListener.accept(response.getSequence());
       if (response.getRestingQuantity() > 0) {
         generator.addTarget(response.getFirm(), response.getClientOrderId());
       }

@@ -176,13 +176,6 @@ class DoctoredRecordTest extends CorrectHistory {
     return findings.getBrokenPromises();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void rejectsAForgingLaneWhoseForgedRequestsAreAllBusy(int appliedCount) {
-    insertAfter(BUY_FINAL, Entry.createMarker(Kind.HANDLES, 0, 5, appliedCount));
-    assertThat(checkHistory()).isEqualTo(appliedCount == 0 ? Set.of(Promise.MATCHING) : Set.of());
-  }
-
   @Test
   void countsLateAnswersWithoutFailing() {
     replaceEntry(BUSY_RESPONSE, BUSY_RESPONSE.copyAs(Kind.RESPONSE, 5_100));

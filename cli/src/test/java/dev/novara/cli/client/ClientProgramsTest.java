@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.agrona.concurrent.SystemNanoClock;
+import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -78,22 +78,26 @@ final class ClientProgramsTest {
   @Test
   void clientInCReportsADamagedSlotInsteadOfBusy() throws Exception {
     Path lanes = directory.resolve("lanes");
-    var settings = new LaneSettings(new VenueSettings(1, 1, 16), 1, 5000, 10_000_000, 16);
+    var settings = new LaneSettings(new VenueSettings(1, 1, 16), 1, 1_000_000_000, 10_000_000, 16);
     LaneDirectory.prepare(lanes, settings);
     var builder = new ProcessBuilder(compileCClient(), lanes.toString(), "0", "1", "buy", "1", "1");
     CompletableFuture<CommandResult> result =
         CompletableFuture.supplyAsync(() -> runProcess(builder));
     try (LaneDirectory responder = LaneDirectory.openAsResponder(lanes)) {
       long lane = responder.mapLane(0);
+      var clock = new CachedNanoClock();
+      clock.update(System.nanoTime());
+      var guard = new Guard(responder.getControl(), 0, clock, Counters.createInMemory(), null);
+      // The cutoff is recent enough for an offer, and too old to answer it.
       while (SharedMemory.DIRECT.getLongAcquire(lane) == 0 && !result.isDone()) {
+        guard.doWork();
         Thread.sleep(1);
+        clock.update(System.nanoTime() - 500_000_000);
       }
       long slot = lane + LaneLayout.getRingOffset(settings, 0);
       SharedMemory.DIRECT.putLong(slot + LaneLayout.STEP_OFFSET, 0);
-      var guard =
-          new Guard(
-              responder.getControl(), 0, SystemNanoClock.INSTANCE, Counters.createInMemory(), null);
       while (!result.isDone()) {
+        clock.update(System.nanoTime());
         guard.doWork();
       }
     }

@@ -5,9 +5,7 @@ import dev.novara.client.recovery.ClientState;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.DecisionReader;
 import dev.novara.protocol.lane.LaneLayout;
-import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.RequestChannel;
-import dev.novara.protocol.lane.SharedMemory;
 import java.util.stream.LongStream;
 
 /** Relates the sequence numbers of a state file, new or used, to those of the lane it opens. */
@@ -29,9 +27,6 @@ public final class LaneAttachment {
             && ((state.getPublishedEnd() - state.sequenceOffset - newChannel.getNextSequence())
                     & LaneLayout.TAG_MASK)
                 <= unreceivedCount;
-    if (isResuming) {
-      markUpgradedSlots(memory);
-    }
     RequestChannel resumedChannel =
         isResuming ? createChannel(memory, state.getReceivedEnd() - state.sequenceOffset) : null;
     if (resumedChannel != null && holdsUnreceivedRequests(resumedChannel)) {
@@ -67,24 +62,6 @@ public final class LaneAttachment {
     state.skipRequestSequences();
     state.generation = generation;
     state.sequenceOffset = state.getPublishedEnd() - channel.getNextSequence();
-  }
-
-  /** Before release 0.3.0, a request without a handle left the word 0 that now shows damage. */
-  private void markUpgradedSlots(LaneMemory memory) {
-    LaneSettings settings = memory.control().getSettings();
-    SharedMemory slots = memory.control().getMemory();
-    for (long sequence = state.getReceivedEnd(); sequence < state.getUpgradedEnd(); sequence++) {
-      long index = (sequence - state.sequenceOffset) & (settings.ringCapacity() - 1);
-      for (int seat = 0; seat < settings.seatCount(); seat++) {
-        long slot =
-            memory.laneAddress()
-                + LaneLayout.getRingOffset(settings, seat)
-                + index * LaneLayout.SLOT_BYTES;
-        if (slots.getLong(slot + LaneLayout.RESPONSE_OFFSET) == 0) {
-          var unused = slots.compareAndExchange(slot + LaneLayout.HANDLE_OFFSET, 0, Long.MIN_VALUE);
-        }
-      }
-    }
   }
 
   private boolean holdsUnreceivedRequests(RequestChannel lane) {

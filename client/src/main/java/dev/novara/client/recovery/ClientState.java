@@ -31,7 +31,7 @@ import org.agrona.UnsafeApi;
  * offset 400  boot id of the host on which the state was last opened
  * offset 408  the sequence floor, or 0: see {@link #reserveSequences}
  * offset 416  the {@link ResumeCheck}
- * offset 440  end of the requests that a release before 0.3.0 published, or 0
+ * offset 440  unused
  * offset 448  open results, open events, unanswered requests, then the {@link KnownHistory}
  * </pre>
  */
@@ -61,7 +61,6 @@ public final class ClientState implements SavedRequests {
   private static final int BOOT_ID_OFFSET = 400;
   private static final int SEQUENCE_FLOOR_OFFSET = 408;
   private static final int RESUME_CHECK_OFFSET = 416;
-  private static final int UPGRADED_END_OFFSET = 440;
   private static final int QUEUES_OFFSET = 448;
 
   /** A lane takes hours for this many sequence numbers, so no write-back lacks more. */
@@ -252,17 +251,11 @@ public final class ClientState implements SavedRequests {
   }
 
   private void upgradeRequests() {
-    UnsafeApi.putLong(address + UPGRADED_END_OFFSET, publishedEnd);
     for (long sequence = Math.max(answeredEnd, publishedEnd - requestCapacity);
         sequence < publishedEnd;
         sequence++) {
       UnsafeApi.putLong(getRequestAddress(sequence), computeCheckedHeader(sequence));
     }
-  }
-
-  /** Returns the end of the requests whose slots were written without a mark of integrity. */
-  public long getUpgradedEnd() {
-    return getWord(UPGRADED_END_OFFSET);
   }
 
   private long computeCheckedHeader(long sequence) {

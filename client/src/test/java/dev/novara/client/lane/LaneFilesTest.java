@@ -210,9 +210,9 @@ final class LaneFilesTest {
   @Test
   void refusesAControlFileOfAnotherVersion() throws IOException {
     writeWord(directory.resolve("control"), 0, 7L << 32 | 0x4C54434E);
-    assertThatThrownBy(() -> openLane(0)).hasMessageContainingAll("version 7", "version 2");
+    assertThatThrownBy(() -> openLane(0)).hasMessageContainingAll("version 7", "version 3");
     assertThatThrownBy(() -> LaneDirectory.prepare(directory, SETTINGS))
-        .hasMessageContainingAll("version 7", "version 2");
+        .hasMessageContainingAll("version 7", "version 3");
   }
 
   @Test

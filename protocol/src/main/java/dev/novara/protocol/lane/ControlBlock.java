@@ -20,7 +20,7 @@ import dev.novara.protocol.VenueSettings;
  */
 public final class ControlBlock {
   public static final int SIZE_BYTES = 3 * 4096;
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   private static final long MAGIC = 0x4C54434EL;
   private static final int GENERATION_OFFSET = 8;
@@ -54,16 +54,26 @@ public final class ControlBlock {
       throw new NovaraException(
           "the control file of the lane directory has an unknown magic number");
     }
-    if (signature >>> 32 != FORMAT_VERSION) {
+    long version = signature >>> 32;
+    if (version != FORMAT_VERSION) {
       throw new NovaraException(
-          "the lane directory has format version "
-              + (signature >>> 32)
-              + ", but this program supports version "
-              + FORMAT_VERSION);
+          "the lane directory has format version %d, but this program supports version %d: %s"
+              .formatted(
+                  version,
+                  FORMAT_VERSION,
+                  version < FORMAT_VERSION
+                      ? "upgrade the sequencers and guards of this host first"
+                      : "link it with the library of the sequencers' release"));
     }
     var venue = new VenueSettings(readSetting(0), readSetting(1), readSetting(2));
     settings =
         new LaneSettings(venue, readSetting(3), readSetting(4), readSetting(5), readSetting(6));
+  }
+
+  /** Returns whether the block at {@code address} has the format of an earlier release. */
+  static boolean hasEarlierFormat(SharedMemory memory, long address) {
+    long signature = memory.getLongAcquire(address);
+    return (int) signature == MAGIC && signature >>> 32 < FORMAT_VERSION;
   }
 
   /** Initializes zeroed memory with no active sequencer and a cutoff of {@code nowNanos}. */

@@ -1,6 +1,7 @@
 package dev.novara.protocol.lane;
 
 import dev.novara.protocol.IoErrors;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.runtime.KernelBootId;
 import dev.novara.protocol.runtime.MappedFile;
@@ -51,7 +52,8 @@ public final class LaneDirectory implements AutoCloseable {
 
   /**
    * Creates the directory unless it exists with {@code settings}; concurrent calls are safe. Files
-   * from an earlier boot are replaced, because their timestamps refer to another clock.
+   * from an earlier boot are replaced, because their timestamps refer to another clock. So are
+   * those of an earlier format, unless a sequencer still uses them.
    */
   public static void prepare(Path directory, LaneSettings settings) {
     try {
@@ -86,7 +88,7 @@ public final class LaneDirectory implements AutoCloseable {
   /** Fails if another process holds {@code seat}. A paused process keeps its seat. */
   public static ProcessLock lockSeat(Path directory, int seat) {
     return ProcessLock.acquire(
-        directory.resolve("seat-" + seat + ".lock"), "sequencer seat " + seat + " of " + directory);
+        getSeatLockPath(directory, seat), "sequencer seat " + seat + " of " + directory);
   }
 
   public ControlBlock getControl() {
@@ -150,6 +152,10 @@ public final class LaneDirectory implements AutoCloseable {
     if (!Files.exists(getControlPath(directory))) {
       return false;
     }
+    if (hasEarlierFormat(directory)) {
+      checkSeatsAreFree(directory);
+      return false;
+    }
     try (LaneDirectory existing = openAsClient(directory)) {
       if (existing.control.getBootId() != bootId) {
         return false;
@@ -166,6 +172,29 @@ public final class LaneDirectory implements AutoCloseable {
       }
       return true;
     }
+  }
+
+  private static boolean hasEarlierFormat(Path directory) {
+    try (MappedFile file = MappedFile.open(getControlPath(directory), false)) {
+      return file.getSizeBytes() >= Long.BYTES
+          && ControlBlock.hasEarlierFormat(SharedMemory.DIRECT, file.getAddress());
+    }
+  }
+
+  private static void checkSeatsAreFree(Path directory) {
+    for (int seat = 0; seat < Limits.MAX_SEATS; seat++) {
+      ProcessLock lock = ProcessLock.tryAcquire(getSeatLockPath(directory, seat));
+      if (lock == null) {
+        throw new NovaraException(
+            "a sequencer of an earlier release uses seat %d of the lane directory %s: stop all sequencers of that directory before you upgrade them"
+                .formatted(seat, directory));
+      }
+      lock.close();
+    }
+  }
+
+  private static Path getSeatLockPath(Path directory, int seat) {
+    return directory.resolve("seat-" + seat + ".lock");
   }
 
   private static void createFiles(Path directory, LaneSettings settings, long bootId)

@@ -3,16 +3,14 @@ package dev.novara.protocol.lane;
 import static dev.novara.protocol.lane.LaneLayout.DETAIL_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.HEADER_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.RESPONSE_OFFSET;
-import static dev.novara.protocol.lane.LaneLayout.SLOT_BYTES;
 import static dev.novara.protocol.lane.LaneLayout.STEP_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 
 import dev.novara.protocol.NovaraException;
-import dev.novara.protocol.OrderType;
-import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import org.agrona.concurrent.NanoClock;
 
 /** Sends one lane's requests, and delivers their first responses in sequence order. */
@@ -57,9 +55,11 @@ public final class RequestChannel {
   // Private copies, because reading a slot in flight would take its line from the sequencer.
   private final long[] timestamps;
   private final byte[] seats;
-  private final HandleCache handles;
-  private final int[] batchHandles;
 
+  /** By index, the offset of the slot in its ring. */
+  private final int[] slotOffsets;
+
+  private long cancelFlags;
   private long tailWord;
   private long publishedTailWord;
   private long lastPublishNanos;
@@ -97,8 +97,8 @@ public final class RequestChannel {
     stampShift = TailWord.getStampShift(boundNanos);
     timestamps = new long[settings.ringCapacity()];
     seats = new byte[settings.ringCapacity()];
-    handles = new HandleCache(settings.venue().bookCapacity());
-    batchHandles = new int[settings.ringCapacity()];
+    slotOffsets = new int[settings.ringCapacity()];
+    Arrays.setAll(slotOffsets, index -> LaneLayout.getSlotOffset(settings, index));
     for (int seat = 0; seat < ringAddresses.length; seat++) {
       ringAddresses[seat] =
           laneAddress + LaneLayout.getRingOffset(settings, seat < settings.seatCount() ? seat : 0);
@@ -113,11 +113,7 @@ public final class RequestChannel {
         firstUndelivered < 0
             ? publishedEnd
             : Math.max(firstUndelivered, publishedEnd - settings.ringCapacity());
-    checker =
-        new SlotChecker(
-            control,
-            decision,
-            deliveredEnd < publishedEnd && (tailWord & TailWord.CHECKSUM_FLAG) == 0);
+    checker = new SlotChecker(control, decision);
     for (long sequence = deliveredEnd; sequence < publishedEnd; sequence++) {
       recoverRequest(sequence, settings.seatCount());
     }
@@ -146,10 +142,9 @@ public final class RequestChannel {
         nowNanos,
         clientOrderId,
         targetOrderId,
-        priceQuantity,
-        handles.findHandle(StepBatch.unpackFirm(header), targetOrderId)
-            | LaneLayout.packSlackScale(slackNanos));
-    tailWord = TailWord.advance(tailWord, header, nowNanos, stampShift);
+        priceQuantity);
+    tailWord = TailWord.advance(tailWord, 1, nowNanos, stampShift);
+    cancelFlags = LaneLayout.replaceCancelFlag(cancelFlags, sequence, StepBatch.unpackType(header));
     stagedEnd = sequence + 1;
     return sequence;
   }
@@ -162,23 +157,12 @@ public final class RequestChannel {
     int count = (int) Math.min(maxCount, countFreeSlots(nowNanos));
     if (count > 0) {
       // Separate loops, because the variables of a single one exceed the registers.
-      findHandles(words, count);
       writeSlots(nowNanos, words, count);
       saveTimestamps(nowNanos, count);
-      advanceTail(nowNanos, words, count);
+      tailWord = TailWord.advance(tailWord, count, nowNanos, stampShift);
       stagedEnd += count;
     }
     return count;
-  }
-
-  /** Looks up the handles of the first {@code count} requests, which also caches their entries. */
-  public void findHandles(long[] words, int count) {
-    for (int index = 0, end = Math.min(count, batchHandles.length); index < end; index++) {
-      int offset = index * StepBatch.WORDS_PER_STEP;
-      batchHandles[index] =
-          handles.findHandle(
-              StepBatch.unpackFirm(words[offset]), words[offset + StepBatch.TARGET_ORDER_ID_WORD]);
-    }
   }
 
   /** Forgets the staged requests. The next ones get their sequence numbers. */
@@ -191,6 +175,7 @@ public final class RequestChannel {
   public void publish() {
     publishedEnd = stagedEnd;
     publishedTailWord = tailWord;
+    memory.putLong(tailAddress + LaneLayout.CANCEL_FLAGS_OFFSET, cancelFlags);
     memory.putLongRelease(tailAddress, tailWord);
     claimNextSlots();
   }
@@ -208,7 +193,8 @@ public final class RequestChannel {
   public long publishNow(NanoClock clock, long latestNanos) {
     int count = (int) (stagedEnd - publishedEnd);
     long timestampAddress = getSlotAddress(publishedEnd) + TIMESTAMP_OFFSET;
-    prefetchSink = memory.getLong(tailAddress);
+    // This store also takes the tail word's line before the clock is read.
+    memory.putLong(tailAddress + LaneLayout.CANCEL_FLAGS_OFFSET, cancelFlags);
     // After an idle interval, a first pass publishes nothing and only takes this code's misses.
     boolean isCold = timestamps[(int) publishedEnd & indexMask] - lastPublishNanos > COLD_NANOS;
     for (int passCount = isCold ? 2 : 1; passCount > 0; passCount--) {
@@ -241,7 +227,6 @@ public final class RequestChannel {
       hasAdvanced = true;
     }
     if (hasAdvanced) {
-
       prefetchSlots();
     }
     long firstSequence = deliveredEnd;
@@ -265,7 +250,7 @@ public final class RequestChannel {
   /** Returns the slot of a staged or undelivered request. */
   public long getSlotAddress(long sequence) {
     int index = (int) sequence & indexMask;
-    return ringAddresses[seats[index]] + (long) index * SLOT_BYTES;
+    return ringAddresses[seats[index]] + slotOffsets[index];
   }
 
   /**
@@ -332,12 +317,12 @@ public final class RequestChannel {
   private void replaceTimestamp(long sequence, long nowNanos) {
     int index = (int) sequence & indexMask;
     long slot = getSlotAddress(sequence);
-    long handleWord = memory.getLong(slot + LaneLayout.HANDLE_OFFSET);
+    long checksum = memory.getLong(slot + LaneLayout.CHECKSUM_OFFSET);
     // A round that has stalled since the last lap can have stored its step here.
-    if (handleWord < 0) {
+    if (checksum < 0) {
       memory.putLong(
-          slot + LaneLayout.HANDLE_OFFSET,
-          SlotChecksum.replaceTimestamp(handleWord, timestamps[index], nowNanos));
+          slot + LaneLayout.CHECKSUM_OFFSET,
+          SlotChecksum.replaceTimestamp(checksum, timestamps[index], nowNanos));
     }
     timestamps[index] = nowNanos;
     memory.putLongRelease(slot + TIMESTAMP_OFFSET, nowNanos);
@@ -349,7 +334,8 @@ public final class RequestChannel {
     long end = Math.min(stagedEnd + CLAIMED_SLOT_COUNT, deliveredEnd + indexMask + 1);
     for (long sequence = stagedEnd; sequence < end; sequence++) {
       memory.putLong(
-          ringAddress + (sequence & indexMask) * SLOT_BYTES + LaneLayout.TARGET_ORDER_ID_OFFSET, 0);
+          ringAddress + slotOffsets[(int) sequence & indexMask] + LaneLayout.TARGET_ORDER_ID_OFFSET,
+          0);
     }
   }
 
@@ -357,21 +343,23 @@ public final class RequestChannel {
     // Locals, because each release store would make the compiler load the fields again.
     SharedMemory slots = memory;
     long ringAddress = ringAddresses[decision.getSeat()];
-    long mask = indexMask;
+    int[] offsets = slotOffsets;
+    long flags = cancelFlags;
     long sequence = stagedEnd;
     for (int offset = 0, end = count * StepBatch.WORDS_PER_STEP;
         offset < end;
         offset += StepBatch.WORDS_PER_STEP, sequence++) {
       LaneLayout.writeRequest(
           slots,
-          ringAddress + (sequence & mask) * SLOT_BYTES,
+          ringAddress + offsets[(int) sequence & (offsets.length - 1)],
           LaneLayout.packHeader(words[offset], 0, sequence),
           nowNanos,
           words[offset + StepBatch.CLIENT_ORDER_ID_WORD],
           words[offset + StepBatch.TARGET_ORDER_ID_WORD],
-          words[offset + StepBatch.PRICE_QUANTITY_WORD],
-          batchHandles[offset / StepBatch.WORDS_PER_STEP]);
+          words[offset + StepBatch.PRICE_QUANTITY_WORD]);
+      flags = LaneLayout.replaceCancelFlag(flags, sequence, StepBatch.unpackType(words[offset]));
     }
+    cancelFlags = flags;
   }
 
   private void saveTimestamps(long nowNanos, int count) {
@@ -382,16 +370,6 @@ public final class RequestChannel {
       slotTimestamps[position & (slotTimestamps.length - 1)] = nowNanos;
       slotSeats[position & (slotSeats.length - 1)] = seat;
     }
-  }
-
-  /** The tail word describes only the newest requests, so the others are just counted. */
-  private void advanceTail(long nowNanos, long[] words, int count) {
-    int index = Math.max(0, count - TailWord.CANCEL_FLAG_COUNT);
-    long tail = (tailWord & ~(long) TAG_MASK) | ((tailWord + index) & TAG_MASK);
-    for (; index < count; index++) {
-      tail = TailWord.advance(tail, words[index * StepBatch.WORDS_PER_STEP], nowNanos, stampShift);
-    }
-    tailWord = tail;
   }
 
   /** A request that is enqueued while the sequencer and all guards are stopped would be late. */
@@ -480,23 +458,10 @@ public final class RequestChannel {
     } else {
       int code = LaneLayout.getResponseCode(response);
       int epoch = LaneLayout.getResponseEpoch(response);
-      updateHandles(slot, epoch, ResultDetail.getHandle(code, detail));
-      handler.onResponse(sequence, code, epoch, step, ResultDetail.removeHandle(code, detail));
+      handler.onResponse(sequence, code, epoch, step, detail);
       checker.recordDelivery(response, step);
     }
     deliveredEnd = end;
-  }
-
-  private void updateHandles(long slot, int epoch, int handle) {
-    long header = memory.getLong(slot + HEADER_OFFSET);
-    int firm = StepBatch.unpackFirm(header);
-    if (handle != 0) {
-      handles.addHandle(
-          epoch, firm, memory.getLong(slot + LaneLayout.CLIENT_ORDER_ID_OFFSET), handle);
-    }
-    if (StepBatch.unpackType(header) != OrderType.REDUCE) {
-      handles.removeHandle(firm, memory.getLong(slot + LaneLayout.TARGET_ORDER_ID_OFFSET));
-    }
   }
 
   /** Returns the first sequence from {@code sequence} on that may be undecided or have a result. */
@@ -510,7 +475,7 @@ public final class RequestChannel {
     long knownEnd = decidedEnd;
     for (; sequence < maxEnd; sequence++) {
       int index = (int) sequence & (slotTimestamps.length - 1);
-      long slot = ringAddress + (long) index * SLOT_BYTES;
+      long slot = ringAddress + slotOffsets[index];
       if ((slotTimestamps[index] > cutoffNanos && sequence >= knownEnd)
           || slotSeats[index] != seat
           || slots.getLongAcquire(slot + RESPONSE_OFFSET) != LaneLayout.packNoResponse(sequence)
@@ -526,7 +491,7 @@ public final class RequestChannel {
     int index = (int) sequence & indexMask;
     timestamps[index] = Long.MIN_VALUE;
     for (int seat = 0; seat < seatCount; seat++) {
-      long slot = ringAddresses[seat] + (long) index * SLOT_BYTES;
+      long slot = ringAddresses[seat] + slotOffsets[index];
       long timestamp = memory.getLong(slot + TIMESTAMP_OFFSET);
       if (LaneLayout.getTag(memory.getLong(slot + HEADER_OFFSET)) == (sequence & TAG_MASK)
           && timestamp > timestamps[index]) {

@@ -21,14 +21,7 @@ final class SlotChecker {
   private int deliveredEpoch = 1;
   private long deliveredStep;
 
-  /**
-   * Whether a lost round can leave the response 0. It cannot while the requests have checksums and
-   * the sequencer answers with them.
-   */
-  private boolean permitsZeroResponse;
-
-  SlotChecker(ControlBlock control, DecisionReader decision, boolean hasRequestsWithoutChecksum) {
-    permitsZeroResponse = hasRequestsWithoutChecksum;
+  SlotChecker(ControlBlock control, DecisionReader decision) {
     this.control = control;
     memory = control.getMemory();
     this.decision = decision;
@@ -42,7 +35,6 @@ final class SlotChecker {
   }
 
   void recordDelivery(long response, long step) {
-    permitsZeroResponse = (response & SlotChecksum.RESPONSE_FLAG) == 0;
     deliveredEpoch = LaneLayout.getResponseEpoch(response);
     deliveredStep = step;
   }
@@ -74,10 +66,6 @@ final class SlotChecker {
   }
 
   private boolean isEmptyOrLost(long sequence, long slot, long response) {
-    if (response == 0) {
-      return permitsZeroResponse
-          && !SlotChecksum.isCheckedStepWord(memory.getLongAcquire(slot + STEP_OFFSET));
-    }
     // A stalled round can also write to the slot of a later lap.
     int tag = LaneLayout.getTag(response);
     long tagDifference = (tag - sequence) & TAG_MASK;

@@ -61,8 +61,7 @@ final class TimelyRequestCounter {
     long minNanos = unpublishedNanos[lane] - settings.boundNanos();
     // The request can have been published since the caller read the clock.
     long maxNanos = nowNanos + (nowNanos - lastReadNanos) + settings.boundNanos();
-    long slotOffset =
-        ((lastTails[lane] - 1) & (settings.ringCapacity() - 1)) * LaneLayout.SLOT_BYTES;
+    long slotOffset = LaneLayout.getSlotOffset(settings, lastTails[lane] - 1);
     for (int seat = 0; seat < settings.seatCount(); seat++) {
       long slot = laneAddresses[lane] + LaneLayout.getRingOffset(settings, seat) + slotOffset;
       long timestamp = memory.getLong(slot + LaneLayout.TIMESTAMP_OFFSET);

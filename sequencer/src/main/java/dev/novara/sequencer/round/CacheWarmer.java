@@ -69,8 +69,7 @@ final class CacheWarmer {
         nowNanos,
         book.getLastOrderId(firm) + 1,
         book.getOrderId(handle),
-        StepBatch.packPriceQuantity(Math.max(price, 1), 1),
-        handle);
+        StepBatch.packPriceQuantity(Math.max(price, 1), 1));
     // A permit is returned after the run, but taking new ones would raise the firm's burst.
     sweeper.warmLane(lane, firmGate.hasPermit(firm) ? 0 : RequestWord.NO_PERMIT);
     return slot.address();

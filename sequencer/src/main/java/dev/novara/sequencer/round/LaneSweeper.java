@@ -1,10 +1,8 @@
 package dev.novara.sequencer.round;
 
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
-import static dev.novara.protocol.runtime.UncheckedArrays.getInt;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
-import static dev.novara.sequencer.round.RequestWord.POSITION_INCREMENT;
 import static java.util.Objects.requireNonNull;
 
 import dev.novara.book.OrderBook;
@@ -15,50 +13,49 @@ import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.TailWord;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Reads the lanes' tails, and lists the {@link RequestWord}s of the new requests that a round
- * reads. The others are shed without being read. Lanes with fewer than four open requests come
- * first, from a rotating first lane. The others are <i>heavy</i>, and share what is left. The loops
- * over all lanes have no data-dependent branch, because a misprediction costs a fifth of a request.
+ * reads. The others are shed without being read. Lanes with at most {@link #MAX_LIGHT_COUNT} open
+ * requests come first, from a rotating first lane, and the <i>heavy</i> ones follow. If not all
+ * fit, each lane gets an equal share, and a lane above its share comes last.
  */
 final class LaneSweeper {
-  /** The tail word has no stamp for the earlier requests of a lane with this many open ones. */
-  private static final int HEAVY_COUNT = TailWord.STAMP_COUNT;
+  /** The precision of the fraction of {@link #findOpenLanes}. */
+  static final int FRACTION_BITS = 8;
 
-  /** A lane above its share may start this many requests earlier, if that is at a cancel. */
-  private static final int CANCEL_LOOK_BACK = 2;
+  /** Entries are written this many at a time, also beyond the end of the list. */
+  static final int GROUP_SIZE = 4;
+
+  static final int MAX_LIGHT_COUNT = GROUP_SIZE;
 
   private static final int GOLDEN_RATIO_INCREMENT = 0x9E3779B9;
-
-  private static final int RECIPROCAL_BITS = 24;
-  private static final int[] RECIPROCALS =
-      IntStream.rangeClosed(0, Limits.MAX_LANES)
-          .map(divisor -> Math.ceilDiv(1 << RECIPROCAL_BITS, Math.max(divisor, 1)))
-          .toArray();
 
   private final SharedMemory memory;
   private final long lanesAddress;
   private final int ringCapacity;
-  private final long positionMask;
   private final int stampShift;
   private final long[] tailAddresses;
   private final long[] ringWords;
   private final long[] receivedCounts;
   private final long[] countedTails;
 
-  /** The list. Entries are written and loaded several at a time, also beyond its end. */
-  private final long[] requests = new long[OrderBook.MAX_STEPS_PER_ROUND + 2 * HEAVY_COUNT];
+  /** The positions of two laps of a ring, so that those of a lane's open requests are adjacent. */
+  private final long[] positions;
 
-  private long[] tailWords;
-  private long[] previousTailWords;
-  private long packedCutoff;
+  /** By lane, the count of new requests that are probably open. */
+  private final long[] openCounts = new long[Limits.MAX_LANES];
+
+  private final long[] requests = new long[OrderBook.MAX_STEPS_PER_ROUND + 4 * GROUP_SIZE];
+
+  private long[] tailWords = new long[Limits.MAX_LANES];
+  private long[] previousTailWords = new long[Limits.MAX_LANES];
   private long openLanes;
+  private long heavyLanes;
+  private int openCount;
   private long zeroedLanes;
   private int rotation;
   private int limitedCount;
-  private int demand;
 
   /** Keeps the loads that only fetch cache lines from being optimized away. */
   @SuppressWarnings("UnusedVariable")
@@ -71,12 +68,14 @@ final class LaneSweeper {
     int laneCount = laneAddresses.length;
     lanesAddress = Arrays.stream(laneAddresses).min().orElseThrow();
     ringCapacity = settings.ringCapacity();
-    positionMask = RequestWord.getPositionMask(ringCapacity);
     stampShift = TailWord.getStampShift(settings.boundNanos());
+    positions = new long[2 * ringCapacity + 4 * GROUP_SIZE];
+    Arrays.setAll(
+        positions,
+        sequence ->
+            RequestWord.packPosition(sequence, LaneLayout.getSlotOffset(settings, sequence)));
     tailAddresses = new long[laneCount];
     ringWords = new long[laneCount];
-    tailWords = new long[laneCount];
-    previousTailWords = new long[laneCount];
     receivedCounts = new long[laneCount];
     countedTails = new long[laneCount];
     for (int lane = 0; lane < laneCount; lane++) {
@@ -104,7 +103,7 @@ final class LaneSweeper {
   /** Ignores every request that is enqueued now. */
   void skipToTails() {
     readTails();
-    System.arraycopy(tailWords, 0, countedTails, 0, tailWords.length);
+    System.arraycopy(tailWords, 0, countedTails, 0, countedTails.length);
   }
 
   /** Moves every cursor to its lane's tail. */
@@ -121,40 +120,70 @@ final class LaneSweeper {
     lanes.acquireFence();
   }
 
-  /** Returns whether any tail has advanced to a request after {@code cutoffNanos}. */
-  boolean findOpenLanes(long cutoffNanos) {
-    long[] words = tailWords;
+  /**
+   * Returns whether any tail has advanced to a request after {@code cutoffNanos}.
+   *
+   * @param openFraction which part of a lane's new requests without a stamp are taken to be open
+   */
+  boolean findOpenLanes(long cutoffNanos, int openFraction) {
+    long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
+    long[] counts = requireNonNull(openCounts);
     long cutoff = TailWord.packCutoff(cutoffNanos, stampShift);
-    long mask = 0;
-    for (int lane = 0; lane < words.length; lane++) {
-      mask =
-          Long.rotateRight(mask, 1)
-              | TailWord.getOpenBit(words[lane], getLong(previousWords, lane), cutoff);
+    long open = 0;
+    long heavy = 0;
+    long sum = 0;
+    // The loop has no data-dependent branch, because a misprediction costs half of a request.
+    for (int lane = tailAddresses.length - 1; lane >= 0; lane--) {
+      long word = getLong(words, lane);
+      // No slot is listed twice, whatever a client writes.
+      int newCount = Math.min((int) (word - getLong(previousWords, lane)) & TAG_MASK, ringCapacity);
+      int stampedCount = TailWord.countOpen(word, cutoff);
+      int estimate =
+          (Math.max(newCount - TailWord.STAMP_COUNT, 0) * openFraction + (1 << (FRACTION_BITS - 1)))
+              >> FRACTION_BITS;
+      int estimateMask = (TailWord.STAMP_COUNT - 1 - stampedCount) >> 31;
+      long count = Math.min(newCount, stampedCount + (estimate & estimateMask));
+      putLong(counts, lane, count);
+      sum += count;
+      open = 2 * open + (-count >>> 63);
+      heavy = 2 * heavy + ((MAX_LIGHT_COUNT - count) >>> 63);
     }
-    packedCutoff = cutoff;
-    openLanes = Long.rotateLeft(mask, words.length - 1 - TailWord.OPEN_BIT_INDEX);
-    return mask != 0;
+    openLanes = open;
+    heavyLanes = heavy;
+    openCount = (int) sum;
+    return open != 0;
   }
 
-  /** Lists at most {@code maxCount} requests, loads their slots, and returns their count. */
+  /** Lists at most {@code maxCount} requests, and returns their count. */
   int selectRequests(int maxCount) {
-    int count = listRequests(maxCount);
+    // The first lane rotates, so that no lane index is favoured in a round that ends early.
+    rotation += GOLDEN_RATIO_INCREMENT;
+    int firstLane = scaleFraction(rotation, tailAddresses.length);
+    int count =
+        openCount <= maxCount ? listLanes(openLanes, firstLane) : listShares(maxCount, firstLane);
+    limitedCount = openCount - count;
     // The entries after the list could name slots that a client is about to write.
-    listThree(requests, count, requests[0], 0, 0);
-    loadSlots(count);
+    for (int index = 0; index < 2 * GROUP_SIZE; index++) {
+      putLong(requests, count + index, getLong(requests, 0));
+    }
     return count;
   }
 
   /**
-   * Returns the count of open requests at the last selection, with at most four of each lane. A
-   * burst on a few lanes therefore sheds few requests of the others.
+   * Returns the count of open requests at the last sweep, with at most {@code maxLaneCount} of each
+   * lane. A burst on a few lanes therefore sheds few requests of the others.
    */
-  int getDemand() {
-    return demand;
+  int getDemand(int maxLaneCount) {
+    long count = openCount;
+    for (long lanes = heavyLanes; lanes != 0; lanes &= lanes - 1) {
+      count -=
+          Math.max((int) getLong(openCounts, Long.numberOfTrailingZeros(lanes)) - maxLaneCount, 0);
+    }
+    return (int) count;
   }
 
-  /** Returns how many requests the last list lacks. Those of heavy lanes may have been answered. */
+  /** Returns how many requests the last list lacks. Some of them may have been answered. */
   int getLimitedCount() {
     return limitedCount;
   }
@@ -165,11 +194,12 @@ final class LaneSweeper {
    * slot, because the next one's line should stay with the client.
    */
   void warmLane(int lane, long flags) {
-    long position = RequestWord.getPosition(tailWords[lane] - 1) & positionMask;
-    prefetchSink = memory.getLong(lanesAddress + (int) (ringWords[lane] + position));
     openLanes = 1L << lane;
-    selectRequests(0);
-    requests[0] = RequestWord.packRing(lane, 0) | flags;
+    openCounts[lane] = 1;
+    openCount = 1;
+    selectRequests(1);
+    prefetchSink = memory.getLong(lanesAddress + (int) requests[0]);
+    Arrays.fill(requests, 0, 2 * GROUP_SIZE + 1, RequestWord.packRing(lane, 0) | flags);
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */
@@ -189,99 +219,89 @@ final class LaneSweeper {
     return receivedCounts[laneIndex];
   }
 
-  private int listRequests(int maxCount) {
-    long[] words = requireNonNull(tailWords);
-    long[] previousWords = requireNonNull(previousTailWords);
-    long[] rings = requireNonNull(ringWords);
-    long[] list = requireNonNull(requests);
-    // The first lane rotates, so that no lane index is favoured in a round that ends early.
-    rotation += GOLDEN_RATIO_INCREMENT;
-    int firstLane = scaleFraction(rotation, words.length);
-    long cutoff = packedCutoff;
-    long mask = positionMask;
-    int capacity = ringCapacity;
-    long heavyLanes = 0;
-    int heavyPendingCount = 0;
-    long end = 0;
-    for (long lanes = Long.rotateRight(openLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
-      long lane = findLane(lanes, firstLane);
-      long word = getLong(words, lane);
-      int pendingCount = countPending(word, getLong(previousWords, lane), capacity);
-      long count = Math.min(pendingCount, TailWord.countOpen(word, cutoff));
-      heavyPendingCount += pendingCount & -(int) (count >>> 2);
-      heavyLanes |= lanes & -lanes & -(count >>> 2);
-      listThree(
-          list,
-          end,
-          RequestWord.markChecksum(getLong(rings, lane), word),
-          RequestWord.getPosition(word - count),
-          mask);
-      end += count & (HEAVY_COUNT - 1);
-    }
-    demand = (int) end + HEAVY_COUNT * Long.bitCount(heavyLanes);
-    int lightCount = Math.min((int) end, maxCount);
-    limitedCount = (int) end - lightCount;
-    return heavyLanes == 0
-        ? lightCount
-        : listHeavyLanes(lightCount, maxCount, heavyLanes, heavyPendingCount, firstLane);
+  /** Starts the list with all open requests of {@code lanes}, and returns their count. */
+  private int listLanes(long lanes, int firstLane) {
+    int end = appendLanes(0, lanes & ~heavyLanes, firstLane);
+    return appendLanes(end, lanes & heavyLanes, firstLane);
   }
 
-  /** Each heavy lane gets an equal share of what is left, and more if the later ones leave it. */
-  private int listHeavyLanes(
-      int lightCount, int maxCount, long heavyLanes, int heavyPendingCount, int firstLane) {
-    long[] words = requireNonNull(tailWords);
-    long[] previousWords = requireNonNull(previousTailWords);
-    long[] list = requireNonNull(requests);
-    long mask = positionMask;
-    int capacity = ringCapacity;
-    int heavyCount = Long.bitCount(heavyLanes);
-    // The light lanes cannot take the share that a heavy lane has among all open lanes.
-    int openCount = Long.bitCount(openLanes);
-    int equalShares =
-        divide(maxCount * heavyCount + scaleFraction(rotation << Byte.SIZE, openCount), openCount);
-    int end = Math.min(lightCount, maxCount - Math.min(equalShares, HEAVY_COUNT * heavyCount));
-    int laterCount = heavyPendingCount;
-    int listableCount = lightCount + laterCount;
-    for (long lanes = heavyLanes; lanes != 0; lanes &= lanes - 1, heavyCount--) {
+  private int appendLanes(int start, long selectedLanes, int firstLane) {
+    long end = start;
+    for (long lanes = Long.rotateRight(selectedLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
       long lane = findLane(lanes, firstLane);
-      long word = getLong(words, lane);
-      int pendingCount = countPending(word, getLong(previousWords, lane), capacity);
-      int freeCount = maxCount - end;
-      laterCount -= pendingCount;
-      int share = Math.max(divide(freeCount + heavyCount - 1, heavyCount), freeCount - laterCount);
-      int count = Math.min(pendingCount, share);
-      int lookBack =
-          Math.min(Math.min(pendingCount, count + CANCEL_LOOK_BACK), TailWord.CANCEL_FLAG_COUNT);
-      int distance = Math.max(count, lookBack - TailWord.findFirstCancel(word, lookBack));
-      long ring = RequestWord.markChecksum(getLong(ringWords, lane), word);
-      long position = RequestWord.getPosition(word - distance);
-      long index = end;
+      long count = getLong(openCounts, lane);
+      appendNewest(end, lane, count);
       end += count;
-      do {
-        listThree(list, index, ring, position, mask);
-        listThree(list, index + 3, ring, position + 3 * POSITION_INCREMENT, mask);
-        position += 6 * POSITION_INCREMENT;
-        index += 6;
-      } while (index < end);
     }
-    limitedCount += listableCount - end;
+    return (int) end;
+  }
+
+  /** Writes the newest {@code count} requests of {@code lane} to the list from {@code index} on. */
+  private void appendNewest(long index, long lane, long count) {
+    long[] list = requireNonNull(requests);
+    long[] table = requireNonNull(positions);
+    long sequence = getLong(tailWords, lane) - count;
+    long position = sequence & (ringCapacity - 1);
+    long ring = getLong(ringWords, lane) + RequestWord.packPosition(sequence - position, 0);
+    long offset = 0;
+    do {
+      putLong(list, index + offset, ring + getLong(table, position + offset));
+      putLong(list, index + offset + 1, ring + getLong(table, position + offset + 1));
+      putLong(list, index + offset + 2, ring + getLong(table, position + offset + 2));
+      putLong(list, index + offset + 3, ring + getLong(table, position + offset + 3));
+      offset += GROUP_SIZE;
+    } while (offset < count);
+  }
+
+  /** Lists {@code maxCount} requests. What a lane leaves of its equal share goes to the others. */
+  private int listShares(int maxCount, int firstLane) {
+    long limitedLanes = openLanes;
+    int share = 0;
+    int freeCount = maxCount;
+    for (int increase; (increase = freeCount / Long.bitCount(limitedLanes)) > 0; ) {
+      for (long lanes = limitedLanes; lanes != 0; lanes &= lanes - 1) {
+        int unservedCount = (int) getLong(openCounts, Long.numberOfTrailingZeros(lanes)) - share;
+        freeCount -= Math.min(unservedCount, increase);
+        limitedLanes &= ~(lanes & -lanes & (unservedCount - increase - 1) >> 31);
+      }
+      share += increase;
+    }
+    int end = listLanes(openLanes & ~limitedLanes, firstLane);
+    for (long lanes = Long.rotateRight(limitedLanes, firstLane);
+        end < maxCount;
+        lanes &= lanes - 1, freeCount--) {
+      int count = share + (freeCount > 0 ? 1 : 0);
+      appendShare(end, (int) findLane(lanes, firstLane), count);
+      end += count;
+    }
     return end;
   }
 
-  /** The loop has so few instructions that all its misses overlap. */
-  private void loadSlots(int count) {
-    SharedMemory lanes = requireNonNull(memory);
-    long[] list = requireNonNull(requests);
-    long address = lanesAddress;
-    long sum = 0;
-    for (long index = 0; index < count; index += 4) {
-      sum +=
-          lanes.getLong(address + (int) getLong(list, index))
-              + lanes.getLong(address + (int) getLong(list, index + 1))
-              + lanes.getLong(address + (int) getLong(list, index + 2))
-              + lanes.getLong(address + (int) getLong(list, index + 3));
+  /**
+   * Writes {@code count} of the lane's open requests, at least 1, in their order: the newest
+   * cancels that have a flag, and then the newest other requests.
+   */
+  private void appendShare(int start, int lane, int count) {
+    if (count >= Long.SIZE) {
+      appendNewest(start, lane, count);
+      return;
     }
-    prefetchSink = sum;
+    // Bit 63 of these sets stands for the newest request.
+    long tail = tailWords[lane];
+    long open = -1L << (Long.SIZE - Math.min(openCounts[lane], Long.SIZE));
+    long flags = memory.getLong(tailAddresses[lane] + LaneLayout.CANCEL_FLAGS_OFFSET);
+    long cancels = keepHighestBits(Long.rotateRight(flags, (int) tail) & open, count);
+    long selected = cancels | keepHighestBits(open & ~cancels, count - Long.bitCount(cancels));
+    for (int index = start; selected != 0; selected &= selected - 1, index++) {
+      long sequence = tail - Long.SIZE + Long.numberOfTrailingZeros(selected);
+      int slotOffset = (int) positions[(int) sequence & (ringCapacity - 1)];
+      requests[index] = ringWords[lane] + RequestWord.packPosition(sequence, slotOffset);
+    }
+  }
+
+  /** Returns the highest {@code count} set bits of {@code bits}, or all if it has fewer. */
+  private static long keepHighestBits(long bits, int count) {
+    return Long.expand(-1L << Math.max(Long.bitCount(bits) - count, 0), bits);
   }
 
   /** Returns a number below {@code bound}, from the high bits of {@code fraction}. */
@@ -292,21 +312,5 @@ final class LaneSweeper {
   /** Returns the first of {@code lanes}, a set that is rotated by {@code firstLane}. */
   private static long findLane(long lanes, int firstLane) {
     return ((long) Long.numberOfTrailingZeros(lanes) + firstLane) & (Long.SIZE - 1);
-  }
-
-  /** No slot is listed twice, whatever a client writes. */
-  private static int countPending(long word, long previousWord, int ringCapacity) {
-    return Math.min((int) (word - previousWord) & TAG_MASK, ringCapacity);
-  }
-
-  private static void listThree(long[] list, long index, long ring, long position, long mask) {
-    putLong(list, index, ring + (position & mask));
-    putLong(list, index + 1, ring + ((position + POSITION_INCREMENT) & mask));
-    putLong(list, index + 2, ring + ((position + 2 * POSITION_INCREMENT) & mask));
-  }
-
-  /** Is exact for a dividend below 2^18. */
-  private static int divide(int dividend, int laneCount) {
-    return (int) (((long) dividend * getInt(RECIPROCALS, laneCount)) >>> RECIPROCAL_BITS);
   }
 }

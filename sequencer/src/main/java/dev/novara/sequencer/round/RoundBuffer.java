@@ -1,7 +1,6 @@
 package dev.novara.sequencer.round;
 
 import static dev.novara.protocol.lane.LaneLayout.CLIENT_ORDER_ID_OFFSET;
-import static dev.novara.protocol.lane.LaneLayout.HANDLE_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.HEADER_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.PRICE_QUANTITY_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.STEP_HEADER_MASK;
@@ -10,20 +9,23 @@ import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 import static dev.novara.sequencer.round.RequestWord.TAG_BITS;
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.book.OrderBook;
 import dev.novara.book.StepRecords;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
+import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.SlotChecksum;
 import dev.novara.protocol.runtime.UncheckedArrays;
+import org.agrona.UnsafeApi;
 
 /**
  * Moves one round's requests from their slots to the book's {@link StepRecords}, and their results
  * back. Each word that matters is read from the slot once, so a client cannot change what was
- * checked, matched or logged. A record's attachment is its {@link RequestWord}.
+ * checked, matched or logged.
  */
 final class RoundBuffer {
   private static final int RECORD_BYTES = StepRecords.RECORD_BYTES;
@@ -32,22 +34,28 @@ final class RoundBuffer {
   private final FirmGate firmGate;
   private final long firstRecord;
   private final long[] requests;
+
+  /** The {@link RequestWord} of each record. */
+  private final long[] admittedRequests = new long[OrderBook.MAX_STEPS_PER_ROUND];
+
   private final long[] appliedCounts = new long[Limits.MAX_LANES];
 
   private long lanesAddress;
   private long slackEndNanos = Long.MAX_VALUE;
 
-  // The ends of the records that have a request, and of those that have a response too.
-  private long admittedEnd;
-  private long answeredEnd;
+  // The counts of the records that have a request, and of those that have a response too.
+  private int admittedCount;
+  private int answeredCount;
+
+  /** Keeps the loads that only fetch cache lines from being optimized away. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
 
   RoundBuffer(SharedMemory memory, StepRecords records, LaneSweeper sweeper, FirmGate firmGate) {
     this.memory = memory;
     this.firmGate = firmGate;
     firstRecord = records.getRecord(0);
     requests = sweeper.getRequests();
-    admittedEnd = firstRecord;
-    answeredEnd = firstRecord;
   }
 
   /** Returns for each lane the count of its responses that were not taken back. */
@@ -67,12 +75,13 @@ final class RoundBuffer {
     lanesAddress = address;
     slackEndNanos = Long.MAX_VALUE;
     long timeBits = StepBatch.packTimestamp(nowNanos);
+    loadSlots(count);
     for (int index = 0;
         (index = copyRequests(index, count, cutoffNanos, timeBits)) != count;
         index++) {
       checkRequest(requests[index], cutoffNanos, nowNanos, commitNanos);
     }
-    return (int) (admittedEnd - firstRecord) >> StepRecords.RECORD_SHIFT;
+    return admittedCount;
   }
 
   /** Returns the earliest time at which the slack of an admitted request ends. */
@@ -80,59 +89,88 @@ final class RoundBuffer {
     return slackEndNanos;
   }
 
+  /** Gives the admitted requests the step time {@code nowNanos}. */
+  void replaceTimestamps(long nowNanos) {
+    for (int index = 0; index < admittedCount; index++) {
+      long header = StepRecords.getHeader(getRecord(index)) & STEP_HEADER_MASK;
+      UnsafeApi.putLong(getRecord(index), header | StepBatch.packTimestamp(nowNanos));
+    }
+  }
+
   /** Answers the first {@code count} admitted requests, the steps from {@code firstStep} on. */
   void writeResponses(int count, int epoch, long firstStep) {
     SharedMemory slots = requireNonNull(memory);
-    long[] counts = requireNonNull(appliedCounts);
+    long[] admitted = requireNonNull(admittedRequests);
     long address = lanesAddress;
     long epochBits = LaneLayout.packResponse(epoch, 0, 0);
-    long step = firstStep;
-    long end = firstRecord + (long) count * RECORD_BYTES;
-    for (long record = firstRecord; record != end; record += RECORD_BYTES, step++) {
-      long request = StepRecords.getAttachment(record);
+    long record = firstRecord;
+    for (long index = 0; index != count; index++, record += RECORD_BYTES) {
+      long request = UncheckedArrays.getLong(admitted, index);
       long slot = address + (int) request;
-      long lane = RequestWord.getLane(request);
-      UncheckedArrays.putLong(counts, lane, UncheckedArrays.getLong(counts, lane) + 1);
-      long detail = StepRecords.getDetail(record);
-      long response =
-          RequestWord.getResponseBits(request) | epochBits | StepRecords.getResultCode(record);
+      int code = StepRecords.getResultCode(record);
+      long detail = ResultDetail.removeHandle(code, StepRecords.getDetail(record));
+      long response = (request & TAG_BITS) | epochBits | code;
+      long stepWord = SlotChecksum.convertStep(firstStep + index, response, detail);
       slots.putLong(slot + LaneLayout.DETAIL_OFFSET, detail);
-      slots.putLong(
-          slot + LaneLayout.STEP_OFFSET, SlotChecksum.convertStep(step, response, detail));
+      slots.putLong(slot + LaneLayout.STEP_OFFSET, stepWord);
       slots.putLongRelease(slot + LaneLayout.RESPONSE_OFFSET, response);
     }
-    answeredEnd = end;
+    answeredCount = count;
   }
 
   /** Takes back the responses of a lost round, before the next commit reuses their steps. */
   void clearResponses() {
-    while (answeredEnd != firstRecord) {
-      answeredEnd -= RECORD_BYTES;
-      long request = StepRecords.getAttachment(answeredEnd);
+    while (answeredCount != 0) {
+      long request = admittedRequests[--answeredCount];
       memory.putLong(
           lanesAddress + (int) request + LaneLayout.RESPONSE_OFFSET,
-          RequestWord.getNoResponse(request));
-      appliedCounts[RequestWord.getLane(request)]--;
+          LaneLayout.packNoResponse(LaneLayout.getTag(request)));
     }
   }
 
   /** Ends the round. The admitted requests that have no response count against no rate. */
   void endRound() {
-    for (long record = answeredEnd; record != admittedEnd; record += RECORD_BYTES) {
-      if ((StepRecords.getAttachment(record) & RequestWord.NO_PERMIT) == 0) {
-        firmGate.returnPermit(StepRecords.getHeader(record));
+    long[] admitted = requireNonNull(admittedRequests);
+    long[] counts = requireNonNull(appliedCounts);
+    for (long index = 0, end = answeredCount; index != end; index++) {
+      long lane = RequestWord.getLane(UncheckedArrays.getLong(admitted, index));
+      UncheckedArrays.putLong(counts, lane, UncheckedArrays.getLong(counts, lane) + 1);
+    }
+    for (int index = answeredCount; index != admittedCount; index++) {
+      if ((admitted[index] & RequestWord.NO_PERMIT) == 0) {
+        firmGate.returnPermit(StepRecords.getHeader(getRecord(index)));
       }
     }
-    admittedEnd = firstRecord;
-    answeredEnd = firstRecord;
+    admittedCount = 0;
+    answeredCount = 0;
   }
 
   /** Records the latency of each response, which became visible at {@code commitNanos}. */
   void recordLatencies(long commitNanos, int boundNanos, RoundCounters counters) {
-    for (long record = firstRecord; record != answeredEnd; record += RECORD_BYTES) {
-      long slot = lanesAddress + (int) StepRecords.getAttachment(record);
+    for (int index = 0; index != answeredCount; index++) {
+      long slot = lanesAddress + (int) admittedRequests[index];
       counters.recordResponse(commitNanos - memory.getLong(slot + TIMESTAMP_OFFSET), boundNanos);
     }
+  }
+
+  private long getRecord(long index) {
+    return firstRecord + index * RECORD_BYTES;
+  }
+
+  /** The loop has so few instructions that all its misses overlap. */
+  private void loadSlots(int count) {
+    SharedMemory slots = requireNonNull(memory);
+    long[] list = requireNonNull(requests);
+    long address = lanesAddress;
+    long sum = 0;
+    for (long index = 0; index < count; index += 4) {
+      sum +=
+          slots.getLong(address + (int) UncheckedArrays.getLong(list, index))
+              + slots.getLong(address + (int) UncheckedArrays.getLong(list, index + 1))
+              + slots.getLong(address + (int) UncheckedArrays.getLong(list, index + 2))
+              + slots.getLong(address + (int) UncheckedArrays.getLong(list, index + 3));
+    }
+    prefetchSink = sum;
   }
 
   /**
@@ -144,12 +182,12 @@ final class RoundBuffer {
     SharedMemory slots = requireNonNull(memory);
     long permits = firmGate.getPermitsAddress();
     long address = lanesAddress;
-    long start = firstRecord;
-    long record = admittedEnd;
     long[] list = requireNonNull(requests);
-    long offset = (long) firstIndex * Long.BYTES;
-    for (long end = (long) endIndex * Long.BYTES; offset != end; offset += Long.BYTES) {
-      long request = UncheckedArrays.getLong(list, offset >> 3);
+    long[] admitted = requireNonNull(admittedRequests);
+    long count = admittedCount;
+    long index = firstIndex;
+    for (; index != endIndex; index++) {
+      long request = UncheckedArrays.getLong(list, index);
       long slot = address + (int) request;
       long timestamp = slots.getLongAcquire(slot + TIMESTAMP_OFFSET);
       if (timestamp <= cutoffNanos) {
@@ -157,15 +195,15 @@ final class RoundBuffer {
       }
       long header = slots.getLong(slot + HEADER_OFFSET);
       long orderId = slots.getLong(slot + CLIENT_ORDER_ID_OFFSET);
-      if (!tryCopyRequest(slots, slot, request, header, timestamp, orderId, timeBits, start, record)
+      if (!tryCopyRequest(slots, slot, header, timestamp, orderId, timeBits, getRecord(count))
           || ((header ^ (request & TAG_BITS)) & (TAG_BITS | LaneLayout.SLACK_MASK)) != 0
           || !FirmGate.tryUsePermit(permits, header, orderId, RequestWord.getPermitLane(request))) {
         break;
       }
-      record += RECORD_BYTES;
+      UncheckedArrays.putLong(admitted, count++, request);
     }
-    admittedEnd = record;
-    return (int) (offset >> 3);
+    admittedCount = (int) count;
+    return (int) index;
   }
 
   private void checkRequest(long request, long cutoffNanos, long nowNanos, long commitNanos) {
@@ -173,14 +211,13 @@ final class RoundBuffer {
     long timestamp = memory.getLongAcquire(slot + TIMESTAMP_OFFSET);
     long header = memory.getLong(slot + HEADER_OFFSET);
     long orderId = memory.getLong(slot + CLIENT_ORDER_ID_OFFSET);
-    long slackNanos = LaneLayout.getSlackNanos(header, memory.getLong(slot + HANDLE_OFFSET));
-    long record = admittedEnd;
+    long slackNanos = LaneLayout.getSlackNanos(header);
+    long record = getRecord(admittedCount);
     long timeBits = StepBatch.packTimestamp(nowNanos);
     if (timestamp <= cutoffNanos
         || ((header ^ request) & TAG_BITS) != 0
         || (slackNanos != 0 && commitNanos - timestamp > slackNanos)
-        || !tryCopyRequest(
-            memory, slot, request, header, timestamp, orderId, timeBits, firstRecord, record)) {
+        || !tryCopyRequest(memory, slot, header, timestamp, orderId, timeBits, record)) {
       return;
     }
     int code =
@@ -192,40 +229,33 @@ final class RoundBuffer {
     }
     if (code > 0) {
       long malformedHeader = StepBatch.packHeader(0, OrderType.MALFORMED, 0) | timeBits;
-      long targetId = memory.getLong(slot + TARGET_ORDER_ID_OFFSET);
+      long targetId = UnsafeApi.getLong(record + TARGET_ORDER_ID_OFFSET);
       long tag = RejectionTag.computeTag(RequestWord.getLane(request), header, orderId, targetId);
       StepRecords.setInput(record, malformedHeader, tag, 0, StepBatch.packPriceQuantity(0, code));
-    }
-    if (code != FirmGate.PERMITTED) {
-      StepRecords.setAttachment(record, request | RequestWord.NO_PERMIT);
     }
     if (slackNanos != 0) {
       slackEndNanos = Math.min(slackEndNanos, Math.min(timestamp, commitNanos) + slackNanos);
     }
-    admittedEnd += RECORD_BYTES;
+    admittedRequests[admittedCount++] =
+        code == FirmGate.PERMITTED ? request : request | RequestWord.NO_PERMIT;
   }
 
   /** Fills {@code record}, and returns false if the request does not match its checksum. */
   private static boolean tryCopyRequest(
       SharedMemory slots,
       long slot,
-      long request,
       long header,
       long timestamp,
       long orderId,
       long timeBits,
-      long firstRecord,
       long record) {
     long targetId = slots.getLong(slot + TARGET_ORDER_ID_OFFSET);
     long priceQuantity = slots.getLong(slot + PRICE_QUANTITY_OFFSET);
-    long handleWord = slots.getLong(slot + HANDLE_OFFSET);
+    long checksum = slots.getLong(slot + LaneLayout.CHECKSUM_OFFSET);
     StepRecords.setInput(
         record, (header & STEP_HEADER_MASK) | timeBits, orderId, targetId, priceQuantity);
-    StepRecords.setHandle(firstRecord, record, (int) handleWord);
-    StepRecords.setAttachment(record, request);
-    long difference =
-        SlotChecksum.compareRequest(
-            handleWord, header, timestamp, orderId, targetId, priceQuantity);
-    return (difference & -RequestWord.getChecksumBit(request)) == 0;
+    return SlotChecksum.compareRequest(
+            checksum, header, orderId, targetId, priceQuantity, timestamp)
+        == 0;
   }
 }

@@ -28,11 +28,8 @@ public final class RoundEngine implements Agent {
     LONG_ORDER
   }
 
-  /** A step that may trade takes half of this on average, and none starts with less time left. */
-  private static final int GENERAL_STEP_NANOS = 400;
-
-  /** Writing a response takes this part of a step's time. */
-  private static final int RESPONSE_COST_DIVISOR = 6;
+  /** The window is chosen for at most this many open requests of each lane. */
+  private static final int MAX_LANE_DEMAND = 8;
 
   private static final int COUNTER_INTERVAL_NANOS = 200_000;
 
@@ -68,6 +65,10 @@ public final class RoundEngine implements Agent {
   private State state = State.INACTIVE;
 
   private long nextCounterNanos;
+  private long previousSweepNanos;
+
+  /** When the previous duty cycle wrote its last response, or 0 if it had none. */
+  private long respondedNanos;
 
   /** The committed steps that wait in the book's records until their last, a long order, ends. */
   private int unqueuedStepCount;
@@ -184,6 +185,10 @@ public final class RoundEngine implements Agent {
 
   private int serveLanes() {
     long startNanos = clock.nanoTime();
+    if (respondedNanos != 0) {
+      planner.recordFinish(startNanos - respondedNanos);
+      respondedNanos = 0;
+    }
     if (planner.isStalled(startNanos - decision.getCutoffNanos())) {
       recoverFromStall();
       if (state != State.SERVING) {
@@ -197,8 +202,16 @@ public final class RoundEngine implements Agent {
       return 1;
     }
     sweeper.readTails();
-    boolean hasRequests = sweeper.findOpenLanes(decision.getCutoffNanos());
-    boolean isRefreshDue = startNanos - decision.getCutoffNanos() > timing.refreshAgeNanos();
+    long ageNanos = startNanos - decision.getCutoffNanos();
+    long periodNanos = startNanos - previousSweepNanos;
+    previousSweepNanos = startNanos;
+    boolean hasRequests =
+        sweeper.findOpenLanes(
+            decision.getCutoffNanos(), planner.getOpenFraction(ageNanos, periodNanos));
+    boolean isRefreshDue = ageNanos > timing.refreshAgeNanos();
+    if (periodNanos < boundNanos) {
+      planner.recordDemand(sweeper.getDemand(MAX_LANE_DEMAND), Math.min(periodNanos, ageNanos));
+    }
     // A dry run shares this call, so that it warms the same compiled code.
     if (hasRequests || (isRefreshDue && warmer.isDue(startNanos))) {
       runRound(startNanos, stepWords == null ? getStepAllowance(startNanos) : 0, !hasRequests);
@@ -215,8 +228,8 @@ public final class RoundEngine implements Agent {
   }
 
   private void runRound(long startNanos, int allowance, boolean isDryRun) {
-    long deadlineNanos = decision.getCutoffNanos() + timing.commitAgeNanos();
-    int capacity = planner.getRequestCapacity(deadlineNanos - startNanos);
+    long cutoffNanos = decision.getCutoffNanos();
+    int capacity = planner.getListCapacity(startNanos - cutoffNanos);
     int maxCount = Math.min(capacity, allowance);
     long lanesAddress = isDryRun ? warmer.selectRequest(startNanos) : sweeper.getLanesAddress();
     int selectedCount = isDryRun ? Math.min(maxCount, 1) : sweeper.selectRequests(maxCount);
@@ -227,14 +240,13 @@ public final class RoundEngine implements Agent {
         buffer.endRound();
         stagedCount = stageRequests(lanesAddress, selectedCount, stagedNanos);
       }
-      book.getRecords().replaceTimestamps(stagedCount, stagedNanos);
+      buffer.replaceTimestamps(stagedNanos);
     }
-    int stepCount = applyRequests(stagedCount, stagedNanos, deadlineNanos);
+    int stepCount = applyRequests(stagedCount, planner.getStepCapacity(stagedNanos - cutoffNanos));
+    long endNanos = clock.nanoTime();
 
     int shedCount = sweeper.getLimitedCount() + stagedCount - stepCount;
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
-    long commitNanos = Math.min(stagedNanos + planner.predictApplyNanos(stepCount), deadlineNanos);
-    long cutoffNanos = planner.chooseCutoff(startNanos, commitNanos, stepCount);
     BusyCause cause = isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD;
     if (isDryRun) {
       buffer.clearResponses();
@@ -242,7 +254,8 @@ public final class RoundEngine implements Agent {
     } else {
       seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause.getHint());
     }
-    boolean isWon = commit(cutoffNanos, stagedNanos, isDryRun ? 0 : stepCount);
+    boolean isWon =
+        commit(planner.chooseCutoff(startNanos, endNanos), endNanos, isDryRun ? 0 : stepCount);
 
     if (isWon && decision.getAgeNanos() > Math.min(boundNanos, counters.getMaxResponseNanos())) {
       buffer.recordLatencies(decision.getCommitNanos(), boundNanos, counters);
@@ -251,46 +264,24 @@ public final class RoundEngine implements Agent {
     if (!isDryRun) {
       counters.recordRound(isWon, stepCount);
       counters.addBusy(cause, shedCount);
-      long applyNanos = decision.getCommitNanos() - stagedNanos;
-      planner.recordRound(stagedNanos - startNanos, applyNanos, stepCount, sweeper.getDemand());
+      planner.recordCosts(
+          stagedNanos - startNanos, decision.getCommitNanos() - stagedNanos, stepCount);
+      respondedNanos = endNanos;
     }
   }
 
   /** Stages the listed requests that are admitted, and returns their count. */
   private int stageRequests(long lanesAddress, int count, long startNanos) {
     long commitNanos = startNanos + planner.predictRoundNanos(count);
-    int admittedCount =
-        buffer.admitRequests(
-            lanesAddress, count, decision.getCutoffNanos(), startNanos, commitNanos);
-    book.stageWithHandles(admittedCount);
-    return admittedCount;
+    return buffer.admitRequests(
+        lanesAddress, count, decision.getCutoffNanos(), startNanos, commitNanos);
   }
 
-  /**
-   * Applies and answers at least one staged request and as many as fit, and returns their count.
-   */
-  private int applyRequests(int stagedCount, long startNanos, long deadlineNanos) {
+  /** Applies and answers at most {@code capacity} staged requests, and returns their count. */
+  private int applyRequests(int stagedCount, int capacity) {
     long firstStep = book.getLastStep() + 1;
-    long endNanos = deadlineNanos - planner.predictApplyNanos(stagedCount) / RESPONSE_COST_DIVISOR;
-    long nowNanos = startNanos;
-    int count = 0;
-    do {
-      int endIndex =
-          Math.min(stagedCount, count + 1 + planner.getStepCapacity(endNanos - nowNanos));
-      count = book.applyPassiveSteps(endIndex);
-      if (count == stagedCount) {
-        break;
-      }
-      nowNanos = clock.nanoTime();
-      if (count < endIndex) {
-        if (count > 0 && endNanos - nowNanos < GENERAL_STEP_NANOS) {
-          break;
-        }
-        book.applyNextStep();
-        count++;
-        nowNanos += GENERAL_STEP_NANOS / 2;
-      }
-    } while (nowNanos < endNanos && !book.isPending());
+    book.stage(Math.min(stagedCount, capacity));
+    int count = book.applyStaged();
     buffer.writeResponses(count, seatWriter.getEpoch(), firstStep);
     return count;
   }

@@ -3,48 +3,63 @@ package dev.novara.sequencer.round;
 import dev.novara.book.OrderBook;
 
 /**
- * The admission rule. Moving averages of a round's fixed time and of its time for each step tell
- * how many requests fit. The <i>window</i> is how long before a sweep a request may arrive without
- * being shed: what the bound leaves after a round for the recent demand. A sample can at most
- * double an average's input, and a round always reads a few requests, so a stall cannot close
- * admission.
+ * The admission rule. A round takes {@code loadNanos} until its requests are staged, and then
+ * {@code stepNanos} for each step and for {@link #FIXED_STEP_COUNT} more until its commit. The
+ * <i>window</i> is the age of the cutoff at a sweep for which the open requests just fit.
+ *
+ * <p>A sample can at most double an average's input, and a round always applies a few requests, so
+ * neither a stall nor a wrong estimate can close admission.
  */
 final class RoundPlanner {
-  private static final int FRACTION_BITS = 8;
-  private static final int RATE_BITS = 16;
+  /** The value of {@link #getOpenFraction} if every new request is open. */
+  static final int FULL_FRACTION = 1 << LaneSweeper.FRACTION_BITS;
 
-  /** A sample's weight is 2 to the negative of this power. */
-  private static final int WEIGHT_SHIFT = 4;
+  /** The fixed cost of a batch and its compare-and-set, in units of one step. */
+  private static final float FIXED_STEP_COUNT = 16;
 
-  /** In smaller rounds, fixed costs and cold caches outweigh the steps. */
-  private static final int MIN_SAMPLE_STEPS = 6;
+  private static final int MIN_STEP_CAPACITY = 4;
 
   /** Reading this many requests costs little more than reading one, and the clock then decides. */
-  private static final int MIN_CAPACITY = 8;
+  private static final int MIN_LIST_CAPACITY = 8;
 
-  /** The notification's cache miss, which follows every commit. */
-  private static final int NOTIFICATION_NANOS = 300;
+  /** The reserve of an idle sequencer. It falls with the utilization, where it sheds requests. */
+  private static final int MAX_RESERVE_NANOS = 900;
+
+  private static final int MAX_FINISH_NANOS = 1500;
+
+  /** The window is computed again after this many rounds, a power of two. */
+  private static final int WINDOW_UPDATE_ROUNDS = 4;
 
   private final int visibilityNanos;
   private final int idleAgeNanos;
   private final int commitAgeNanos;
+  private final int minReserveNanos;
+  private final int minWindowNanos;
+  private final int stallMarginNanos;
 
-  /** A round varies by about this much. */
-  private final int reserveNanos;
+  private float loadNanos = 700;
+  private float stepNanos = 25;
 
-  private long fixedNanos = 900;
-  private long stepCost = 20 << FRACTION_BITS;
+  /** The reciprocal of {@link #stepNanos}, so that a capacity needs no division. */
+  private float stepsPerNano = 1 / stepNanos;
 
-  /** The reciprocal of the step cost, so that a round needs no division. */
-  private long stepRate = (1L << (RATE_BITS + FRACTION_BITS)) / stepCost;
+  /** The time from a round's last response to the next sweep. */
+  private float finishNanos = 400;
+
+  // The demand: this many requests arrive in this time.
+  private float openCount;
+  private float openNanos = 1000;
 
   private long windowNanos;
+  private int roundCount;
 
   RoundPlanner(RoundTiming timing) {
     visibilityNanos = timing.visibilityNanos();
     idleAgeNanos = timing.idleAgeNanos();
     commitAgeNanos = timing.commitAgeNanos();
-    reserveNanos = commitAgeNanos / 11;
+    minReserveNanos = commitAgeNanos / 12;
+    minWindowNanos = commitAgeNanos / 7;
+    stallMarginNanos = commitAgeNanos / 5;
     windowNanos = commitAgeNanos / 2;
   }
 
@@ -54,58 +69,76 @@ final class RoundPlanner {
 
   /** Returns whether a cutoff of {@code ageNanos} should be moved before a round starts. */
   boolean isStalled(long ageNanos) {
-    return ageNanos > windowNanos + 2L * reserveNanos;
+    return ageNanos > windowNanos + stallMarginNanos;
   }
 
   /**
-   * Returns how many requests to read in {@code availableNanos}. One that is left over is waste.
+   * Returns which fraction of the requests since the previous sweep, {@code periodNanos} ago,
+   * probably follow a cutoff of {@code ageNanos}.
    */
-  int getRequestCapacity(long availableNanos) {
-    return Math.max(MIN_CAPACITY, getStepCapacity(availableNanos - fixedNanos) * 7 / 8);
+  int getOpenFraction(long ageNanos, long periodNanos) {
+    if (periodNanos <= ageNanos || periodNanos > 2L * commitAgeNanos) {
+      return FULL_FRACTION;
+    }
+    return Math.max(FULL_FRACTION / 16, (int) ((float) FULL_FRACTION * ageNanos / periodNanos));
   }
 
-  /** Returns how many requests that are already read can be applied in {@code availableNanos}. */
-  int getStepCapacity(long availableNanos) {
-    long stepCount = (Math.max(availableNanos, 0) * stepRate) >> RATE_BITS;
-    return (int) Math.min(stepCount, 2 * OrderBook.MAX_STEPS_PER_ROUND);
+  /** Returns how many requests to read at a cutoff of {@code ageNanos}. Some will have expired. */
+  int getListCapacity(long ageNanos) {
+    return Math.max(MIN_LIST_CAPACITY, getStepCapacity(ageNanos + (long) loadNanos) * 5 / 4);
+  }
+
+  /** Returns how many staged requests can be committed in time at a cutoff of {@code ageNanos}. */
+  int getStepCapacity(long ageNanos) {
+    int count = (int) ((commitAgeNanos - ageNanos) * stepsPerNano - FIXED_STEP_COUNT);
+    return Math.clamp(count, MIN_STEP_CAPACITY, 2 * OrderBook.MAX_STEPS_PER_ROUND);
   }
 
   long predictRoundNanos(int stepCount) {
-    return fixedNanos + predictApplyNanos(stepCount);
-  }
-
-  long predictApplyNanos(int stepCount) {
-    return (stepCount * stepCost) >> FRACTION_BITS;
+    return (long) (loadNanos + (FIXED_STEP_COUNT + stepCount) * stepNanos);
   }
 
   /**
    * Returns the cutoff of a round. It leaves open every request that the round's sweep can have
-   * missed, unless the next sweep's window starts later. A step takes about as long after its
-   * commit as before it.
+   * missed, unless the next sweep's window starts later.
    */
-  long chooseCutoff(long sweepNanos, long commitNanos, int stepCount) {
-    long nextSweepNanos = commitNanos + NOTIFICATION_NANOS + predictApplyNanos(stepCount) * 7 / 8;
-    long losslessNanos = Math.min(sweepNanos - visibilityNanos, commitNanos - idleAgeNanos);
-    return Math.max(losslessNanos, nextSweepNanos - windowNanos);
+  long chooseCutoff(long sweepNanos, long respondedNanos) {
+    long losslessNanos = Math.min(sweepNanos - visibilityNanos, respondedNanos - idleAgeNanos);
+    return Math.max(losslessNanos, respondedNanos + (long) finishNanos - windowNanos);
   }
 
-  /**
-   * Records the time from a round's start to the end of its loads, and from there to its commit.
-   *
-   * @param demand how many requests it should have had the time for
-   */
-  void recordRound(long loadNanos, long applyNanos, int stepCount, int demand) {
-    long spareNanos = commitAgeNanos - reserveNanos - predictRoundNanos(demand);
-    windowNanos = Math.max(windowNanos + ((spareNanos - windowNanos) >> 3), commitAgeNanos / 4);
-    fixedNanos = smoothCost(fixedNanos, loadNanos);
-    if (stepCount >= MIN_SAMPLE_STEPS) {
-      stepCost = smoothCost(stepCost, (applyNanos << FRACTION_BITS) / stepCount);
-      stepRate = (1L << (RATE_BITS + FRACTION_BITS)) / stepCost;
+  /** Records a round's time from its start to the end of its staging, and then to its commit. */
+  void recordCosts(long loadSampleNanos, long applySampleNanos, int stepCount) {
+    loadNanos = smoothCost(loadNanos, loadSampleNanos + 1f, 1f / 16);
+    float stepSample = (applySampleNanos + FIXED_STEP_COUNT) / (stepCount + FIXED_STEP_COUNT);
+    stepNanos = smoothCost(stepNanos, stepSample, 1f / 32);
+    if ((++roundCount & (WINDOW_UPDATE_ROUNDS - 1)) == 0) {
+      updateWindow();
     }
   }
 
-  private static long smoothCost(long average, long sample) {
-    long limitedSample = Math.max(Math.min(sample, 2 * average), 1 << FRACTION_BITS);
-    return average + ((limitedSample - average) >> WEIGHT_SHIFT);
+  /** Records the time from a round's last response to the start of the next duty cycle. */
+  void recordFinish(long sampleNanos) {
+    finishNanos += (Math.min(sampleNanos, MAX_FINISH_NANOS) + 1 - finishNanos) / 32;
+  }
+
+  /** Records that {@code count} requests arrived in {@code intervalNanos}. */
+  void recordDemand(int count, long intervalNanos) {
+    if (intervalNanos > 0) {
+      openCount += (count + 1f / 16 - openCount) / 16;
+      openNanos += (intervalNanos - openNanos) / 16;
+    }
+  }
+
+  private void updateWindow() {
+    float utilization = openCount * stepNanos / openNanos;
+    int reserveNanos = Math.max(minReserveNanos, (int) (MAX_RESERVE_NANOS * (1 - utilization)));
+    float spareNanos = commitAgeNanos - reserveNanos - loadNanos - FIXED_STEP_COUNT * stepNanos;
+    windowNanos = Math.max(minWindowNanos, (long) (spareNanos / (1 + utilization)));
+    stepsPerNano = 1 / stepNanos;
+  }
+
+  private static float smoothCost(float average, float sample, float weight) {
+    return average + ((sample < 2 * average ? sample : 2 * average) - average) * weight;
   }
 }

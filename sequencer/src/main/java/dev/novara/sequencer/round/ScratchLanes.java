@@ -1,6 +1,7 @@
 package dev.novara.sequencer.round;
 
-import dev.novara.protocol.ResultDetail;
+import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
@@ -39,14 +40,13 @@ final class ScratchLanes implements AutoCloseable {
       long header,
       long clientOrderId,
       long targetOrderId,
-      long priceQuantity,
-      int handle) {
+      long priceQuantity) {
     LaneSettings settings = control.getSettings();
     long sequence = tailWords[lane] & LaneLayout.TAG_MASK;
     long slot =
         laneAddresses[lane]
             + LaneLayout.getRingOffset(settings, 0)
-            + (sequence & (settings.ringCapacity() - 1)) * LaneLayout.SLOT_BYTES;
+            + LaneLayout.getSlotOffset(settings, sequence);
     LaneLayout.writeRequest(
         SharedMemory.DIRECT,
         slot,
@@ -54,24 +54,24 @@ final class ScratchLanes implements AutoCloseable {
         nowNanos,
         clientOrderId,
         targetOrderId,
-        priceQuantity,
-        handle);
+        priceQuantity);
     tailWords[lane] =
         TailWord.advance(
-            tailWords[lane], header, nowNanos, TailWord.getStampShift(settings.boundNanos()));
-    SharedMemory.DIRECT.putLongRelease(
-        laneAddresses[lane] + LaneLayout.getTailOffset(lane), tailWords[lane]);
+            tailWords[lane], 1, nowNanos, TailWord.getStampShift(settings.boundNanos()));
+    long tailAddress = laneAddresses[lane] + LaneLayout.getTailOffset(lane);
+    long flagsAddress = tailAddress + LaneLayout.CANCEL_FLAGS_OFFSET;
+    SharedMemory.DIRECT.putLong(
+        flagsAddress,
+        LaneLayout.replaceCancelFlag(
+            SharedMemory.DIRECT.getLong(flagsAddress), sequence, StepBatch.unpackType(header)));
+    SharedMemory.DIRECT.putLongRelease(tailAddress, tailWords[lane]);
     return slot;
   }
 
-  /** Returns the handle in the slot's response, or 0. */
-  static int readHandle(long slot) {
-    int code =
-        LaneLayout.getResponseCode(SharedMemory.DIRECT.getLong(slot + LaneLayout.RESPONSE_OFFSET));
-    return code == 0
-        ? 0
-        : ResultDetail.getHandle(
-            code, SharedMemory.DIRECT.getLong(slot + LaneLayout.DETAIL_OFFSET));
+  /** Returns whether the slot's response says that its order rests. */
+  static boolean isResting(long slot) {
+    long response = SharedMemory.DIRECT.getLong(slot + LaneLayout.RESPONSE_OFFSET);
+    return LaneLayout.getResponseCode(response) == ResultCode.RESTING;
   }
 
   @Override

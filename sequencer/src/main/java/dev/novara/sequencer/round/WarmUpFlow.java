@@ -18,12 +18,9 @@ final class WarmUpFlow {
   private static final int MID_PRICE = 10_000;
   private static final int MAX_QUANTITY = 500;
 
-  /** The firms from this number on send no handles. */
-  private static final int FIRST_FIRM_WITHOUT_HANDLES = 280;
-
   private static final List<ControlKind> CONTROL_KINDS = List.of(ControlKind.values());
 
-  private record Order(int firm, long id, int side, long slot, int handle) {}
+  private record Order(int firm, long id, int side, long slot) {}
 
   private final VenueSettings venue;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -47,10 +44,8 @@ final class WarmUpFlow {
   /** Makes the orders that rest the targets of later requests. */
   void readResponses() {
     for (Order order : unansweredOrders) {
-      int handle = ScratchLanes.readHandle(order.slot);
-      if (handle != 0) {
-        int sentHandle = order.firm < FIRST_FIRM_WITHOUT_HANDLES ? handle : 0;
-        openOrders.get(order.firm).add(new Order(order.firm, order.id, order.side, 0, sentHandle));
+      if (ScratchLanes.isResting(order.slot)) {
+        openOrders.get(order.firm).add(order);
       }
     }
     unansweredOrders.clear();
@@ -75,7 +70,7 @@ final class WarmUpFlow {
     List<Order> orders = openOrders.get(firm);
     int type = chooseType(orders.size());
     long orderId = lastOrderIds[firm] += 1 + random.nextInt(2);
-    var target = new Order(firm, 0, random.nextInt(2), 0, 0);
+    var target = new Order(firm, 0, random.nextInt(2), 0);
     if (type == OrderType.CANCEL || type == OrderType.REPLACE || type == OrderType.REDUCE) {
       int range = random.nextInt(10) == 0 ? orders.size() : Math.min(orders.size(), 16);
       target = orders.remove(orders.size() - 1 - random.nextInt(range));
@@ -94,9 +89,8 @@ final class WarmUpFlow {
             StepBatch.packHeader(firm, type, target.side),
             orderId,
             target.id,
-            StepBatch.packPriceQuantity(price, 1 + random.nextInt(maxQuantity)),
-            target.handle);
-    unansweredOrders.add(new Order(firm, orderId, target.side, slot, 0));
+            StepBatch.packPriceQuantity(price, 1 + random.nextInt(maxQuantity)));
+    unansweredOrders.add(new Order(firm, orderId, target.side, slot));
   }
 
   private int chooseType(int openOrderCount) {

@@ -89,7 +89,7 @@ final class LaneMonitorTest {
       Stall stall = Stall.NULL_VAL;
       for (int count = 0; count < 30; count++) {
         nowNanos += SAMPLE_NANOS;
-        long slotOffset = requestCount++ % settings.ringCapacity() * LaneLayout.SLOT_BYTES;
+        long slotOffset = LaneLayout.getSlotOffset(settings, requestCount++);
         long slot = addresses[1] + LaneLayout.getRingOffset(settings, 1) + slotOffset;
         memory.putLong(slot + LaneLayout.TIMESTAMP_OFFSET, nowNanos + errorMillis * 1_000_000);
         memory.putLong(addresses[1] + LaneLayout.getTailOffset(1), requestCount);

@@ -1,0 +1,501 @@
+/*
+ * A header-only client for one Novara lane, in C11. It follows docs/protocol/lanes.md and
+ * docs/protocol/events.md. After a change of the lane format, recompile with the new header.
+ *
+ * One thread uses a lane. novara_offer and novara_poll_response make no system call. The library
+ * stores no state, so a restarted program must read its open results from the feed. Names that
+ * start with novara_internal_ are not part of the interface. Define _POSIX_C_SOURCE as 200809L or
+ * higher before the first include.
+ */
+#ifndef NOVARA_LANE_H
+#define NOVARA_LANE_H
+
+#include <fcntl.h>
+#include <stdatomic.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+
+#define NOVARA_LANE_FORMAT_VERSION 3
+
+enum novara_status {
+  NOVARA_OK,
+  NOVARA_NOT_READY,       /* Nothing to deliver yet. */
+  NOVARA_RING_FULL,       /* Poll the responses first. */
+  NOVARA_CLOSED_INTERVAL, /* No responder is running, or a freeze of the host is expected. */
+  NOVARA_SYSTEM_ERROR,    /* See errno. */
+  NOVARA_OTHER_FORMAT,
+  NOVARA_LANE_IN_USE,
+  NOVARA_LANE_DETACHED,
+  NOVARA_DAMAGED,
+  NOVARA_EVENTS_LOST
+};
+
+enum novara_type {
+  NOVARA_LIMIT = 1,
+  NOVARA_IOC,
+  NOVARA_MARKET,
+  NOVARA_FOK,
+  NOVARA_POST_ONLY,
+  NOVARA_CANCEL,
+  NOVARA_REDUCE,
+  NOVARA_REPLACE,
+  NOVARA_MASS_CANCEL,
+  NOVARA_AMEND = 12
+};
+
+enum novara_flag { NOVARA_BUY = 0, NOVARA_SELL = 1, NOVARA_SELF_TRADE_PREVENTION = 2 };
+
+enum novara_code {
+  NOVARA_BUSY,
+  NOVARA_ACCEPTED,
+  NOVARA_RESTING,
+  NOVARA_FILLED,
+  NOVARA_PENDING,
+  NOVARA_FIRST_REJECTION = 8
+};
+
+enum novara_event_kind {
+  NOVARA_MAKER_FILL = 1,
+  NOVARA_TAKER_FILL,
+  NOVARA_CANCEL_EVENT,
+  NOVARA_COMPLETE
+};
+
+enum novara_outcome { NOVARA_OPEN, NOVARA_FINAL, NOVARA_REVOKED };
+
+struct novara_request {
+  uint16_t firm;
+  uint8_t type, flags;
+  uint64_t client_order_id, target_order_id;
+  int32_t price, quantity;
+};
+
+/* The epoch, step and detail of a BUSY response are 0. */
+struct novara_response {
+  uint64_t client_order_id, code, epoch, step, detail;
+};
+
+/* An event is provisional until novara_read_outcome finds its epoch and step final. */
+struct novara_event {
+  uint16_t firm;
+  uint8_t kind;
+  uint64_t epoch, step, order_id;
+  int32_t price, quantity;
+};
+
+enum { NOVARA_INTERNAL_NO_SEAT = 3, NOVARA_INTERNAL_STEP_RANGE = 1 << 20 };
+#define NOVARA_INTERNAL_TAG_MASK UINT64_C(0xFFFFFF)
+
+struct novara_internal_mapping {
+  char *address;
+  size_t size;
+};
+
+struct novara_internal_open_request {
+  char *slot;
+  int64_t timestamp;
+  uint64_t client_order_id;
+};
+
+/* Its fields are private. */
+struct novara_lane {
+  struct novara_internal_mapping control, requests, finality, events;
+  int finality_descriptor, lock_descriptor;
+  uint64_t index, seat_count, ring_capacity, event_capacity, epoch_capacity, stamp_shift;
+  int64_t bound_nanos;
+  uint64_t tail_word, cancel_flags, published_end, delivered_end;
+  struct novara_internal_open_request *open_requests;
+  uint64_t event_cursors[NOVARA_INTERNAL_NO_SEAT];
+  /* The last decision that was read. */
+  uint64_t seat, epoch, committed_step;
+  int64_t cutoff_nanos;
+  /* Those of the last applied request that was delivered. */
+  uint64_t delivered_epoch, delivered_step;
+};
+
+static inline const char *novara_describe_status(enum novara_status status) {
+  static const char *const DESCRIPTIONS[] = {
+      "success",
+      "no response or event is ready",
+      "the ring is full",
+      "the lane accepts no request now",
+      "a file of the lane directory cannot be opened or read",
+      "the lane directory has another format: recompile with the header of the sequencers' release",
+      "the lane has another client",
+      "the lane is detached",
+      "the request file was damaged: read the results from the feed",
+      "events were overwritten: read them from the feed"};
+  return DESCRIPTIONS[status];
+}
+
+static inline int64_t novara_read_clock(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * INT64_C(1000000000) + time.tv_nsec;
+}
+
+static inline uint64_t novara_internal_load(char *base, uint64_t offset) {
+  return atomic_load_explicit((_Atomic uint64_t *)(base + offset), memory_order_acquire);
+}
+
+static inline void novara_internal_store(char *base, uint64_t offset, uint64_t value) {
+  atomic_store_explicit((_Atomic uint64_t *)(base + offset), value, memory_order_release);
+}
+
+static inline uint64_t novara_internal_mix(uint64_t sum, uint64_t word) {
+  return (sum + word) * UINT64_C(0x9E3779B97F4A7C15);
+}
+
+/* Opens a file of the directory, or that of the lane with the extension `name`. */
+static inline int novara_internal_open_file(const char *directory, const struct novara_lane *lane,
+                                            const char *name, int flags) {
+  char path[4096];
+  int length = lane ? snprintf(path, sizeof path, "%s/lane-%d.%s", directory, (int)lane->index, name)
+                    : snprintf(path, sizeof path, "%s/%s", directory, name);
+  return length < 0 || (size_t)length >= sizeof path ? -1 : open(path, flags | O_CLOEXEC, 0600);
+}
+
+static inline bool novara_internal_map_file(struct novara_internal_mapping *mapping,
+                                            const char *directory, const struct novara_lane *lane,
+                                            const char *name, int flags) {
+  int descriptor = novara_internal_open_file(directory, lane, name, flags);
+  if (descriptor < 0) return false;
+  struct stat status;
+  int protection = flags == O_RDWR ? PROT_READ | PROT_WRITE : PROT_READ;
+  void *address = fstat(descriptor, &status) != 0
+                      ? MAP_FAILED
+                      : mmap(NULL, (size_t)status.st_size, protection, MAP_SHARED, descriptor, 0);
+  close(descriptor);
+  if (address == MAP_FAILED) return false;
+  *mapping = (struct novara_internal_mapping){address, (size_t)status.st_size};
+  return true;
+}
+
+static inline int64_t novara_internal_extend_cutoff(uint64_t word, int64_t base_nanos) {
+  uint64_t base_ticks = (uint64_t)base_nanos / 32;
+  return (int64_t)(base_ticks + ((word - (base_ticks << 22)) >> 22)) * 32;
+}
+
+static inline uint64_t novara_internal_extend_step(uint64_t word, uint64_t base_step) {
+  return base_step + ((word >> 2) - base_step) % NOVARA_INTERNAL_STEP_RANGE;
+}
+
+/* Each call costs the sequencer a cache miss. */
+static inline void novara_internal_read_decision(struct novara_lane *lane) {
+  char *control = lane->control.address;
+  for (;;) {
+    int64_t base_nanos = (int64_t)novara_internal_load(control, 768);
+    uint64_t word = novara_internal_load(control, 8192);
+    lane->seat = word & 3;
+    lane->epoch = INT32_MAX;
+    if (lane->seat != NOVARA_INTERNAL_NO_SEAT) {
+      char *seat = control + 1024 + 256 * lane->seat;
+      lane->epoch = novara_internal_load(seat, 0);
+      uint64_t base_step = novara_internal_load(seat, 8);
+      word = novara_internal_load(control, 8192);
+      if ((word & 3) != lane->seat || novara_internal_load(seat, 8) != base_step ||
+          novara_internal_load(seat, 0) != lane->epoch) {
+        continue;
+      }
+      lane->committed_step = novara_internal_extend_step(word, base_step);
+    }
+    lane->cutoff_nanos = novara_internal_extend_cutoff(word, base_nanos);
+    return;
+  }
+}
+
+static inline void novara_internal_poll_notification(struct novara_lane *lane) {
+  char *control = lane->control.address;
+  uint64_t word = novara_internal_load(control, 4096);
+  int64_t cutoff_nanos =
+      novara_internal_extend_cutoff(word, lane->cutoff_nanos - NOVARA_INTERNAL_STEP_RANGE);
+  if (cutoff_nanos <= lane->cutoff_nanos) return;
+  if (cutoff_nanos - lane->cutoff_nanos < NOVARA_INTERNAL_STEP_RANGE &&
+      (int64_t)novara_internal_load(control, 768) <= cutoff_nanos && (word & 3) == lane->seat &&
+      (lane->seat == NOVARA_INTERNAL_NO_SEAT ||
+       novara_internal_load(control, 1024 + 256 * lane->seat) == lane->epoch)) {
+    lane->cutoff_nanos = cutoff_nanos;
+    lane->committed_step = novara_internal_extend_step(word, lane->committed_step);
+  } else {
+    novara_internal_read_decision(lane);
+  }
+}
+
+static inline char *novara_internal_get_event_ring(const struct novara_lane *lane, uint64_t seat) {
+  return lane->events.address + 1152 + seat * (128 + 32 * lane->event_capacity);
+}
+
+static inline char *novara_internal_get_finality_record(const struct novara_lane *lane,
+                                                        uint64_t seat) {
+  return lane->finality.address + 128 + seat * (256 + 16 * lane->epoch_capacity);
+}
+
+static inline enum novara_status novara_internal_attach(struct novara_lane *lane,
+                                                        const char *directory, uint16_t firm) {
+  if (!novara_internal_map_file(&lane->control, directory, NULL, "control", O_RDONLY) ||
+      !novara_internal_map_file(&lane->finality, directory, NULL, "finality", O_RDONLY)) {
+    return NOVARA_SYSTEM_ERROR;
+  }
+  char *control = lane->control.address, *finality = lane->finality.address;
+  if (novara_internal_load(control, 0) != ((uint64_t)NOVARA_LANE_FORMAT_VERSION << 32 | 0x4C54434E) ||
+      novara_internal_load(finality, 0) != UINT64_C(0x544E564541564F4E) ||
+      novara_internal_load(finality, 8) != 2) {
+    return NOVARA_OTHER_FORMAT;
+  }
+  lane->index = firm % novara_internal_load(control, 24);
+  lane->seat_count = novara_internal_load(control, 48);
+  lane->bound_nanos = (int64_t)novara_internal_load(control, 56);
+  lane->ring_capacity = novara_internal_load(control, 72);
+  while (INT64_C(64) << lane->stamp_shift <= lane->bound_nanos) lane->stamp_shift++;
+  lane->event_capacity = novara_internal_load(finality, 32);
+  lane->epoch_capacity = novara_internal_load(finality, 40);
+
+  lane->finality_descriptor = novara_internal_open_file(directory, NULL, "finality", O_RDONLY);
+  lane->lock_descriptor = novara_internal_open_file(directory, lane, "lock", O_RDWR | O_CREAT);
+  if (lane->finality_descriptor < 0 || lane->lock_descriptor < 0) return NOVARA_SYSTEM_ERROR;
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (fcntl(lane->lock_descriptor, F_SETLK, &lock) != 0) return NOVARA_LANE_IN_USE;
+  static const char *const MARKERS[] = {"detached-0", "detached-1", "detached-2"};
+  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
+    int descriptor = novara_internal_open_file(directory, lane, MARKERS[seat], O_RDONLY);
+    if (descriptor >= 0) {
+      close(descriptor);
+      return NOVARA_LANE_DETACHED;
+    }
+  }
+  lane->open_requests = calloc(lane->ring_capacity, sizeof *lane->open_requests);
+  if (!lane->open_requests ||
+      !novara_internal_map_file(&lane->requests, directory, lane, "requests", O_RDWR) ||
+      !novara_internal_map_file(&lane->events, directory, lane, "events", O_RDONLY)) {
+    return NOVARA_SYSTEM_ERROR;
+  }
+  if (lane->requests.size != 4096 + 64 * lane->seat_count * lane->ring_capacity) {
+    return NOVARA_DAMAGED;
+  }
+  lane->tail_word = novara_internal_load(lane->requests.address, 64 * lane->index);
+  lane->published_end = lane->delivered_end = lane->tail_word & NOVARA_INTERNAL_TAG_MASK;
+  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
+    lane->event_cursors[seat] = novara_internal_load(novara_internal_get_event_ring(lane, seat), 0);
+  }
+  novara_internal_read_decision(lane);
+  return NOVARA_OK;
+}
+
+static inline void novara_close(struct novara_lane *lane) {
+  struct novara_internal_mapping mappings[] = {lane->control, lane->requests, lane->finality,
+                                               lane->events};
+  for (size_t index = 0; index < sizeof mappings / sizeof *mappings; index++) {
+    if (mappings[index].address) munmap(mappings[index].address, mappings[index].size);
+  }
+  if (lane->finality_descriptor >= 0) close(lane->finality_descriptor);
+  if (lane->lock_descriptor >= 0) close(lane->lock_descriptor);
+  free(lane->open_requests);
+  *lane = (struct novara_lane){.finality_descriptor = -1, .lock_descriptor = -1};
+}
+
+/* Opens the lane of `firm`. A process must not open one lane twice. */
+static inline enum novara_status novara_open(struct novara_lane *lane, const char *directory,
+                                             uint16_t firm) {
+  *lane = (struct novara_lane){.finality_descriptor = -1, .lock_descriptor = -1};
+  enum novara_status status = novara_internal_attach(lane, directory, firm);
+  if (status != NOVARA_OK) novara_close(lane);
+  return status;
+}
+
+/* Enqueues `request`, or returns NOVARA_RING_FULL or NOVARA_CLOSED_INTERVAL. */
+static inline enum novara_status novara_offer(struct novara_lane *lane,
+                                              const struct novara_request *request) {
+  uint64_t sequence = lane->published_end;
+  if (sequence - lane->delivered_end == lane->ring_capacity) return NOVARA_RING_FULL;
+  int64_t now_nanos = novara_read_clock();
+  novara_internal_poll_notification(lane);
+  uint64_t interval = novara_internal_load(lane->control.address, 512);
+  if (((uint64_t)now_nanos - (interval >> 20)) << 20 >> 20 < (interval & 0xFFFFF) ||
+      now_nanos - lane->cutoff_nanos > lane->bound_nanos * 5 / 4) {
+    return NOVARA_CLOSED_INTERVAL;
+  }
+
+  uint64_t slot_index = lane->seat == NOVARA_INTERNAL_NO_SEAT ? 0 : lane->seat;
+  for (uint64_t bit = 1; bit < lane->ring_capacity; bit *= 2) {
+    slot_index = 2 * slot_index + ((sequence & bit) != 0);
+  }
+  char *slot = lane->requests.address + 4096 + 64 * slot_index;
+  char *tail = lane->requests.address + 64 * lane->index;
+  uint64_t words[] = {
+      request->firm | (request->type & 15u) << 16 | (request->flags & 15u) << 20 | sequence << 40,
+      request->client_order_id, request->target_order_id,
+      (uint32_t)request->price | (uint64_t)(uint32_t)request->quantity << 32};
+  uint64_t sum = 0;
+  for (uint64_t index = 0; index < 4; index++) {
+    novara_internal_store(slot, 8 * index, words[index]);
+    sum = novara_internal_mix(sum, words[index]);
+  }
+  novara_internal_store(slot, 40, sequence << 40 | 0x80);
+  uint64_t is_cancel = request->type == NOVARA_CANCEL || request->type == NOVARA_REDUCE ||
+                       request->type == NOVARA_MASS_CANCEL;
+  lane->cancel_flags &= ~(UINT64_C(1) << sequence % 64);
+  lane->cancel_flags |= is_cancel << sequence % 64;
+  novara_internal_store(tail, 8, lane->cancel_flags);
+
+  /* The cache misses of the stores above precede the timestamp. */
+  atomic_thread_fence(memory_order_seq_cst);
+  uint64_t timestamp = (uint64_t)novara_read_clock();
+  novara_internal_store(slot, 32, timestamp);
+  novara_internal_store(slot, 48, novara_internal_mix(sum, 2 * timestamp) >> 1 | UINT64_C(1) << 63);
+  lane->tail_word = (timestamp >> lane->stamp_shift & 0x7F) << 56 |
+                    (lane->tail_word >> 8 & ~NOVARA_INTERNAL_TAG_MASK) |
+                    ((sequence + 1) & NOVARA_INTERNAL_TAG_MASK);
+  novara_internal_store(tail, 0, lane->tail_word);
+  lane->open_requests[sequence & (lane->ring_capacity - 1)] =
+      (struct novara_internal_open_request){slot, (int64_t)timestamp, request->client_order_id};
+  lane->published_end++;
+  return NOVARA_OK;
+}
+
+static inline bool novara_internal_is_result_code(uint64_t code) {
+  return (code >= NOVARA_ACCEPTED && code <= NOVARA_PENDING) ||
+         (code >= NOVARA_FIRST_REJECTION && code <= 24);
+}
+
+/* A wrong checksum gives a step that is far above every seat's base step. */
+static inline bool novara_internal_is_possible_step(const struct novara_lane *lane, uint64_t step) {
+  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
+    uint64_t base_step = novara_internal_load(lane->control.address, 1032 + 256 * seat);
+    if (step < base_step + (UINT64_C(1) << 36)) return true;
+  }
+  return false;
+}
+
+/*
+ * Delivers the first response of the oldest open request, or returns NOVARA_NOT_READY. After
+ * NOVARA_DAMAGED the responses are unknown, and the lane can only be closed.
+ */
+static inline enum novara_status novara_poll_response(struct novara_lane *lane,
+                                                      struct novara_response *response) {
+  uint64_t sequence = lane->delivered_end;
+  if (sequence == lane->published_end) return NOVARA_NOT_READY;
+  struct novara_internal_open_request *request =
+      &lane->open_requests[sequence & (lane->ring_capacity - 1)];
+  if (request->timestamp > lane->cutoff_nanos) novara_internal_poll_notification(lane);
+  if (request->timestamp > lane->cutoff_nanos &&
+      novara_read_clock() - request->timestamp > lane->bound_nanos) {
+    novara_internal_read_decision(lane);
+  }
+  if (request->timestamp > lane->cutoff_nanos) return NOVARA_NOT_READY;
+
+  uint64_t word = novara_internal_load(request->slot, 40);
+  uint64_t detail = novara_internal_load(request->slot, 56);
+  uint64_t step_word = novara_internal_load(request->slot, 48);
+  uint64_t sum = novara_internal_mix(novara_internal_mix(0, word), detail);
+  sum = novara_internal_mix(sum, step_word & UINT64_C(0xFFFFFFFFFF));
+  uint64_t step = step_word ^ (UINT64_C(1) << 62 | sum >> 42 << 40);
+  uint64_t code = word & 0x7F, epoch = word >> 8 & 0xFFFFFFFF;
+  uint64_t tag_difference = ((word >> 40) - sequence) & NOVARA_INTERNAL_TAG_MASK;
+  bool is_committed = code != NOVARA_BUSY && tag_difference == 0 &&
+                      (epoch == lane->epoch ? step <= lane->committed_step : epoch < lane->epoch);
+  if (is_committed) {
+    bool is_in_order = epoch == lane->delivered_epoch ? step > lane->delivered_step
+                                                      : epoch > lane->delivered_epoch;
+    if (!novara_internal_is_result_code(code) || !is_in_order ||
+        !novara_internal_is_possible_step(lane, step)) {
+      return NOVARA_DAMAGED;
+    }
+    lane->delivered_epoch = epoch;
+    lane->delivered_step = step;
+    *response = (struct novara_response){request->client_order_id, code, epoch, step, detail};
+  } else {
+    /* A round that lost, also one of an earlier lap, leaves a response that is not committed. */
+    bool is_of_lost_round =
+        novara_internal_is_result_code(code) && epoch <= lane->epoch &&
+        (tag_difference == 0 ? step - lane->committed_step < NOVARA_INTERNAL_STEP_RANGE
+                             : step >> 63 || novara_internal_is_possible_step(lane, step));
+    bool is_unanswered =
+        ((word << 24 >> 24 == 0x80 || is_of_lost_round) &&
+         (tag_difference & (lane->ring_capacity - 1)) == 0) ||
+        novara_internal_load(request->slot, 40) != word;
+    if (!is_unanswered || step_word == 0 ||
+        novara_internal_load(request->slot, 32) != (uint64_t)request->timestamp) {
+      return NOVARA_DAMAGED;
+    }
+    *response = (struct novara_response){.client_order_id = request->client_order_id};
+  }
+  lane->delivered_end++;
+  return NOVARA_OK;
+}
+
+/* Reads an epoch word and a first step. The file grows, so its end may not be mapped. */
+static inline bool novara_internal_read_epoch(const struct novara_lane *lane, uint64_t seat,
+                                              uint64_t index, uint64_t entry[2]) {
+  uint64_t extent_bytes = 16 * lane->epoch_capacity, part = index / lane->epoch_capacity;
+  uint64_t offset = part == 0 ? 128 + seat * (256 + extent_bytes) + 256
+                              : 128 + lane->seat_count * (256 + part * extent_bytes) +
+                                    seat * extent_bytes;
+  offset += 16 * (index % lane->epoch_capacity);
+  return pread(lane->finality_descriptor, entry, 16, (off_t)offset) == 16;
+}
+
+/* Finds whether the result or event of `epoch` and `step` is final or revoked. It reads a file. */
+static inline enum novara_status novara_read_outcome(const struct novara_lane *lane, uint64_t epoch,
+                                                     uint64_t step, enum novara_outcome *outcome) {
+  *outcome = NOVARA_OPEN;
+  for (uint64_t seat = 0; seat < lane->seat_count && *outcome == NOVARA_OPEN; seat++) {
+    char *record = novara_internal_get_finality_record(lane, seat);
+    uint64_t final_step = novara_internal_load(record, 0);
+    uint64_t epoch_count = novara_internal_load(record, 8);
+    bool is_in_history = false;
+    for (uint64_t index = 0; index < epoch_count; index++) {
+      uint64_t entry[2];
+      if (!novara_internal_read_epoch(lane, seat, index, entry)) return NOVARA_SYSTEM_ERROR;
+      if ((uint32_t)entry[0] > epoch) {
+        *outcome = is_in_history && step < entry[1] ? NOVARA_FINAL : NOVARA_REVOKED;
+        return NOVARA_OK;
+      }
+      is_in_history = (uint32_t)entry[0] == epoch;
+    }
+    if (is_in_history && step <= final_step) *outcome = NOVARA_FINAL;
+  }
+  return NOVARA_OK;
+}
+
+/*
+ * Delivers an event that a sequencer of this host has published since novara_open, or returns
+ * NOVARA_NOT_READY. The events of one epoch are in order, and all those of a step precede its
+ * finality.
+ */
+static inline enum novara_status novara_poll_event(struct novara_lane *lane,
+                                                   struct novara_event *event) {
+  for (uint64_t seat = 0; seat < lane->seat_count; seat++) {
+    char *ring = novara_internal_get_event_ring(lane, seat);
+    uint64_t *cursor = &lane->event_cursors[seat];
+    char *record = novara_internal_get_finality_record(lane, seat);
+    for (;;) {
+      bool has_entry = *cursor < novara_internal_load(ring, 0);
+      char *entry = ring + 128 + 32 * (*cursor % lane->event_capacity);
+      uint64_t header = novara_internal_load(entry, 0), terms = novara_internal_load(entry, 24);
+      *event = (struct novara_event){.firm = (uint16_t)header,
+                                     .kind = header >> 16 & 15,
+                                     .epoch = header >> 32,
+                                     .step = novara_internal_load(entry, 8),
+                                     .order_id = novara_internal_load(entry, 16),
+                                     .price = (int32_t)terms,
+                                     .quantity = (int32_t)(terms >> 32)};
+      if (novara_internal_load(record, 24) >> lane->index & 1 ||
+          novara_internal_load(ring, 0) - *cursor > lane->event_capacity / 8 * 7 ||
+          *cursor < novara_internal_load(ring, 8) || (has_entry && event->epoch == 0)) {
+        return NOVARA_EVENTS_LOST;
+      }
+      if (!has_entry) break;
+      ++*cursor;
+      if (event->kind >= NOVARA_MAKER_FILL && event->kind <= NOVARA_COMPLETE) return NOVARA_OK;
+    }
+  }
+  return NOVARA_NOT_READY;
+}
+
+#endif
