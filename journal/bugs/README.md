@@ -11,10 +11,10 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A stray store of 0 and a plain number into a slot turned an applied order into BUSY](erased-response-beside-plain-step.md)
 - [Writes to one lane's files made every other lane lose fills](lane-writes-drop-other-lanes-fills.md)
 - [Late answers, and revocations without a crash (open)](missed-bounds-and-stalls.md)
-- [After an orderly stop under load, no replica knew that the last steps are final](orderly-stop-omits-final-steps.md)
 - [Some responses took milliseconds, and thousands a run were late for no known reason](responses-of-milliseconds.md)
 - [A slack above 2.097 ms was dropped](slack-above-2ms-ignored.md)
 - [A preempted round applied a request after its slack](slack-ends-during-preemption.md)
+- [A lane's user could stall every lane's rounds for ever, by damaging its files slowly](slow-damage-stalls-rounds.md)
 
 ## Book and controls
 
@@ -31,6 +31,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 ## Replication and elections
 
 - [Admission stayed open while the encoder or the replication thread stalled](admission-ignores-stalled-threads.md)
+- [A replica reported an earlier restore's epoch start as final](adopted-epoch-start-of-earlier-restore.md)
+- [A replica with a blocked flush prevented the election that two restarted ones need](blocked-flush-prevents-election.md)
 - [A replica never caught up from a peer that was slower than the log](catch-up-keeps-slow-peer.md)
 - [An election waited for a hung replica although a healthy quorum had returned](election-waits-for-hung-replica.md)
 - [An epoch's first window overran a slow quorum](first-window-overruns-quorum.md)
@@ -41,37 +43,42 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A forced election gave up its epoch while the empty replicas caught up](forced-election-times-out-during-catch-up.md)
 - [A read stall made a forced election truncate the surviving logs](forced-election-truncates-after-read-stall.md)
 - [A handover revoked a long order](handover-revokes-long-order.md)
+- [A killed replica could lose its host record](host-record-torn-by-kill.md)
 - [With a long election timeout, a reader of a stalled replica stayed current for seconds](idle-replica-detects-lag-late.md)
 - [The restart of an idle gateway took the lead from the only trading client](idle-restart-takes-lead.md)
-- [`getIncarnation` threw for a first response after a failover](incarnation-of-first-response.md)
 - [A damaged replica whose votes always lagged was never repaired](lagging-replica-never-repaired.md)
+- [Four directories from before a restore elected beside a restored one](old-directories-elect-after-restore.md)
 - [A running replica of an earlier restore blocked every control command](old-replica-stays-synced.md)
 - [A replica emptied itself on an outdated repair request](outdated-repair-request.md)
 - [One paused replica delayed FIX answers by over a second](paused-replica-delays-all-answers.md)
 - [Directories that were formatted again started a new log while a survivor was late](reformatted-directories-elect.md)
 - [A flood on refused connections stalled the other firms](refused-connections-stall-others.md)
-- [Suspected bugs of the clients that tests refuted](refuted-client-leads.md)
 - [The sequencer ordered one of its three voters to discard its log](repair-counts-lagging-replica.md)
 - [A repair request stayed valid for twice its timeout](repair-request-outlives-its-timeout.md)
 - [A replica under repair made a client report a history divergence](repair-sends-records-without-epochs.md)
 - [A repeated forced election started an empty log beside the surviving disk](repeated-forced-election-drops-survivor.md)
 - [A replaced sequencer host that returned disconnected its replacement without end](replaced-sequencer-host-returns.md)
-- [A client that resumed on a host without a sequencer got no fills](resume-without-local-sequencer.md)
 - [A replaced sequencer host that had returned kept the lead without any client](returned-host-keeps-lead.md)
 - [A rolling change of the election timeout caused continuous elections](rolling-timeout-change-revokes.md)
+- [With flushes of over ten election timeouts, no failover completed](slow-flushes-prevent-election.md)
+- [Replicas that needed a snapshot never got one while a peer was silent](snapshot-catch-up-livelock.md)
 - [A replica stayed synced but never voted again, after a join on an abandoned connection](stale-join-steals-binding.md)
 - [Starved processes made a standby depose a running sequencer](stalled-replicas-depose-sequencer.md)
+- [A standby downloaded a second snapshot, or kept a won epoch, while it loaded one](standby-acts-while-snapshot-loads.md)
 - [A standby fell ever further behind the only replica with a slow link](standby-lag-grows-on-slow-source.md)
 - [A standby on a link of low bandwidth fetched the same blocks again and again](standby-refetches-on-slow-link.md)
 - [A lagging standby resigned in favor of the leader that had been killed](standby-resigns-for-killed-leader.md)
+- [A standby got no snapshot from slow disks while the venue traded](standby-snapshot-on-slow-disks-under-load.md)
 - [One replica with a hung disk kept a restarted standby without a book](standby-waits-for-hung-disk.md)
+- [A restarted replica truncated blocks that its files record as final](survivor-truncates-stored-final-steps.md)
+- [Two disks of an earlier restore bring its lost steps back (open)](two-disks-of-an-earlier-restore.md)
 - [Two empty replicas and one process restart stopped the venue](two-empty-one-restart-no-election.md)
 - [Two rolled-back disks and a late host lost final steps](two-rollbacks-lose-final-step.md)
 - [Two replicas that returned to their old hosts lost final steps](two-stale-host-records.md)
+- [A waiting sequencer named a disk of another restore only after its back-off](wait-cause-logged-late.md)
 
 ## Storage, archives and backups
 
-- [A replica reported an earlier restore's epoch start as final](adopted-epoch-start-of-earlier-restore.md)
 - [A copy of an archive that lacked files read as whole](archive-copy-lacks-last-files.md)
 - [A copy of an archive needed the start of an epoch](archive-copy-needs-epoch-start.md)
 - [A copy of an archive selected a lost history](archive-copy-selects-lost-history.md)
@@ -84,9 +91,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`backup` exited with 0 for a replica that had not caught up](backup-of-lagging-replica.md)
 - [`backup` of a stopped cluster exited with 0 without the last final steps](backup-of-stopped-cluster.md)
 - [With a long election timeout, a backup omitted final steps](backup-omits-final-steps-long-timeout.md)
-- [A bare resume step hid a restore](bare-resume-step-misses-restore.md)
-- [A replica with a blocked flush prevented the election that two restarted ones need](blocked-flush-prevents-election.md)
-- [The C example took a damaged slot for BUSY](c-example-ignores-damaged-slot.md)
+- [Every user could read a backup in an existing directory](backup-readable-by-all-users.md)
 - [A cut within a crashed replica's last second was not detected](cut-in-last-second-undetected.md)
 - [`restore` accepted a directory whose last segment was cut](cut-segment-restored-without-error.md)
 - [A forced election dropped final steps behind two damaged blocks of one group](damage-hides-rest-of-group.md)
@@ -94,7 +99,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Damage to a final epoch start or to the last final block made a replica empty](damaged-epoch-start-empties-replica.md)
 - [A flipped bit in the last flush group of two replicas lost a final step](damaged-last-group-taken-for-torn.md)
 - [A copy of a busy day's archive did not show its last steps as final](dense-archive-lacks-finality.md)
-- [A `DepthBook` missed a restore before its first poll](depth-book-misses-early-restore.md)
 - [A new segment that was emptied before the metadata named it read as a spare](emptied-new-segment-undetected.md)
 - [A complete export exited with 2 if a prune ran meanwhile](export-fails-after-prune.md)
 - [One rejected `reduce` made every later export impossible to replay](export-with-rejected-reduce.md)
@@ -102,12 +106,10 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A failed close of an archived file ended the replica](failed-close-of-an-archived-file.md)
 - [A failed restore could not be repeated](failed-restore-cannot-be-repeated.md)
 - [One failed transfer made a replacement install a newer snapshot, and two failing peers prevented any](failed-transfer-selects-newer-snapshot.md)
-- [A `FeedClient` missed a restore of the last steps that it delivered](feed-misses-restore-before-finality.md)
 - [The first `prune` failed on a full disk](first-prune-fails-on-full-disk.md)
 - [After an outage of its peers, a replacement installed the first snapshot that was offered](first-snapshot-after-peer-outage.md)
 - [The first steps of a pruned log need the archive](first-steps-of-a-pruned-log-need-the-archive.md)
 - [A full archive file system stopped the compaction of the log](full-archive-stops-compaction.md)
-- [A killed replica could lose its host record](host-record-torn-by-kill.md)
 - [A hung archive stopped certificates, snapshots and compaction](hung-archive-blocks-live-work.md)
 - [A hung close of an archived file blocked replays of the log](hung-close-of-an-archived-file.md)
 - [SIGTERM does not end a replica whose prune hangs](hung-prune-blocks-shutdown.md)
@@ -119,22 +121,19 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`inspect` called an intact copy of an old archive damaged](inspect-refuses-old-archive-copy.md)
 - [A repair could delete the snapshot that it installed](installed-snapshot-is-thinned.md)
 - [After a restore, the only replica with the first steps looked like a disk of an earlier restore](last-copy-after-restore.md)
-- [A resume point with over 4,096 epochs could miss a restore](long-history-misses-restore.md)
 - [A lost start of the log was not repaired, and a prune hid it](lost-start-not-repaired.md)
 - [The gateway did not notice the loss of a step that it had reported](lost-steps-undetected.md)
 - [A gap hid all older archived segments](missed-prune-hides-archive.md)
 - [A log without its newest segment read as intact](missing-newest-segment-undetected.md)
 - [A log without its oldest segment read as pruned](missing-oldest-segment-undetected.md)
-- [A pruned step got no certificate](no-certificate-after-prune.md)
 - [`trades --directory` and `export` failed beside a `prune`](offline-read-fails-beside-prune.md)
 - [Offline reads exited with 0 on files that had lost their end](offline-read-ignores-lost-end.md)
 - [`trades --directory` lost its first snapshot to a concurrent `prune`](offline-read-loses-pruned-snapshot.md)
 - [Offline reads loaded a snapshot of a lost history](offline-read-uses-lost-snapshot.md)
 - [One flipped bit in an old block on each of three replicas stopped the venue](old-damage-on-three-replicas-stops-cluster.md)
-- [Four directories from before a restore elected beside a restored one](old-directories-elect-after-restore.md)
-- [Open: the 0.4.0 library reports damage for requests that the present one left unanswered](old-library-reports-false-damage.md)
 - [A snapshot of an earlier restore's first block made its replica exit at each start](old-snapshot-without-steps-stops-replica.md)
 - [One unreachable replica hid that the steps were in no archive](one-replica-down-hides-removed-archive.md)
+- [After an orderly stop under load, no replica knew that the last steps are final](orderly-stop-omits-final-steps.md)
 - [No bug: a plain copy of a running replica can read as damaged](plain-copy-of-running-replica.md)
 - [One power loss lost final steps on disks with a 16 KiB write unit](power-loss-with-16k-write-unit.md)
 - [A power loss lost flushed blocks on disks with a write unit above 16 KiB](power-loss-with-larger-write-unit.md)
@@ -143,7 +142,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A replica trusted archived copies that the operator had removed](prune-skips-removed-copies.md)
 - [`prune` ended a replica that completed a snapshot meanwhile](prune-snapshot-race-exits-replica.md)
 - [Deleting an archive's oldest names could make it read as damaged](range-sorts-after-its-snapshot.md)
-- [One refused resume step made the state file forget a restore](refused-resume-forgets-restore.md)
 - [A replaced replica reused the names of archived segments](replaced-replica-reuses-archive-names.md)
 - [Replacements skipped steps that another peer still had](replacement-takes-next-peers-snapshot.md)
 - [Replacing each replica in turn lost the steps since the last prune](replacements-lose-unarchived-steps.md)
@@ -153,25 +151,15 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One start after a restore made `restore` refuse a recovered directory](restore-refuses-conflicting-directory.md)
 - [`restore` named a step for a directory under repair, and then refused it](restore-refuses-directory-under-repair.md)
 - [One wrong read made `restore` drop final steps](restore-trusts-second-read.md)
-- [A client with over 4,096 epochs since a restore got no error after a second restore](second-restore-before-known-epochs.md)
-- [A verifier with only a feed missed a second restore after 4,096 epochs](second-restore-with-only-a-feed.md)
 - [A second start discarded a log whose damage the first had deferred](second-start-discards-damaged-log.md)
 - [Two replicas with one archive used the same temporary name for a `.range` file](shared-archive-range-name.md)
 - [Replicas that shared an archive used the same temporary name](shared-archive-temporary-name.md)
 - [`backup` and `restore` refused a directory after a full disk](skipped-spare-blocks-restore.md)
-- [A lane's user could stall every lane's rounds for ever, by damaging its files slowly](slow-damage-stalls-rounds.md)
-- [A feed reader stayed on a replica with a slow disk, and called its old state current](slow-disk-feed-stays-current.md)
-- [With flushes of over ten election timeouts, no failover completed](slow-flushes-prevent-election.md)
 - [A sequencer never got a book if reading the snapshot took over 320 election timeouts](slow-snapshot-read-prevents-recovery.md)
 - [`snapshot` blamed the disks of healthy replicas](snapshot-blames-healthy-disks.md)
-- [Replicas that needed a snapshot never got one while a peer was silent](snapshot-catch-up-livelock.md)
 - [One wrong bit in one read of a snapshot gave a wrong book](snapshot-read-unverified.md)
 - [`snapshot` on an idle venue reported a damaged snapshot as its result](snapshot-succeeds-with-damaged-file.md)
-- [A standby downloaded a second snapshot, or kept a won epoch, while it loaded one](standby-acts-while-snapshot-loads.md)
-- [A standby got no snapshot from slow disks while the venue traded](standby-snapshot-on-slow-disks-under-load.md)
-- [A flush of the state file blocked `poll`, and let cancel on disconnect remove a polling client's orders](state-flush-blocks-poll.md)
 - [`trades --directory` omitted final trades of a backup](trades-of-backup-omits-final-steps.md)
-- [Two disks of an earlier restore bring its lost steps back (open)](two-disks-of-an-earlier-restore.md)
 - [An archive that could not be read counted as empty](unreadable-archive-reads-as-empty.md)
 - [A restore of a just upgraded 0.1.0 directory omitted its steps](upgraded-replica-backup-restores-nothing.md)
 
@@ -179,6 +167,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 
 - [A reader of a replica that was cut off stayed current for a whole election timeout](cut-off-replica-stays-current.md)
 - [A reader kept a feed link whose delay grew](delayed-feed-link-keeps-reader.md)
+- [A `DepthBook` missed a restore before its first poll](depth-book-misses-early-restore.md)
 - [Closing a `DepthBook` in its listener made `poll` throw](depth-close-in-listener.md)
 - [`DepthBook` dropped levels after its listener threw](depth-listener-exception-drops-levels.md)
 - [`leaveReplica` in a callback delivered that record twice](feed-client-call-in-callback.md)
@@ -186,12 +175,14 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [After a restore, a `FeedClient` that was behind was told to skip steps](feed-divergence-resume-skips.md)
 - [Feed handshakes blocked the gateway's lane thread](feed-handshakes-block-lane-thread.md)
 - [`FeedClient` skipped records after a listener threw](feed-listener-exception-skips-records.md)
+- [A `FeedClient` missed a restore of the last steps that it delivered](feed-misses-restore-before-finality.md)
 - [A feed reader that polled rarely never connected](feed-slow-poll-never-connects.md)
 - [A feed reader stayed on a partitioned or slow replica](feed-stays-on-partitioned-replica.md)
 - [Replicas signed a fill of a firm that does not exist](fill-certificate-hidden-firm.md)
 - [`isCurrent()` was true for a stale book](is-current-while-behind.md)
+- [A resume point with over 4,096 epochs could miss a restore](long-history-misses-restore.md)
+- [A pruned step got no certificate](no-certificate-after-prune.md)
 - [A venue whose links kept its finality bound served no feed](no-feed-within-finality-bound.md)
-- [A second `open` with the same options had a dead feed](open-retry-has-closed-feed.md)
 - [`isCurrent()` stayed false for a reader with one large read in each poll](paced-feed-never-current.md)
 - [Queries answered from a replica that was cut off](queries-answer-from-cut-off-replica.md)
 - [Just after a sequencer stalled, `trades` omitted final trades and exited with 0](query-confirmed-by-stalled-sequencer.md)
@@ -199,28 +190,41 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A reader was current on a replica that was cut off with its sequencer, or had just returned](replica-confirms-stale-position.md)
 - [A gateway that restarted without its feeds kept the orders of disconnected firms alive](restart-without-feed-keeps-orders.md)
 - [A replica that resumed from a pause confirmed its old feed position](resumed-replica-confirms-stale-position.md)
+- [A client with over 4,096 epochs since a restore got no error after a second restore](second-restore-before-known-epochs.md)
+- [A verifier with only a feed missed a second restore after 4,096 epochs](second-restore-with-only-a-feed.md)
+- [A feed reader stayed on a replica with a slow disk, and called its old state current](slow-disk-feed-stays-current.md)
 - [A feed reader stayed behind a slow link](slow-link-keeps-its-reader.md)
 - [A reader was current on a replica whose replication link was slow](slow-replication-link-stays-current.md)
+- [A `FeedClient` that subscribed at a stored step missed an earlier restore](stored-feed-position-misses-restore.md)
 - [A synced replica never got the last blocks of an idle log](stream-behind-its-replica.md)
 
 ## Clients
 
+- [A bare resume step hid a restore](bare-resume-step-misses-restore.md)
 - [A bare resume step beyond a new state file hid a restore](bare-step-ahead-of-state.md)
 - [After a client with cancel on disconnect had gone, a C client of that firm got only BUSY](c-client-busy-for-ever.md)
+- [The C example took a damaged slot for BUSY](c-example-ignores-damaged-slot.md)
 - [The C example did not compile with GCC 14](c-example-missing-header.md)
+- [A submitted cancel waited behind an order that cancel on disconnect refused](cancel-waits-for-blocked-order.md)
 - [A client in another time namespace got only BUSY](client-in-other-time-namespace.md)
 - [The rule for repeated reports made a firm drop the outcome of a notice](final-notice-ignored-after-reset.md)
 - [A slow disk under the checkpoint could trigger cancel on disconnect in `TradingSession.open`](first-checkpoint-blocks-heartbeats.md)
 - [Another program's sale was reported as a purchase of a pending FIX order](foreign-fill-on-busy-order.md)
 - [A restarted client took another program's result for its own](foreign-slot-taken-as-own.md)
+- [`getIncarnation` threw for a first response after a failover](incarnation-of-first-response.md)
 - [A client without its state file was not told of revocations](lost-state-file-hides-revocations.md)
 - [The example market maker repeated a rejected quote without end](market-maker-repeats-rejected-quote.md)
 - [Open results got no delay notice on a host with a lower uptime](no-delay-notice-after-move.md)
 - [A result that waited behind its events got no delay notice](no-delay-notice-behind-events.md)
 - [A crash just before `onFinal` left the result without a notice](no-notice-after-crash-before-callback.md)
+- [Open: the 0.4.0 library reports damage for requests that the present one left unanswered](old-library-reports-false-damage.md)
 - [The finality bound ran from `stage`, not from `publishNow`](publish-now-early-delay-notice.md)
 - [Recovery matched a sale with a logged purchase](recovery-ignores-side.md)
+- [One refused resume step made the state file forget a restore](refused-resume-forgets-restore.md)
+- [Suspected bugs of the clients that tests refuted](refuted-client-leads.md)
 - [A resume gave an earlier client's revoked results no callback](resume-drops-open-results.md)
+- [A client that resumed on a host without a sequencer got no fills](resume-without-local-sequencer.md)
+- [A submitted cancel could be BUSY after each delay of its back-off](retried-cancel-is-always-cold.md)
 - [A detached lane counted 2^24 requests as BUSY](revoke-counts-phantom-busy.md)
 - [A first client that ran as root could lock the venue's user out of its lane](root-client-creates-lane-lock.md)
 - [A state file that root created was closed to the lane directory's owner](root-client-creates-state-file.md)
@@ -232,6 +236,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A trading session was ready while its orders were refused](session-ready-while-orders-are-refused.md)
 - [A trading session was settled between the events of one step](session-settled-within-a-step.md)
 - [`stageBatch` after `close` crashed the JVM](stage-batch-after-close-crashes-jvm.md)
+- [A flush of the state file blocked `poll`, and let cancel on disconnect remove a polling client's orders](state-flush-blocks-poll.md)
 - [A tracker dropped another host's long order](tracker-drops-long-foreign-order.md)
 - [A tracker lost an order after a revoked id reset](tracker-loses-order-after-revoked-reset.md)
 - [A session missed a request that another host applied for its firm](tracker-misses-requests-of-other-host.md)
@@ -242,11 +247,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A closed client's unconfirmed registration was logged at a later failover](abandoned-registration-cancels-orders.md)
 - [Cancel on disconnect fired after a partition that was shorter than its timeout](cancel-after-healed-partition.md)
 - [Cancel on disconnect could fire 0.3 finality bounds early](cancel-before-timeout.md)
-- [A cancel behind the replacement of a filled order reported OrdStatus Rejected](cancel-behind-late-replacement.md)
-- [A session that ended during an outage of the venue kept its orders](cancel-dropped-during-outage.md)
 - [While another host led, a Logon with 7001=Y was confirmed without a registration](cancel-on-disconnect-unregistered-on-other-host.md)
-- [A later order overtook a cancel that followed a rejected replacement](cancel-overtaken-by-later-order.md)
-- [A submitted cancel waited behind an order that cancel on disconnect refused](cancel-waits-for-blocked-order.md)
 - [An old session's cancel on disconnect removed the next session's orders](disconnect-cancel-hits-next-session.md)
 - [A cancel on disconnect that was due during a disk stall was forgotten when the client returned](due-cancel-forgotten.md)
 - [Cancel on disconnect fired at once when the lead returned to a host that the client had left](early-cancel-after-failback.md)
@@ -257,7 +258,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The repair of a lane's event file ended a retained firm's heartbeats](lane-repair-erases-retained-firm.md)
 - [A starting gateway ends another program's cancel on disconnect](late-start-disables-registration.md)
 - [A gateway's start canceled the orders of a local program that had ended the registration](local-takeover-canceled.md)
-- [A mass cancel of 100,000 orders got `busy` without a fault](mass-cancel-busy.md)
 - [Open: with the 0.4.0 library, an order after a stall can escape cancel on disconnect](old-library-order-escapes-disconnect.md)
 - [An order that a stalled client offered after its cancel on disconnect was never canceled](order-after-disconnect-cancel-stays.md)
 - [An order after a stall inside `poll` escaped cancel on disconnect](order-after-stall-inside-poll.md)
@@ -272,7 +272,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A replaced sequencer confirmed a registration that the log lacked](replaced-sequencer-confirms-registration.md)
 - [A restart of the gateway revived an ended session's cancel](restart-revives-disconnect-cancel.md)
 - [A guard or standby that resumed reported a dead client as polling](resumed-reporter-delays-cancel.md)
-- [A submitted cancel could be BUSY after each delay of its back-off](retried-cancel-is-always-cold.md)
 - [An early return of the lead canceled the orders of a program that had taken the firm over](returned-lead-cancels-taken-over-firm.md)
 - [Two short gateway stalls canceled a connected session's orders](second-stall-cancels-orders.md)
 - [An obsolete session cancel overtakes the gateway's feed](session-cancel-overtakes-feed.md)
@@ -292,6 +291,9 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A Logon that the firm had abandoned lost its fills](abandoned-logon-loses-fills.md)
 - [After a change of the replicas' addresses, a gateway sent no reports, and `status` was healthy](address-change-strands-gateway.md)
 - [A BusinessMessageReject of a firm was answered with another](business-reject-loop.md)
+- [A cancel behind the replacement of a filled order reported OrdStatus Rejected](cancel-behind-late-replacement.md)
+- [A session that ended during an outage of the venue kept its orders](cancel-dropped-during-outage.md)
+- [A later order overtook a cancel that followed a rejected replacement](cancel-overtaken-by-later-order.md)
 - [A cancel got `too_late` with the state of a live order](cancel-too-late-for-resent-order.md)
 - [A backward step of the gateway's clock suspended the heartbeats](clock-step-suspends-heartbeat-timeout.md)
 - [The gateway released a commit whose flush had failed on another thread](commit-misses-failed-flush.md)
@@ -329,6 +331,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A firm that ignored the gateway's Logout kept trading, without reports](ignored-logout-keeps-session.md)
 - [Two inferred confirmations lost FIX reports](inferred-confirmation-loses-reports.md)
 - [A kill in the first start left a key without a certificate](kill-in-first-start-blocks-gateway.md)
+- [One lane's missing or revoked key ended the whole gateway](lane-key-ends-gateway.md)
 - [A swap of two gateways' lanes was reported only as an old copy](lane-swap-reports-old-copy.md)
 - [A disk stall of 500 ms could end the gateway](lock-timeout-ends-gateway.md)
 - [After a move, logged rejections were answered BUSY](logged-rejection-reported-busy.md)
@@ -341,6 +344,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A gateway with a lost store omitted a fill, and reported a partial fill as Filled](lost-store-reports-false-status.md)
 - [A fill's log marker was dropped while the sequencer was stopped](marker-dropped-after-busy.md)
 - [The gateway's log marker used a firm's request rate](marker-uses-rate-token.md)
+- [A mass cancel of 100,000 orders got `busy` without a fault](mass-cancel-busy.md)
 - [A cancel of all orders was rejected for a field that selects nothing](mass-cancel-ignores-exchange.md)
 - [A moved gateway could answer `busy` for an order that was applied later](moved-gateway-answers-busy.md)
 - [A moved gateway kept a certificate that named its old host](moved-gateway-certificate.md)
@@ -348,12 +352,14 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A lane whose firms all came from `firm add` logged no marker](no-marker-for-added-firm.md)
 - [Behind a translated address, the gateway logged no marker](no-marker-if-host-is-not-local.md)
 - [A copy of `store` from before a lane's first Logon was taken for the latest](old-copy-before-first-logon.md)
+- [After a start on an old copy, the latest `store` was refused for good](old-copy-blocks-latest-store.md)
 - [An old copy of the gateway could lack 10 s of orders](old-copy-lacks-orders.md)
 - [Two copies from before the first Logon were served although the log had every marker](old-copy-search-is-incomplete.md)
 - [A copy from before any Logon served a lane that was added after it](old-copy-serves-added-lane.md)
 - [With a large finality bound, an order was executed after 12 s](old-order-executed-after-outage.md)
 - [An old order behind a sequence gap was taken for a clock correction](old-order-taken-for-clock-step.md)
 - [One firm can make the others BUSY, or fill their tmpfs](one-firm-delays-others.md)
+- [A second `open` with the same options had a dead feed](open-retry-has-closed-feed.md)
 - [An order was executed when it was 8.5 s old](order-age-restarts-at-receipt.md)
 - [Order fields that the venue lacks were ignored](order-instructions-ignored.md)
 - [A SendingTime that is out of range ended the connection](out-of-range-sending-time.md)
@@ -378,20 +384,19 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A second gateway could call a store in use damaged](second-gateway-reports-damage.md)
 - [Sequence numbers were reused after a power loss](sequence-numbers-reused-after-power-loss.md)
 - [A sequence reset discarded a fill that the firm had not received](sequence-reset-loses-fill.md)
-- [A `FeedClient` that subscribed at a stored step missed an earlier restore](stored-feed-position-misses-restore.md)
 - [An order was rejected if tag 7003 followed a repeating group](stp-tag-after-group.md)
-- [A restarted replica truncated blocks that its files record as final](survivor-truncates-stored-final-steps.md)
+- [A session for test messages traded](test-logon-trades.md)
 - [A change of `tick_size` changed the prices of completed orders](tick-size-status.md)
 - [An orderly end of TLS confirmed a fill that the firm had not read](tls-close-confirms-unread-fill.md)
 - [The gateway refused a store with a torn commit that was never flushed](torn-commit-taken-for-flushed.md)
 - [A torn last transaction kept the store from opening](torn-sector-blocks-gateway-store.md)
+- [A refused copy from before the first Logon blocked the latest `store`](unused-copy-blocks-latest-store.md)
 - [The first sequence reset after an upgrade lost an unreceived fill](upgrade-confirms-sent-reports.md)
 - [A replacement of an order of release 0.2.0 did not decide its expiry](upgraded-day-order-survives-close.md)
 - [A FIX day order of release 0.2.0 traded after the close](upgraded-day-order-trades-next-day.md)
 
 ## Keys and grants
 
-- [Every user could read a backup in an existing directory](backup-readable-by-all-users.md)
 - [A copied revocation hid another host's live grant](copied-revocation-hides-live-grant.md)
 - [A power loss left an empty firm key, which blocked the key commands](empty-firm-key-after-power-loss.md)
 - [Every user could read a replica directory that the operator had created](existing-directory-readable-by-all-users.md)
@@ -412,7 +417,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [After a restore, `key revoke` on another host left the key valid](key-revoke-no-effect-after-restore.md)
 - [An interrupted `lane revoke` left the user's key valid for the next grant](killed-lane-revoke-keeps-key.md)
 - [A killed `lane revoke` left the old event ring valid](killed-lane-revoke-leaves-ring-valid.md)
-- [One lane's missing or revoked key ended the whole gateway](lane-key-ends-gateway.md)
 - [`lane revoke` failed if a file of the lane was deleted](lane-revoke-fails-on-deleted-file.md)
 - [`lane revoke` reported success and left the user's key valid](lane-revoke-keeps-users-key.md)
 - [Revoking a lane moved the lead to the revoked process's host](lane-revoke-moves-lead.md)
@@ -471,7 +475,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One lane's false timestamps made `status` exit with 3](status-unavailable-for-false-timestamps.md)
 - [`status` reported an outage on slow links](status-unavailable-on-slow-links.md)
 - [A release that was unpacked onto another ran a mixture of both](upgrade-mixes-jars.md)
-- [A waiting sequencer named a disk of another restore only after its back-off](wait-cause-logged-late.md)
 
 ## Tests and measurement
 
@@ -480,7 +483,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The audit expected a response to an offer that was never sent](audit-expects-response-to-unsent-offer.md)
 - [A lane's file stayed truncated for up to 43 minutes](audit-outlasts-lane-detachment.md)
 - [`bench` called a log invalid while its replica repaired it](bench-check-races-repair.md)
-- [After a start on an old copy, the latest `store` was refused for good](old-copy-blocks-latest-store.md)
 - [A test of an old copy raced with the idle lane's first marker](old-copy-test-races-with-marker.md)
 - [An order test failed on an overloaded machine with `stale`](order-test-gets-stale.md)
 - [A session test failed on an overloaded machine with an unexpected TestRequest](session-test-gets-test-request.md)
@@ -488,5 +490,3 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The simulator ignored an archive that lacked a pruned block](simulator-ignores-unreadable-archive.md)
 - [The simulator waited for a final block that only an archive held](simulator-misses-pruned-epoch-start.md)
 - [The simulator's observer failed on an old disk with a flipped bit](simulator-reads-returned-damaged-disk.md)
-- [A session for test messages traded](test-logon-trades.md)
-- [A refused copy from before the first Logon blocked the latest `store`](unused-copy-blocks-latest-store.md)
