@@ -50,7 +50,8 @@ public final class CountersCollector implements MultiCollector {
       counters.forEach(
           (text, value) -> {
             LabelledName name = LabelledName.parse(text);
-            Labels.Builder labels = Labels.builder().label("process", member.getName());
+            Labels.Builder labels =
+                Labels.builder().label(MetricFamily.PROCESS_LABEL, member.getName());
             name.labels().entrySet().stream()
                 .filter(label -> exposesLanes || !PARTICIPANT_LABELS.contains(label.getKey()))
                 .forEach(label -> labels.label(label.getKey(), label.getValue()));

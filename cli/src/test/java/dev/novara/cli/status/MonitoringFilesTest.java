@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.novara.cli.CommandResult;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,10 @@ class MonitoringFilesTest {
 
   private static String getServedName(MetricSnapshot snapshot) {
     return snapshot.getMetadata().getPrometheusName()
-        + (snapshot instanceof CounterSnapshot ? "_total" : "");
+        + switch (snapshot) {
+          case CounterSnapshot _ -> "_total";
+          case HistogramSnapshot _ -> "_bucket";
+          default -> "";
+        };
   }
 }

@@ -9,6 +9,7 @@ import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.consensus.session.ReplicaSession;
 import dev.novara.platform.process.Counters;
+import dev.novara.platform.process.DurationHistogram;
 import dev.novara.platform.process.StageTimer;
 import dev.novara.protocol.Limits;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
@@ -22,6 +23,7 @@ final class SequencerCounters {
 
   private final long finalityBoundNanos;
   private final StageTimer quorumTimer;
+  private final DurationHistogram finalityHistogram;
   private final AtomicCounter active;
   private final AtomicCounter roundCycles;
   private final AtomicCounter epoch;
@@ -46,6 +48,7 @@ final class SequencerCounters {
   SequencerCounters(Counters counters, ConsensusSettings settings) {
     finalityBoundNanos = settings.finalityBoundNanos();
     quorumTimer = new StageTimer(counters, "quorum", finalityBoundNanos);
+    finalityHistogram = new DurationHistogram(counters, "finality", finalityBoundNanos);
     active = counters.getCounter("active");
     roundCycles = counters.getCounter(ReplicationAgent.ROUND_CYCLES_COUNTER);
     epoch = counters.getCounter("epoch");
@@ -77,8 +80,10 @@ final class SequencerCounters {
       long latencyNanos = nowNanos - blocks.getAppendNanos(index);
       maxFinalityNanos.proposeMaxRelease(latencyNanos);
       quorumTimer.recordDuration(latencyNanos);
+      int stepCount = blocks.getBlock(index).getStepCount();
+      finalityHistogram.recordDurations(latencyNanos, stepCount);
       if (latencyNanos > finalityBoundNanos) {
-        lateSteps.getAndAddRelease(blocks.getBlock(index).getStepCount());
+        lateSteps.getAndAddRelease(stepCount);
       }
     }
   }
