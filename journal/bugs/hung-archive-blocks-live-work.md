@@ -10,3 +10,21 @@
 - **Second fix:** Only a replay's first read waited for the other replayer, so two running replays could both hang. Every access now takes one shared permit, without blocking. Two replays of pruned steps therefore read in turns; that cost was not measured. A replayer that is reserved for the log was not tried: it needs a third book.
 - **Tests:** `HungArchiveTest` and `CompactionTest.aHung*`, which fail with the fix taken out.
 - **Reproduction:** On real processes with `fsfreeze`, both commands fail on 87f325c8, and a log has up to 1,041 MiB after six minutes. Now they succeed, and each log has 19 MiB. Hung reads ran only in the tests.
+
+## The first steps of a pruned log
+
+A prune cuts at a segment boundary, and under load no snapshot lies exactly there. The steps between the boundary and the next snapshot were in the log, but their replay began in the archive.
+
+| Option | Result |
+|---|---|
+| Keep the segments back to the preceding snapshot | The first of those has the same problem. |
+| Count those steps as pruned | It protects other subscribers, but the steps are still unreadable once the operator has deleted the archive. |
+| Take every snapshot at a boundary | The boundary follows from a quorum's snapshots, not from the replica's own, and snapshots of earlier releases lie anywhere. |
+| The prune replays to the boundary on a scratch book, and writes a snapshot | Chosen. It costs nothing after `snapshot` on an idle venue, and otherwise a replay of one snapshot interval at most. |
+
+The new snapshot is pinned until the prune is complete, because the thinning of old snapshots would otherwise delete it at once. It is skipped on a full disk, and after a cancel on disconnect.
+
+## A stop during a hung access
+
+`AgentThreads.close` joined without a timeout. Returning after a timeout would be wrong: the caller then frees the books and unlocks the directory, which the blocked thread could use when it resumes.
+So the process halts after 10 s, with the thread's name. The flush thread has sealed the log by then, on its own.

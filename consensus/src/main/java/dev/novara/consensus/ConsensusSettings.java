@@ -98,8 +98,8 @@ public record ConsensusSettings(
     return Math.min(getProgressTimeoutNanos(), MAX_SETTLE_NANOS);
   }
 
-  /** Returns how long a replica may delay a standby's request while it takes a fresh snapshot. */
-  public long getSnapshotWaitNanos() {
+  /** Returns how long a replica that has the blocks may leave a standby's request unanswered. */
+  public long getSourceTimeoutNanos() {
     return 4 * getSettleNanos();
   }
 

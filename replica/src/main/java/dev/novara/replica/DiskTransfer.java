@@ -22,6 +22,7 @@ final class DiskTransfer implements AutoCloseable {
   private final MessageWriter response = new MessageWriter();
   private @Nullable LogReader reader;
   private int readerRewriteCount;
+  private long stepBeforeResponse;
   private @Nullable SnapshotFile snapshot;
   private UnsafeBuffer prefix = new UnsafeBuffer(new byte[0]);
   private int prefixPosition;
@@ -44,6 +45,11 @@ final class DiskTransfer implements AutoCloseable {
     return response;
   }
 
+  /** Returns the step before the blocks of the last {@link #readBlocks}, or the highest long. */
+  long getStepBeforeResponse() {
+    return stepBeforeResponse;
+  }
+
   /** Opens a snapshot if one should replace the blocks from {@code firstBlockIndex} on. */
   boolean openSnapshot(long firstBlockIndex, boolean isPreferred) {
     closeSnapshot();
@@ -56,7 +62,7 @@ final class DiskTransfer implements AutoCloseable {
       snapshot =
           isForReplica
               ? directory.getSnapshots().openOldestFile(minBlockIndex)
-              : directory.getSnapshots().openRecentFile(minBlockIndex);
+              : directory.getSnapshots().openNewestFile();
     }
     if (snapshot != null && snapshot.getPrefix().position().blockIndex() < firstBlockIndex) {
       closeSnapshot();
@@ -93,6 +99,7 @@ final class DiskTransfer implements AutoCloseable {
     } catch (MalformedDataException exception) {
       System.getLogger(DiskTransfer.class.getName())
           .log(System.Logger.Level.WARNING, "aborted a transfer: " + exception.getMessage());
+      directory.getSnapshots().reportDamage(snapshot);
       // Without the last chunk, the requester discards the others.
       closeSnapshot();
       response.beginFetchResponse(requestId);
@@ -109,6 +116,7 @@ final class DiskTransfer implements AutoCloseable {
   /** Returns false if the first block is unreadable. */
   boolean readBlocks(long requestId, long firstBlockIndex, long lastBlockIndex, int rewriteCount) {
     response.beginFetchResponse(requestId);
+    stepBeforeResponse = Long.MAX_VALUE;
     if (reader == null || readerRewriteCount != rewriteCount) {
       CloseHelper.close(reader);
       reader = directory.getLog().newReader();
@@ -123,6 +131,7 @@ final class DiskTransfer implements AutoCloseable {
         if (block == null) {
           return true;
         }
+        stepBeforeResponse = Math.min(stepBeforeResponse, block.getFirstStep() - 1);
         response.addBlock(block);
       }
     } catch (LogDamageException exception) {
@@ -134,9 +143,7 @@ final class DiskTransfer implements AutoCloseable {
   }
 
   private void closeSnapshot() {
-    if (snapshot != null) {
-      directory.getSnapshots().releaseFile(snapshot);
-    }
+    CloseHelper.close(snapshot);
     snapshot = null;
   }
 

@@ -29,7 +29,6 @@ final class FetchServer implements FetchHandler, AutoCloseable {
     final BooleanSupplier closeTask;
 
     @Nullable Request waitingRequest;
-    boolean isSnapshotChecked;
     boolean isReadQueued;
     volatile boolean isReadComplete;
 
@@ -78,9 +77,7 @@ final class FetchServer implements FetchHandler, AutoCloseable {
       long firstBlockIndex,
       boolean isFinalOnly,
       boolean isSnapshotPreferred) {
-    Client client = getClient(connection);
-    client.isSnapshotChecked = false;
-    client.waitingRequest =
+    getClient(connection).waitingRequest =
         new BlockRequest(requestId, firstBlockIndex, isFinalOnly, isSnapshotPreferred);
   }
 
@@ -99,7 +96,7 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   }
 
   /** Sends the finished reads, and starts each waiting request that can be answered. */
-  void doWork(long finalBlockIndex, long finalStep) {
+  void doWork(long finalBlockIndex) {
     for (int index = 0; index < clients.size(); index++) {
       Client client = clients.get(index);
       if (client.isReadComplete) {
@@ -110,26 +107,17 @@ final class FetchServer implements FetchHandler, AutoCloseable {
       Request request = client.waitingRequest;
       if (request != null
           && !client.isReadQueued
-          && start(client, request, finalBlockIndex, finalStep)) {
+          && start(client, request, finalBlockIndex)) {
         client.waitingRequest = null;
       }
     }
   }
 
-  private boolean start(Client client, Request request, long finalBlockIndex, long finalStep) {
+  private boolean start(Client client, Request request, long finalBlockIndex) {
     switch (request) {
       case BlockRequest blocks -> {
         if (blocks.isFinalOnly && blocks.firstBlockIndex > finalBlockIndex) {
           return false;
-        }
-        if (blocks.isSnapshotPreferred && refresher != null) {
-          if (!client.isSnapshotChecked) {
-            client.isSnapshotChecked = true;
-            refresher.refreshIfOld(finalBlockIndex, finalStep);
-          }
-          if (refresher.isAwaited(blocks.isFinalOnly)) {
-            return false;
-          }
         }
         serveBlocks(
             client, blocks, blocks.isFinalOnly ? finalBlockIndex : tail.getLastBlockIndex());
@@ -143,11 +131,12 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   }
 
   private void serveBlocks(Client client, BlockRequest request, long lastBlockIndex) {
-    boolean hasSnapshot =
+    boolean mayNeedSnapshot =
         request.isSnapshotPreferred
             && refresher != null
-            && refresher.coversBlock(request.firstBlockIndex);
-    if (!hasSnapshot && request.firstBlockIndex >= tail.getBlocks().getFirstIndex()) {
+            && request.firstBlockIndex <= directory.getLog().getFlushedBlockIndex()
+            && refresher.mayReplaceBlock(request.firstBlockIndex);
+    if (!mayNeedSnapshot && request.firstBlockIndex >= tail.getBlocks().getFirstIndex()) {
       writer.beginFetchResponse(request.requestId);
       writer.addBlocks(tail.getBlocks(), request.firstBlockIndex, lastBlockIndex, batchBytes);
       writer.sendTo(client.connection);
@@ -158,7 +147,12 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   }
 
   private boolean readBlocks(Client client, BlockRequest request, long lastBlockIndex) {
-    if (client.transfer.openSnapshot(request.firstBlockIndex, request.isSnapshotPreferred)) {
+    // Any snapshot helps an empty book. For another one, its next block shows the steps to replay.
+    boolean isForEmptyBook = request.isSnapshotPreferred && request.firstBlockIndex == 1;
+    if (isForEmptyBook && refresher != null) {
+      refresher.refreshIfUseful(0);
+    }
+    if (client.transfer.openSnapshot(request.firstBlockIndex, isForEmptyBook)) {
       return readChunk(client, request.requestId);
     }
     return rewriteLock.tryRun(
@@ -170,11 +164,24 @@ final class FetchServer implements FetchHandler, AutoCloseable {
                   lastBlockIndex,
                   rewriteLock.getRewriteCount());
           // If the block is damaged on every replica that has it, only a snapshot can bridge it.
-          if (!isReadable && client.transfer.openSnapshot(request.firstBlockIndex, true)) {
+          boolean needsSnapshot =
+              !isReadable
+                  || (request.isSnapshotPreferred
+                      && checkSnapshotUseful(client.transfer.getStepBeforeResponse()));
+          if (needsSnapshot && client.transfer.openSnapshot(request.firstBlockIndex, true)) {
             client.transfer.readSnapshotChunk(request.requestId);
           }
           client.isReadComplete = true;
         });
+  }
+
+  /** Returns whether the newest snapshot helps, and otherwise requests a new one if that would. */
+  private boolean checkSnapshotUseful(long bookStep) {
+    if (refresher == null || refresher.isSnapshotUseful(bookStep)) {
+      return true;
+    }
+    refresher.refreshIfUseful(bookStep);
+    return false;
   }
 
   private static boolean readChunk(Client client, long requestId) {

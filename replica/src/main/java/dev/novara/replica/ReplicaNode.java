@@ -23,7 +23,6 @@ import org.agrona.concurrent.SleepingIdleStrategy;
 /** The voting part of a replica: its agents, wired to a directory and a network. */
 public final class ReplicaNode implements AutoCloseable {
   private final ConsensusSettings settings;
-  private final NanoClock clock;
   private final long idleNanos;
   private final WakeUpSignal flushSignal;
   private final WakeUpSignal readSignal;
@@ -53,7 +52,6 @@ public final class ReplicaNode implements AutoCloseable {
       Counters counters,
       EventLog eventLog) {
     this.settings = settings;
-    this.clock = clock;
     this.directory = directory;
     idleNanos = settings.getHeartbeatIntervalNanos();
     flushSignal = new WakeUpSignal(idleNanos);
@@ -95,7 +93,7 @@ public final class ReplicaNode implements AutoCloseable {
 
   /** Lets sequencers that start get a fresh snapshot. Call it before the agents run. */
   public void setSnapshotSource(SnapshotSource source) {
-    fetchServer.setRefresher(new SnapshotRefresher(settings, clock, source));
+    fetchServer.setRefresher(new SnapshotRefresher(settings.getSnapshotCostSteps(), source));
   }
 
   /** Returns whether the host record vouches for the disk. Call it on the voter's thread. */

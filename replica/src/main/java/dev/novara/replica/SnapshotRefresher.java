@@ -1,47 +1,33 @@
 package dev.novara.replica;
 
-import dev.novara.consensus.ConsensusSettings;
-import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.feed.SnapshotSource;
-import org.agrona.concurrent.NanoClock;
 
-/** Has a fresh snapshot taken for a sequencer that would otherwise replay a long log. */
-final class SnapshotRefresher {
-  /** A block of a few steps takes about as long to read and verify as this many steps to apply. */
-  private static final int STEPS_PER_BLOCK = 40;
-
-  private final ConsensusSettings settings;
-  private final NanoClock clock;
-  private final SnapshotSource source;
-  private long requestedBlockIndex;
-  private long requestNanos;
-
-  SnapshotRefresher(ConsensusSettings settings, NanoClock clock, SnapshotSource source) {
-    this.settings = settings;
-    this.clock = clock;
-    this.source = source;
+/**
+ * Decides whether a sequencer that is far behind gets a snapshot, and has a new one taken if that
+ * would help. No request waits for it: the sequencer replays the log meanwhile. Any thread may call
+ * it.
+ *
+ * @param costSteps the steps that take as long to replay as a snapshot takes to write and load
+ */
+record SnapshotRefresher(long costSteps, SnapshotSource source) {
+  /** Returns false if neither the newest snapshot nor a new one can replace the block. */
+  boolean mayReplaceBlock(long blockIndex) {
+    return source.getSnapshotPosition().blockIndex() >= blockIndex || isRefreshUseful(0);
   }
 
-  /** Requests a snapshot if the newest is old. Call it once for each fetch request. */
-  void refreshIfOld(long finalBlockIndex, long finalStep) {
-    LogPosition newest = source.getSnapshotPosition();
-    long replayCostSteps =
-        finalStep - newest.lastStep() + STEPS_PER_BLOCK * (finalBlockIndex - newest.blockIndex());
-    if (replayCostSteps > settings.getSnapshotCostSteps() && !isAwaited(true)) {
-      requestedBlockIndex = finalBlockIndex;
-      requestNanos = clock.nanoTime();
-      source.requestSnapshot();
+  /** Returns whether the newest snapshot saves time for a book at {@code bookStep}. */
+  boolean isSnapshotUseful(long bookStep) {
+    return source.getSnapshotPosition().lastStep() - bookStep > costSteps;
+  }
+
+  void refreshIfUseful(long bookStep) {
+    if (isRefreshUseful(bookStep)) {
+      source.requestImmediateSnapshot();
     }
   }
 
-  /** Returns whether to delay a response. An elected sequencer soon asks another replica. */
-  boolean isAwaited(boolean isForStandby) {
-    long timeoutNanos =
-        isForStandby ? settings.getSnapshotWaitNanos() : settings.getSettleNanos() * 2 / 5;
-    return !coversBlock(requestedBlockIndex) && clock.nanoTime() - requestNanos < timeoutNanos;
-  }
-
-  boolean coversBlock(long blockIndex) {
-    return source.getSnapshotPosition().blockIndex() >= blockIndex;
+  private boolean isRefreshUseful(long bookStep) {
+    long snapshotStep = source.getSnapshotPosition().lastStep();
+    return source.getAppliedStep() - Math.max(bookStep, snapshotStep) > costSteps;
   }
 }

@@ -67,7 +67,7 @@ final class VoterAgent implements Agent, VoterView {
     storage.submitBlocks();
     endpoint.doWork();
     storage.onVotesSent();
-    fetchServer.doWork(voter.getFinalBlockIndex(), voter.getFinalStep());
+    fetchServer.doWork(voter.getFinalBlockIndex());
     publishState();
     return workCount;
   }

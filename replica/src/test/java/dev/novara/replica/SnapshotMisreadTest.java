@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,23 +133,25 @@ final class SnapshotMisreadTest {
     }
   }
 
+  /** A verification can take longer than any timeout, and than the interval of new snapshots. */
   @ParameterizedTest
-  @CsvSource({"1, true", "2, true", "3, false"})
-  void standbyGetsTheVerifiedSnapshotWhileItIsRecent(int newerCount, boolean isReused) {
-    byte[] originalMessages = transferSnapshot();
-    try (var abandoned = new DiskTransfer(directory, content.length, false)) {
-      assertThat(abandoned.openSnapshot(1, true)).isTrue();
-    }
-    for (long index = 1; index <= newerCount; index++) {
-      storeSnapshot(
-          new LogPrefix(
-              new LogPosition(5 + index, 9 + index, 1, BlockHash.ZERO, 0), PREFIX.history()));
-    }
+  @ValueSource(booleans = {false, true})
+  void transferBeginsWithoutAVerification(boolean isForReplica) {
+    storedDisk.flipBit("0000000000000000005.snapshot", 8 * 50_000);
 
-    byte[] messages = transferSnapshot(false);
+    try (var transfer = new DiskTransfer(directory, content.length, isForReplica)) {
+      assertThat(transfer.openSnapshot(1, true)).isTrue();
+    }
+  }
 
-    assertThat(messages).isNotEmpty();
-    assertThat(Arrays.equals(messages, originalMessages)).isEqualTo(isReused);
+  @Test
+  void standbyGetsAnOlderSnapshotAfterATransferOfADamagedOne() {
+    byte[] olderMessages = transferSnapshot(false);
+    storeSnapshot(new LogPrefix(new LogPosition(6, 10, 1, BlockHash.ZERO, 0), PREFIX.history()));
+    storedDisk.flipBit("0000000000000000006.snapshot", 8 * 50_000);
+
+    assertThat(transferSnapshot(false)).isEmpty();
+    assertThat(transferSnapshot(false)).isEqualTo(olderMessages);
   }
 
   /** Returns the messages of the prefix and the content, or no bytes if the transfer is aborted. */

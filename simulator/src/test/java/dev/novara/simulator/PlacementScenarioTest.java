@@ -164,8 +164,13 @@ final class PlacementScenarioTest {
       long finalBlockIndex = scenario.cluster.finalLog.getLastBlockIndex();
 
       standby.enable();
+      // It replays the existing snapshot and log until the new snapshot exists.
       scenario.cluster.waitUntil(
-          "the standby has a log", () -> standby.isReady() && standby.getLastStep() > 0);
+          "the standby has the blocks that it missed",
+          () ->
+              standby.isReady()
+                  && standby.getProposer().getLog().getTail().getLastBlockIndex()
+                      >= finalBlockIndex);
 
       assertThat(standby.getProposer().getLog().getTail().getBlocks().getFirstIndex())
           .isGreaterThan(finalBlockIndex);

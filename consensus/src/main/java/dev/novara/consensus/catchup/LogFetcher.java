@@ -89,8 +89,8 @@ public final class LogFetcher {
   }
 
   /**
-   * Returns whether the open request has timed out, and doubles the timeout if so: a replica
-   * verifies a whole snapshot before it sends the first chunk.
+   * Returns whether the open request has timed out, and doubles the timeout if so, for a slow disk
+   * or link.
    */
   boolean checkTimeout(long nowNanos) {
     if (nowNanos - requestNanos <= timeoutNanos) {

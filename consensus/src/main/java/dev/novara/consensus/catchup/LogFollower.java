@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * log after an election. It rebuilds the log and the book if they hold revoked steps.
  */
 public final class LogFollower implements LogFetcher.Listener {
-  /** The margin keeps a standby from loading snapshots in a row while the log grows fast. */
+  /** A standby cannot take over while it loads a snapshot, so it needs a large gain to begin. */
   private static final long SNAPSHOT_LAG_FACTOR = 10;
+
+  private static final int MAX_SNAPSHOT_LAG_SHIFT = 20;
 
   private final ConsensusSettings settings;
   private final ReplicaSession[] sessions;
@@ -42,6 +44,9 @@ public final class LogFollower implements LogFetcher.Listener {
 
   /** By replica, the last block that it has answered a request for without supplying it. */
   private final long[] refusedBlockIndexes = new long[Limits.REPLICA_COUNT];
+
+  /** The rebuilds of the book, also from nothing, since the log was last current. */
+  private int snapshotCount;
 
   private int sourceIndex;
   private long nextRequestNanos;
@@ -218,7 +223,7 @@ public final class LogFollower implements LogFetcher.Listener {
     }
     if (source.getFinalBlockIndex() <= tail.getLastBlockIndex()) {
       responseDueNanos = nowNanos;
-    } else if (nowNanos - responseDueNanos > settings.getSnapshotWaitNanos()
+    } else if (nowNanos - responseDueNanos > settings.getSourceTimeoutNanos()
         && fetcher.checkTimeout(nowNanos)) {
       // The source reports its final block from memory, also while its reads block.
       return false;
@@ -250,12 +255,30 @@ public final class LogFollower implements LogFetcher.Listener {
             connection,
             tail.getLastBlockIndex() + 1,
             adopted == null && !isFetchingAhead ? FetchMode.FINAL : FetchMode.STORED,
-            tail.getLastBlockIndex() == 0
-                || lagSteps > SNAPSHOT_LAG_FACTOR * settings.getSnapshotCostSteps(),
+            checkSnapshotPreferred(lagSteps),
             nowNanos);
         return;
       }
     }
+  }
+
+  /**
+   * The first snapshot can be old, and a replica then takes a new one. Each further one needs twice
+   * the lag, so that a standby does not load them in a row while the log grows fast.
+   */
+  private boolean checkSnapshotPreferred(long lagSteps) {
+    if (tail.getLastBlockIndex() == 0) {
+      snapshotCount = 1;
+      return true;
+    }
+    if (lagSteps <= settings.getMaxStandbyLagSteps()) {
+      snapshotCount = 0;
+    }
+    long factor =
+        snapshotCount == 0
+            ? SNAPSHOT_LAG_FACTOR
+            : 1L << Math.min(snapshotCount - 1, MAX_SNAPSHOT_LAG_SHIFT);
+    return lagSteps > factor * settings.getSnapshotCostSteps();
   }
 
   private boolean canSupply(ReplicaSession session) {
@@ -320,6 +343,7 @@ public final class LogFollower implements LogFetcher.Listener {
     eventLog.log(
         "loading the snapshot at step %d from replica %d",
         snapshot.position().lastStep(), sourceIndex);
+    snapshotCount++;
     log.restartAfter(snapshot);
     return true;
   }

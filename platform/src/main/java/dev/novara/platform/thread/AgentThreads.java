@@ -1,6 +1,7 @@
 package dev.novara.platform.thread;
 
 import dev.novara.platform.log.StandardError;
+import java.time.Duration;
 import dev.novara.protocol.NovaraException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -14,6 +15,9 @@ import org.agrona.concurrent.IdleStrategy;
  */
 public final class AgentThreads implements AutoCloseable {
   private static final int FAILURE_EXIT_CODE = 1;
+
+  /** Is below the 15 s after which the systemd units send SIGKILL. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean isRunning = true;
@@ -45,13 +49,23 @@ public final class AgentThreads implements AutoCloseable {
             .start(() -> runAgent(agent, idleStrategy, schedulingSetUp)));
   }
 
-  /** Stops all threads after their current duty cycle, and waits for their {@code onClose}. */
+  /**
+   * Stops all threads after their current duty cycle, and waits for their {@code onClose}. If one
+   * is blocked, as by a hung file system, it halts the process: that thread could still use any
+   * resource that the caller would release next.
+   */
   @Override
   public void close() {
     isRunning = false;
     try {
       for (Thread thread : threads) {
-        thread.join();
+        if (!thread.join(STOP_TIMEOUT)) {
+          haltProcess(
+              thread,
+              new NovaraException(
+                  "thread %s did not stop within %d s; check the file systems of this process"
+                      .formatted(thread.getName(), STOP_TIMEOUT.toSeconds())));
+        }
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();

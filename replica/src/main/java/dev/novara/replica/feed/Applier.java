@@ -32,6 +32,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   }
 
   private final FeedSettings settings;
+  private final VenueSettings venue;
   private final NanoClock clock;
   private final ReplicaDirectory directory;
   private final FeedRecordRing ring;
@@ -55,6 +56,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
       NanoClock clock,
       Counters counters) {
     this.settings = settings;
+    this.venue = venue;
     this.clock = clock;
     this.directory = directory;
     ring = new FeedRecordRing(settings.liveRingCapacity());
@@ -65,7 +67,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
             settings,
             replicaIndex,
             directory,
-            () -> new BookFollower(venue, directory, ring),
+            this::createScratchFollower,
             clock);
     queries = new QueryQueue(clock);
     long storedStep = directory.getLog().getFlushedPosition().lastStep();
@@ -106,14 +108,19 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   }
 
   /** Returns the last applied step. Any thread may call it. */
+  @Override
   public long getAppliedStep() {
     return appliedStep.get();
   }
 
   /** Asks for a snapshot of at least the blocks that are final now. Any thread may call it. */
-  @Override
   public void requestSnapshot() {
     snapshots.requestSnapshot();
+  }
+
+  @Override
+  public void requestImmediateSnapshot() {
+    snapshots.requestImmediateSnapshot();
   }
 
   /**
@@ -143,6 +150,11 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
   /** Makes the next request replace a damaged snapshot. It blocks; any other thread may call it. */
   void verifyNewestSnapshot() {
     snapshots.verifyNewestSnapshot();
+  }
+
+  /** Returns a follower with a book of its own, which must not record. Any thread may call it. */
+  BookFollower createScratchFollower() {
+    return new BookFollower(venue, directory, ring);
   }
 
   boolean isFollowing() {

@@ -60,6 +60,7 @@ final class QueryService implements Agent, AutoCloseable {
   private final WakeUpSignal archiveSignal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
   private final WakeUpSignal signal = new WakeUpSignal(FeedSettings.WORKER_IDLE_NANOS);
   private final LogArchive.Reader archiveReader;
+  private final BoundarySnapshotWriter boundarySnapshots;
   private @Nullable LogReader reader;
 
   QueryService(
@@ -73,6 +74,7 @@ final class QueryService implements Agent, AutoCloseable {
     this.applier = applier;
     this.signer = signer;
     archiveReader = directory.getArchive().newReader();
+    boundarySnapshots = new BoundarySnapshotWriter(directory, applier::createScratchFollower);
     diskQueries = new QueryQueue(clock);
     archiveQueries = new QueryQueue(clock);
     logSource = new BlockSource(diskQueries, this::readFinalBlock, new BlockDecoder());
@@ -400,7 +402,7 @@ final class QueryService implements Agent, AutoCloseable {
     int segmentCount = 0;
     var failures = new ArrayList<String>();
     try {
-      segmentCount = step > 0 ? copySegments(step) : directory.archiveSegments(blockIndex);
+      segmentCount = step > 0 ? copySegments(step) : directory.archiveSegments(blockIndex, boundarySnapshots::writeIfMissing);
     } catch (ArchiveFailureException | DiskFullException exception) {
       failures.add(String.valueOf(exception.getMessage()));
     }

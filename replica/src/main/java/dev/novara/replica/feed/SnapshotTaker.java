@@ -44,6 +44,7 @@ final class SnapshotTaker implements AutoCloseable {
   private long nextChunkNanos;
   private boolean isAwaitingRoll;
   private volatile boolean isRequested;
+  private volatile boolean isDueNow;
   private final AtomicReference<LogPosition> newestPosition =
       new AtomicReference<>(LogPosition.START);
 
@@ -79,6 +80,11 @@ final class SnapshotTaker implements AutoCloseable {
   /** Asks for a snapshot of at least the blocks that are final now. Any thread may call it. */
   void requestSnapshot() {
     isRequested = true;
+  }
+
+  /** See {@link SnapshotSource#requestImmediateSnapshot}. Any thread may call it. */
+  void requestImmediateSnapshot() {
+    isDueNow = true;
   }
 
   /** See {@link Applier#requestSnapshotThrough}. Any thread may call it. */
@@ -121,7 +127,7 @@ final class SnapshotTaker implements AutoCloseable {
         }
         closeScratchFollower();
       }
-      if (follower.getBlockLastStep() < dueStep && !isDueAfterRoll(follower)) {
+      if (follower.getBlockLastStep() < dueStep && !isDueNow && !isDueAfterRoll(follower)) {
         return 0;
       }
       if (follower.isAtDisconnectCancel()) {
@@ -158,6 +164,7 @@ final class SnapshotTaker implements AutoCloseable {
         writerPosition.blockIndex()
             < Math.min(requiredBlockIndex, directory.getLog().getFinalBlockIndex());
     scheduleAfter(writerPosition.lastStep());
+    isDueNow = false;
     if (writerPosition.blockIndex() == getNewestPosition().blockIndex()) {
       return 0;
     }
@@ -253,6 +260,7 @@ final class SnapshotTaker implements AutoCloseable {
     }
     if (activeWriter.writeNextChunk()) {
       newestPosition.set(writerPosition);
+      isDueNow = false;
       close();
     }
     nextChunkNanos = clock.nanoTime() + settings.snapshotChunkIntervalNanos();

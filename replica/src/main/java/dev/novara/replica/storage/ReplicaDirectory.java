@@ -1,5 +1,7 @@
 package dev.novara.replica.storage;
 
+import dev.novara.protocol.block.LogPosition;
+import java.util.function.Consumer;
 import dev.novara.protocol.NovaraException;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import dev.novara.replica.storage.archive.ArchiveFailureException;
@@ -299,6 +301,26 @@ public final class ReplicaDirectory implements AutoCloseable {
    * thread may call it.
    */
   public int archiveSegments(long blockIndex) {
+    return archiveSegments(blockIndex, _ -> {});
+  }
+
+  /** {@code boundaryListener} gets the end of the last such segment, before any file moves. */
+  public int archiveSegments(long blockIndex, Consumer<LogPosition> boundaryListener) {
+    checkUndamaged();
+    long snapshotBlockIndex = snapshots.findNewestPrefix().position().blockIndex();
+    disk.syncDirectory();
+    log.getMaintenance().completeCompaction();
+    long limit = Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex());
+    long boundary = log.findSegmentBoundary(limit);
+    log.getSegments().stream()
+        .map(Segment::base)
+        .filter(base -> base.blockIndex() == boundary)
+        .findFirst()
+        .ifPresent(boundaryListener);
+    return archive.moveFiles(boundary, this::raiseFirstBlockIndex);
+  }
+
+  private void checkUndamaged() {
     if (getDamagedBlockIndex() > 0) {
       // The damaged blocks would never be fetched again.
       throw new ArchiveFailureException(
@@ -308,11 +330,6 @@ public final class ReplicaDirectory implements AutoCloseable {
               + getDamagedBlockIndex()
               + " is repaired");
     }
-    long snapshotBlockIndex = snapshots.findNewestPrefix().position().blockIndex();
-    disk.syncDirectory();
-    log.getMaintenance().completeCompaction();
-    long limit = Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex());
-    return archive.moveFiles(log.findSegmentBoundary(limit), this::raiseFirstBlockIndex);
   }
 
   /** Durably replaces the whole log by one that continues after a stored snapshot's prefix. */

@@ -127,9 +127,6 @@ class HungArchiveTest extends FeedFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the preceding snapshot is archived",
-      withExceptions = AssertionError.class)
   void stepsBeforeTheOldestSnapshotOfTheLogNeedNoArchive() {
     log.addRandomBlocks(30);
     applyLog();
@@ -157,9 +154,6 @@ class HungArchiveTest extends FeedFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "AgentThreads.close joins without a timeout",
-      withExceptions = AssertionError.class)
   void shutdownDoesNotWaitIndefinitelyForAPrune() throws InterruptedException {
     var accessStarted = new CompletableFuture<Boolean>();
     var accessReleased = new CompletableFuture<Boolean>();

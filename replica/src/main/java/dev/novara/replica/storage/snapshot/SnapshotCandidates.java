@@ -34,10 +34,10 @@ public record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterI
 
   /**
    * Opens the first intact snapshot that {@code isUsable} accepts. It reads the whole file, unless
-   * that {@code isVerified}.
+   * that {@code isTrusted}.
    */
-  @Nullable SnapshotFile openFirst(Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isVerified) {
-    return findFirstResult(isUsable, isVerified, snapshot -> snapshot);
+  @Nullable SnapshotFile openFirst(Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isTrusted) {
+    return findFirstResult(isUsable, isTrusted, snapshot -> snapshot);
   }
 
   /** Returns the prefix of the snapshot that {@link #openFirst} opens. */
@@ -69,11 +69,11 @@ public record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterI
   /** {@code action} owns its argument. */
   private <T> @Nullable T findFirstResult(
       Predicate<LogPrefix> isUsable,
-      Predicate<LogPrefix> isVerified,
+      Predicate<LogPrefix> isTrusted,
       Function<SnapshotFile, T> action) {
     for (StoredFile file : files) {
       try {
-        SnapshotFile snapshot = openIfUsable(file, isUsable, isVerified);
+        SnapshotFile snapshot = openIfUsable(file, isUsable, isTrusted);
         if (snapshot != null) {
           return action.apply(snapshot);
         }
@@ -93,12 +93,12 @@ public record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterI
   }
 
   private @Nullable SnapshotFile openIfUsable(
-      StoredFile file, Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isVerified) {
+      StoredFile file, Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isTrusted) {
     SnapshotFile snapshot = file.openSnapshot(clusterId);
     boolean isReturned = false;
     try {
       if (isUsable.test(snapshot.getPrefix())) {
-        if (!isVerified.test(snapshot.getPrefix())) {
+        if (!isTrusted.test(snapshot.getPrefix())) {
           snapshot.verifyChecksum();
         }
         isReturned = true;

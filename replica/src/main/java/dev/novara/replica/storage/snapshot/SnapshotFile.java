@@ -105,10 +105,6 @@ public final class SnapshotFile implements AutoCloseable {
     file.close();
   }
 
-  boolean isAtStart() {
-    return contentPosition == 0;
-  }
-
   /** Reads the content to its end, and then returns to its start. */
   public void verifyChecksum() {
     byte[] part = new byte[MAX_READ_BYTES];

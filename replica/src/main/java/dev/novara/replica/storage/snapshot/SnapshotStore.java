@@ -1,5 +1,7 @@
 package dev.novara.replica.storage.snapshot;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.StoredFile;
 import dev.novara.replica.storage.disk.Disk;
@@ -21,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * method.
  */
 public final class SnapshotStore {
-  private static final int MAX_UNREAD_COUNT = 4;
-  private static final int RECENT_SNAPSHOT_COUNT = 3;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   /**
@@ -39,7 +39,11 @@ public final class SnapshotStore {
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private final AtomicReference<LogPrefix> newestWrittenPrefix =
       new AtomicReference<>(LogPrefix.EMPTY);
-  private final Queue<LogPrefix> unreadPrefixes = new ConcurrentLinkedQueue<>();
+
+  /** The last blocks of the snapshots that have failed their checksum in a transfer. */
+  private final Set<Long> suspectBlockIndexes = ConcurrentHashMap.newKeySet();
+
+  private volatile long pinnedBlockIndex;
   private volatile LongSupplier firstBlockIndexSupplier = () -> 1;
   private volatile LongSupplier flushedBlockIndexSupplier = () -> Long.MAX_VALUE;
 
@@ -72,50 +76,33 @@ public final class SnapshotStore {
     return listCandidates().loadFirst(prefix -> prefix.position().lastStep() <= step, reader);
   }
 
-  /** Opens the newest intact snapshot, or returns null. Verifying it reads the whole file. */
-  public @Nullable SnapshotFile openNewestFile() {
-    return listCandidates().openFirst(_ -> true, unreadPrefixes::remove);
-  }
-
   /**
-   * As {@link #openNewestFile}, but prefers a recent one that includes {@code blockIndex} and is
-   * already verified. On a slow disk, a newer one can exist by the end of each verification.
+   * Opens the newest snapshot, or returns null. It reads no content unless {@link #reportDamage}
+   * has named the file: {@link SnapshotFile#read} withholds the end of a damaged one.
    */
-  public @Nullable SnapshotFile openRecentFile(long blockIndex) {
-    List<StoredFile> verifiedFiles =
-        listCandidates().files().stream()
-            .limit(RECENT_SNAPSHOT_COUNT)
-            .filter(file -> file.number() >= blockIndex && isUnread(file.number()))
-            .toList();
-    SnapshotFile verified =
-        new SnapshotCandidates(verifiedFiles, clusterId)
-            .openFirst(_ -> true, unreadPrefixes::remove);
-    return verified != null ? verified : openNewestFile();
-  }
-
-  private boolean isUnread(long blockIndex) {
-    return unreadPrefixes.stream().anyMatch(prefix -> prefix.position().blockIndex() == blockIndex);
+  public @Nullable SnapshotFile openNewestFile() {
+    return listCandidates().openFirst(_ -> true, this::isTrusted);
   }
 
   /** As {@link #openNewestFile}, for the oldest one that includes {@code blockIndex}. */
   public @Nullable SnapshotFile openOldestFile(long blockIndex) {
     return listCandidates()
         .reverseOrder()
-        .openFirst(prefix -> prefix.position().blockIndex() >= blockIndex, unreadPrefixes::remove);
+        .openFirst(prefix -> prefix.position().blockIndex() >= blockIndex, this::isTrusted);
   }
 
-  /**
-   * Closes an opened {@code file}. If none of its content was read, the next call that opens it
-   * does not verify it again: its requester may have timed out during the verification.
-   */
-  public void releaseFile(SnapshotFile file) {
-    if (file.isAtStart()) {
-      if (unreadPrefixes.size() >= MAX_UNREAD_COUNT) {
-        unreadPrefixes.poll();
-      }
-      unreadPrefixes.add(file.getPrefix());
-    }
-    file.close();
+  /** Makes each later opening of {@code file} verify it first, and skip it if it is damaged. */
+  public void reportDamage(SnapshotFile file) {
+    suspectBlockIndexes.add(file.getPrefix().position().blockIndex());
+  }
+
+  private boolean isTrusted(LogPrefix prefix) {
+    return !suspectBlockIndexes.contains(prefix.position().blockIndex());
+  }
+
+  /** Keeps the snapshot of {@code blockIndex} although it is redundant, until the next call. */
+  public void pinSnapshot(long blockIndex) {
+    pinnedBlockIndex = blockIndex;
   }
 
   /** Returns the prefix of the newest intact snapshot, or the empty prefix. */
@@ -170,6 +157,7 @@ public final class SnapshotStore {
       long newer = indexes.get(newerRank);
       long older = rank + 1 < indexes.size() ? indexes.get(rank + 1) : 0;
       if (indexes.get(rank) <= flushedBlockIndex
+          && indexes.get(rank) != pinnedBlockIndex
           && older >= baseBlockIndex
           && newer - older <= indexes.getFirst() - newer) {
         disk.delete(formatName(indexes.get(rank)));
