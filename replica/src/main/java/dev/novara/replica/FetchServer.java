@@ -105,9 +105,7 @@ final class FetchServer implements FetchHandler, AutoCloseable {
         client.transfer.getResponse().sendTo(client.connection);
       }
       Request request = client.waitingRequest;
-      if (request != null
-          && !client.isReadQueued
-          && start(client, request, finalBlockIndex)) {
+      if (request != null && !client.isReadQueued && start(client, request, finalBlockIndex)) {
         client.waitingRequest = null;
       }
     }

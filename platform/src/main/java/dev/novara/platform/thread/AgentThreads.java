@@ -4,6 +4,7 @@ import dev.novara.platform.log.StandardError;
 import java.time.Duration;
 import dev.novara.protocol.NovaraException;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.Agent;

@@ -63,12 +63,7 @@ public final class Applier implements Agent, SnapshotSource, AutoCloseable {
     deferredBlocks = new DeferredBlockQueue(ring);
     follower = new BookFollower(venue, directory, ring);
     snapshots =
-        new SnapshotTaker(
-            settings,
-            replicaIndex,
-            directory,
-            this::createScratchFollower,
-            clock);
+        new SnapshotTaker(settings, replicaIndex, directory, this::createScratchFollower, clock);
     queries = new QueryQueue(clock);
     long storedStep = directory.getLog().getFlushedPosition().lastStep();
     market = new MarketCounters(counters, storedStep, clock.nanoTime());

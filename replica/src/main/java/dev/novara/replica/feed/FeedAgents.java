@@ -145,6 +145,7 @@ public final class FeedAgents implements AutoCloseable {
   @Override
   public void close() {
     network.close();
+    server.close();
     replayers.forEach(Replayer::close);
     queries.close();
     applier.close();

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
@@ -29,9 +30,15 @@ import org.agrona.concurrent.status.AtomicCounter;
  * The network thread of the feed port. It only copies records and results to connections: it never
  * touches a book or a stored block, and gives each connection a bounded part of a duty cycle.
  */
-final class FeedServer implements Agent, Network.Handler {
+final class FeedServer implements Agent, Network.Handler, AutoCloseable {
   private static final long ACTIVE_WAIT_NANOS = 1_000_000;
   private static final long IDLE_WAIT_NANOS = 20_000_000;
+
+  /**
+   * A write to a socket takes about a third of this. With many subscribers, each therefore gets
+   * fewer and larger messages, and the applier keeps its share of the CPUs.
+   */
+  private static final long PASS_NANOS_PER_SUBSCRIPTION = 25_000;
 
   private final FeedSettings settings;
   private final VenueSettings venue;
@@ -48,7 +55,11 @@ final class FeedServer implements Agent, Network.Handler {
   private final List<FeedSession> sessions = new ArrayList<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final IntSupplier finalEpochCount = this::countFinalEpochs;
+  private final Map<FeedRecordRing, RecordDispatcher> dispatchers = new HashMap<>();
+  private final Function<FeedRecordRing, RecordDispatcher> dispatcherLookup =
+      ring -> dispatchers.computeIfAbsent(ring, RecordDispatcher::new);
   private volatile boolean hasSubscription;
+  private long passNanos;
 
   FeedServer(
       FeedSettings settings,
@@ -71,6 +82,7 @@ final class FeedServer implements Agent, Network.Handler {
     this.keyChecker = keyChecker;
     this.scheduler = scheduler;
     this.connectionCount = connectionCount;
+    passNanos = clock.nanoTime();
     long ringBytes = (long) settings.liveRingCapacity() * FeedRecord.BYTES;
     messageBuffer =
         new UnsafeBuffer(new byte[(int) Math.min(FeedMessages.MAX_MESSAGE_BYTES, ringBytes / 4)]);
@@ -109,6 +121,7 @@ final class FeedServer implements Agent, Network.Handler {
       queries.signalAgents();
     }
     scheduler.assignRings(subscriptions, nowNanos);
+    dispatchRecords();
     hasSubscription = !subscriptions.isEmpty();
     if (hasSubscription) {
       workCount += serveSubscriptions(nowNanos);
@@ -166,6 +179,18 @@ final class FeedServer implements Agent, Network.Handler {
       sessions.remove(session);
       connectionCount.setRelease(sessions.size());
     }
+  }
+
+  @Override
+  public void close() {
+    dispatchers.values().forEach(RecordDispatcher::close);
+  }
+
+  private void dispatchRecords() {
+    for (int index = 0; index < subscriptions.size(); index++) {
+      subscriptions.get(index).requestDispatch(dispatcherLookup);
+    }
+    dispatchers.forEach((_, dispatcher) -> dispatcher.dispatchRecords());
   }
 
   private void startRequest(FeedSession session, FeedRequest request) {
@@ -277,9 +302,14 @@ final class FeedServer implements Agent, Network.Handler {
     if (isConsistent) {
       finalStep = Math.max(finalStep, history.entries().getLast().firstStep() - 1);
     }
+    boolean isPassDue = nowNanos - passNanos >= PASS_NANOS_PER_SUBSCRIPTION * subscriptions.size();
+    passNanos = isPassDue ? nowNanos : passNanos;
     int workCount = 0;
     for (int index = 0; index < subscriptions.size(); index++) {
       Subscription subscription = subscriptions.get(index);
+      if (!isPassDue && !subscription.hasBacklog()) {
+        continue;
+      }
       if (isConsistent) {
         workCount += subscription.sendFinality(finalStep, history, hasSequencer, nowNanos);
       }

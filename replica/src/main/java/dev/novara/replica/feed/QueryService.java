@@ -402,7 +402,10 @@ final class QueryService implements Agent, AutoCloseable {
     int segmentCount = 0;
     var failures = new ArrayList<String>();
     try {
-      segmentCount = step > 0 ? copySegments(step) : directory.archiveSegments(blockIndex, boundarySnapshots::writeIfMissing);
+      segmentCount =
+          step > 0
+              ? copySegments(step)
+              : directory.archiveSegments(blockIndex, boundarySnapshots::writeIfMissing);
     } catch (ArchiveFailureException | DiskFullException exception) {
       failures.add(String.valueOf(exception.getMessage()));
     }

@@ -9,6 +9,7 @@ import static dev.novara.protocol.feed.FeedRecord.PRICE_QUANTITY_WORD;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.EventBatch;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.ResultCode;
@@ -16,6 +17,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
+import java.util.stream.IntStream;
 import org.agrona.MutableDirectBuffer;
 
 /** Filters records for one client, and reduces those of other firms to their effect on the book. */
@@ -33,6 +35,25 @@ final class RecordRedactor {
     isOwnOnly = filter != FeedFilter.ALL;
     includesPublicSteps = filter == FeedFilter.ALL || filter == FeedFilter.OWN_LANE_AND_VENUE;
     includesRejections = filter == FeedFilter.OWN_LANE_AND_REJECTIONS;
+  }
+
+  /** Returns whether {@link #listTopics} covers every record that the client may see. */
+  boolean isSelective() {
+    return isOwnOnly && !access.isOperator();
+  }
+
+  /** Returns the topics of {@link RecordDispatcher} that can hold a record for the client. */
+  int[] listTopics() {
+    IntStream firms = IntStream.range(0, Limits.MAX_FIRMS).filter(access::ownsFirm);
+    IntStream rejections =
+        IntStream.range(0, Limits.MAX_LANES)
+            .filter(lane -> includesRejections && access.isLane(lane))
+            .map(RecordDispatcher::getRejectionTopic);
+    IntStream venue =
+        includesPublicSteps
+            ? IntStream.of(RecordDispatcher.CONTROL_TOPIC, RecordDispatcher.VENUE_EVENT_TOPIC)
+            : IntStream.of(RecordDispatcher.CONTROL_TOPIC);
+    return IntStream.concat(IntStream.concat(firms, rejections), venue).toArray();
   }
 
   /** Writes the record at {@code offset} if the client may see it, and returns the byte count. */

@@ -14,6 +14,7 @@ import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedRequest;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.agrona.MutableDirectBuffer;
@@ -42,6 +43,8 @@ final class Subscription {
   private long nextRecordIndex;
   private @Nullable FeedRecordRing ring;
   private @Nullable Replay replay;
+  private RecordDispatcher.@Nullable Member dispatched;
+  private boolean hasBacklog;
   private long position;
   private long detachedNanos;
   private @Nullable FeedError error;
@@ -152,9 +155,26 @@ final class Subscription {
       return false;
     }
     ring = source;
+    dispatched = null;
     replay = owner;
     position = found;
     return true;
+  }
+
+  /**
+   * Joins or stays in the dispatch of its ring. Call it in each duty cycle, before the dispatch.
+   */
+  void requestDispatch(Function<FeedRecordRing, RecordDispatcher> dispatchers) {
+    if (dispatched != null) {
+      dispatched.markInUse();
+    } else if (ring != null && search == null && redactor.isSelective()) {
+      dispatched = dispatchers.apply(ring).addMember(redactor.listTopics());
+    }
+  }
+
+  /** Returns whether the last {@link #sendRecords} left records that it could have read. */
+  boolean hasBacklog() {
+    return hasBacklog;
   }
 
   void awaitReplay(@Nullable Replay startingReplay) {
@@ -163,6 +183,7 @@ final class Subscription {
 
   void detach(long nowNanos) {
     ring = null;
+    dispatched = null;
     replay = null;
     detachedNanos = nowNanos;
   }
@@ -209,17 +230,22 @@ final class Subscription {
     }
     long progressStep = source.getCompleteStep();
     long endPosition = source.getEndPosition();
-    long scanLimit = Math.min(endPosition, position + MAX_SCANNED_RECORDS);
     MutableDirectBuffer buffer = sender.getBuffer();
     // Only a replay can be ahead of the applier.
     long maxStep = replay == null ? Long.MAX_VALUE : checkedStep.getAsLong();
+    // A scan that skips records could pass maxStep.
+    RecordDispatcher.Member member =
+        source.getWord(endPosition - 1, STEP_WORD) <= maxStep ? dispatched : null;
+    long scanLimit = member == null ? endPosition : Math.max(position, member.getEndPosition());
     long step = nextStep;
     long recordIndex = nextRecordIndex;
-    long scanPosition = position;
+    long scanPosition = findCandidate(member, position, scanLimit);
     int length = RECORDS_OFFSET;
-    for (;
-        scanPosition < scanLimit && length + FeedRecord.BYTES <= buffer.capacity();
-        scanPosition++) {
+    for (int count = 0;
+        scanPosition < scanLimit
+            && count < MAX_SCANNED_RECORDS
+            && length + FeedRecord.BYTES <= buffer.capacity();
+        count++, scanPosition = findCandidate(member, scanPosition + 1, scanLimit)) {
       long recordStep = source.getWord(scanPosition, STEP_WORD);
       if (recordStep > maxStep) {
         break;
@@ -263,9 +289,17 @@ final class Subscription {
     }
     nextStep = Math.max(step, progressStep + 1);
     nextRecordIndex = nextStep == step ? recordIndex : 0;
-    boolean hasAdvanced = position != scanPosition;
-    position = scanPosition;
+    if (dispatched != null) {
+      dispatched.consumeRange(position, scanPosition);
+    }
     // Reaching the end is not counted, so that the server waits and its messages stay large.
-    return hasAdvanced && scanPosition < endPosition ? 1 : 0;
+    hasBacklog = position != scanPosition && scanPosition < scanLimit;
+    position = scanPosition;
+    return hasBacklog ? 1 : 0;
+  }
+
+  private static long findCandidate(
+      RecordDispatcher.@Nullable Member member, long firstPosition, long limit) {
+    return member == null ? firstPosition : member.findCandidate(firstPosition, limit);
   }
 }

@@ -1,8 +1,7 @@
 package dev.novara.replica.storage;
 
-import dev.novara.protocol.block.LogPosition;
-import java.util.function.Consumer;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.block.LogPosition;
 import dev.novara.replica.storage.RecoveryReport.Outcome;
 import dev.novara.replica.storage.archive.ArchiveFailureException;
 import dev.novara.replica.storage.archive.LogArchive;
@@ -21,6 +20,7 @@ import dev.novara.replica.storage.snapshot.SnapshotStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;

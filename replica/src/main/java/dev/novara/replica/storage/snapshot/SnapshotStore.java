@@ -1,7 +1,5 @@
 package dev.novara.replica.storage.snapshot;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.StoredFile;
 import dev.novara.replica.storage.disk.Disk;
@@ -11,8 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
