@@ -15,4 +15,4 @@ A new snapshot is now only an optimization. It is taken at the applier's own pos
 so the read thread makes that decision from the block that it has just read. A sequencer needs twice the lag for each further snapshot, so it cannot load them in a row for ever.
 
 - **Cost:** A sequencer can load two snapshots, the old and the new one, where it loaded one.
-- **Tests:** `SnapshotMisreadTest.transferBeginsWithoutAVerification` and `standbyGetsAnOlderSnapshotAfterATransferOfADamagedOne`, `SnapshotRefresherTest`, and `PlacementScenarioTest.aRestartedSequencerLoadsAFreshSnapshot`.
+- **Tests:** `SnapshotMisreadTest.transferBeginsWithoutAVerification` and `standbyGetsAnOlderSnapshotAfterATransferOfADamagedOne`, `SnapshotRefresherTest` and `FetchServerTest`.

@@ -91,6 +91,11 @@ public record ConsensusSettings(
     return Math.max(2L * getMaxUnfinalizedSteps(), venue.bookCapacity());
   }
 
+  /** Returns the lag above which a process gives up its book or log for a snapshot. */
+  public long getMaxReplaySteps() {
+    return 10 * getSnapshotCostSteps();
+  }
+
   /**
    * Returns how long a condition must last before it moves the lead to or from a host's clients.
    */

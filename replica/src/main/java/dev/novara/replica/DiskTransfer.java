@@ -32,7 +32,8 @@ final class DiskTransfer implements AutoCloseable {
    * Opens no file yet.
    *
    * @param isForReplica whether the requester stores the log. It then gets the oldest snapshot that
-   *     serves, because it never fetches the blocks that a snapshot replaces.
+   *     serves, because it never fetches the blocks that a snapshot replaces, unless it prefers a
+   *     snapshot for an empty log.
    */
   DiskTransfer(ReplicaDirectory directory, int batchBytes, boolean isForReplica) {
     this.isForReplica = isForReplica;
@@ -60,7 +61,7 @@ final class DiskTransfer implements AutoCloseable {
     if (!blockIndexes.isEmpty() && blockIndexes.getFirst() >= firstBlockIndex) {
       long minBlockIndex = Math.max(firstBlockIndex, directory.getLog().getFirstBlockIndex() - 1);
       snapshot =
-          isForReplica
+          isForReplica && !(isPreferred && firstBlockIndex == 1)
               ? directory.getSnapshots().openOldestFile(minBlockIndex)
               : directory.getSnapshots().openNewestFile();
     }

@@ -12,6 +12,7 @@ import dev.novara.replica.storage.ReplicaDirectory;
 import dev.novara.replica.storage.log.BlockLog;
 import dev.novara.replica.storage.log.LogPrefix;
 import dev.novara.replica.storage.snapshot.SnapshotWriter;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class DiskVoterStorage implements VoterStorage {
   private boolean isMarkedEmpty;
   private boolean isBusy;
   private boolean isRewritingLog;
+  private boolean canBackfill;
 
   DiskVoterStorage(
       ReplicaDirectory directory,
@@ -216,7 +218,27 @@ final class DiskVoterStorage implements VoterStorage {
 
   @Override
   public void beginSnapshotInstall(BookSnapshot snapshot) {
-    beginRewrite(new SnapshotInstall(snapshot));
+    beginRewrite(new SnapshotInstall(snapshot, directory::restartLogAfter));
+  }
+
+  /** Call it before the network thread runs. */
+  void enableBackfill() {
+    canBackfill = true;
+  }
+
+  @Override
+  public boolean canBackfill() {
+    return canBackfill;
+  }
+
+  @Override
+  public void beginSnapshotStart(BookSnapshot snapshot) {
+    beginRewrite(new SnapshotInstall(snapshot, directory::startLogAtSnapshot));
+  }
+
+  @Override
+  public long getSkippedBlockIndex() {
+    return directory.getSkippedBlockIndex();
   }
 
   private void beginRewrite(FlushAgent.Task task) {
@@ -238,27 +260,26 @@ final class DiskVoterStorage implements VoterStorage {
   private final class SnapshotInstall implements FlushAgent.Task {
     private final BookSnapshot snapshot;
     private final LogPrefix prefix;
+    private final Consumer<LogPrefix> logRestart;
     private @Nullable SnapshotWriter writer;
     private boolean isStored;
 
-    SnapshotInstall(BookSnapshot snapshot) {
+    SnapshotInstall(BookSnapshot snapshot, Consumer<LogPrefix> logRestart) {
       this.snapshot = snapshot;
+      this.logRestart = logRestart;
       prefix = new LogPrefix(snapshot.position(), snapshot.history());
     }
 
     @Override
     public boolean runPart() {
       if (writer == null) {
-        writer = directory.getSnapshots().beginSnapshot(prefix);
-        for (byte[] chunk : snapshot.chunks()) {
-          writer.write(chunk, 0, chunk.length);
-        }
+        writer = directory.getSnapshots().beginCopy(prefix, snapshot.chunks());
       }
       if (!isStored && writer.writeNextChunk()) {
         isStored = true;
         writer.close();
       }
-      return isStored && rewriteLock.tryRewrite(() -> directory.restartLogAfter(prefix));
+      return isStored && rewriteLock.tryRewrite(() -> logRestart.accept(prefix));
     }
   }
 }

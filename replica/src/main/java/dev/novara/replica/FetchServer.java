@@ -117,6 +117,11 @@ final class FetchServer implements FetchHandler, AutoCloseable {
         if (blocks.isFinalOnly && blocks.firstBlockIndex > finalBlockIndex) {
           return false;
         }
+        if (isRefused(client, blocks)) {
+          writer.beginFetchResponse(blocks.requestId);
+          writer.sendTo(client.connection);
+          return true;
+        }
         serveBlocks(
             client, blocks, blocks.isFinalOnly ? finalBlockIndex : tail.getLastBlockIndex());
       }
@@ -126,6 +131,19 @@ final class FetchServer implements FetchHandler, AutoCloseable {
       }
     }
     return true;
+  }
+
+  /**
+   * A replica asks for final blocks only when it starts at a snapshot or backfills. It then takes
+   * an offered snapshot as proof that this log is complete, or that it was pruned.
+   */
+  private boolean isRefused(Client client, BlockRequest request) {
+    if (!request.isFinalOnly || client.connection.getPeer().role() != Principal.Role.REPLICA) {
+      return false;
+    }
+    return directory.getMetadata().isEmpty()
+        || directory.getSkippedBlockIndex() > 0
+        || (request.isSnapshotPreferred && directory.getDamagedBlockIndex() > 0);
   }
 
   private void serveBlocks(Client client, BlockRequest request, long lastBlockIndex) {

@@ -14,11 +14,15 @@ import dev.novara.replica.feed.SnapshotSource;
 import dev.novara.replica.feed.VoterView;
 import dev.novara.replica.storage.ReplicaDirectory;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SleepingIdleStrategy;
+import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: its agents, wired to a directory and a network. */
 public final class ReplicaNode implements AutoCloseable {
@@ -33,6 +37,9 @@ public final class ReplicaNode implements AutoCloseable {
   private final VoterAgent voterAgent;
   private final Agent maintenanceAgent;
   private final ReplicaDirectory directory;
+  private final DiskVoterStorage storage;
+  private final Function<Supplier<Network>, BackfillAgent> backfillFactory;
+  private @Nullable BackfillAgent backfillAgent;
 
   /**
    * Listens on the replica's address, and starts no thread. The caller closes {@code network} and
@@ -60,7 +67,9 @@ public final class ReplicaNode implements AutoCloseable {
     flushAgent = new FlushAgent(settings, directory, clock, network::wakeUp, counters, eventLog);
     readAgent = new ReadAgent(readSignal, network::wakeUp);
     var rewriteLock = new LogRewriteLock();
-    var storage =
+    backfillFactory =
+        networks -> new BackfillAgent(settings, replicaIndex, directory, networks, clock, eventLog);
+    storage =
         new DiskVoterStorage(directory, settings.tailBytes(), flushAgent, flushSignal, rewriteLock);
     fetchServer =
         new FetchServer(
@@ -96,6 +105,18 @@ public final class ReplicaNode implements AutoCloseable {
     fetchServer.setRefresher(new SnapshotRefresher(settings.getSnapshotCostSteps(), source));
   }
 
+  /**
+   * Lets an empty replica start at a peer's newest snapshot. Call it before the agents run.
+   *
+   * @param networkFactory creates a network with this replica's key, which need not listen
+   * @return the agent that fetches the earlier blocks, for a caller that runs the agents itself
+   */
+  public Agent enableBackfill(Supplier<Network> networkFactory) {
+    storage.enableBackfill();
+    backfillAgent = backfillFactory.apply(networkFactory);
+    return backfillAgent;
+  }
+
   /** Returns whether the host record vouches for the disk. Call it on the voter's thread. */
   public boolean isVerified() {
     return voter.isVerified();
@@ -113,11 +134,15 @@ public final class ReplicaNode implements AutoCloseable {
     Agent cleanupAgent = directory.detachCleanupAgent();
     threads.start(cleanupAgent, new SleepingIdleStrategy(idleNanos), CpuAffinity.UNPINNED);
     threads.start(maintenanceAgent, new SleepingIdleStrategy(idleNanos), CpuAffinity.UNPINNED);
+    if (backfillAgent != null) {
+      threads.start(backfillAgent, backfillAgent.createIdleStrategy(), CpuAffinity.UNPINNED);
+    }
   }
 
   /** Closes the files of open transfers. The agents must have stopped. */
   @Override
   public void close() {
     fetchServer.close();
+    CloseHelper.close(backfillAgent);
   }
 }

@@ -99,6 +99,8 @@ public final class ReplicaProcess implements AutoCloseable {
             FeedAgents.create(
                 config, credentials, directory, node.getVoterView(), counters, networkDecorator));
     node.setSnapshotSource(feed.getApplier());
+    node.enableBackfill(
+        () -> networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.BACKFILL)));
     AgentThreads threads = resources.add(new AgentThreads());
     node.startThreads(threads);
     feed.startThreads(threads);

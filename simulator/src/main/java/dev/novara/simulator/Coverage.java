@@ -22,6 +22,7 @@ public final class Coverage {
     LOG_TRUNCATIONS,
     PEER_CATCH_UPS,
     SNAPSHOT_INSTALLS,
+    BACKFILLS,
     REPLICA_SYNCS,
     DAMAGED_LOGS,
     BOOK_REBUILDS,

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.CompositeAgent;
 import org.jspecify.annotations.Nullable;
 
 /** A production replica with its feed, on a simulated disk. */
@@ -69,7 +70,26 @@ final class ReplicaService extends Service {
   private boolean isOldDiskOfSameBackup;
   private boolean isRefused;
   private boolean isFlushFailurePending;
+  private boolean isBackfillPaused;
   private int hangCount;
+
+  private final class PausableAgent implements Agent {
+    private final Agent backfill;
+
+    PausableAgent(Agent backfill) {
+      this.backfill = backfill;
+    }
+
+    @Override
+    public int doWork() throws Exception {
+      return isBackfillPaused ? 0 : backfill.doWork();
+    }
+
+    @Override
+    public String roleName() {
+      return backfill.roleName();
+    }
+  }
 
   ReplicaService(
       Environment environment,
@@ -157,7 +177,12 @@ final class ReplicaService extends Service {
     }
     instance = new Instance(directory, node, feed, directory.getLog().newReader());
     process.addExitAction(this::closeInstance);
-    node.getAgents().forEach(agent -> startAgent(process, agent));
+    var backfill = new PausableAgent(node.enableBackfill(() -> createNetwork(process, principal)));
+    for (Agent agent : node.getAgents()) {
+      // A thread of its own would change the schedule of each seed, also without a backfill.
+      boolean isMaintenance = agent.equals(directory.getMaintenanceAgent());
+      startAgent(process, isMaintenance ? new CompositeAgent(agent, backfill) : agent);
+    }
     // No simulated client sends PRUNE or requests a certificate.
     feed.getAgents().stream()
         .filter(agent -> !agent.roleName().equals("feed-archive"))
@@ -187,7 +212,14 @@ final class ReplicaService extends Service {
   }
 
   boolean hasKnownDamage() {
-    return requireNonNull(instance).directory.getDamagedBlockIndex() > 0;
+    return requireNonNull(instance).directory.getDamagedBlockIndex() > 0 || isBackfilling();
+  }
+
+  /**
+   * Returns whether the running replica lacks the blocks before the snapshot that it started at.
+   */
+  boolean isBackfilling() {
+    return instance != null && instance.directory.getSkippedBlockIndex() > 0;
   }
 
   boolean hasDiskOfEarlierRestore() {
@@ -435,6 +467,11 @@ final class ReplicaService extends Service {
   void resumeDisk() {
     environment.trace("the disk of " + getName() + " resumes");
     hangCount--;
+  }
+
+  /** A backfill of a long log can outlast any other event. */
+  void setBackfillPaused(boolean isPaused) {
+    isBackfillPaused = isPaused;
   }
 
   void setExtraFlushNanos(long durationNanos) {

@@ -18,6 +18,8 @@ abstract class Service {
           Coverage.Event.PEER_CATCH_UPS,
           "installing",
           Coverage.Event.SNAPSHOT_INSTALLS,
+          "the log now starts",
+          Coverage.Event.BACKFILLS,
           "synced",
           Coverage.Event.REPLICA_SYNCS,
           "the log is damaged",

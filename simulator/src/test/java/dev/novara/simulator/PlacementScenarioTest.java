@@ -3,6 +3,7 @@ package dev.novara.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.protocol.lane.DecisionWord;
+import dev.novara.replica.storage.disk.FileNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -156,24 +157,23 @@ final class PlacementScenarioTest {
   }
 
   @Test
-  void aRestartedSequencerLoadsAFreshSnapshot() {
+  void aRestartedSequencerLoadsTheNewestSnapshotAtOnce() {
     try (var scenario = new Scenario(1, Scenario.ONE_HOST, 1_000_000)) {
       SequencerService standby = scenario.getStandby();
       standby.disable();
       scenario.runMillis(200);
-      long finalBlockIndex = scenario.cluster.finalLog.getLastBlockIndex();
+      long snapshotBlockIndex =
+          scenario.cluster.replicas.stream()
+              .mapToLong(replica -> FileNames.listNumbers(replica.getDisk(), ".snapshot").getLast())
+              .min()
+              .orElseThrow();
 
       standby.enable();
-      // It replays the existing snapshot and log until the new snapshot exists.
       scenario.cluster.waitUntil(
-          "the standby has the blocks that it missed",
-          () ->
-              standby.isReady()
-                  && standby.getProposer().getLog().getTail().getLastBlockIndex()
-                      >= finalBlockIndex);
+          "the standby has a log", () -> standby.isReady() && standby.getLastStep() > 0);
 
       assertThat(standby.getProposer().getLog().getTail().getBlocks().getFirstIndex())
-          .isGreaterThan(finalBlockIndex);
+          .isGreaterThan(snapshotBlockIndex);
       scenario.checkPromises();
     }
   }

@@ -37,6 +37,8 @@ enum PlantedBug {
       // The log counts as not durable while any write is pending, that of the promise included.
       replaceCall("isPromiseDurable", code -> code.pop().iconst_1())
           .andThen(replaceCall("isLogDurable", code -> code.pop().iconst_1()))),
+  SKIP_BLOCKS_WITHOUT_QUORUM("consensus.catchup.PeerCatchUp", "hasEnoughOffers", replaceResult(1)),
+  INCOMPLETE_PEER_OFFERS_SNAPSHOT("replica.FetchServer", "isRefused", replaceResult(0)),
   IGNORE_PROMISE("consensus.voter.Voter", "isFenced", replaceResult(0)),
   COUNT_EMPTY_GRANTS(
       "consensus.election.ElectionQuorum",

@@ -146,6 +146,8 @@ class PlantedBugTest {
     "GRANT_BEFORE_PROMISE_FLUSH, Failover, powerLossRightAfterAnElectionReusesNoEpoch",
     "ADMIT_OTHER_INCARNATION, Restore, diskOfAnEarlierRestoreOfTheSameBackupIsRefused",
     "RESTORE_UNFINALIZED_STEPS, Restore, restoreOmitsATailThatWasRevoked",
+    "SKIP_BLOCKS_WITHOUT_QUORUM, Backfill, replacingEveryDiskInTurnLosesNoOldBlock",
+    "INCOMPLETE_PEER_OFFERS_SNAPSHOT, Backfill, replacingEveryDiskInTurnLosesNoOldBlock",
     "WIPED_REPLICA_VOTES, Replica, wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum",
     "COUNT_EMPTY_GRANTS, Replica, wipedReplicaThatRestartsWhileCatchingUpFormsNoQuorum",
     "COUNT_ONE_ROLLBACK, Replica, twoRolledBackReplicasFormNoQuorumWithTwoLaggingOnes",

@@ -23,6 +23,9 @@ final class RelayedObservations {
   /** Is 1 for a replica that votes while the repair of its final blocks is deferred. */
   static final String DAMAGED_LOG = "damaged_log";
 
+  /** Is 1 for a replica that votes while it fetches the blocks before its first snapshot. */
+  static final String BACKFILLING = "backfilling";
+
   private RelayedObservations() {}
 
   /** Without its counters file, a local process looks stopped, but it may be running. */
@@ -66,6 +69,7 @@ final class RelayedObservations {
             case DISK_FULL -> CounterNames.DISK_FULL;
             case CONFLICTING_LOG -> CounterNames.CONFLICTING_LOG;
             case DAMAGED_LOG -> DAMAGED_LOG;
+            case BACKFILLING -> BACKFILLING;
           },
           1L);
     } else if (process.member().role() == Role.SEQUENCER

@@ -276,6 +276,10 @@ final class StatusEvaluator {
       problems.add(
           name
               + " has damaged final blocks, which it repairs once four replicas are synced and none is catching up");
+    } else if (process.getCounter(RelayedObservations.BACKFILLING) != 0) {
+      state = "backfilling";
+      problems.add(
+          name + " votes, but is still fetching the older blocks: replace no other disk yet");
     } else if (isAvailable && !status.hasSequencer()) {
       problems.add(name + " receives no heartbeat from the active sequencer");
     } else if (process.state() == ProcessState.LAGGING) {

@@ -102,7 +102,7 @@ public final class StatusReader implements AutoCloseable {
    * quorum, and the sequencers are unobserved or report one.
    */
   public static boolean isOutageUnconfirmed(ClusterStatus status) {
-    long voterCount = countReplicas(status, Set.of("synced", "lagging", "damaged"));
+    long voterCount = countReplicas(status, Set.of("synced", "lagging", "damaged", "backfilling"));
     return voterCount < Limits.QUORUM_SIZE
         && voterCount + countReplicas(status, Set.of("unreachable")) >= Limits.QUORUM_SIZE
         && status.sequencers().stream().anyMatch(StatusReader::mayHaveQuorum);

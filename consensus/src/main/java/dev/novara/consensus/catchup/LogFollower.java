@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * log after an election. It rebuilds the log and the book if they hold revoked steps.
  */
 public final class LogFollower implements LogFetcher.Listener {
-  /** A standby cannot take over while it loads a snapshot, so it needs a large gain to begin. */
-  private static final long SNAPSHOT_LAG_FACTOR = 10;
-
   private static final int MAX_SNAPSHOT_LAG_SHIFT = 20;
 
   private final ConsensusSettings settings;
@@ -274,11 +271,11 @@ public final class LogFollower implements LogFetcher.Listener {
     if (lagSteps <= settings.getMaxStandbyLagSteps()) {
       snapshotCount = 0;
     }
-    long factor =
-        snapshotCount == 0
-            ? SNAPSHOT_LAG_FACTOR
-            : 1L << Math.min(snapshotCount - 1, MAX_SNAPSHOT_LAG_SHIFT);
-    return lagSteps > factor * settings.getSnapshotCostSteps();
+    int shift = Math.min(snapshotCount - 1, MAX_SNAPSHOT_LAG_SHIFT);
+    return lagSteps
+        > (snapshotCount == 0
+            ? settings.getMaxReplaySteps()
+            : settings.getSnapshotCostSteps() << shift);
   }
 
   private boolean canSupply(ReplicaSession session) {

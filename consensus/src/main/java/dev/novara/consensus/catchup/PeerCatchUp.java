@@ -2,11 +2,9 @@ package dev.novara.consensus.catchup;
 
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
+import dev.novara.consensus.catchup.CatchUpTarget.Goal;
 import dev.novara.consensus.codec.FetchMode;
-import dev.novara.consensus.log.LogTail;
 import dev.novara.consensus.messages.MessageWriter;
-import dev.novara.consensus.voter.Voter;
-import dev.novara.consensus.voter.VoterStorage;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.net.Network;
@@ -30,11 +28,13 @@ public final class PeerCatchUp implements LogFetcher.Listener {
    */
   private static final int MAX_TRANSFER_COUNT = 3;
 
+  /** The search for a newest snapshot ends after this many progress timeouts without a quorum. */
+  private static final int SNAPSHOT_SEARCH_TIMEOUTS = 4;
+
   private final ConsensusSettings settings;
   private final int replicaIndex;
   private final Network network;
-  private final Voter voter;
-  private final VoterStorage storage;
+  private final CatchUpTarget target;
   private final EventLog eventLog;
   private final LogFetcher fetcher;
 
@@ -44,6 +44,11 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   /** By peer, the transfers of a snapshot that began since the last usable response. */
   private final int[] transferCounts = new int[Limits.REPLICA_COUNT];
 
+  /** The goal of the open request, and of the recorded offers. */
+  private Goal goal = Goal.NEXT_BLOCKS;
+
+  private long startNanos;
+  private boolean isSearchAbandoned;
   private int peerIndex;
 
   /**
@@ -64,16 +69,14 @@ public final class PeerCatchUp implements LogFetcher.Listener {
       ConsensusSettings settings,
       int replicaIndex,
       Network network,
-      Voter voter,
-      VoterStorage storage,
+      CatchUpTarget target,
       MessageWriter writer,
       EventLog eventLog,
       long nowNanos) {
     this.settings = settings;
     this.replicaIndex = replicaIndex;
     this.network = network;
-    this.voter = voter;
-    this.storage = storage;
+    this.target = target;
     this.eventLog = eventLog;
     fetcher = new LogFetcher(settings, writer, this);
     peerIndex = (replicaIndex + 1) % Limits.REPLICA_COUNT;
@@ -86,7 +89,7 @@ public final class PeerCatchUp implements LogFetcher.Listener {
 
   /** Returns whether a request waits only for its time. */
   public boolean isPacing() {
-    return voter.getCatchUpBytesPerSecond() > 0 && fetcher.getSource() == null;
+    return target.getBytesPerSecond() > 0 && fetcher.getSource() == null;
   }
 
   public void onConnected(Connection opened) {
@@ -100,15 +103,16 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   }
 
   public void doWork(long nowNanos) {
-    if (voter.getCatchUpBytesPerSecond() > 0) {
+    if (target.getBytesPerSecond() > 0) {
       catchUpNanos = nowNanos;
     }
     if (fetcher.getSource() != null) {
       if (fetcher.checkTimeout(nowNanos)) {
         selectNextPeer(nowNanos);
       }
-    } else if (voter.getCatchUpBytesPerSecond() == 0) {
+    } else if (target.getBytesPerSecond() == 0) {
       isStartLogged = false;
+      isSearchAbandoned = false;
       // The offers outlast the pause between two attempts to start an epoch.
       if (nowNanos - catchUpNanos > settings.getConnectionTimeoutNanos()) {
         clearOffers();
@@ -126,7 +130,6 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   }
 
   private void requestBlocks(long nowNanos) {
-    LogTail tail = storage.getTail();
     if (connection == null) {
       activityNanos = nowNanos;
       rateNanos = nowNanos;
@@ -140,43 +143,87 @@ public final class PeerCatchUp implements LogFetcher.Listener {
       if (nowNanos - activityNanos > settings.getProgressTimeoutNanos()) {
         selectNextPeer(nowNanos);
       }
-    } else if (tail.getBlocks().getBytesAfter(storage.getFlushedPosition().blockIndex())
-        < settings.getMaxInFlightBytes()) {
+    } else if (target.hasCapacity()) {
       if (!isStartLogged) {
         isStartLogged = true;
+        startNanos = nowNanos;
         eventLog.log(
-            "catching up from replica %d after block %d", peerIndex, tail.getLastBlockIndex());
+            "catching up from replica %d after block %d", peerIndex, target.getLastBlockIndex());
       }
       activityNanos = nowNanos;
+      updateGoal(nowNanos);
       fetcher.requestBlocks(
-          connection, tail.getLastBlockIndex() + 1, FetchMode.STORED, false, nowNanos);
+          connection,
+          target.getLastBlockIndex() + 1,
+          goal == Goal.NEXT_BLOCKS ? FetchMode.STORED : FetchMode.FINAL,
+          goal == Goal.NEWEST_SNAPSHOT,
+          nowNanos);
+    }
+  }
+
+  private void updateGoal(long nowNanos) {
+    Goal nextGoal = target.getGoal();
+    if (nextGoal == Goal.NEWEST_SNAPSHOT) {
+      long timeoutNanos = SNAPSHOT_SEARCH_TIMEOUTS * settings.getProgressTimeoutNanos();
+      // This peer's earlier offer was cleared when the connection opened.
+      int offerCount = countOffers() + (isOfferRepeated ? 1 : 0);
+      isSearchAbandoned |= nowNanos - startNanos > timeoutNanos && offerCount < Limits.QUORUM_SIZE;
+      nextGoal = isSearchAbandoned ? Goal.NEXT_BLOCKS : nextGoal;
+    }
+    if (nextGoal != goal) {
+      goal = nextGoal;
+      clearOffers();
     }
   }
 
   @Override
   public boolean onFetchedBlock(BlockHeader block, long nowNanos) {
-    return voter.appendBlock(block);
+    return goal != Goal.NEWEST_SNAPSHOT && target.appendBlock(block);
   }
 
   /**
    * A snapshot replaces this replica's whole log, so every peer is asked for the blocks first, and
-   * the oldest offer is taken.
+   * the oldest offer is taken. A search for the newest one also asks every peer.
    */
   @Override
   public boolean onSnapshotOffered(long blockIndex) {
     offeredBlockIndexes[peerIndex] = blockIndex;
-    if (!isOfferRepeated || hasBetterOffer(blockIndex)) {
+    if (!isOfferRepeated
+        || !hasEnoughOffers()
+        || isRefreshAwaited()
+        || hasBetterOffer(blockIndex)) {
       return false;
     }
     transferCounts[peerIndex]++;
     return true;
   }
 
+  /**
+   * A replica skips blocks only while a quorum of others has them, so at most two vote without
+   * them. It gives skipped blocks up only if a quorum has pruned them.
+   */
+  private boolean hasEnoughOffers() {
+    return goal == Goal.NEXT_BLOCKS || countOffers() >= Limits.QUORUM_SIZE;
+  }
+
+  /** The first requests make the peers replace their snapshots, if those are old. */
+  private boolean isRefreshAwaited() {
+    return goal == Goal.NEWEST_SNAPSHOT
+        && activityNanos - startNanos < settings.getProgressTimeoutNanos() / 2;
+  }
+
+  private int countOffers() {
+    return (int) Arrays.stream(offeredBlockIndexes).filter(index -> index > 0).count();
+  }
+
   private boolean hasBetterOffer(long blockIndex) {
     boolean isPeerFailing = transferCounts[peerIndex] >= MAX_TRANSFER_COUNT;
     for (int index = 0; index < offeredBlockIndexes.length; index++) {
-      if (offeredBlockIndexes[index] > 0
-          && (isPeerFailing || offeredBlockIndexes[index] < blockIndex)
+      long offeredIndex = offeredBlockIndexes[index];
+      boolean isPreferred =
+          goal == Goal.NEWEST_SNAPSHOT ? offeredIndex > blockIndex : offeredIndex < blockIndex;
+      if (offeredIndex > 0
+          && (isPeerFailing || isPreferred)
           && transferCounts[index] < MAX_TRANSFER_COUNT) {
         return true;
       }
@@ -186,17 +233,17 @@ public final class PeerCatchUp implements LogFetcher.Listener {
 
   @Override
   public boolean onFetchedSnapshot(BookSnapshot snapshot) {
-    if (voter.getCatchUpBytesPerSecond() == 0) {
+    if (target.getBytesPerSecond() == 0) {
       // The catch-up is paused, which is no failure of the peer.
       transferCounts[peerIndex]--;
       return false;
     }
-    return voter.installSnapshot(snapshot);
+    return target.installSnapshot(snapshot, goal);
   }
 
   @Override
   public void onFetchEnded(int byteCount, long nowNanos) {
-    int bytesPerSecond = voter.getCatchUpBytesPerSecond();
+    int bytesPerSecond = target.getBytesPerSecond();
     if (byteCount == 0) {
       selectNextPeer(nowNanos);
       return;

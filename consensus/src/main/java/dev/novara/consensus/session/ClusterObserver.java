@@ -31,7 +31,8 @@ public final class ClusterObserver implements Network.Handler {
   public enum ReplicaFault {
     DISK_FULL,
     CONFLICTING_LOG,
-    DAMAGED_LOG
+    DAMAGED_LOG,
+    BACKFILLING
   }
 
   /**
@@ -168,6 +169,8 @@ public final class ClusterObserver implements Network.Handler {
               session.isDiskFull() ? ReplicaFault.DISK_FULL : ReplicaFault.CONFLICTING_LOG);
         } else if (session.getDamagedBlockIndex() > 0) {
           faults.put(session.getReplicaIndex(), ReplicaFault.DAMAGED_LOG);
+        } else if (session.isBackfilling()) {
+          faults.put(session.getReplicaIndex(), ReplicaFault.BACKFILLING);
         }
         answerCount++;
         onClosed(connection, false);

@@ -297,7 +297,12 @@ public final class ReplicaSession {
 
   /** Returns the highest final block that the replica cannot read, or 0. */
   public long getDamagedBlockIndex() {
-    return damagedBlockIndex;
+    return Math.max(0, damagedBlockIndex);
+  }
+
+  /** Returns whether the replica has started from a snapshot, and still lacks earlier blocks. */
+  public boolean isBackfilling() {
+    return damagedBlockIndex < 0;
   }
 
   public long getBootId() {

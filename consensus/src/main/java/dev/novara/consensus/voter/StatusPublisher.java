@@ -119,6 +119,7 @@ final class StatusPublisher {
 
   private void writeStatus(long nowNanos) {
     VenueSettings venue = settings.venue();
+    long damagedIndex = storage.getDamagedBlockIndex();
     writer
         .beginReplicaStatus()
         .bootId(voter.getBootId())
@@ -139,7 +140,7 @@ final class StatusPublisher {
         .conflicting(toFlag(voter.isConflicting()))
         .storedFinalBlockIndex(voter.getStoredFinalBlockIndex())
         .electionTimeoutNanos(settings.electionTimeoutNanos())
-        .damagedBlockIndex(storage.getDamagedBlockIndex())
+        .damagedBlockIndex(damagedIndex > 0 ? damagedIndex : -storage.getSkippedBlockIndex())
         .fencingToken(sentTokens.highest())
         .syncedFencingToken(sentTokens.synced())
         .verified(toFlag(voter.isVerified()));

@@ -76,6 +76,7 @@ public final class Voter {
   private int catchUpBytesPerSecond;
   private long finalBlockIndex;
   private long finalStep;
+  private long announcedFinalStep;
   private long votedBlockIndex;
   private ReplicaState votedState = ReplicaState.NULL_VAL;
 
@@ -264,6 +265,7 @@ public final class Voter {
       return;
     }
     syncBlockIndex = append.syncBlockIndex();
+    announcedFinalStep = append.finalStep();
     catchUpBytesPerSecond = append.catchUpBytesPerSecond();
     lagMonitor.onFinalBlockAnnounced(append.finalBlockIndex());
     positionMonitor.onFinalBlockAnnounced(append.finalBlockIndex());
@@ -292,7 +294,7 @@ public final class Voter {
   }
 
   /** Starts to replace the log with a peer's snapshot, and returns false if that is not useful. */
-  public boolean installSnapshot(BookSnapshot snapshot) {
+  public boolean installSnapshot(BookSnapshot snapshot, boolean needsBackfill) {
     LogPosition position = snapshot.position();
     if (phase != Phase.JOINED
         || !isLogDurable()
@@ -304,7 +306,11 @@ public final class Voter {
       return false;
     }
     eventLog.log("installing a peer's snapshot at step %d", position.lastStep());
-    storage.beginSnapshotInstall(snapshot);
+    if (needsBackfill) {
+      storage.beginSnapshotStart(snapshot);
+    } else {
+      storage.beginSnapshotInstall(snapshot);
+    }
     phase = Phase.JOINING;
     return true;
   }
@@ -578,6 +584,11 @@ public final class Voter {
   /** Returns the last block that this or an earlier process of the replica knew to be final. */
   long getStoredFinalBlockIndex() {
     return Math.max(finalBlockIndex, storage.getFinalBlockIndex());
+  }
+
+  /** Returns the sequencer's final step, which can be beyond this log. */
+  long getAnnouncedFinalStep() {
+    return announcedFinalStep;
   }
 
   FencingTokens getFencingTokens() {

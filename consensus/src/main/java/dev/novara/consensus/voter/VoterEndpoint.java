@@ -116,9 +116,8 @@ public final class VoterEndpoint implements Network.Handler {
     long nowNanos = clock.nanoTime();
     voter = new Voter(settings, bootId, storage, hostRecord, writer, eventLog, nowNanos);
     statusPublisher = new StatusPublisher(settings, voter, storage, utcClock, writer);
-    catchUp =
-        new PeerCatchUp(
-            settings, replicaIndex, network, voter, storage, writer, eventLog, nowNanos);
+    var target = new VoterCatchUpTarget(settings, voter, storage);
+    catchUp = new PeerCatchUp(settings, replicaIndex, network, target, writer, eventLog, nowNanos);
     network.listen(settings.replicaAddresses().get(replicaIndex));
   }
 

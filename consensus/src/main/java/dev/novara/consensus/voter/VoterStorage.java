@@ -44,6 +44,21 @@ public interface VoterStorage {
   /** Replaces the log with a snapshot that is ahead of it. All blocks must be flushed. */
   void beginSnapshotInstall(BookSnapshot snapshot);
 
+  /** Returns whether the storage supports {@link #beginSnapshotStart}. */
+  default boolean canBackfill() {
+    return false;
+  }
+
+  /** As {@link #beginSnapshotInstall}. The storage later fetches the blocks before the snapshot. */
+  default void beginSnapshotStart(BookSnapshot snapshot) {
+    throw new UnsupportedOperationException("this storage cannot backfill");
+  }
+
+  /** Returns the last of the blocks that {@link #beginSnapshotStart} has yet to fetch, or 0. */
+  default long getSkippedBlockIndex() {
+    return 0;
+  }
+
   void beginEmptyMark(boolean isEmpty);
 
   /** Returns the highest final block that is known to be unreadable or missing, or 0. */

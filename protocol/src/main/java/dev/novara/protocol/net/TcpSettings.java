@@ -42,6 +42,10 @@ public record TcpSettings(
   public static final TcpSettings INGRESS =
       new TcpSettings(Set.of(Role.SEQUENCER), 64 << 10, 16 << 20, 2);
 
+  /** For a replica that fetches old blocks from one peer at a time. */
+  public static final TcpSettings BACKFILL =
+      new TcpSettings(Set.of(), Network.MAX_FRAME_BYTES, 4 << 10, 1);
+
   /** For feed clients. */
   public static final TcpSettings FEED_CLIENT = new TcpSettings(Set.of(), 128 << 10, 4 << 10, 1);
 

@@ -49,9 +49,7 @@ record BoundarySnapshotWriter(ReplicaDirectory directory, Supplier<BookFollower>
     var prefix = new LogPrefix(position, directory.getLog().getEpochHistory());
     try (SnapshotWriter writer = directory.getSnapshots().beginSnapshot(prefix)) {
       follower.getBook().writeSnapshot(writer);
-      while (!writer.writeNextChunk()) {
-        Thread.yield();
-      }
+      writer.writeAllChunks();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -390,7 +390,8 @@ final class QueryService implements Agent, AutoCloseable {
     } catch (NovaraException _) {
       // The replica needs nothing in its archive, so a failure there ends only the query.
     }
-    throw new RequestRefusedException(FeedError.PRUNED);
+    throw new RequestRefusedException(
+        directory.getSkippedBlockIndex() > 0 ? FeedError.NOT_SYNCED : FeedError.PRUNED);
   }
 
   private int copySegments(long step) {

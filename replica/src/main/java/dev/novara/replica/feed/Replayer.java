@@ -199,11 +199,15 @@ final class Replayer implements Agent, AutoCloseable {
   }
 
   /** The replica needs nothing in its archive, so a failure there ends only the replay. */
-  private static void reportMissingStep(Replay replay, NovaraException cause) {
+  private void reportMissingStep(Replay replay, NovaraException cause) {
     System.getLogger(Replayer.class.getName())
         .log(
             Level.WARNING,
             "cannot replay from step " + replay.firstStep + ": " + cause.getMessage());
+    if (directory.getSkippedBlockIndex() > 0) {
+      replay.error = FeedError.NOT_SYNCED;
+      return;
+    }
     replay.error =
         cause instanceof DiskFailureException ? FeedError.ARCHIVE_UNAVAILABLE : FeedError.PRUNED;
   }

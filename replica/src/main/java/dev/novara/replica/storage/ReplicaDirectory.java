@@ -12,6 +12,7 @@ import dev.novara.replica.storage.log.BlockLog;
 import dev.novara.replica.storage.log.LogBounds;
 import dev.novara.replica.storage.log.LogDamageException;
 import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.LogPrepender;
 import dev.novara.replica.storage.log.LogReader;
 import dev.novara.replica.storage.log.LogRecovery;
 import dev.novara.replica.storage.log.Segment;
@@ -24,10 +25,12 @@ import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** A locked and recovered replica directory. */
 public final class ReplicaDirectory implements AutoCloseable {
   private final Disk disk;
+  private final StorageSettings settings;
   private final Disk.Lock lock;
   private final RecoveryReport recoveryReport;
   private final LogPrefix recoveredSnapshot;
@@ -38,6 +41,10 @@ public final class ReplicaDirectory implements AutoCloseable {
   private volatile boolean isSnapshotLost;
   private volatile boolean isRepairPermitted;
   private volatile boolean isStartMissing;
+
+  /** The log's first segment once a backfill is complete. The flushing thread records it. */
+  private volatile @Nullable Segment backfilledSegment;
+
   private volatile long abandonedBlockIndex;
 
   // The flushing thread keeps these across a full disk.
@@ -46,6 +53,7 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   private ReplicaDirectory(
       Disk disk,
+      StorageSettings settings,
       Disk.Lock lock,
       RecoveryReport recoveryReport,
       LogPrefix recoveredSnapshot,
@@ -53,6 +61,7 @@ public final class ReplicaDirectory implements AutoCloseable {
       BlockLog log,
       SnapshotStore snapshots) {
     this.disk = disk;
+    this.settings = settings;
     this.lock = lock;
     this.recoveryReport = recoveryReport;
     this.recoveredSnapshot = recoveredSnapshot;
@@ -165,7 +174,7 @@ public final class ReplicaDirectory implements AutoCloseable {
       log.setSegmentRecorder(
           sequence -> metadata.updateBounds(old -> old.withLastSequence(sequence)));
       resources.clear();
-      return new ReplicaDirectory(disk, lock, report, snapshot, metadata, log, snapshots);
+      return new ReplicaDirectory(disk, settings, lock, report, snapshot, metadata, log, snapshots);
     } finally {
       CloseHelper.quietCloseAll(resources);
     }
@@ -239,7 +248,40 @@ public final class ReplicaDirectory implements AutoCloseable {
 
   /** Returns the highest block that is known to be unreadable or missing, or 0. */
   public long getDamagedBlockIndex() {
-    return Math.max(log.getDamagedBlockIndex(), isStartMissing ? log.getFirstBlockIndex() - 1 : 0);
+    return Math.max(log.getDamagedBlockIndex(), getMissingBlockIndex(false));
+  }
+
+  /** Returns the last of the blocks that {@link #startLogAtSnapshot} has skipped, or 0. */
+  public long getSkippedBlockIndex() {
+    return getMissingBlockIndex(true);
+  }
+
+  /** Returns the block before the log if it is missing because it was skipped, or else lost. */
+  private long getMissingBlockIndex(boolean isSkipped) {
+    Segment first = log.getSegments().getFirst();
+    boolean isBackfillable = first.hasReservedPredecessor() || first.equals(backfilledSegment);
+    return isStartMissing && isBackfillable == isSkipped ? first.base().blockIndex() : 0;
+  }
+
+  /** Returns the log's first segment if a backfill must add the blocks before it. */
+  public @Nullable Segment findBackfillHead() {
+    Segment first = log.getSegments().getFirst();
+    return isStartMissing && first.hasReservedPredecessor() && !first.equals(backfilledSegment)
+        ? first
+        : null;
+  }
+
+  /** Starts to write the blocks from after {@code start} to {@code head}. */
+  public LogPrepender beginBackfill(Segment head, LogPosition start) {
+    return new LogPrepender(disk, log, settings, head, start);
+  }
+
+  /**
+   * Adds the blocks to the log. A snapshot must be stored at their start, unless that is block 1.
+   */
+  public boolean completeBackfill(LogPrepender prepender) {
+    backfilledSegment = prepender.getFirstSegment();
+    return prepender.linkSegments();
   }
 
   /**
@@ -261,7 +303,12 @@ public final class ReplicaDirectory implements AutoCloseable {
    * each duty cycle. It may be repeated after a {@link DiskFullException}.
    */
   public boolean discardDamagedBlocks() {
-    if (isSnapshotLost || (isStartMissing && isRepairPermitted)) {
+    if (isStartMissing && log.getSegments().getFirst().equals(backfilledSegment)) {
+      // The peers have pruned any blocks before it.
+      raiseFirstBlockIndex(log.getFirstBlockIndex());
+      isStartMissing = false;
+    }
+    if (isSnapshotLost || (isRepairPermitted && getMissingBlockIndex(false) > 0)) {
       metadata.storeEmptyFlag(true);
       restartLogAfter(LogPrefix.EMPTY);
       isSnapshotLost = false;
@@ -321,6 +368,11 @@ public final class ReplicaDirectory implements AutoCloseable {
   }
 
   private void checkUndamaged() {
+    if (getSkippedBlockIndex() > 0) {
+      throw new ArchiveFailureException(
+          "cannot prune %s until it has fetched the blocks up to %d from its peers"
+              .formatted(disk.getLocation(), getSkippedBlockIndex()));
+    }
     if (getDamagedBlockIndex() > 0) {
       // The damaged blocks would never be fetched again.
       throw new ArchiveFailureException(
@@ -338,6 +390,16 @@ public final class ReplicaDirectory implements AutoCloseable {
     log.restartAfter(prefix);
     metadata.updateBounds(_ -> log.getBounds());
     isStartMissing = false;
+  }
+
+  /**
+   * As {@link #restartLogAfter}, but the bounds keep the log's start. The earlier blocks therefore
+   * count as missing, also after a restart, until a backfill has added them.
+   */
+  public void startLogAtSnapshot(LogPrefix prefix) {
+    isStartMissing = true;
+    log.restartAfter(prefix, true);
+    recordLogEnd();
   }
 
   /** Returns whether the metadata does not name the last segment yet. */

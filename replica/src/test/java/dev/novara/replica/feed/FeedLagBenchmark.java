@@ -28,7 +28,7 @@ import org.agrona.concurrent.SystemNanoClock;
  * count of firms, the duration in seconds, and the five feed ports.
  */
 final class FeedLagBenchmark {
-  private static final int THREAD_COUNT = 3;
+  private static final int THREAD_COUNT = 2;
   private static final int MAX_LAG_MILLIS = 20_000;
   private static final long IDLE_NANOS = 500_000;
 

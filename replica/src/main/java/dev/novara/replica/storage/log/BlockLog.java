@@ -217,8 +217,16 @@ public final class BlockLog {
 
   /** Durably replaces the whole log by one that continues after a stored snapshot's prefix. */
   public void restartAfter(LogPrefix prefix) {
+    restartAfter(prefix, false);
+  }
+
+  /** With {@code isPrependable}, a {@link LogPrepender} can later add the earlier blocks. */
+  public void restartAfter(LogPrefix prefix, boolean isPrependable) {
     runWithAppendSuspended(
         () -> {
+          if (isPrependable) {
+            writer.reserveSequences();
+          }
           scheduleRestart(prefix, 0, true);
           writeSealedGroup();
           lowerFinalBlockIndex(prefix.position().blockIndex());
@@ -352,6 +360,10 @@ public final class BlockLog {
               state.segments().get(state.findSegmentOfBlock(blockIndex)), blockIndex));
       return true;
     }
+  }
+
+  LogView getView() {
+    return view;
   }
 
   boolean hasDamageReport() {

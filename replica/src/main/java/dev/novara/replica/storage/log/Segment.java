@@ -11,6 +11,22 @@ import dev.novara.replica.storage.disk.FileNames;
  */
 public record Segment(
     long sequence, long previousSequence, long salt, LogPosition base, long cacheAddress) {
+  /**
+   * A log that starts at a peer's newest snapshot does so at a multiple of this sequence. {@link
+   * LogPrepender} later gives the earlier blocks the sequences below it.
+   */
+  static final long RESERVED_SEQUENCE_COUNT = 1L << 32;
+
+  /** Returns whether the segment started the log, and can still get predecessors. */
+  public boolean hasReservedPredecessor() {
+    return previousSequence == 0 && sequence % RESERVED_SEQUENCE_COUNT == 0;
+  }
+
+  /** Returns the sequence of the predecessor, or 0. A reserved one need not exist. */
+  long getLinkedSequence() {
+    return hasReservedPredecessor() ? sequence - 1 : previousSequence;
+  }
+
   Segment withoutCache() {
     return new Segment(sequence, previousSequence, salt, base, -1);
   }

@@ -61,10 +61,10 @@ public record SegmentChain(
       Segment segment = entry.getValue();
       segments.add(segment);
       superseded.remove(segment.sequence());
-      long previousSequence = segment.previousSequence();
+      long previousSequence = segment.getLinkedSequence();
       // Archival removes the oldest segments first, so none precedes an archived one.
       if (previousSequence == 0
-          || (validSegments.floorKey(previousSequence) == null
+          || ((segment.hasReservedPredecessor() || validSegments.floorKey(previousSequence) == null)
               && !sequences.contains(previousSequence))) {
         break;
       }
@@ -94,7 +94,8 @@ public record SegmentChain(
   SegmentChain dropBrokenPrefix() {
     int firstIndex = segments.size() - 1;
     while (firstIndex > 0
-        && segments.get(firstIndex).previousSequence() == segments.get(firstIndex - 1).sequence()) {
+        && segments.get(firstIndex).getLinkedSequence()
+            == segments.get(firstIndex - 1).sequence()) {
       firstIndex--;
     }
     var superseded = new TreeSet<>(supersededSequences);

@@ -27,6 +27,8 @@ public final class SegmentMaintenance implements Agent {
   /** An open, empty and durably linked file for a new segment. */
   public record Spare(long sequence, Disk.File file) {}
 
+  private record CleanupTask(long sequence, Consumer<String> fileAction) {}
+
   private static final long INTERVAL_NANOS = 10_000_000;
   private static final long DISK_FULL_INTERVAL_NANOS = 1_000_000_000;
   private static final long ARCHIVE_FAILURE_INTERVAL_NANOS = 60_000_000_000L;
@@ -39,7 +41,7 @@ public final class SegmentMaintenance implements Agent {
   private final SegmentCompactor compactor;
   private final AtomicLong lastSequence;
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
-  private final Queue<Runnable> cleanupTasks = new ConcurrentLinkedQueue<>();
+  private final Queue<CleanupTask> cleanupTasks = new ConcurrentLinkedQueue<>();
 
   /** Is held during access to the archive, which can block indefinitely. */
   private final ReentrantLock cleanupLock = new ReentrantLock();
@@ -118,7 +120,23 @@ public final class SegmentMaintenance implements Agent {
   }
 
   public Spare createSpare() {
-    long sequence = lastSequence.incrementAndGet();
+    return createSpare(lastSequence.incrementAndGet());
+  }
+
+  /** Returns a file above a range of unused sequences; see {@link Segment}. */
+  Spare createSpareAfterReserve() {
+    takeSpare(Long.MAX_VALUE);
+    long count = Segment.RESERVED_SEQUENCE_COUNT;
+    return createSpare(lastSequence.updateAndGet(last -> (last / count + 2) * count));
+  }
+
+  /** Returns whether a segment file with a sequence in the range is still to be removed. */
+  boolean hasCleanupTask(long firstSequence, long lastSequence) {
+    return cleanupTasks.stream()
+        .anyMatch(task -> task.sequence >= firstSequence && task.sequence <= lastSequence);
+  }
+
+  private Spare createSpare(long sequence) {
     Disk.File file = null;
     try {
       file = disk.open(FileNames.formatSegmentName(sequence), Disk.Mode.CREATE);
@@ -236,12 +254,7 @@ public final class SegmentMaintenance implements Agent {
 
   // Tasks become durable in order. One that fails is repeated, so its file may be gone already.
   private void scheduleFileTask(long sequence, Consumer<String> task) {
-    String name = FileNames.formatSegmentName(sequence);
-    cleanupTasks.add(
-        () -> {
-          task.accept(name);
-          disk.syncDirectory();
-        });
+    cleanupTasks.add(new CleanupTask(sequence, task));
   }
 
   private boolean tryCleanupTask() {
@@ -249,10 +262,11 @@ public final class SegmentMaintenance implements Agent {
       return false;
     }
     try {
-      Runnable task = cleanupTasks.peek();
+      CleanupTask task = cleanupTasks.peek();
       if (task != null) {
         awaitCompactionPart();
-        task.run();
+        task.fileAction.accept(FileNames.formatSegmentName(task.sequence));
+        disk.syncDirectory();
         cleanupTasks.remove();
       }
       return task != null;

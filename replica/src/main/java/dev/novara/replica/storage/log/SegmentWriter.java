@@ -35,6 +35,7 @@ final class SegmentWriter {
   private long position;
   private long recordedFinalBlockIndex;
   private boolean isRollDue;
+  private boolean isReserveDue;
 
   SegmentWriter(
       LogView view,
@@ -61,6 +62,11 @@ final class SegmentWriter {
    */
   void scheduleRestart(long previousSequence, boolean isArchiving) {
     restart = new Restart(previousSequence, isArchiving);
+  }
+
+  /** Makes the next segment leave sequences for its predecessors; see {@link Segment}. */
+  void reserveSequences() {
+    isReserveDue = true;
   }
 
   /** Makes the next group start a segment, if the active one has a block after its base. */
@@ -147,7 +153,11 @@ final class SegmentWriter {
       return;
     }
     long activeSequence = segment == null ? 0 : segment.sequence();
-    SegmentMaintenance.Spare spare = maintenance.takeSpare(activeSequence);
+    SegmentMaintenance.Spare spare =
+        isReserveDue
+            ? maintenance.createSpareAfterReserve()
+            : maintenance.takeSpare(activeSequence);
+    isReserveDue = false;
     // Without a spare, growing the segment is cheaper than a directory sync.
     if (spare == null && (isForced || position >= 2L * segmentBytes)) {
       spare = maintenance.createSpare();

@@ -66,6 +66,13 @@ public final class SnapshotStore {
         prefix);
   }
 
+  /** As {@link #beginSnapshot}, with the content that a peer has sent. */
+  public SnapshotWriter beginCopy(LogPrefix prefix, List<byte[]> chunks) {
+    SnapshotWriter writer = beginSnapshot(prefix);
+    chunks.forEach(chunk -> writer.write(chunk, 0, chunk.length));
+    return writer;
+  }
+
   /**
    * Passes the newest intact snapshot whose last step is at most {@code step} to {@code reader},
    * and returns its prefix or null if there is none.

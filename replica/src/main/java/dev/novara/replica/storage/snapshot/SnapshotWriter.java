@@ -95,6 +95,14 @@ public final class SnapshotWriter extends OutputStream {
     return true;
   }
 
+  /** Ends the content, and blocks until the snapshot is durable. */
+  public void writeAllChunks() {
+    boolean isDurable;
+    do {
+      isDurable = writeNextChunk();
+    } while (!isDurable);
+  }
+
   /** Discards the snapshot unless it is durable. */
   @Override
   public void close() {

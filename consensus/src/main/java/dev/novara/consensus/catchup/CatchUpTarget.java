@@ -1,0 +1,32 @@
+package dev.novara.consensus.catchup;
+
+import dev.novara.protocol.block.BlockHeader;
+
+/** A run of blocks that {@link PeerCatchUp} extends. */
+public interface CatchUpTarget {
+  /** What a replica asks of its peers. */
+  enum Goal {
+    /** The blocks after the log, or else the oldest snapshot that a peer's log continues. */
+    NEXT_BLOCKS,
+    /** The newest snapshot, for an empty log. Only a peer with a complete log offers one. */
+    NEWEST_SNAPSHOT,
+    /** The blocks that such a snapshot has skipped, as far as the peers have not pruned them. */
+    SKIPPED_BLOCKS
+  }
+
+  Goal getGoal();
+
+  /** Returns the rate at which to fetch, or 0 while nothing should be fetched. */
+  int getBytesPerSecond();
+
+  long getLastBlockIndex();
+
+  /** Returns whether another response can be stored now. */
+  boolean hasCapacity();
+
+  /** Returns true if the target has the block afterwards. */
+  boolean appendBlock(BlockHeader block);
+
+  /** Returns false if the snapshot, which a request for {@code goal} has brought, is unusable. */
+  boolean installSnapshot(BookSnapshot snapshot, Goal goal);
+}

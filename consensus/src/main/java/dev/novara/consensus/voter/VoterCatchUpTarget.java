@@ -1,0 +1,43 @@
+package dev.novara.consensus.voter;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.catchup.CatchUpTarget;
+import dev.novara.protocol.block.BlockHeader;
+
+/** The end of a voter's log, as the target of its catch-up. */
+record VoterCatchUpTarget(ConsensusSettings settings, Voter voter, VoterStorage storage)
+    implements CatchUpTarget {
+  @Override
+  public Goal getGoal() {
+    boolean isLogTooLong =
+        getLastBlockIndex() == 0 && voter.getAnnouncedFinalStep() > settings.getMaxReplaySteps();
+    return isLogTooLong && storage.canBackfill() ? Goal.NEWEST_SNAPSHOT : Goal.NEXT_BLOCKS;
+  }
+
+  @Override
+  public int getBytesPerSecond() {
+    return voter.getCatchUpBytesPerSecond();
+  }
+
+  @Override
+  public long getLastBlockIndex() {
+    return storage.getTail().getLastBlockIndex();
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return storage.getTail().getBlocks().getBytesAfter(storage.getFlushedPosition().blockIndex())
+        < settings.getMaxInFlightBytes();
+  }
+
+  @Override
+  public boolean appendBlock(BlockHeader block) {
+    return voter.appendBlock(block);
+  }
+
+  @Override
+  public boolean installSnapshot(BookSnapshot snapshot, Goal goal) {
+    return voter.installSnapshot(snapshot, goal == Goal.NEWEST_SNAPSHOT);
+  }
+}

@@ -1,0 +1,239 @@
+package dev.novara.replica;
+
+import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.EventLog;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.catchup.CatchUpTarget;
+import dev.novara.consensus.catchup.PeerCatchUp;
+import dev.novara.consensus.codec.FetchResponseDecoder;
+import dev.novara.consensus.codec.SnapshotChunkDecoder;
+import dev.novara.consensus.messages.MessageReader;
+import dev.novara.consensus.messages.MessageWriter;
+import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.UnsupportedVersionException;
+import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.LogPosition;
+import dev.novara.protocol.net.Network;
+import dev.novara.protocol.net.Network.Connection;
+import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.archive.ArchiveReader;
+import dev.novara.replica.storage.disk.DiskFullException;
+import dev.novara.replica.storage.log.LogPrefix;
+import dev.novara.replica.storage.log.LogPrepender;
+import dev.novara.replica.storage.log.Segment;
+import dev.novara.replica.storage.snapshot.SnapshotWriter;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.IdleStrategy;
+import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the blocks that a replica has skipped by starting at a peer's newest snapshot. It has a
+ * network of its own and writes on its own thread, so it delays no vote.
+ */
+final class BackfillAgent implements Agent, AutoCloseable {
+  private static final int BYTES_PER_SECOND = 48 << 20;
+  private static final long ACTIVE_SLEEP_NANOS = 1_000_000;
+  private static final long IDLE_SLEEP_NANOS = 100_000_000;
+
+  /** Each attempt can fill the disk again, which stops the votes for a moment. */
+  private static final int DISK_FULL_DELAY_TIMEOUTS = 20;
+
+  private final ConsensusSettings settings;
+  private final int replicaIndex;
+  private final ReplicaDirectory directory;
+  private final Supplier<Network> networkFactory;
+  private final NanoClock clock;
+  private final EventLog eventLog;
+  private @Nullable Attempt attempt;
+  private long retryNanos;
+
+  BackfillAgent(
+      ConsensusSettings settings,
+      int replicaIndex,
+      ReplicaDirectory directory,
+      Supplier<Network> networkFactory,
+      NanoClock clock,
+      EventLog eventLog) {
+    this.settings = settings;
+    this.replicaIndex = replicaIndex;
+    this.directory = directory;
+    this.networkFactory = networkFactory;
+    this.clock = clock;
+    this.eventLog = eventLog;
+    retryNanos = clock.nanoTime();
+  }
+
+  /** Returns a strategy that sleeps only briefly while a backfill waits for a peer. */
+  IdleStrategy createIdleStrategy() {
+    return new IdleStrategy() {
+      @Override
+      public void idle(int workCount) {
+        if (workCount == 0) {
+          idle();
+        }
+      }
+
+      @Override
+      public void idle() {
+        LockSupport.parkNanos(attempt == null ? IDLE_SLEEP_NANOS : ACTIVE_SLEEP_NANOS);
+      }
+
+      @Override
+      public void reset() {
+        // It has no state.
+      }
+    };
+  }
+
+  @Override
+  public int doWork() {
+    // The catch-up at the end of the log comes first.
+    Segment head = directory.getMetadata().isEmpty() ? null : directory.findBackfillHead();
+    try {
+      if (attempt != null && !attempt.head.equals(head)) {
+        close();
+      }
+      if (attempt == null && head != null && clock.nanoTime() - retryNanos >= 0) {
+        eventLog.log("fetching the skipped blocks up to %d", head.base().blockIndex());
+        attempt = new Attempt(head);
+      }
+      return attempt == null ? 0 : attempt.doWork();
+    } catch (DiskFullException exception) {
+      eventLog.log("postponed the skipped blocks: %s", exception.getMessage());
+      retryNanos = clock.nanoTime() + DISK_FULL_DELAY_TIMEOUTS * settings.getProgressTimeoutNanos();
+      close();
+      return 0;
+    }
+  }
+
+  @Override
+  public String roleName() {
+    return "log-backfill";
+  }
+
+  /** Deletes the files of an incomplete backfill. */
+  @Override
+  public void close() {
+    Attempt closed = attempt;
+    attempt = null;
+    if (closed != null) {
+      closed.network.close();
+      closed.prepender.close();
+    }
+  }
+
+  private final class Attempt implements CatchUpTarget, Network.Handler {
+    private final Segment head;
+    private final Network network = networkFactory.get();
+    private final MessageReader reader = new MessageReader();
+    private final PeerCatchUp catchUp;
+    private LogPrepender prepender;
+
+    Attempt(Segment head) {
+      this.head = head;
+      prepender = directory.beginBackfill(head, LogPosition.START);
+      catchUp =
+          new PeerCatchUp(
+              settings,
+              replicaIndex,
+              network,
+              this,
+              new MessageWriter(),
+              EventLog.DISABLED,
+              clock.nanoTime());
+    }
+
+    int doWork() {
+      int workCount = network.poll(this, 0);
+      catchUp.doWork(clock.nanoTime());
+      if (!prepender.canLink()) {
+        return workCount;
+      }
+      if (directory.completeBackfill(prepender)) {
+        eventLog.log("the log now starts at block %d", directory.getLog().getFirstBlockIndex());
+      }
+      close();
+      return 1;
+    }
+
+    @Override
+    public Goal getGoal() {
+      return Goal.SKIPPED_BLOCKS;
+    }
+
+    @Override
+    public int getBytesPerSecond() {
+      return prepender.isComplete() ? 0 : BYTES_PER_SECOND;
+    }
+
+    @Override
+    public long getLastBlockIndex() {
+      return prepender.getLastBlockIndex();
+    }
+
+    @Override
+    public boolean hasCapacity() {
+      return true;
+    }
+
+    @Override
+    public boolean appendBlock(BlockHeader block) {
+      return prepender.appendBlock(block);
+    }
+
+    /** The peers have pruned the next block, so the log can start no earlier than the snapshot. */
+    @Override
+    public boolean installSnapshot(BookSnapshot snapshot, Goal goal) {
+      LogPosition start = snapshot.position();
+      long headIndex = head.base().blockIndex();
+      if (start.blockIndex() >= headIndex) {
+        start = head.base();
+      } else {
+        var prefix = new LogPrefix(start, snapshot.history());
+        if (!ArchiveReader.isPrefixOf(prefix, directory.getLog().getEpochHistory(), headIndex)) {
+          return false;
+        }
+        try (SnapshotWriter writer =
+            directory.getSnapshots().beginCopy(prefix, snapshot.chunks())) {
+          writer.writeAllChunks();
+        }
+      }
+      LogPrepender previous = prepender;
+      prepender = directory.beginBackfill(head, start);
+      previous.close();
+      return true;
+    }
+
+    @Override
+    public void onConnected(Connection connection) {
+      catchUp.onConnected(connection);
+    }
+
+    @Override
+    public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+      long nowNanos = clock.nanoTime();
+      try {
+        switch (reader.wrap(buffer, offset, length)) {
+          case FetchResponseDecoder.TEMPLATE_ID ->
+              catchUp.getFetcher().onFetchResponse(connection, reader, nowNanos);
+          case SnapshotChunkDecoder.TEMPLATE_ID ->
+              catchUp.getFetcher().onSnapshotChunk(connection, reader, nowNanos);
+          default -> throw reader.createUnexpectedMessageException();
+        }
+      } catch (MalformedDataException | UnsupportedVersionException exception) {
+        eventLog.log(
+            "closing the connection to %s: %s", connection.getPeer(), exception.getMessage());
+        catchUp.onClosed(connection, nowNanos);
+      }
+    }
+
+    @Override
+    public void onClosed(Connection connection, boolean isRefused) {
+      catchUp.onClosed(connection, clock.nanoTime());
+    }
+  }
+}

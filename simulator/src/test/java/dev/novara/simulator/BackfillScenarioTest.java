@@ -1,0 +1,180 @@
+package dev.novara.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.protocol.feed.ReplicaState;
+import dev.novara.replica.storage.DirectoryInspection;
+import dev.novara.simulator.Violation.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A wiped replica starts at a peer's newest snapshot, and fetches the earlier blocks later. */
+class BackfillScenarioTest {
+  private static final int SNAPSHOT_INTERVAL_STEPS = 1000;
+  private static final long TIMEOUT_NANOS = 2000 * Profile.MILLISECOND;
+
+  @Test
+  void wipedReplicaVotesBeforeItHasTheOldBlocks() {
+    try (Scenario scenario = createLongLog(1)) {
+      ReplicaService wiped = scenario.getReplica(0);
+
+      wipeUntilSynced(scenario, wiped);
+
+      assertThat(wiped.isBackfilling()).isTrue();
+      assertThat(wiped.getLog().getFirstBlockIndex())
+          .isGreaterThan(scenario.cluster.finalLog.getLastBlockIndex() * 3 / 4);
+      scenario.getReplicas(1, 2).forEach(Service::disable);
+      scenario.waitForFinalResults();
+      scenario.getReplicas(1, 2).forEach(Service::enable);
+      checkWholeLogs(scenario);
+      assertThat(scenario.getCount(Coverage.Event.DAMAGED_LOGS)).isZero();
+    }
+  }
+
+  /** The operator waits only for the state SYNCED, and no backfill can end meanwhile. */
+  @Test
+  void replacingEveryDiskInTurnLosesNoOldBlock() {
+    try (Scenario scenario = createLongLog(1)) {
+      for (ReplicaService replica : scenario.cluster.replicas) {
+        replica.setBackfillPaused(true);
+        wipeUntilSynced(scenario, replica);
+        if (scenario.cluster.replicas.stream().filter(ReplicaService::isBackfilling).count() > 2) {
+          throw new Violation(Kind.FINAL_CHANGED, "three replicas vote without the old blocks");
+        }
+      }
+      scenario.cluster.replicas.forEach(replica -> replica.setBackfillPaused(false));
+
+      checkWholeLogs(scenario);
+      assertThat(scenario.getCount(Coverage.Event.BACKFILLS)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void backfillWaitsWhileOnlyAnotherIncompleteReplicaAnswers() {
+    try (Scenario scenario = createLongLog(1)) {
+      List<ReplicaService> wiped = scenario.getReplicas(0, 1);
+      wiped.forEach(replica -> replica.setBackfillPaused(true));
+      wiped.forEach(replica -> wipeUntilSynced(scenario, replica));
+      scenario.getReplicas(2, 3, 4).forEach(Service::disable);
+
+      wiped.forEach(replica -> replica.setBackfillPaused(false));
+      scenario.runMillis(300);
+
+      assertThat(wiped).allMatch(ReplicaService::isBackfilling);
+      scenario.getReplicas(2, 3, 4).forEach(Service::enable);
+      checkWholeLogs(scenario);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backfillStartsWhereThePeersHavePruned(boolean isPrunedBeyondTheSnapshot) {
+    try (Scenario scenario = createLongLog(1)) {
+      ReplicaService wiped = scenario.getReplica(0);
+      wiped.setBackfillPaused(true);
+      wipeUntilSynced(scenario, wiped);
+      long headIndex = wiped.getLog().getFirstBlockIndex();
+      scenario.runMillis(300);
+      long pruneIndex = isPrunedBeyondTheSnapshot ? Integer.MAX_VALUE : headIndex / 4;
+      for (ReplicaService peer : scenario.getReplicas(1, 2, 3, 4)) {
+        scenario.cluster.waitUntil("the log is pruned", () -> peer.tryPruneLog(pruneIndex));
+      }
+
+      wiped.setBackfillPaused(false);
+      scenario.checkPromises();
+
+      assertThat(wiped.getLog().getFirstBlockIndex())
+          .isBetween(
+              isPrunedBeyondTheSnapshot ? headIndex : 2,
+              isPrunedBeyondTheSnapshot ? headIndex : headIndex - 1);
+      assertThat(DirectoryInspection.inspect(wiped.getDisk()).defects()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void backfillSurvivesAKillAPowerLossOrAFullDisk(int seed) {
+    try (Scenario scenario = createLongLog(seed)) {
+      Cluster cluster = scenario.cluster;
+      ReplicaService replica = scenario.getReplica(0);
+      for (int trial = 0; trial < 6; trial++) {
+        replica.wipeDisk();
+        assertThat(cluster.environment.scheduler().runUntil(replica::isBackfilling, TIMEOUT_NANOS))
+            .isTrue();
+        if (trial < 3) {
+          cluster.runFor(cluster.environment.drawNanos(30 * Profile.MILLISECOND));
+        } else {
+          // The faults then hit the renames that add the segments to the log.
+          assertThat(
+                  cluster
+                      .environment
+                      .scheduler()
+                      .runUntil(() -> hasLinkFile(replica), TIMEOUT_NANOS))
+              .isTrue();
+          cluster.runFor(cluster.environment.drawNanos(Profile.MILLISECOND));
+        }
+        switch (trial % 3) {
+          case 0 -> replica.kill();
+          case 1 -> cluster.cutPower(replica.getHost());
+          default -> replica.fillDisk(0);
+        }
+        scenario.runMillis(2);
+        cluster.restorePower(replica.getHost());
+        replica.repairDisk();
+        assertThat(
+                cluster
+                    .environment
+                    .scheduler()
+                    .runUntil(
+                        () -> replica.hasState(ReplicaState.SYNCED) && !replica.hasKnownDamage(),
+                        TIMEOUT_NANOS))
+            .isTrue();
+        assertThat(replica.getLog().getFirstBlockIndex()).isOne();
+      }
+      checkWholeLogs(scenario);
+    }
+  }
+
+  /** The sequence of that file is one below a multiple of 2^32. */
+  private static boolean hasLinkFile(ReplicaService replica) {
+    return replica.getDisk().listFiles().stream()
+        .filter(name -> name.contains(".segment"))
+        .anyMatch(name -> (int) Long.parseLong(name.substring(0, name.indexOf('.'))) == -1);
+  }
+
+  private static Scenario createLongLog(long seed) {
+    var scenario = new Scenario(seed, Scenario.ONE_HOST, SNAPSHOT_INTERVAL_STEPS);
+    while (scenario.cluster.finalLog.getLastStep() < 5 * SNAPSHOT_INTERVAL_STEPS) {
+      scenario.runMillis(10);
+    }
+    return scenario;
+  }
+
+  private static void wipeUntilSynced(Scenario scenario, ReplicaService replica) {
+    replica.wipeDisk();
+    assertThat(
+            scenario
+                .cluster
+                .environment
+                .scheduler()
+                .runUntil(() -> replica.hasState(ReplicaState.SYNCED), TIMEOUT_NANOS))
+        .isTrue();
+  }
+
+  /** The inspection verifies the hash chain from block 1 on. */
+  private static void checkWholeLogs(Scenario scenario) {
+    scenario.checkPromises();
+    for (ReplicaService replica : scenario.cluster.replicas) {
+      DirectoryInspection inspection = DirectoryInspection.inspect(replica.getDisk());
+      if (inspection.log().firstBlockIndex() != 1 || !inspection.defects().isEmpty()) {
+        throw new Violation(
+            Kind.FINAL_CHANGED,
+            "%s starts at block %d, with the defects %s"
+                .formatted(
+                    replica.getName(), inspection.log().firstBlockIndex(), inspection.defects()));
+      }
+    }
+  }
+}
