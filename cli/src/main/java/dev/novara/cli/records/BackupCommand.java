@@ -1,5 +1,8 @@
 package dev.novara.cli.records;
 
+import dev.novara.replica.storage.disk.ForwardingDisk;
+import dev.novara.replica.storage.disk.FileNames;
+import dev.novara.replica.storage.disk.Disk;
 import dev.novara.cli.FeedAccess;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ConfigOption;
@@ -46,11 +49,32 @@ public final class BackupCommand implements Runnable {
   public void run() {
     FileSystemDisk replica = directory.openDisk();
     ReplicaBackup.Finality finality = queryFinality(replica);
+    long sizeBytes = measureBytes(replica);
+    // The backup reads each byte to copy it, and then to verify the copy.
+    var progress = ProgressReporter.start("copying and verifying " + (sizeBytes >> 20) + " MiB", 2 * sizeBytes);
     ReplicaBackup.Contents contents =
         ReplicaBackup.createBackup(
-            replica, FileSystemDisk.openBackupTarget(outputDirectory), finality);
+            countReads(replica, progress),
+            countReads(FileSystemDisk.openBackupTarget(outputDirectory), progress),
+            finality);
     System.out.println(
         "Copied the log up to step " + contents.finalStep() + " to " + outputDirectory + ".");
+  }
+
+  /** A file that the running replica has deleted meanwhile has the length 0. */
+  private static long measureBytes(Disk disk) {
+    return FileNames.listStateFiles(disk).stream()
+        .mapToLong(name -> Path.of(disk.getLocation(), name).toFile().length())
+        .sum();
+  }
+
+  private static Disk countReads(Disk disk, ProgressReporter progress) {
+    return new ForwardingDisk(disk) {
+      @Override
+      protected void afterRead(int byteCount) {
+        progress.addProgress(byteCount);
+      }
+    };
   }
 
   private ReplicaBackup.Finality queryFinality(FileSystemDisk replica) {

@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
     description = {
       "Prints the steps in a replica's directory and archive as CSV, with their times and results.",
       "It changes nothing. The last steps may not be final.",
-      "Damaged blocks are skipped and named on standard error, and later steps have no results.",
+      "Damaged blocks are skipped and named on standard error, and later steps may have no results.",
       "Exit code: 0; 1 if a block was skipped or the log has lost its end; 2 if the files lack a part of the range."
     })
 public final class ExportCommand implements Callable<Integer> {
@@ -18,6 +18,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Mixin private ReplicaDirectoryParameter directory = new ReplicaDirectoryParameter();
   @Mixin private StepRange range = new StepRange();
+  @Mixin private StoredRangePrinter printer = new StoredRangePrinter();
 
   @Override
   public Integer call() {
@@ -27,9 +28,7 @@ public final class ExportCommand implements Callable<Integer> {
     long lastStep = range.getLastStep(log.findLastStep(), "last stored step");
     // A prune can move the segments while a slow reader takes the output.
     String lossDefect = range.hasLastStep() ? null : log.findLossDefect();
-    var printer = new ExportPrinter(firstStep, lastStep);
-    printer.printStoredRecords(log, this::reportDefect);
-    printer.checkOutput();
+    printer.printRange(log, firstStep, lastStep, ExportPrinter::new, this::reportDefect);
     if (lossDefect != null) {
       reportDefect(lossDefect);
     }

@@ -1,5 +1,7 @@
 package dev.novara.cli.records;
 
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import dev.novara.cli.FeedAccess;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
@@ -16,6 +18,9 @@ import java.util.function.Consumer;
  * Prints the records of a range of steps as CSV, from a feed or from files. No cell needs quotes.
  */
 abstract class RecordPrinter implements FeedListener {
+  static final String CLOSED_OUTPUT_MESSAGE =
+      "cannot write to standard output, so the rows are incomplete";
+
   private static final long WAIT_NANOS = 100_000_000;
   private static final int FLUSH_CHARS = 1 << 16;
 
@@ -23,6 +28,9 @@ abstract class RecordPrinter implements FeedListener {
   final StepTimeFormat timeFormat = new StepTimeFormat();
   final long firstStep;
   final long lastStep;
+
+  /** Takes rows, and returns false if the output is closed. */
+  private Predicate<CharSequence> rowSink = text -> !System.out.append(text).checkError();
 
   RecordPrinter(String header, long firstStep, long lastStep) {
     this.firstStep = firstStep;
@@ -39,13 +47,16 @@ abstract class RecordPrinter implements FeedListener {
   }
 
   /** The subscription may also deliver records after {@link #lastStep}. */
-  final void printSubscription(FeedAccess access, FeedFilter filter, boolean isRetrying) {
+  final void printSubscription(
+      FeedAccess access, FeedFilter filter, boolean isRetrying, LongConsumer stepCounter) {
     int maxFailureCount = 2 * access.config().replicas().size();
     try (FeedClient client = access.openClient(this)) {
       client.subscribe(firstStep, filter, FeedClient.ANY_INCARNATION);
       boolean hasWarned = false;
       while (flushRows() && client.getCompleteStep() < lastStep) {
+        long previousStep = client.getCompleteStep();
         client.poll(WAIT_NANOS);
+        stepCounter.accept(client.getCompleteStep() - previousStep);
         boolean isUnavailable = client.getFailureCount() >= maxFailureCount;
         if (isUnavailable && !hasWarned) {
           String message =
@@ -61,8 +72,22 @@ abstract class RecordPrinter implements FeedListener {
     }
   }
 
-  final void printStoredRecords(StoredLog log, Consumer<String> defectListener) {
-    try (var feed = new StoredFeed(log)) {
+  /** Call it before the first row. */
+  final void redirectRows(Predicate<CharSequence> sink, boolean hasHeader) {
+    rowSink = sink;
+    if (!hasHeader) {
+      rows.setLength(0);
+    }
+  }
+
+  /** Returns false if only events have rows. */
+  boolean printsSteps() {
+    return true;
+  }
+
+  final void printStoredRecords(
+      StoredLog log, ProgressReporter progress, Consumer<String> defectListener) {
+    try (var feed = new StoredFeed(log, printsSteps(), progress::addProgress)) {
       feed.readRecords(firstStep, lastStep, this::printRecord, defectListener);
     } finally {
       flushRows();
@@ -72,7 +97,7 @@ abstract class RecordPrinter implements FeedListener {
   /** Fails if any row could not be written, as on a full disk. */
   final void checkOutput() {
     if (!flushRows()) {
-      throw new NovaraException("cannot write to standard output, so the rows are incomplete");
+      throw new NovaraException(CLOSED_OUTPUT_MESSAGE);
     }
   }
 
@@ -86,8 +111,8 @@ abstract class RecordPrinter implements FeedListener {
 
   /** Returns false if the output is closed. */
   private boolean flushRows() {
-    System.out.append(rows);
+    boolean isOpen = rowSink.test(rows);
     rows.setLength(0);
-    return !System.out.checkError();
+    return isOpen;
   }
 }

@@ -64,7 +64,7 @@ public final class TailCommand implements Callable<Integer> {
             : Math.max(1, Math.min(lastStep, finalStep) - DEFAULT_STEP_COUNT + 1);
     new FeedPrinter(firstStep, lastStep)
         .printSubscription(
-            access, isOwnLaneOnly ? FeedFilter.OWN_LANE : FeedFilter.ALL, isFollowing);
+            access, isOwnLaneOnly ? FeedFilter.OWN_LANE : FeedFilter.ALL, isFollowing, _ -> {});
     return 0;
   }
 }

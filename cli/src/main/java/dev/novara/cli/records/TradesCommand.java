@@ -32,6 +32,7 @@ public final class TradesCommand implements Callable<Integer> {
 
   @Mixin private FeedAccess.Options options = new FeedAccess.Options();
   @Mixin private StepRange range = new StepRange();
+  @Mixin private StoredRangePrinter filePrinter = new StoredRangePrinter();
 
   @Option(names = "--firm", paramLabel = "N", description = "Prints only this firm's trades.")
   private @Nullable Integer firm;
@@ -71,7 +72,7 @@ public final class TradesCommand implements Callable<Integer> {
     }
     var printer =
         new TradePrinter(range.getFirstStep(), range.getLastStep(finalStep, "final step"));
-    printer.printSubscription(access, firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE, false);
+    printer.printSubscription(access, firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE, false, ProgressReporter.startForSteps(printer.firstStep, printer.lastStep)::addProgress);
     printer.checkOutput();
   }
 
@@ -93,19 +94,25 @@ public final class TradesCommand implements Callable<Integer> {
           "files of version 1 do not show whether steps %d to %d became final or were revoked: choose the last step with --to"
               .formatted(log.findFinalStep() + 1, log.findLastStep()));
     }
-    var printer = new TradePrinter(firstStep, lastStep);
-    printer.printStoredRecords(
+    filePrinter.printRange(
         log,
+        firstStep,
+        lastStep,
+        TradePrinter::new,
         defect -> {
           throw new NovaraException(defect + "; read another replica");
         });
-    printer.checkOutput();
     range.printEndOfFiles(lastStep, lastName);
   }
 
   private final class TradePrinter extends RecordPrinter {
     TradePrinter(long firstStep, long lastStep) {
       super(HEADER, firstStep, lastStep);
+    }
+
+    @Override
+    boolean printsSteps() {
+      return false;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.novara.cli.records;
 
+import org.assertj.core.api.Assertions;
+import java.util.stream.LongStream;
+import java.util.ArrayList;
 import static dev.novara.cli.CommandResult.runNovara;
 import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -81,6 +84,43 @@ public class InspectAndExportTest {
                 .skip(1))
         .containsExactly(
             "15,,100,2,sell,3,4,1,3,15-2-0", "20,,110,1,buy,1,5,0,9007199254740993,20-1-0");
+  }
+
+  @Test
+  void partsBetweenSnapshotsGiveTheRowsOfOnePass() {
+    String expected = runNovara("export", directory).assertSuccess();
+    var firstSteps = new ArrayList<Long>();
+    var output = new ByteArrayOutputStream();
+    PrintStream originalOutput = System.out;
+    System.setOut(new PrintStream(output));
+    try {
+      new StoredRangePrinter(1)
+          .printRange(
+              ReplicaDirectoryParameter.openLogWithArchive(directory),
+              1,
+              20,
+              (firstStep, lastStep) -> {
+                firstSteps.add(firstStep);
+                return new ExportPrinter(firstStep, lastStep);
+              },
+              Assertions::fail);
+    } finally {
+      System.setOut(originalOutput);
+    }
+
+    assertThat(firstSteps).containsExactly(1L, 11L);
+    assertThat(output.toString(UTF_8)).isEqualTo(expected);
+  }
+
+  @Test
+  void timesHaveSixDecimalsInEachSecond() {
+    var format = new StepTimeFormat();
+
+    assertThat(LongStream.of(1_999_999, 1_000_020, 2_000_000).mapToObj(format::formatTime))
+        .containsExactly(
+            "1970-01-01T00:00:01.999999Z",
+            "1970-01-01T00:00:01.000020Z",
+            "1970-01-01T00:00:02.000000Z");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.novara.replica.feed;
 
+import java.util.function.LongConsumer;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.book.OrderBook;
@@ -27,6 +28,8 @@ public final class StoredFeed implements AutoCloseable {
   private static final int RING_CAPACITY = 64;
 
   private final StoredLog log;
+  private final boolean includesSteps;
+  private final LongConsumer stepCounter;
   private final OrderBook book;
   private final FeedRecordRing ring = new FeedRecordRing(RING_CAPACITY);
   private final RecordWriter writer = new RecordWriter(ring);
@@ -34,7 +37,19 @@ public final class StoredFeed implements AutoCloseable {
   private final ChainCursor cursor = new ChainCursor();
 
   public StoredFeed(StoredLog log) {
+    this(log, true, _ -> {});
+  }
+
+  /**
+   * Loads no snapshot yet.
+   *
+   * @param includesSteps false passes only the events to a listener
+   * @param stepCounter gets the count of each block's steps that are in the range
+   */
+  public StoredFeed(StoredLog log, boolean includesSteps, LongConsumer stepCounter) {
     this.log = log;
+    this.includesSteps = includesSteps;
+    this.stepCounter = stepCounter;
     book = new OrderBook(readVenueSettings(log));
   }
 
@@ -75,7 +90,8 @@ public final class StoredFeed implements AutoCloseable {
     book.close();
   }
 
-  private static VenueSettings readVenueSettings(StoredLog log) {
+  /** Returns the settings in the metadata, the log or a snapshot. */
+  public static VenueSettings readVenueSettings(StoredLog log) {
     VenueSettings settings = log.findVenueSettings();
     if (settings != null) {
       return settings;
@@ -140,6 +156,8 @@ public final class StoredFeed implements AutoCloseable {
       } else {
         book.applyAll(steps, new ResultRecorder(book, this));
       }
+      long endStep = Math.min(lastStep, block.getLastStep());
+      stepCounter.accept(Math.max(0, endStep + 1 - Math.max(firstStep, block.getFirstStep())));
       return isListening && block.getLastStep() < lastStep;
     }
 
@@ -152,7 +170,9 @@ public final class StoredFeed implements AutoCloseable {
     @Override
     public void addStep(int index, int resultCode, long resultDetail, int removedLevel) {
       writer.addStep(index, resultCode, resultDetail, removedLevel);
-      passLastRecord(step);
+      if (includesSteps) {
+        passLastRecord(step);
+      }
     }
 
     @Override

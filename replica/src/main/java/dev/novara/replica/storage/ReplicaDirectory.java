@@ -165,6 +165,7 @@ public final class ReplicaDirectory implements AutoCloseable {
           log.getEpochHistory()
               .findLastCommonBlock(
                   log.getFlushedBlockIndex(), snapshot.history(), snapshotBlockIndex));
+      snapshots.setStepEstimator(index -> log.findSegmentBase(index).lastStep());
       snapshots.setBlockIndexSuppliers(log::getFirstBlockIndex, log::getFlushedBlockIndex);
       LogBounds actual = log.getBounds();
       // Metadata before version 3 has no start, and must not take a damaged one for a pruned one.
@@ -358,13 +359,9 @@ public final class ReplicaDirectory implements AutoCloseable {
     disk.syncDirectory();
     log.getMaintenance().completeCompaction();
     long limit = Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex());
-    long boundary = log.findSegmentBoundary(limit);
-    log.getSegments().stream()
-        .map(Segment::base)
-        .filter(base -> base.blockIndex() == boundary)
-        .findFirst()
-        .ifPresent(boundaryListener);
-    return archive.moveFiles(boundary, this::raiseFirstBlockIndex);
+    LogPosition boundary = log.findSegmentBase(limit);
+    boundaryListener.accept(boundary);
+    return archive.moveFiles(boundary.blockIndex(), this::raiseFirstBlockIndex);
   }
 
   private void checkUndamaged() {

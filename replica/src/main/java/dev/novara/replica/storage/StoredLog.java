@@ -1,5 +1,7 @@
 package dev.novara.replica.storage;
 
+import dev.novara.replica.storage.disk.DiskFailureException;
+import java.util.TreeSet;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
@@ -314,6 +316,28 @@ public final class StoredLog {
                 older.position().lastStep() <= step
                     && ArchiveReader.isPrefixOf(older, history, getBase().blockIndex()),
             reader);
+  }
+
+  /**
+   * Returns the last steps of the snapshots of this history, in ascending order. It reads only
+   * their headers, and omits those that it cannot read.
+   */
+  public List<Long> listSnapshotSteps() {
+    EpochHistory history = readBaseHistory();
+    long baseIndex = getBase().blockIndex();
+    var steps = new TreeSet<Long>();
+    for (StoredFile file : listAllSnapshots().files()) {
+      try {
+        LogPrefix prefix = file.readSnapshotPrefix();
+        if (prefix != null
+            && (file.digest() == null || ArchiveReader.isPrefixOf(prefix, history, baseIndex))) {
+          steps.add(prefix.position().lastStep());
+        }
+      } catch (DiskFailureException _) {
+        // A running replica deletes snapshots. A load reports the failure of one that it needs.
+      }
+    }
+    return List.copyOf(steps);
   }
 
   /** Returns the first step whose result a snapshot and the stored blocks give, if there is one. */

@@ -27,6 +27,9 @@ public abstract class ForwardingDisk implements Disk {
     file.flush();
   }
 
+  /** Runs after each read of a file. */
+  protected void afterRead(int byteCount) {}
+
   @Override
   public String getLocation() {
     return delegate.getLocation();
@@ -88,7 +91,9 @@ public abstract class ForwardingDisk implements Disk {
 
       @Override
       public void read(ByteBuffer buffer, long position) {
+        int byteCount = buffer.remaining();
         file.read(buffer, position);
+        afterRead(byteCount);
       }
 
       @Override

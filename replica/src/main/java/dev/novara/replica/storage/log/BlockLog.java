@@ -184,8 +184,13 @@ public final class BlockLog {
 
   /** Returns the last block of the closed segments that end at or before {@code blockIndex}. */
   public long findSegmentBoundary(long blockIndex) {
+    return findSegmentBase(blockIndex).blockIndex();
+  }
+
+  /** As {@link #findSegmentBoundary}, with the step of that block. */
+  public LogPosition findSegmentBase(long blockIndex) {
     LogState state = view.getState();
-    return state.segments().get(countArchivable(state, blockIndex)).base().blockIndex();
+    return state.segments().get(countArchivable(state, blockIndex)).base();
   }
 
   /**

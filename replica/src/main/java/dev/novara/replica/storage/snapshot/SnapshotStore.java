@@ -1,5 +1,6 @@
 package dev.novara.replica.storage.snapshot;
 
+import java.util.function.LongUnaryOperator;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.StoredFile;
 import dev.novara.replica.storage.disk.Disk;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotStore {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
+  /** A replay of this many steps takes seconds. Readers of the files also split their work there. */
+  private static final long MAX_GAP_STEPS = 1L << 27;
+
+  /** A step takes 3 to 4 bytes, so the kept snapshots of a large book add a tenth to the log. */
+  private static final long GAP_STEPS_PER_SNAPSHOT_BYTE = 4;
+
   /**
    * Reads the content of a snapshot. The checksum is known only afterwards, so a call replaces the
    * effect of any earlier one, and the effect counts only if the load returns a prefix.
@@ -42,6 +49,7 @@ public final class SnapshotStore {
   private final Set<Long> suspectBlockIndexes = ConcurrentHashMap.newKeySet();
 
   private volatile long pinnedBlockIndex;
+  private volatile LongUnaryOperator stepEstimator = _ -> 0;
   private volatile LongSupplier firstBlockIndexSupplier = () -> 1;
   private volatile LongSupplier flushedBlockIndexSupplier = () -> Long.MAX_VALUE;
 
@@ -149,11 +157,12 @@ public final class SnapshotStore {
 
   /**
    * Keeps the newest two, the oldest that an archived log continues, and between them so few that
-   * the gaps grow with age. The count is logarithmic in the log's length. Those before the log
+   * the gaps grow with age, up to a limit that depends on the size of the newest. Those before the log
    * belong to archived segments, and stay until a prune archives them too. Those after the log
    * stay, because the log may be about to restart after one of them.
    */
-  void deleteRedundantSnapshots() {
+  void deleteRedundantSnapshots(long newestBytes) {
+    long maxGapSteps = Math.max(MAX_GAP_STEPS, GAP_STEPS_PER_SNAPSHOT_BYTE * newestBytes);
     // Read before the base, which a concurrent restart of the log raises to its snapshot.
     long flushedBlockIndex = flushedBlockIndexSupplier.getAsLong();
     long baseBlockIndex = firstBlockIndexSupplier.getAsLong() - 1;
@@ -164,7 +173,8 @@ public final class SnapshotStore {
       if (indexes.get(rank) <= flushedBlockIndex
           && indexes.get(rank) != pinnedBlockIndex
           && older >= baseBlockIndex
-          && newer - older <= indexes.getFirst() - newer) {
+          && newer - older <= indexes.getFirst() - newer
+          && stepEstimator.applyAsLong(newer) - stepEstimator.applyAsLong(older) <= maxGapSteps) {
         disk.delete(formatName(indexes.get(rank)));
       } else {
         newerRank = rank;
@@ -175,6 +185,11 @@ public final class SnapshotStore {
   public void setBlockIndexSuppliers(LongSupplier firstSupplier, LongSupplier flushedSupplier) {
     firstBlockIndexSupplier = firstSupplier;
     flushedBlockIndexSupplier = flushedSupplier;
+  }
+
+  /** {@code estimator} gives the approximate step of a block, without a read. */
+  public void setStepEstimator(LongUnaryOperator estimator) {
+    stepEstimator = estimator;
   }
 
   public long getClusterId() {

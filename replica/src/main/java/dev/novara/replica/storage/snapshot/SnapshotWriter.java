@@ -91,7 +91,7 @@ public final class SnapshotWriter extends OutputStream {
       store.recordWrittenPrefix(prefix);
     }
     disk.syncDirectory();
-    store.deleteRedundantSnapshots();
+    store.deleteRedundantSnapshots(sizeBytes);
     return true;
   }
 

@@ -69,6 +69,21 @@ class SnapshotStoreTest {
   }
 
   @Test
+  void leavesNoGapThatTakesMinutesToReplay() throws Exception {
+    chain.appendGroups(directory, 60);
+    store.setStepEstimator(blockIndex -> blockIndex * 30_000_000);
+    for (int index = 1; index <= chain.getBlockCount(); index++) {
+      BlockChain.writeSnapshot(store, chain.getPrefix(index));
+    }
+
+    List<Long> indexes = store.listSnapshots();
+    assertThat(indexes).hasSizeLessThan(chain.getBlockCount() / 2);
+    for (int rank = 1; rank < indexes.size(); rank++) {
+      assertThat(indexes.get(rank - 1) - indexes.get(rank)).isLessThanOrEqualTo(4);
+    }
+  }
+
+  @Test
   void keepsAPeersSnapshotThatPrecedesTheSnapshotsOfATruncatedLog() throws Exception {
     chain.appendGroups(directory, 100);
     for (int index : List.of(10, 30, 60)) {
