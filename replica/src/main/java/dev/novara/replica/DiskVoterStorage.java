@@ -36,7 +36,7 @@ final class DiskVoterStorage implements VoterStorage {
   private boolean isMarkedEmpty;
   private boolean isBusy;
   private boolean isRewritingLog;
-  private boolean canBackfill;
+  private long maxCopiedSteps = Long.MAX_VALUE;
 
   DiskVoterStorage(
       ReplicaDirectory directory,
@@ -222,13 +222,13 @@ final class DiskVoterStorage implements VoterStorage {
   }
 
   /** Call it before the network thread runs. */
-  void enableBackfill() {
-    canBackfill = true;
+  void setMaxCopiedSteps(long stepCount) {
+    maxCopiedSteps = stepCount;
   }
 
   @Override
-  public boolean canBackfill() {
-    return canBackfill;
+  public long getMaxCopiedSteps() {
+    return maxCopiedSteps;
   }
 
   @Override

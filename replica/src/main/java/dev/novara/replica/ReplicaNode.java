@@ -108,11 +108,12 @@ public final class ReplicaNode implements AutoCloseable {
   /**
    * Lets an empty replica start at a peer's newest snapshot. Call it before the agents run.
    *
+   * @param maxCopiedSteps the longest log that the replica copies whole before it votes
    * @param networkFactory creates a network with this replica's key, which need not listen
    * @return the agent that fetches the earlier blocks, for a caller that runs the agents itself
    */
-  public Agent enableBackfill(Supplier<Network> networkFactory) {
-    storage.enableBackfill();
+  public Agent enableBackfill(long maxCopiedSteps, Supplier<Network> networkFactory) {
+    storage.setMaxCopiedSteps(maxCopiedSteps);
     backfillAgent = backfillFactory.apply(networkFactory);
     return backfillAgent;
   }

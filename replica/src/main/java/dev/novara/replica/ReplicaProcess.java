@@ -100,6 +100,7 @@ public final class ReplicaProcess implements AutoCloseable {
                 config, credentials, directory, node.getVoterView(), counters, networkDecorator));
     node.setSnapshotSource(feed.getApplier());
     node.enableBackfill(
+        ConsensusSettings.from(config).getMaxReplaySteps(),
         () -> networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.BACKFILL)));
     AgentThreads threads = resources.add(new AgentThreads());
     node.startThreads(threads);

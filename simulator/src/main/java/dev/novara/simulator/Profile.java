@@ -142,6 +142,11 @@ record Profile(
         networkLaneCount);
   }
 
+  /** Returns whether a wiped replica starts at a snapshot, however short the log is. */
+  boolean skipsShortLogs() {
+    return tailBytes == 8 << 10;
+  }
+
   ConsensusSettings createConsensusSettings(List<InetSocketAddress> replicaAddresses) {
     return new ConsensusSettings(
         venue,

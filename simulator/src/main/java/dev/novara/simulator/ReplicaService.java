@@ -177,7 +177,10 @@ final class ReplicaService extends Service {
     }
     instance = new Instance(directory, node, feed, directory.getLog().newReader());
     process.addExitAction(this::closeInstance);
-    var backfill = new PausableAgent(node.enableBackfill(() -> createNetwork(process, principal)));
+    long maxCopiedSteps = environment.profile().skipsShortLogs() ? 0 : settings.getMaxReplaySteps();
+    var backfill =
+        new PausableAgent(
+            node.enableBackfill(maxCopiedSteps, () -> createNetwork(process, principal)));
     for (Agent agent : node.getAgents()) {
       // A thread of its own would change the schedule of each seed, also without a backfill.
       boolean isMaintenance = agent.equals(directory.getMaintenanceAgent());

@@ -1,8 +1,5 @@
 package dev.novara.cli.records;
 
-import dev.novara.replica.storage.disk.ForwardingDisk;
-import dev.novara.replica.storage.disk.FileNames;
-import dev.novara.replica.storage.disk.Disk;
 import dev.novara.cli.FeedAccess;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.command.ConfigOption;
@@ -12,7 +9,10 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.ReplicaStatus;
 import dev.novara.protocol.net.Principal;
 import dev.novara.replica.storage.archive.ReplicaBackup;
+import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.FileNames;
 import dev.novara.replica.storage.disk.FileSystemDisk;
+import dev.novara.replica.storage.disk.ForwardingDisk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -51,7 +51,9 @@ public final class BackupCommand implements Runnable {
     ReplicaBackup.Finality finality = queryFinality(replica);
     long sizeBytes = measureBytes(replica);
     // The backup reads each byte to copy it, and then to verify the copy.
-    var progress = ProgressReporter.start("copying and verifying " + (sizeBytes >> 20) + " MiB", 2 * sizeBytes);
+    var progress =
+        ProgressReporter.start(
+            "copying and verifying " + (sizeBytes >> 20) + " MiB", 2 * sizeBytes);
     ReplicaBackup.Contents contents =
         ReplicaBackup.createBackup(
             countReads(replica, progress),

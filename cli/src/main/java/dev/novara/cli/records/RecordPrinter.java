@@ -1,7 +1,5 @@
 package dev.novara.cli.records;
 
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import dev.novara.cli.FeedAccess;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedListener;
@@ -13,6 +11,8 @@ import dev.novara.protocol.feed.FeedStep;
 import dev.novara.replica.feed.StoredFeed;
 import dev.novara.replica.storage.StoredLog;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Prints the records of a range of steps as CSV, from a feed or from files. No cell needs quotes.

@@ -4,7 +4,6 @@ import dev.novara.protocol.StepBatch;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 
 /** Formats step times in ISO 8601, in UTC and with six decimals, so that they sort as text. */

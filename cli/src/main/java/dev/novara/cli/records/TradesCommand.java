@@ -72,7 +72,11 @@ public final class TradesCommand implements Callable<Integer> {
     }
     var printer =
         new TradePrinter(range.getFirstStep(), range.getLastStep(finalStep, "final step"));
-    printer.printSubscription(access, firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE, false, ProgressReporter.startForSteps(printer.firstStep, printer.lastStep)::addProgress);
+    printer.printSubscription(
+        access,
+        firm == null ? FeedFilter.ALL : FeedFilter.OWN_LANE,
+        false,
+        ProgressReporter.startForSteps(printer.firstStep, printer.lastStep)::addProgress);
     printer.checkOutput();
   }
 

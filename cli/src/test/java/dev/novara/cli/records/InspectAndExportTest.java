@@ -1,8 +1,5 @@
 package dev.novara.cli.records;
 
-import org.assertj.core.api.Assertions;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
 import static dev.novara.cli.CommandResult.runNovara;
 import static dev.novara.replica.storage.disk.Disk.PAGE_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -20,8 +17,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

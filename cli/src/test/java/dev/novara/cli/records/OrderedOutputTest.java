@@ -64,7 +64,7 @@ final class OrderedOutputTest {
         task -> {
           Thread thread = Thread.ofPlatform().start(task);
           while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
-            Thread.yield();
+            Thread.onSpinWait();
           }
         });
   }

@@ -11,8 +11,8 @@ record VoterCatchUpTarget(ConsensusSettings settings, Voter voter, VoterStorage 
   @Override
   public Goal getGoal() {
     boolean isLogTooLong =
-        getLastBlockIndex() == 0 && voter.getAnnouncedFinalStep() > settings.getMaxReplaySteps();
-    return isLogTooLong && storage.canBackfill() ? Goal.NEWEST_SNAPSHOT : Goal.NEXT_BLOCKS;
+        getLastBlockIndex() == 0 && voter.getAnnouncedFinalStep() > storage.getMaxCopiedSteps();
+    return isLogTooLong ? Goal.NEWEST_SNAPSHOT : Goal.NEXT_BLOCKS;
   }
 
   @Override

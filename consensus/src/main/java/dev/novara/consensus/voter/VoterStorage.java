@@ -44,9 +44,9 @@ public interface VoterStorage {
   /** Replaces the log with a snapshot that is ahead of it. All blocks must be flushed. */
   void beginSnapshotInstall(BookSnapshot snapshot);
 
-  /** Returns whether the storage supports {@link #beginSnapshotStart}. */
-  default boolean canBackfill() {
-    return false;
+  /** Returns the final step above which an empty log uses {@link #beginSnapshotStart}. */
+  default long getMaxCopiedSteps() {
+    return Long.MAX_VALUE;
   }
 
   /** As {@link #beginSnapshotInstall}. The storage later fetches the blocks before the snapshot. */

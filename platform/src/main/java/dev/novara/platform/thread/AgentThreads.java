@@ -1,7 +1,6 @@
 package dev.novara.platform.thread;
 
 import dev.novara.platform.log.StandardError;
-import java.time.Duration;
 import dev.novara.protocol.NovaraException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;

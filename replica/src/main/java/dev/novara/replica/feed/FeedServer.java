@@ -56,8 +56,7 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final IntSupplier finalEpochCount = this::countFinalEpochs;
   private final Map<FeedRecordRing, RecordDispatcher> dispatchers = new HashMap<>();
-  private final Function<FeedRecordRing, RecordDispatcher> dispatcherLookup =
-      ring -> dispatchers.computeIfAbsent(ring, RecordDispatcher::new);
+  private final Function<FeedRecordRing, RecordDispatcher> dispatcherLookup = this::getDispatcher;
   private volatile boolean hasSubscription;
   private long passNanos;
 
@@ -184,6 +183,10 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
   @Override
   public void close() {
     dispatchers.values().forEach(RecordDispatcher::close);
+  }
+
+  private RecordDispatcher getDispatcher(FeedRecordRing ring) {
+    return dispatchers.computeIfAbsent(ring, RecordDispatcher::new);
   }
 
   private void dispatchRecords() {

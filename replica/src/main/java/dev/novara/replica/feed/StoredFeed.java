@@ -1,6 +1,5 @@
 package dev.novara.replica.feed;
 
-import java.util.function.LongConsumer;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.book.OrderBook;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 

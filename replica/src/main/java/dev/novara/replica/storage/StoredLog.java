@@ -1,7 +1,5 @@
 package dev.novara.replica.storage;
 
-import dev.novara.replica.storage.disk.DiskFailureException;
-import java.util.TreeSet;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
@@ -18,6 +16,7 @@ import dev.novara.replica.storage.archive.BackupManifest;
 import dev.novara.replica.storage.archive.BackupVerifier;
 import dev.novara.replica.storage.archive.ReplicaBackup;
 import dev.novara.replica.storage.disk.Disk;
+import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.FileNames;
 import dev.novara.replica.storage.disk.PageBuffer;
 import dev.novara.replica.storage.disk.RecordFrame;
@@ -40,6 +39,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

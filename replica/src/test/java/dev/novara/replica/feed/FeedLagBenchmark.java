@@ -9,6 +9,7 @@ import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ import org.agrona.concurrent.SystemNanoClock;
 final class FeedLagBenchmark {
   private static final int THREAD_COUNT = 2;
   private static final int MAX_LAG_MILLIS = 20_000;
+  private static final int MIN_BACKLOG_STEPS = 200;
   private static final long IDLE_NANOS = 500_000;
 
   /** The steps of the current second, by their lag in milliseconds. */
@@ -43,7 +45,9 @@ final class FeedLagBenchmark {
         IntStream.range(0, Integer.parseInt(arguments[1])).mapToObj(Principal::ofFirm).toList();
     List<InetSocketAddress> addresses =
         Arrays.stream(arguments, 3, arguments.length)
-            .map(port -> new InetSocketAddress("127.0.0.1", Integer.parseInt(port)))
+            .map(
+                port ->
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(port)))
             .toList();
     KeyDirectory keys = KeyDirectory.open(keyDirectory);
     keys.issueKeys(firms.stream().filter(firm -> !Files.exists(keys.getKeyPath(firm))).toList(), 0);
@@ -75,7 +79,12 @@ final class FeedLagBenchmark {
     while (true) {
       long stepCount = 0;
       for (Subscriber subscriber : subscribers) {
-        stepCount += subscriber.pollSteps();
+        // One poll delivers at most 256 KiB, and the busiest firm has a fifth of all records.
+        long polledCount;
+        do {
+          polledCount = subscriber.pollSteps();
+          stepCount += polledCount;
+        } while (polledCount >= MIN_BACKLOG_STEPS);
       }
       if (stepCount < subscribers.size()) {
         LockSupport.parkNanos(IDLE_NANOS);

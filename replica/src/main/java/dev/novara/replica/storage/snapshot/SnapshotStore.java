@@ -1,6 +1,5 @@
 package dev.novara.replica.storage.snapshot;
 
-import java.util.function.LongUnaryOperator;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.StoredFile;
 import dev.novara.replica.storage.disk.Disk;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotStore {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-  /** A replay of this many steps takes seconds. Readers of the files also split their work there. */
+  /**
+   * A replay of this many steps takes seconds. Readers of the files also split their work there.
+   */
   private static final long MAX_GAP_STEPS = 1L << 27;
 
   /** A step takes 3 to 4 bytes, so the kept snapshots of a large book add a tenth to the log. */
@@ -157,8 +159,8 @@ public final class SnapshotStore {
 
   /**
    * Keeps the newest two, the oldest that an archived log continues, and between them so few that
-   * the gaps grow with age, up to a limit that depends on the size of the newest. Those before the log
-   * belong to archived segments, and stay until a prune archives them too. Those after the log
+   * the gaps grow with age, up to a limit that depends on the size of the newest. Those before the
+   * log belong to archived segments, and stay until a prune archives them too. Those after the log
    * stay, because the log may be about to restart after one of them.
    */
   void deleteRedundantSnapshots(long newestBytes) {
