@@ -26,6 +26,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Host freezes](freeze-forecast.md)
 - [A firm's share of the sequencer's time](firm-time-share.md)
 - [Damaged lane files](truncated-lane-files.md). *Partly superseded: slots now have the checksums that it rejects.*
+- [A wiped replica votes first, and fetches its history afterwards](backfill.md)
 - [Bug notes](bugs/README.md#rounds-and-lanes)
 
 ## Book and controls
@@ -96,6 +97,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 
 - [What `status` believes](status.md)
 - [Runs on separate machines](separate-machines.md)
+- [Alerts that say whether firms can trade](alerts.md)
 - [Bug notes](bugs/README.md#operations)
 
 ## Tests and measurement

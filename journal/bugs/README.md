@@ -159,6 +159,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`snapshot` blamed the disks of healthy replicas](snapshot-blames-healthy-disks.md)
 - [One wrong bit in one read of a snapshot gave a wrong book](snapshot-read-unverified.md)
 - [`snapshot` on an idle venue reported a damaged snapshot as its result](snapshot-succeeds-with-damaged-file.md)
+- [A restarted sequencer waited for a snapshot that never came](standby-waits-for-snapshot.md)
 - [`trades --directory` omitted final trades of a backup](trades-of-backup-omits-final-steps.md)
 - [An archive that could not be read counted as empty](unreadable-archive-reads-as-empty.md)
 - [A restore of a just upgraded 0.1.0 directory omitted its steps](upgraded-replica-backup-restores-nothing.md)

@@ -1,0 +1,32 @@
+# Alerts that say whether firms can trade
+
+## Problem
+
+The loss of the leader's host raised only a warning about an exporter. The rules watched single processes, and a lost host takes its series with it, so no rule about them could fire.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a rule see a lost host? | It asks for the *absence* of a good state: no ready standby, no running gateway. | `process_up == 0`, which needs the lost host's exporter |
+| Who counts the voting replicas? | The leader, and without a leader the replicas' own states | Only the replicas' states. They count a replica with a full disk, and miss one whose exporter is down. |
+| Where do the gateways' rules go? | A second file, because a cluster without gateways would fire them for ever | Detecting gateways from past series, which silences the alert when that window ends |
+| Where is finality measured? | On the replication thread, once for each block and weighted by its steps. The buckets are shares of the bound, so one ends exactly there. | A library histogram, which the separate exporter process could not read |
+
+The histogram's sum is in microseconds. In nanoseconds, 40M steps/s at 5 ms would overflow it in 13 hours.
+
+There is no histogram of response times. Only the round thread knows them, and it publishes just their maximum and the count of late ones.
+
+## Check
+
+`MonitoringFilesTest` runs nine cases with `promtool`. Prometheus 2.42 also watched a sleeping cluster on one host, once, with intervals of 5 s:
+
+| Fault | Critical alerts | After |
+|---|---|---|
+| None, and after each repair | None | |
+| Two replicas killed | `NovaraNoSpareReplica` | 34 s |
+| Three replicas killed | `NovaraNoQuorum` | Within 20 s |
+| The gateway paused | `NovaraNoGateway` | 15 s |
+| The leader killed | `NovaraNoStandby` | 66 s |
+
+That Prometheus accepted every query of the dashboard. The dashboard was not opened in Grafana, and the loss of a whole host ran only in `promtool`.
