@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.EpochHistory;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.OrderType;
@@ -46,7 +47,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LogArchiveTest {
   private final SimulatedDisk disk = BlockChain.createFormattedDisk(1);
@@ -641,13 +641,13 @@ final class LogArchiveTest {
   @Test
   @ExpectedToFail(
       value = "a copy without any file of the last prune equals the archive before that prune",
-      withExceptions = AssertionError.class)
+      failure = "defects.* not to be empty")
   void copyOfAnArchiveShowsThatItLacksAWholePrune() throws Exception {
     SimulatedDisk copy = StoredBytes.createDisk(StoredBytes.readFiles(disk.openArchive()));
     appendFinalDay(directory, chain);
     directory.archiveSegments(Long.MAX_VALUE);
 
-    assertThat(DirectoryInspection.inspect(copy).defects()).isNotEmpty();
+    assertThat(DirectoryInspection.inspect(copy).defects()).as("defects").isNotEmpty();
   }
 
   @ParameterizedTest
