@@ -483,6 +483,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The audit took a lost event for a kept one if it was delivered after the restore](audit-dates-lost-events-by-delivery.md)
 - [The audit expected a response to an offer that was never sent](audit-expects-response-to-unsent-offer.md)
 - [A lane's file stayed truncated for up to 43 minutes](audit-outlasts-lane-detachment.md)
+- [The audit stopped a FIX firm between the two reports of its last order](audit-stops-between-two-reports.md)
 - [`bench` called a log invalid while its replica repaired it](bench-check-races-repair.md)
 - [A test of an old copy raced with the idle lane's first marker](old-copy-test-races-with-marker.md)
 - [An order test failed on an overloaded machine with `stale`](order-test-gets-stale.md)

@@ -76,7 +76,7 @@ public final class FixFirm {
   }
 
   private void runSession() {
-    // The last probe must have its answer.
+    // The last probe must have its last report.
     for (int remainingCount = 1_000;
         !isStopping || (!probeId.isEmpty() && remainingCount-- > 0); ) {
       try {
@@ -141,9 +141,11 @@ public final class FixFirm {
     record.reports().add(report);
     acceptedCount += report.get(Tag.EXEC_TYPE).equals("0") ? 1 : 0;
     if (!probeId.isEmpty() && report.get(Tag.CL_ORD_ID).equals(probeId)) {
-      probeId = "";
       if (report.get(Tag.EXEC_TYPE).equals("0")) {
         probeCount++;
+      } else if (report.get(Tag.LEAVES_QTY).equals("0")) {
+        // An acceptance does not end the probe: its expiry is a second report.
+        probeId = "";
       }
     }
   }
