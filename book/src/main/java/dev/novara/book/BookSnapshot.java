@@ -1,6 +1,6 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.NULL;
+import static dev.novara.book.Layout.NULL;
 import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.DAY;
 import static dev.novara.protocol.OrderFlags.SELL;
@@ -37,11 +37,26 @@ final class BookSnapshot {
   private static final int MAGIC = 0x4E56424B;
   private static final int BUFFER_BYTES = 1 << 14;
 
-  private BookSnapshot() {}
+  private final long base;
+  private final VenueSettings settings;
+  private final VenueControls controls;
+  private final OrderSearch search;
+  private final OrderStore store;
 
-  static void write(
-      long base, VenueSettings settings, VenueControls controls, long lastStep, OutputStream stream)
-      throws IOException {
+  BookSnapshot(
+      long base,
+      VenueSettings settings,
+      VenueControls controls,
+      OrderSearch search,
+      OrderStore store) {
+    this.base = base;
+    this.settings = settings;
+    this.controls = controls;
+    this.search = search;
+    this.store = store;
+  }
+
+  void write(long lastStep, OutputStream stream) throws IOException {
     var output = new DataOutputStream(new BufferedOutputStream(stream, BUFFER_BYTES));
     output.writeInt(MAGIC);
     output.writeInt(VERSION);
@@ -49,34 +64,31 @@ final class BookSnapshot {
     output.writeInt(settings.firmCount());
     output.writeInt(settings.bookCapacity());
     output.writeLong(lastStep);
-    output.writeInt(OrderStore.getOrderCount(base));
+    output.writeInt(store.getOrderCount());
     ControlsSnapshot.write(controls, output);
     for (int side = BUY; side <= SELL; side++) {
-      long order = BookState.findBestOrder(base, side);
-      for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
-        output.writeShort(OrderStore.getFirm(base, order));
-        output.writeByte(side | OrderStore.getDayFlag(base, order));
-        output.writeLong(OrderStore.getId(base, order));
-        output.writeInt(OrderStore.getPrice(base, order));
-        output.writeInt(OrderStore.getQuantity(base, order));
+      long order = search.findBestOrder(side);
+      for (; order != NULL; order = search.findNextOrder(order)) {
+        output.writeShort(search.getFirm(order));
+        output.writeByte(side | search.getDayFlag(order));
+        output.writeLong(search.getId(order));
+        output.writeInt(search.getPrice(order));
+        output.writeInt(search.getQuantity(order));
       }
     }
     for (int firm : listFirms(controls)) {
-      output.writeLong(FirmTable.getLastId(FirmTable.getRecord(base, firm)));
-      long order = OrderIndex.findFirstOfFirm(base, firm);
-      for (; order != NULL; order = OrderIndex.findNextOfFirm(base, order)) {
-        output.writeLong(OrderStore.getId(base, order));
+      output.writeLong(FirmTable.getLastId(base, FirmTable.getRecord(firm)));
+      long order = search.findFirstOfFirm(firm);
+      for (; order != NULL; order = search.findNextOfFirm(order)) {
+        output.writeLong(search.getId(order));
       }
       output.writeLong(0);
     }
     output.flush();
   }
 
-  /** Loads the snapshot into the empty {@code state}, and returns its last step. */
-  static long read(
-      BookState state, VenueSettings settings, VenueControls controls, InputStream stream)
-      throws IOException {
-    long base = state.getBaseAddress();
+  /** Loads the snapshot into the empty book, and returns its last step. */
+  long read(InputStream stream) throws IOException {
     var input = new DataInputStream(new BufferedInputStream(stream, BUFFER_BYTES));
     try {
       int version = readFormat(input, settings);
@@ -88,13 +100,13 @@ final class BookSnapshot {
         ControlsSnapshot.read(controls, settings.laneCount(), version, input);
       }
       for (int index = 0; index < orderCount; index++) {
-        readOrder(input, base, controls);
-        state.commit();
+        readOrder(input);
+        store.commit();
       }
       long listedCount = 0;
       for (int firm : listFirms(controls)) {
-        listedCount += readFirm(input, base, firm);
-        if (version == 2 && FirmTable.getLastId(FirmTable.getRecord(base, firm)) == 0) {
+        listedCount += readFirm(input, firm);
+        if (version == 2 && FirmTable.getLastId(base, FirmTable.getRecord(firm)) == 0) {
           controls.assumeIdsWereReset(firm);
         }
       }
@@ -143,8 +155,7 @@ final class BookSnapshot {
     return version;
   }
 
-  private static void readOrder(DataInputStream input, long base, VenueControls controls)
-      throws IOException {
+  private void readOrder(DataInputStream input) throws IOException {
     int firm = input.readUnsignedShort();
     int flags = input.readUnsignedByte();
     long id = input.readLong();
@@ -153,23 +164,25 @@ final class BookSnapshot {
     require(
         controls.hasFirm(firm) && (flags & ~DAY) <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
-    require(BookState.tryAddOrder(base, firm, id, flags, price, quantity), "a bid crosses an ask");
+    long rank = PriceTrie.toRank(price, flags & SELL);
+    require(!search.mayCross(rank) || search.findBestOrder(~flags & SELL) == NULL, "a bid crosses an ask");
+    store.loadOrder(OrderTable.computeKey(base, firm, id), firm, flags & DAY, rank, quantity);
   }
 
   /**
-   * Sorts the firm's list by id, and returns its length. Of two orders with the same id only one
+   * Builds the firm's list, and returns its length. Of two orders with the same id only one
    * can be listed, so the caller's count detects duplicates.
    */
-  private static int readFirm(DataInputStream input, long base, int firm) throws IOException {
+  private int readFirm(DataInputStream input, int firm) throws IOException {
     long lastId = input.readLong();
     require(lastId >= 0, "a firm's last id is negative");
-    FirmTable.setLastId(FirmTable.getRecord(base, firm), lastId);
+    FirmTable.setLastId(base, FirmTable.getRecord(firm), lastId);
     int listedCount = 0;
     long previousId = 0;
     for (long id = input.readLong(); id != 0; id = input.readLong()) {
-      long order = OrderIndex.findOrder(base, firm, id);
+      long order = search.findOrder(firm, id);
       require(order != NULL && id > previousId && id <= lastId, "a firm lists an invalid id");
-      OrderIndex.moveToEndOfFirm(base, order);
+      FirmTable.appendLinks(base, FirmTable.getLinks(base, order), FirmTable.getRecord(firm));
       previousId = id;
       listedCount++;
     }
