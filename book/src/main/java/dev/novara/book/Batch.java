@@ -231,9 +231,8 @@ final class Batch {
     while (order != endCounted) {
       long buyBound = search.getBound(BUY);
       long sellBound = search.getBound(SELL);
-      // An order from these ranks on neither crosses nor extends the bound of its side.
-      int minBuyRank = (int) Math.max(buyBound, PriceTrie.invertRank(sellBound) + 1);
-      int minSellRank = (int) Math.max(sellBound, PriceTrie.invertRank(buyBound) + 1);
+      int minBuyRank = getMinPassiveRank(BUY, buyBound, sellBound);
+      int minSellRank = getMinPassiveRank(SELL, sellBound, buyBound);
       long stopOrder = BatchPasses.runLinkPass(base, order, endCounted, minBuyRank, minSellRank);
       store.addToOrderCount((int) (stopOrder - order) / ORDER_BYTES);
       order = stopOrder;
@@ -250,13 +249,19 @@ final class Batch {
     }
   }
 
+  /** An order from this rank on is within the band, and neither crosses nor extends its bound. */
+  private int getMinPassiveRank(int side, long bound, long oppositeBound) {
+    long minRank = Math.max(bound, limits.getMinRank(side));
+    return (int) Math.max(minRank, PriceTrie.invertRank(oppositeBound) + 1);
+  }
+
   /** Links an order that only extends its side's bound, and defers any other to its step. */
   private void classifyOrder(long order) {
     long rank = search.getRank(order);
     int quantity = search.getQuantity(order);
     long firmRecord = FirmTable.getRecord(search.getFirm(order));
     boolean isCounted = FirmTable.hasOrderAllowance(base, firmRecord);
-    if (!isCounted || !PassiveLimits.admitsOrder(base, firmRecord, (int) rank, quantity)) {
+    if (!isCounted || rank < limits.getMinRank(search.getSide(order)) || !PassiveLimits.admitsOrder(base, firmRecord, (int) rank, quantity)) {
       store.deferOrder(order, isCounted);
     } else if (search.mayCross(rank)) {
       store.deferOrder(order, true);
@@ -294,7 +299,7 @@ final class Batch {
         return;
       }
       applyGeneralStep(record, firstStepNumber + (step >>> RECORD_SHIFT));
-      if (matcher.isPending()) {
+      if (matcher.isPending() || limits.isBandStale()) {
         discardSteps(step + RECORD_BYTES);
         return;
       }

@@ -127,7 +127,7 @@ public final class OrderBook implements AutoCloseable {
 
   /**
    * Applies a prefix of the first {@code count} {@link #getRecords records}, and returns its length,
-   * which is positive if {@code count} is. The prefix ends after a PENDING step, and a control step
+   * which is positive if {@code count} is. The prefix ends after a PENDING step and after the trade that sets the price band, and a control step
    * is alone in it. Its records must stay unchanged until {@link #commit} or {@link #rollback}.
    * After PENDING the caller either rolls back, or commits and calls {@link #resume} until it
    * returns true.

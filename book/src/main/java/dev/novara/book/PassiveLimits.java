@@ -11,8 +11,7 @@ import dev.novara.protocol.OrderFlags;
 
 /**
  * Keeps the copies of the {@link VenueControls} that the link pass checks. A control step is alone
- * in its batch, whose commit or rollback makes the copies again. The price band has no copy,
- * because it rejects only orders that would trade.
+ * in its batch, whose commit or rollback makes the copies again.
  */
 final class PassiveLimits {
   private final long base;
@@ -25,6 +24,11 @@ final class PassiveLimits {
 
   /** No order is rejected below this count of orders. */
   private int unreservedCapacity;
+
+  // The least ranks that the price band admits, and the reference price from which they follow.
+  private long minBuyRank;
+  private long minSellRank;
+  private int referencePrice;
 
   PassiveLimits(long base, VenueControls controls) {
     this.base = base;
@@ -43,6 +47,15 @@ final class PassiveLimits {
     return unreservedCapacity;
   }
 
+  long getMinRank(int side) {
+    return side == OrderFlags.BUY ? minBuyRank : minSellRank;
+  }
+
+  /** Returns whether a trade of this batch has given the band the reference that it keeps. */
+  boolean isBandStale() {
+    return referencePrice != controls.getBand().getReferencePrice() && controls.hasBandInterval();
+  }
+
   void invalidate(ControlKind kind, int firm) {
     if (kind == ControlKind.SET_VENUE_LIMIT) {
       invalidateAll();
@@ -57,7 +70,7 @@ final class PassiveLimits {
   }
 
   void refresh() {
-    if (staleEnd != 0) {
+    if (staleEnd != 0 || isBandStale()) {
       copyLimits();
     }
   }
@@ -77,6 +90,10 @@ final class PassiveLimits {
     int priceCount = Math.max(0, controls.getPriceLimit(OrderFlags.BUY) - minPrice + 1);
     putInt(base, MIN_PASSIVE_PRICE, minPrice);
     putInt(base, PASSIVE_PRICE_COUNT, controls.isHalted() ? 0 : priceCount);
+    PriceBand band = controls.getBand();
+    referencePrice = band.getReferencePrice();
+    minBuyRank = PriceTrie.toRank(band.getRestingEdge(OrderFlags.BUY), OrderFlags.BUY);
+    minSellRank = PriceTrie.toRank(band.getRestingEdge(OrderFlags.SELL), OrderFlags.SELL);
     unreservedCapacity = controls.getUnreservedCapacity();
     staleStart = Limits.MAX_FIRMS;
     staleEnd = 0;
