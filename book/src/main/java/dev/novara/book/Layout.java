@@ -55,6 +55,7 @@ final class Layout {
   static final int FIRST_MERGE_CANDIDATE = 104;
   static final int MIN_PASSIVE_PRICE = 108;
   static final int PASSIVE_PRICE_COUNT = 112;
+  static final int MERGE_CANDIDATE_COUNT = 116;
 
   /** A bit for each step of the batch that {@link StepRules} applies, and one for the end step. */
   static final int GENERAL_STEPS = 128;

@@ -140,7 +140,7 @@ final class OrderStore {
     long rank = getUnsignedInt(base, order + RANK);
     if (PriceTotals.hasSinglePrice(base, leaf)) {
       putLong(base, PriceTrie.getCacheEntry(rank), rank | leaf << 32);
-    } else if (PriceTotals.getOrderCount(base, leaf) > PricePages.MAX_LEAF_ORDERS) {
+    } else if (PriceTotals.getOrderCount(base, leaf) > pages.getMaxLeafOrders()) {
       putLong(base, SPLIT_LIST + splitBytes, rank);
       splitBytes += ITEM_BYTES;
     }

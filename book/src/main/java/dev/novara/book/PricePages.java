@@ -8,6 +8,7 @@ import static dev.novara.book.Layout.DIRECTORY;
 import static dev.novara.book.Layout.LEAF;
 import static dev.novara.book.Layout.LEAF_CACHE;
 import static dev.novara.book.Layout.LEAF_CACHE_ENTRIES;
+import static dev.novara.book.Layout.MERGE_CANDIDATE_COUNT;
 import static dev.novara.book.Layout.NEXT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.PAGE_HEADERS;
@@ -23,14 +24,22 @@ import static dev.novara.book.PriceTrie.PAGE_BYTES;
  * Splits the full leaves of the {@link PriceTrie} into pages, and merges pages with few orders back
  * into leaves. Neither changes a result, and both run between batches.
  *
- * <p>A page is merged as soon as {@link PriceTotals} shows that it has few orders. So each page has
- * more than {@link #MAX_MERGED_ORDERS} or is above a dirty entry, and the pool cannot run out.
+ * <p>{@link PriceTotals} lists each page that has few orders. While most of the pool is free they
+ * stay, because prices return. From a quarter of the pool on the list is drained faster than pages
+ * are taken. Each page then has more than {@link #MAX_MERGED_ORDERS} or is above a dirty entry, so
+ * the pool cannot run out.
  */
 final class PricePages {
   /** A leaf with several prices is split when it has more orders. It bounds a search's work. */
   static final int MAX_LEAF_ORDERS = 16;
 
+  /** Replaces {@link #MAX_LEAF_ORDERS} while most of the pool is free. */
+  private static final int PREFERRED_LEAF_ORDERS = 8;
+
   static final int MAX_MERGED_ORDERS = 12;
+
+  /** The merge candidates that are inspected for each page beyond {@link #spareCount}. */
+  private static final int INSPECTIONS_PER_PAGE = 8;
 
   /** The directory, the level above it, and the two roots. */
   static final int PERMANENT_PAGE_COUNT = 256 + 16 + 2;
@@ -42,6 +51,10 @@ final class PricePages {
 
   private final long base;
   private final Layout layout;
+
+  /** No page is merged while fewer are in use. */
+  private final int spareCount;
+
   private long unusedPage;
   private long freePage;
   private int usedCount;
@@ -49,12 +62,13 @@ final class PricePages {
   PricePages(long base, Layout layout) {
     this.base = base;
     this.layout = layout;
+    spareCount = (int) ((layout.pagesEnd - layout.firstDynamicPage) / PAGE_BYTES / 4);
   }
 
   /** Returns the size of the pool for the worst spread of prices. */
   static long getMaxPageCount(int capacity) {
     long pageCount = 0;
-    for (int shift = DIRECTORY_SHIFT; shift > 0 && capacity > MAX_LEAF_ORDERS; shift -= DIGIT_BITS) {
+    for (int shift = DIRECTORY_SHIFT; shift > 0 && capacity > PREFERRED_LEAF_ORDERS; shift -= DIGIT_BITS) {
       long levelCount = capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.MAX_DIRTY_COUNT;
       pageCount += Math.min(levelCount, 1L << (Integer.SIZE - shift));
     }
@@ -92,10 +106,17 @@ final class PricePages {
     return usedCount;
   }
 
-  /** Bounds the dirty entries, and merges each page that then has few orders. */
+  /** Returns the count of orders above which a leaf with several prices is split. */
+  int getMaxLeafOrders() {
+    return usedCount < spareCount ? PREFERRED_LEAF_ORDERS : MAX_LEAF_ORDERS;
+  }
+
+  /** Bounds the dirty entries and the merge candidates. */
   void reclaimPages() {
     PriceTotals.runFlushPass(base, PriceTotals.MAX_DIRTY_COUNT);
-    for (long entry; (entry = PriceTotals.pollMergeCandidate(base)) != NULL; ) {
+    while (getInt(base, MERGE_CANDIDATE_COUNT)
+        > Math.max(0, spareCount + INSPECTIONS_PER_PAGE * (spareCount - usedCount))) {
+      long entry = PriceTotals.pollMergeCandidate(base);
       if (canMergePage(PriceTrie.getPage(base, entry))) {
         mergePage(entry);
         PriceTotals.offerMergeCandidate(base, PriceTrie.getParent(base, entry));
@@ -114,7 +135,8 @@ final class PricePages {
   }
 
   private void splitIfFull(long leaf, int shift) {
-    if (shift == 0 || countOrders(leaf, MAX_LEAF_ORDERS) <= MAX_LEAF_ORDERS) {
+    int maxCount = getMaxLeafOrders();
+    if (shift == 0 || countOrders(leaf, maxCount) <= maxCount) {
       return;
     }
     long page = allocatePage();
@@ -134,6 +156,7 @@ final class PricePages {
     }
     // The parent is set last, so that the appends leave the ancestors' masks unchanged.
     PriceTrie.attachPage(base, leaf, shift, page);
+    PriceTotals.offerMergeCandidate(base, leaf);
     for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
       splitIfFull(child, shift - DIGIT_BITS);
     }

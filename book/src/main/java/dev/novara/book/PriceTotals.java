@@ -1,5 +1,7 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.addToInt;
+import static dev.novara.book.BookMemory.countZero;
 import static dev.novara.book.BookMemory.getInt;
 import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedInt;
@@ -9,6 +11,7 @@ import static dev.novara.book.Layout.DIRTY_HEAD;
 import static dev.novara.book.Layout.DIRTY_RING;
 import static dev.novara.book.Layout.DIRTY_TAIL;
 import static dev.novara.book.Layout.FIRST_MERGE_CANDIDATE;
+import static dev.novara.book.Layout.MERGE_CANDIDATE_COUNT;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.PREVIOUS;
 
@@ -93,8 +96,9 @@ final class PriceTotals {
   /** Passes the changes of the oldest dirty entries to their parents, until few enough remain. */
   static void runFlushPass(long base, int maxDirtyCount) {
     long head = getUnsignedInt(base, DIRTY_HEAD);
+    long tail = getUnsignedInt(base, DIRTY_TAIL);
     long maxBytes = (long) maxDirtyCount * RING_ITEM_BYTES;
-    while (((getInt(base, DIRTY_TAIL) - head) & (RING_BYTES - 1)) > maxBytes) {
+    while (((tail - head) & (RING_BYTES - 1)) > maxBytes) {
       long entry = getLong(base, head + DIRTY_RING);
       long total = getLong(base, entry + TOTAL);
       long delta = total - getLong(base, head + DIRTY_RING + 8);
@@ -102,32 +106,38 @@ final class PriceTotals {
       putLong(base, entry + TOTAL, total - DIRTY);
       long parent = PriceTrie.getParent(base, entry);
       if (parent != NULL) {
-        if (delta != 0) {
-          addToTotal(base, parent, delta);
-        }
+        // Whether the parent becomes dirty is unpredictable, so this has no branch.
+        long parentTotal = getLong(base, parent + TOTAL);
+        long newDirtyBit = ~(parentTotal | countZero(delta)) & DIRTY;
+        putLong(base, tail + DIRTY_RING, parent);
+        putLong(base, tail + DIRTY_RING + 8, parentTotal | DIRTY);
+        tail = (tail + newDirtyBit * RING_ITEM_BYTES) & (RING_BYTES - 1);
+        putLong(base, parent + TOTAL, parentTotal + newDirtyBit + delta);
         offerMergeCandidate(base, parent);
       }
     }
     putInt(base, DIRTY_HEAD, head);
+    putInt(base, DIRTY_TAIL, tail);
   }
 
   /** Lists the inner {@code entry} once, if its page is not permanent and may have few orders. */
   static void offerMergeCandidate(long base, long entry) {
-    if (getOrderCount(base, entry) <= PricePages.MAX_MERGED_ORDERS
-        && getInt(base, entry + PREVIOUS) == NULL
+    // One branch for both conditions is rarely taken, whereas each alone is unpredictable.
+    long excessCount = getOrderCount(base, entry) - PricePages.MAX_MERGED_ORDERS - 1;
+    if ((excessCount & (getUnsignedInt(base, entry + PREVIOUS) - 1)) < 0
         && PriceTrie.getShift(base, entry) <= PriceTrie.DIRECTORY_SHIFT) {
+      addToInt(base, MERGE_CANDIDATE_COUNT, 1);
       putInt(base, entry + PREVIOUS, getInt(base, FIRST_MERGE_CANDIDATE) | CANDIDATE_BIT);
       putInt(base, FIRST_MERGE_CANDIDATE, entry);
     }
   }
 
-  /** Removes an entry from the list of merge candidates and returns it, or returns NULL. */
+  /** Removes an entry from the list of merge candidates, which must have one, and returns it. */
   static long pollMergeCandidate(long base) {
     long entry = getUnsignedInt(base, FIRST_MERGE_CANDIDATE);
-    if (entry != NULL) {
-      putInt(base, FIRST_MERGE_CANDIDATE, getInt(base, entry + PREVIOUS) - CANDIDATE_BIT);
-      putInt(base, entry + PREVIOUS, NULL);
-    }
+    putInt(base, FIRST_MERGE_CANDIDATE, getInt(base, entry + PREVIOUS) - CANDIDATE_BIT);
+    putInt(base, entry + PREVIOUS, NULL);
+    addToInt(base, MERGE_CANDIDATE_COUNT, -1);
     return entry;
   }
 }

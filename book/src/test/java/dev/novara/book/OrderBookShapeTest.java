@@ -94,7 +94,7 @@ class OrderBookShapeTest {
   @ValueSource(ints = {1, 64, 4096, 1 << 18})
   void trendingPricesFreeTheirPages(int priceStride) {
     int clusterSize = PricePages.MAX_LEAF_ORDERS + 1;
-    try (var driver = new BookDriver(ORDER_COUNT)) {
+    try (var driver = new BookDriver(100)) {
       for (int index = 0; index < 4000; index++) {
         for (int count = 0; count < clusterSize; count++) {
           driver.applyLimit(0, SELL, 1 + index * priceStride, 1);
