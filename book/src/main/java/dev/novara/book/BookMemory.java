@@ -19,8 +19,8 @@ final class BookMemory implements AutoCloseable {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
 
-  /** No safepoint can start during one call of setMemory, so each takes under a millisecond. */
-  private static final int CLEAR_CHUNK_BYTES = 1 << 20;
+  /** No safepoint can start during one call of setMemory or copyMemory, so each takes under a millisecond. */
+  private static final int CHUNK_BYTES = 1 << 20;
 
   private final long baseAddress;
   private long allocationAddress;
@@ -84,9 +84,16 @@ final class BookMemory implements AutoCloseable {
   }
 
   void clear(long startOffset, long endOffset) {
-    for (long offset = startOffset; offset < endOffset; offset += CLEAR_CHUNK_BYTES) {
-      long sizeBytes = Math.min(CLEAR_CHUNK_BYTES, endOffset - offset);
+    for (long offset = startOffset; offset < endOffset; offset += CHUNK_BYTES) {
+      long sizeBytes = Math.min(CHUNK_BYTES, endOffset - offset);
       UnsafeApi.setMemory(baseAddress + offset, sizeBytes, (byte) 0);
+    }
+  }
+
+  void copyRange(BookMemory source, long startOffset, long endOffset) {
+    for (long offset = startOffset; offset < endOffset; offset += CHUNK_BYTES) {
+      long sizeBytes = Math.min(CHUNK_BYTES, endOffset - offset);
+      UnsafeApi.copyMemory(source.baseAddress + offset, baseAddress + offset, sizeBytes);
     }
   }
 

@@ -30,6 +30,12 @@ public final class OrderBook implements AutoCloseable {
   /** The steps of a batch in {@link #applyAll}. A longer one exceeds the first-level cache. */
   private static final int BULK_BATCH_STEPS = 256;
 
+  /** Copying the memory for this many orders of capacity takes as long as encoding one order. */
+  private static final int COPIED_ORDERS_PER_ENCODED_ORDER = 16;
+
+  /** Encoding this many orders takes about a millisecond. */
+  private static final int MAX_DIRECTLY_ENCODED_ORDERS = 10_000;
+
   private static final SecureRandom SEED_SOURCE = new SecureRandom();
 
   private static final StepListener NO_LISTENER = (index, resultCode, resultDetail) -> {};
@@ -84,7 +90,7 @@ public final class OrderBook implements AutoCloseable {
     matcher = new Matcher(search, store, capacity, batchEvents, controls);
     var rules = new StepRules(base, search, store, matcher, controls, passiveLimits);
     batch = new Batch(base, table, search, store, passiveLimits, rules, matcher);
-    snapshot = new BookSnapshot(base, settings, controls, search, store);
+    snapshot = new BookSnapshot(base, settings, controls, search, store, table);
     memory.clear(Layout.OPERATIONS, Layout.NURSERY);
     BatchDecoder.initializeTable(base);
     reset();
@@ -327,11 +333,29 @@ public final class OrderBook implements AutoCloseable {
 
   /** Writes the state, which must have no unfinished long order. It leaves the stream open. */
   public void writeSnapshot(OutputStream output) throws IOException {
-    if (isPending()) {
-      throw new IllegalStateException(
-          "cannot write a snapshot while step " + getLastStep() + " is pending");
+    new SnapshotEncoder(base, search, writeSnapshotHeader(output), output, null).writeAllParts();
+  }
+
+  /**
+   * Starts to write the present state, as {@link #writeSnapshot} does. The book may change while the
+   * result writes the rest. A deep book is copied for that, which takes about 80 bytes for each
+   * order of capacity until the result is closed, and a twentieth of the time of encoding it.
+   */
+  public SnapshotEncoder beginSnapshot(OutputStream output) throws IOException {
+    int[] firms = writeSnapshotHeader(output);
+    int capacity = settings.bookCapacity();
+    if (getRestingOrderCount()
+        <= Math.max(MAX_DIRECTLY_ENCODED_ORDERS, capacity / COPIED_ORDERS_PER_ENCODED_ORDER)) {
+      var encoder = new SnapshotEncoder(base, search, firms, output, null);
+      encoder.writeAllParts();
+      return encoder;
     }
-    snapshot.write(getLastStep(), output);
+    var copy = new BookMemory(layout.sizeBytes);
+    copy.copyRange(memory, 0, pages.getTouchedEnd());
+    copy.copyRange(memory, layout.pagesEnd, layout.sizeBytes);
+    long copyBase = copy.getBaseAddress();
+    OrderSearch copySearch = search.createCopy(copyBase, new OrderTable(copyBase, capacity));
+    return new SnapshotEncoder(copyBase, copySearch, firms, output, copy);
   }
 
   /**
@@ -385,6 +409,14 @@ public final class OrderBook implements AutoCloseable {
 
   int getPageCount() {
     return pages.getUsedCount();
+  }
+
+  private int[] writeSnapshotHeader(OutputStream output) throws IOException {
+    if (isPending()) {
+      throw new IllegalStateException(
+          "cannot write a snapshot while step " + getLastStep() + " is pending");
+    }
+    return snapshot.writeHeader(getLastStep(), output);
   }
 
   private void checkBatch(int stepCount) {

@@ -35,6 +35,7 @@ final class OrderSearch {
 
   private final long base;
   private final OrderTable table;
+  private final long hashSeed;
   private final long idMultiplier;
   private final long inverseIdMultiplier;
   private final long firmMultiplier;
@@ -54,11 +55,21 @@ final class OrderSearch {
   OrderSearch(long base, OrderTable table, long hashSeed) {
     this.base = base;
     this.table = table;
+    this.hashSeed = hashSeed;
     var random = new SplittableRandom(hashSeed);
     idMultiplier = Nursery.chooseIdMultiplier(random);
     firmMultiplier = random.nextLong() | 1;
     inverseIdMultiplier =
         BigInteger.valueOf(idMultiplier).modInverse(BigInteger.TWO.pow(Long.SIZE)).longValue();
+  }
+
+  /** Returns a search of a copy of the memory at {@code copyBase}. No later order may exist. */
+  OrderSearch createCopy(long copyBase, OrderTable copyTable) {
+    var copy = new OrderSearch(copyBase, copyTable, hashSeed);
+    copy.buyBound = buyBound;
+    copy.sellBound = sellBound;
+    copy.endOrder = endOrder;
+    return copy;
   }
 
   void initialize() {

@@ -102,6 +102,11 @@ final class PricePages {
     }
   }
 
+  /** Returns the end of the pages that have ever been in use. */
+  long getTouchedEnd() {
+    return unusedPage;
+  }
+
   int getUsedCount() {
     return usedCount;
   }
