@@ -21,7 +21,6 @@ import static dev.novara.book.Layout.REPLACE_LIST;
 import static dev.novara.book.Layout.TARGETS;
 import static dev.novara.book.Layout.TOMBSTONES;
 import static dev.novara.book.Layout.UNCACHED_LIST;
-import static dev.novara.book.Layout.UNCACHED_LIST_BYTES;
 import static dev.novara.book.StepRecords.RECORD_BYTES;
 import static dev.novara.book.StepRecords.RECORD_SHIFT;
 import static dev.novara.protocol.OrderFlags.BUY;
@@ -106,7 +105,9 @@ final class Batch {
     long sizes = decodeSteps(stepCount);
     long replaceBytes = BatchDecoder.runAllocationPass(base, sizes & 0xFFFF, firstOrder);
     search.setLaterOrders(endOrder, endOrder);
-    probeTargets(BatchDecoder.runProbePass(base, sizes >>> 16 & 0xFFFF));
+    long removeBytes = sizes >>> 16 & 0xFFFF;
+    BatchDecoder.runProbePass(base, removeBytes);
+    probeTargets(BatchDecoder.runMissPass(base, removeBytes));
     unlinkTombstones();
     copySides(replaceBytes);
     linkOrders();
@@ -233,7 +234,7 @@ final class Batch {
       long sellBound = search.getBound(SELL);
       int minBuyRank = getMinPassiveRank(BUY, buyBound, sellBound);
       int minSellRank = getMinPassiveRank(SELL, sellBound, buyBound);
-      long stopOrder = BatchPasses.runLinkPass(base, order, endCounted, minBuyRank, minSellRank);
+      long stopOrder = BatchPasses.runAdmissionPass(base, order, endCounted, minBuyRank, minSellRank);
       store.addToOrderCount((int) (stopOrder - order) / ORDER_BYTES);
       order = stopOrder;
       if (order != endCounted) {
@@ -244,8 +245,9 @@ final class Batch {
     for (; order != endOrder; order += ORDER_BYTES) {
       store.deferOrder(order, false);
     }
-    if (getInt(base, UNCACHED_LIST_BYTES) != 0) {
-      linkUncachedOrders();
+    long uncachedBytes = BatchPasses.runQueuePass(base, firstOrder, endCounted);
+    if (uncachedBytes != 0) {
+      linkUncachedOrders(uncachedBytes);
     }
   }
 
@@ -268,14 +270,12 @@ final class Batch {
       hasLooseBounds = true;
     } else {
       search.extendBound(rank);
-      BatchPasses.linkPassiveOrder(base, order, firmRecord, (int) rank, quantity);
+      BatchPasses.admitPassiveOrder(base, order, firmRecord, (int) rank);
       store.addToOrderCount(1);
     }
   }
 
-  private void linkUncachedOrders() {
-    long endItem = getUnsignedInt(base, UNCACHED_LIST_BYTES);
-    putInt(base, UNCACHED_LIST_BYTES, 0);
+  private void linkUncachedOrders(long endItem) {
     while (BatchPasses.runDescentPass(base, endItem)) {}
     prefetchChecksum += BatchPasses.runTailPrefetchPass(base, endItem);
     for (long item = 0; item != endItem; item += ITEM_BYTES) {

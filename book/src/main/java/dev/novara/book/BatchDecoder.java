@@ -14,6 +14,7 @@ import static dev.novara.book.Layout.DAY_BIT;
 import static dev.novara.book.Layout.DECODED_END_STEP;
 import static dev.novara.book.Layout.FIRM_MULTIPLIER;
 import static dev.novara.book.Layout.GENERAL_LIST;
+import static dev.novara.book.Layout.HEAD_DIFFERENCES;
 import static dev.novara.book.Layout.ID_MULTIPLIER;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
@@ -152,11 +153,13 @@ final class BatchDecoder {
     return replaceBytes;
   }
 
-  /** Sets each target to the head of its nursery chain, and returns the size of the miss list. */
-  static long runProbePass(long base, long endItem) {
+  /**
+   * Sets each target to the head of its nursery chain. No address of a store depends on a load, so
+   * the loads of all items overlap.
+   */
+  static void runProbePass(long base, long endItem) {
     long idMultiplier = getLong(base, ID_MULTIPLIER);
     long firmMultiplier = getLong(base, FIRM_MULTIPLIER);
-    long missCount = 0;
     for (long item = 0; item != endItem; item += ITEM_BYTES) {
       long record = StepRecords.getRecordOfStep(base, getLong(base, item + REMOVE_LIST));
       long firm = StepRecords.getFirm(record);
@@ -170,8 +173,16 @@ final class BatchDecoder {
       putLong(base, item + TARGET_KEYS, key);
       putShort(base, item + TARGET_FIRMS, firm);
       putInt(base, item + TARGETS, order);
+      putLong(base, item + HEAD_DIFFERENCES, OrderTable.compareKey(base, order, firm, key));
+    }
+  }
+
+  /** Lists the items whose target is not the head of its chain, and returns the list's size. */
+  static long runMissPass(long base, long endItem) {
+    long missCount = 0;
+    for (long item = 0; item != endItem; item += ITEM_BYTES) {
       putInt(base, missCount * ITEM_BYTES + MISS_LIST, item);
-      missCount += 1 - countZero(OrderTable.compareKey(base, order, firm, key));
+      missCount += 1 - countZero(getLong(base, item + HEAD_DIFFERENCES));
     }
     return missCount * ITEM_BYTES;
   }

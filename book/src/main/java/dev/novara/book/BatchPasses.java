@@ -24,7 +24,6 @@ import static dev.novara.book.Layout.TARGETS;
 import static dev.novara.book.Layout.TARGET_FIRMS;
 import static dev.novara.book.Layout.TOMBSTONES;
 import static dev.novara.book.Layout.UNCACHED_LIST;
-import static dev.novara.book.Layout.UNCACHED_LIST_BYTES;
 
 /**
  * Loops over the lists of a decoded batch. None makes a call. A pass that returns a position before
@@ -101,10 +100,10 @@ final class BatchPasses {
   }
 
   /**
-   * Queues and counts the new orders. It stops before one with a rank below the minimum of its
+   * Admits the new orders as passive. It stops before one with a rank below the minimum of its
    * side, and before one that a limit may reject.
    */
-  static long runLinkPass(long base, long order, long endOrder, int minBuyRank, int minSellRank) {
+  static long runAdmissionPass(long base, long order, long endOrder, int minBuyRank, int minSellRank) {
     for (; order != endOrder; order += ORDER_BYTES) {
       int rank = getInt(base, order + RANK);
       int quantity = getInt(base, order + QUANTITY);
@@ -115,26 +114,36 @@ final class BatchPasses {
           || !FirmTable.hasOrderAllowance(base, firmRecord)) {
         break;
       }
-      linkPassiveOrder(base, order, firmRecord, rank, quantity);
+      admitPassiveOrder(base, order, firmRecord, rank);
     }
     return order;
   }
 
-  /** Leaves the queueing of an order whose rank is not in the leaf cache to the uncached list. */
-  static void linkPassiveOrder(long base, long order, long firmRecord, int rank, int quantity) {
+  /** Adds the order to its firm, and notes its cached leaf or NULL for the queue pass. */
+  static void admitPassiveOrder(long base, long order, long firmRecord, int rank) {
+    long cached = getLong(base, PriceTrie.getCacheEntry(rank));
+    long hitMask = (Integer.toUnsignedLong((int) cached ^ rank) - 1) >> 63;
+    putInt(base, order + LEAF, (cached >>> 32) & hitMask);
     FirmTable.addToOrderCount(base, firmRecord, 1);
     FirmTable.appendLinks(base, FirmTable.getLinks(base, order), firmRecord);
-    long cacheEntry = PriceTrie.getCacheEntry(rank);
-    if (getInt(base, cacheEntry) == rank) {
-      long leaf = getUnsignedInt(base, cacheEntry + 4);
-      PriceTotals.addToTotal(base, leaf, PriceTotals.packOrder(quantity));
-      PriceTrie.appendOrder(base, order, leaf);
-    } else {
-      long item = getUnsignedInt(base, UNCACHED_LIST_BYTES);
-      putInt(base, item + UNCACHED_LIST, order);
-      putInt(base, item + UNCACHED_LIST + 4, PriceTrie.getDirectoryEntry(rank & 0xFFFF_FFFFL));
-      putInt(base, UNCACHED_LIST_BYTES, item + ITEM_BYTES);
+  }
+
+  /** Queues the passive orders whose leaf is cached, and returns the uncached list's size. */
+  static long runQueuePass(long base, long order, long endOrder) {
+    long uncachedBytes = 0;
+    for (; order != endOrder; order += ORDER_BYTES) {
+      long leaf = getUnsignedInt(base, order + LEAF);
+      long quantity = getUnsignedInt(base, order + QUANTITY);
+      if (leaf != NULL) {
+        PriceTotals.addToTotal(base, leaf, PriceTotals.packOrder(quantity));
+        PriceTrie.appendOrder(base, order, leaf);
+      } else if (quantity != 0) {
+        long entry = PriceTrie.getDirectoryEntry(getUnsignedInt(base, order + RANK));
+        putLong(base, uncachedBytes + UNCACHED_LIST, order | entry << 32);
+        uncachedBytes += ITEM_BYTES;
+      }
     }
+    return uncachedBytes;
   }
 
   /** Descends one trie level for each uncached order, and returns whether any entry changed. */

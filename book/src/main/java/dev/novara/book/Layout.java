@@ -43,7 +43,6 @@ final class Layout {
 
   static final int ID_MULTIPLIER = 64;
   static final int FIRM_MULTIPLIER = 72;
-  static final int UNCACHED_LIST_BYTES = 80;
   static final int DECODED_END_STEP = 84;
 
   /** The offset to which a quarter of an order's reference is added to get its firm links. */
@@ -93,9 +92,10 @@ final class Layout {
   static final int TARGET_FIRMS = REMOVE_LIST + 2;
   static final int TARGETS = REMOVE_LIST + 4;
   static final int TARGET_KEYS = GENERAL_LIST + LIST_BYTES;
+  static final int HEAD_DIFFERENCES = TARGET_KEYS + LIST_BYTES;
 
   /** Pairs of an order that the removal pass removed, and its quantity. */
-  static final int TOMBSTONES = TARGET_KEYS + LIST_BYTES;
+  static final int TOMBSTONES = HEAD_DIFFERENCES + LIST_BYTES;
 
   /** Pairs of a remove item whose target is not the head of its nursery chain, and its bucket. */
   static final int MISS_LIST = TOMBSTONES + LIST_BYTES;
