@@ -66,7 +66,7 @@ public final class OrderBook implements AutoCloseable {
   private long resultRecord;
 
   /**
-   * Allocates 145 to 185 bytes off the heap for each order of capacity, and 2 MB. The hash seed is
+   * Allocates 142 to 190 bytes off the heap for each order of capacity, and 2 MB. The hash seed is
    * random so that a firm cannot choose colliding ids. It affects only the memory layout.
    */
   public OrderBook(VenueSettings settings) {
