@@ -234,7 +234,8 @@ final class Batch {
       long sellBound = search.getBound(SELL);
       int minBuyRank = getMinPassiveRank(BUY, buyBound, sellBound);
       int minSellRank = getMinPassiveRank(SELL, sellBound, buyBound);
-      long stopOrder = BatchPasses.runAdmissionPass(base, order, endCounted, minBuyRank, minSellRank);
+      long stopOrder =
+          BatchPasses.runAdmissionPass(base, order, endCounted, minBuyRank, minSellRank);
       store.addToOrderCount((int) (stopOrder - order) / ORDER_BYTES);
       order = stopOrder;
       if (order != endCounted) {
@@ -263,7 +264,9 @@ final class Batch {
     int quantity = search.getQuantity(order);
     long firmRecord = FirmTable.getRecord(search.getFirm(order));
     boolean isCounted = FirmTable.hasOrderAllowance(base, firmRecord);
-    if (!isCounted || rank < limits.getMinRank(search.getSide(order)) || !PassiveLimits.admitsOrder(base, firmRecord, (int) rank, quantity)) {
+    if (!isCounted
+        || rank < limits.getMinRank(search.getSide(order))
+        || !PassiveLimits.admitsOrder(base, firmRecord, (int) rank, quantity)) {
       store.deferOrder(order, isCounted);
     } else if (search.mayCross(rank)) {
       store.deferOrder(order, true);

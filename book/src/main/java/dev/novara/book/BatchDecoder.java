@@ -65,8 +65,10 @@ final class BatchDecoder {
       long entry = OPERATIONS + (long) operation * ENTRY_BYTES;
       putLong(base, entry + INCREMENTS, computeIncrements(type, flags));
       // A replace starts as a buy order. The side pass inverts its rank if its target sells.
-      putInt(base, entry + RANK_MASK, PriceTrie.toRank(0, hasOwnSide ? flags & OrderFlags.SELL : 0));
-      putInt(base, entry + DAY_MASK, hasOwnSide && (flags & OrderFlags.DAY) != 0 ? DAY_BIT << 16 : 0);
+      putInt(
+          base, entry + RANK_MASK, PriceTrie.toRank(0, hasOwnSide ? flags & OrderFlags.SELL : 0));
+      putInt(
+          base, entry + DAY_MASK, hasOwnSide && (flags & OrderFlags.DAY) != 0 ? DAY_BIT << 16 : 0);
     }
   }
 

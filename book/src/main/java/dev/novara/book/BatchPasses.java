@@ -103,7 +103,8 @@ final class BatchPasses {
    * Admits the new orders as passive. It stops before one with a rank below the minimum of its
    * side, and before one that a limit may reject.
    */
-  static long runAdmissionPass(long base, long order, long endOrder, int minBuyRank, int minSellRank) {
+  static long runAdmissionPass(
+      long base, long order, long endOrder, int minBuyRank, int minSellRank) {
     for (; order != endOrder; order += ORDER_BYTES) {
       int rank = getInt(base, order + RANK);
       int quantity = getInt(base, order + QUANTITY);

@@ -19,7 +19,10 @@ final class BookMemory implements AutoCloseable {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
 
-  /** No safepoint can start during one call of setMemory or copyMemory, so each takes under a millisecond. */
+  /**
+   * No safepoint can start during one call of setMemory or copyMemory, so each takes under a
+   * millisecond.
+   */
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final long baseAddress;
@@ -76,7 +79,7 @@ final class BookMemory implements AutoCloseable {
 
   /** Returns 1 if {@code value} is 0, and otherwise 0, without a branch. */
   static long countZero(long value) {
-    return Long.numberOfLeadingZeros(value) >>> 6;
+    return (long) Long.numberOfLeadingZeros(value) >>> 6;
   }
 
   long getBaseAddress() {

@@ -36,15 +36,15 @@ final class BookQueries {
       if (id > afterOrderId) {
         int side = search.getSide(order);
         int price = search.getPrice(order);
-        openOrders.add(
-            new RestingOrder(firm, id, side, price, search.getQuantity(order)));
+        openOrders.add(new RestingOrder(firm, id, side, price, search.getQuantity(order)));
       }
       order = search.findNextOfFirm(order);
     }
     return openOrders;
   }
 
-  static long computeStateHash(long base, OrderSearch search, VenueControls controls, long lastStep) {
+  static long computeStateHash(
+      long base, OrderSearch search, VenueControls controls, long lastStep) {
     long hash = mixHash(0, lastStep);
     for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
       if (controls.hasFirm(firm)) {
@@ -57,11 +57,7 @@ final class BookQueries {
         long dayBits = (long) search.getDayFlag(order) << Integer.SIZE;
         hash = mixHash(hash, dayBits + search.getFirm(order) * 2L + side);
         hash = mixHash(hash, search.getId(order));
-        hash =
-            mixHash(
-                hash,
-                (long) search.getPrice(order) << 32
-                    | search.getQuantity(order));
+        hash = mixHash(hash, (long) search.getPrice(order) << 32 | search.getQuantity(order));
       }
     }
     return hash;

@@ -158,7 +158,8 @@ final class BookSnapshot {
     long prefetchBytes = 0;
     for (int offset = 0; offset < count * ENCODED_ORDER_BYTES; offset += ENCODED_ORDER_BYTES) {
       prefetchBytes =
-          listBucket(encodedOrders.getChar(offset), encodedOrders.getLong(offset + 3), prefetchBytes);
+          listBucket(
+              encodedOrders.getChar(offset), encodedOrders.getLong(offset + 3), prefetchBytes);
     }
     prefetchChecksum += BatchPasses.runPrefetchPass(base, prefetchBytes);
     for (int index = 0; index < count; index++) {
@@ -181,13 +182,15 @@ final class BookSnapshot {
         controls.hasFirm(firm) && (flags & ~DAY) <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
     long rank = PriceTrie.toRank(price, flags & SELL);
-    require(!search.mayCross(rank) || search.findBestOrder(~flags & SELL) == NULL, "a bid crosses an ask");
+    require(
+        !search.mayCross(rank) || search.findBestOrder(~flags & SELL) == NULL,
+        "a bid crosses an ask");
     store.loadOrder(OrderTable.computeKey(base, firm, id), firm, flags & DAY, rank, quantity);
   }
 
   /**
-   * Builds the firm's list, and returns its length. Of two orders with the same id only one
-   * can be listed, so the caller's count detects duplicates.
+   * Builds the firm's list, and returns its length. Of two orders with the same id only one can be
+   * listed, so the caller's count detects duplicates.
    */
   private int readFirm(DataInputStream input, int firm) throws IOException {
     long lastId = input.readLong();

@@ -7,8 +7,9 @@ import static dev.novara.book.Layout.NULL;
  *
  * <p>It adds up totals over the price range in at most ten pages of 64 aligned ranges each. Those
  * pages define the units of work, and so which steps are PENDING, whatever the trie's shape is.
- * With self-trade prevention the firm's own orders do not count, and there are no totals by firm. Two scans then alternate until either decides: one subtracts the firm's orders from the
- * total, and one adds up the other firms' orders in priority order.
+ * With self-trade prevention the firm's own orders do not count, and there are no totals by firm.
+ * Two scans then alternate until either decides: one subtracts the firm's orders from the total,
+ * and one adds up the other firms' orders in priority order.
  */
 final class FillCheck {
   enum Verdict {

@@ -55,7 +55,11 @@ final class Matcher {
   private long closeCursor;
 
   Matcher(
-      OrderSearch search, OrderStore store, int capacity, EventBatch events, VenueControls controls) {
+      OrderSearch search,
+      OrderStore store,
+      int capacity,
+      EventBatch events,
+      VenueControls controls) {
     this.search = search;
     this.store = store;
     this.capacity = capacity;

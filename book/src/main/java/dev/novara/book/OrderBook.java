@@ -113,8 +113,8 @@ public final class OrderBook implements AutoCloseable {
   }
 
   /**
-   * Commits the earlier steps, applies step {@code getLastStep() + 1} as a batch of one, and returns
-   * its {@link ResultCode}. The arguments are the four words of a {@link StepBatch} entry.
+   * Commits the earlier steps, applies step {@code getLastStep() + 1} as a batch of one, and
+   * returns its {@link ResultCode}. The arguments are the four words of a {@link StepBatch} entry.
    */
   public int apply(long header, long clientOrderId, long targetOrderId, long priceQuantity) {
     if (appliedCount > 0 && !isPending()) {
@@ -132,11 +132,11 @@ public final class OrderBook implements AutoCloseable {
   }
 
   /**
-   * Applies a prefix of the first {@code count} {@link #getRecords records}, and returns its length,
-   * which is positive if {@code count} is. The prefix ends after a PENDING step and after the trade that sets the price band, and a control step
-   * is alone in it. Its records must stay unchanged until {@link #commit} or {@link #rollback}.
-   * After PENDING the caller either rolls back, or commits and calls {@link #resume} until it
-   * returns true.
+   * Applies a prefix of the first {@code count} {@link #getRecords records}, and returns its
+   * length, which is positive if {@code count} is. The prefix ends after a PENDING step and after
+   * the trade that sets the price band, and a control step is alone in it. Its records must stay
+   * unchanged until {@link #commit} or {@link #rollback}. After PENDING the caller either rolls
+   * back, or commits and calls {@link #resume} until it returns true.
    *
    * @param workBudget ends the prefix before a step that is no passive order, cancel or replace,
    *     once such steps and their fills and cancellations have reached this count
@@ -187,8 +187,8 @@ public final class OrderBook implements AutoCloseable {
   }
 
   /**
-   * Returns the accumulated events. The batch has room for one batch of steps or one {@link #resume}, and
-   * the caller resets its count after each.
+   * Returns the accumulated events. The batch has room for one batch of steps or one {@link
+   * #resume}, and the caller resets its count after each.
    */
   public EventBatch getEvents() {
     return isReportingSteps ? stepEvents : batchEvents;
@@ -328,7 +328,8 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns a non-cryptographic hash of the last step, ids, controls and orders by priority. */
   public long computeStateHash() {
-    return BookQueries.computeStateHash(base, search, controls, getLastStep()) ^ controls.computeHash();
+    return BookQueries.computeStateHash(base, search, controls, getLastStep())
+        ^ controls.computeHash();
   }
 
   /** Writes the state, which must have no unfinished long order. It leaves the stream open. */
@@ -337,8 +338,8 @@ public final class OrderBook implements AutoCloseable {
   }
 
   /**
-   * Starts to write the present state, as {@link #writeSnapshot} does. The book may change while the
-   * result writes the rest. A deep book is copied for that, which takes about 80 bytes for each
+   * Starts to write the present state, as {@link #writeSnapshot} does. The book may change while
+   * the result writes the rest. A deep book is copied for that, which takes about 80 bytes for each
    * order of capacity until the result is closed, and a twentieth of the time of encoding it.
    */
   public SnapshotEncoder beginSnapshot(OutputStream output) throws IOException {

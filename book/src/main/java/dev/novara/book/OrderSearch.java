@@ -284,10 +284,17 @@ final class OrderSearch {
 
   /** Each entry of {@code page} spans {@code shift} bits, and its first starts at pageRank. */
   private void addPageTotals(
-      long page, int shift, long pageRank, long minRank, long maxRank, int keyShift, long[] totals) {
+      long page,
+      int shift,
+      long pageRank,
+      long minRank,
+      long maxRank,
+      int keyShift,
+      long[] totals) {
     int firstDigit = (int) (Math.max(0, minRank - pageRank) >>> shift);
     int lastDigit = (int) Math.min(15, (maxRank - pageRank) >>> shift);
-    int mask = getInt(base, PriceTrie.getHeader(base, page)) & -1 << firstDigit & ~(-2 << lastDigit);
+    int mask =
+        getInt(base, PriceTrie.getHeader(base, page)) & -1 << firstDigit & ~(-2 << lastDigit);
     for (; mask != 0; mask &= mask - 1) {
       long digit = Integer.numberOfTrailingZeros(mask);
       long entry = page + digit * PriceTrie.ENTRY_BYTES;
@@ -298,7 +305,8 @@ final class OrderSearch {
         addLeafTotals(entry, minRank, maxRank, keyShift, totals);
       } else {
         long child = PriceTrie.getPage(base, entry);
-        addPageTotals(child, shift - PriceTrie.DIGIT_BITS, rank, minRank, maxRank, keyShift, totals);
+        addPageTotals(
+            child, shift - PriceTrie.DIGIT_BITS, rank, minRank, maxRank, keyShift, totals);
       }
     }
   }

@@ -32,9 +32,10 @@ import dev.novara.protocol.OrderFlags;
  * Changes single orders, and reverts those changes.
  *
  * <p>A new order of the batch is <i>passive</i> if the link pass has linked it, and otherwise
- * <i>deferred</i> to its step. A deferred order is <i>counted</i> if no limit on the count of orders
- * can reject it. The counts of the book and of its firm then include it until its step. Once an
- * order is not counted, no later order under the same limit is, so that count is exact at its step.
+ * <i>deferred</i> to its step. A deferred order is <i>counted</i> if no limit on the count of
+ * orders can reject it. The counts of the book and of its firm then include it until its step. Once
+ * an order is not counted, no later order under the same limit is, so that count is exact at its
+ * step.
  */
 final class OrderStore {
   /** The NEXT field of a counted deferred order. A reference is even. */
@@ -105,8 +106,8 @@ final class OrderStore {
     recordUndo(order, 0);
     putShort(base, order + OWNER, packOwner(firm, dayFlag));
     long sentinel = FirmTable.getSentinel(FirmTable.getRecord(firm));
-    for (long last; search.isLater(last = getPreviousOfFirm(sentinel)); ) {
-      deferPassiveOrder(last);
+    while (search.isLater(getPreviousOfFirm(sentinel))) {
+      deferPassiveOrder(getPreviousOfFirm(sentinel));
     }
   }
 
@@ -281,7 +282,8 @@ final class OrderStore {
 
   private void addToCounts(long order, int delta) {
     orderCount += delta;
-    FirmTable.addToOrderCount(base, FirmTable.getRecord(getUnsignedShort(base, order + OWNER)), delta);
+    FirmTable.addToOrderCount(
+        base, FirmTable.getRecord(getUnsignedShort(base, order + OWNER)), delta);
   }
 
   private long getPreviousOfFirm(long links) {

@@ -53,7 +53,7 @@ final class OrderTable {
 
   /** Two slots for each order, and for each tombstone of a batch. */
   static long getSizeBytes(int capacity) {
-    long recordCount = capacity + Math.min(capacity, OrderBook.MAX_STEPS_PER_ROUND);
+    long recordCount = (long) capacity + Math.min(capacity, OrderBook.MAX_STEPS_PER_ROUND);
     return (recordCount / 2 + 1) * BUCKET_BYTES;
   }
 
@@ -179,7 +179,7 @@ final class OrderTable {
   }
 
   /** Adds {@code delta} (1 or -1) to the overflow counts and the flag of a displaced order. */
-  void updateDisplacement(long order, int delta) {
+  void updateDisplacement(long order, long delta) {
     long bucket = getHomeBucket(getLong(base, order + KEY));
     if (order < TABLE || bucket == (order & -BUCKET_BYTES)) {
       return;
@@ -191,8 +191,8 @@ final class OrderTable {
   }
 
   long getHomeBucket(long key) {
-    long hash = ((int) (key ^ key >>> 32) * BUCKET_MULTIPLIER) & 0xFFFF_FFFFL;
-    return TABLE + (hash * bucketCount >>> 32) * BUCKET_BYTES;
+    long hash = Integer.toUnsignedLong((int) (key ^ key >>> 32) * BUCKET_MULTIPLIER);
+    return TABLE + ((hash * bucketCount) >>> 32) * BUCKET_BYTES;
   }
 
   /** Appends the bucket's two lines and that of its firm links to the prefetch list. */

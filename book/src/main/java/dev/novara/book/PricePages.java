@@ -68,8 +68,10 @@ final class PricePages {
   /** Returns the size of the pool for the worst spread of prices. */
   static long getMaxPageCount(int capacity) {
     long pageCount = 0;
-    for (int shift = DIRECTORY_SHIFT; shift > 0 && capacity > PREFERRED_LEAF_ORDERS; shift -= DIGIT_BITS) {
-      long levelCount = capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.MAX_DIRTY_COUNT;
+    for (int shift = DIRECTORY_SHIFT;
+        shift > 0 && capacity > PREFERRED_LEAF_ORDERS;
+        shift -= DIGIT_BITS) {
+      long levelCount = (long) capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.MAX_DIRTY_COUNT;
       pageCount += Math.min(levelCount, 1L << (Integer.SIZE - shift));
     }
     return pageCount;
@@ -151,7 +153,7 @@ final class PricePages {
     long order = getUnsignedInt(base, leaf + NEXT);
     while (order != leaf) {
       long next = getUnsignedInt(base, order + NEXT);
-      long digit = getInt(base, order + RANK) >>> (shift - DIGIT_BITS) & 15;
+      long digit = (getUnsignedInt(base, order + RANK) >>> (shift - DIGIT_BITS)) & 15;
       long child = page + digit * ENTRY_BYTES;
       PriceTrie.appendOrder(base, order, child);
       if (getInt(base, order + QUANTITY) != 0) {
@@ -239,6 +241,6 @@ final class PricePages {
     for (; entry >= layout.firstDynamicPage; entry = PriceTrie.getParent(base, entry)) {
       rank |= (long) PriceTrie.getDigit(entry) << PriceTrie.getShift(base, entry);
     }
-    return rank | (entry - DIRECTORY) / ENTRY_BYTES << DIRECTORY_SHIFT;
+    return rank | ((entry - DIRECTORY) / ENTRY_BYTES) << DIRECTORY_SHIFT;
   }
 }

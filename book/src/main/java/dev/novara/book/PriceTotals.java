@@ -123,7 +123,7 @@ final class PriceTotals {
   /** Lists the inner {@code entry} once, if its page is not permanent and may have few orders. */
   static void offerMergeCandidate(long base, long entry) {
     // One branch for both conditions is rarely taken, whereas each alone is unpredictable.
-    long excessCount = getOrderCount(base, entry) - PricePages.MAX_MERGED_ORDERS - 1;
+    long excessCount = (long) getOrderCount(base, entry) - PricePages.MAX_MERGED_ORDERS - 1;
     if ((excessCount & (getUnsignedInt(base, entry + PREVIOUS) - 1)) < 0
         && PriceTrie.getShift(base, entry) <= PriceTrie.DIRECTORY_SHIFT) {
       addToInt(base, MERGE_CANDIDATE_COUNT, 1);

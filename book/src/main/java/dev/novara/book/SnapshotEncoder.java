@@ -1,6 +1,7 @@
 package dev.novara.book;
 
 import static dev.novara.book.Layout.NULL;
+
 import dev.novara.protocol.OrderFlags;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.Locale;
 
 /**
- * Times the book as the sequencer calls it: a batch of 40 steps with undo, commit. Each argument is a
- * {@link FlowShape}. A book's cost depends on its history, so each run replays one long flow that
+ * Times the book as the sequencer calls it: a batch of 40 steps with undo, commit. Each argument is
+ * a {@link FlowShape}. A book's cost depends on its history, so each run replays one long flow that
  * was generated beforehand, and must end in the generator's state. The first run is a warm-up.
  */
 public final class BookBenchmark {

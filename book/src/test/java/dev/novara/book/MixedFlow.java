@@ -23,20 +23,35 @@ import org.agrona.collections.LongArrayList;
  */
 final class MixedFlow {
   private static final int FIRM_COUNT = 6;
+  private static final VenueLimit[] LIMITS = VenueLimit.values();
   private static final int[] CAPACITIES = {5, 40, 700, 700, 6000, 30_000};
   private static final int[] MID_PRICES = {3, 100_000, 1 << 20, 1 << 30, Integer.MAX_VALUE - 3};
   private static final int[] SPREADS = {2, 30, 30, 300, 20_000, 1 << 23, Integer.MAX_VALUE};
-  private static final int[] EXTREME_VALUES = {0, -1, -100_000, Integer.MIN_VALUE, Integer.MAX_VALUE};
+  private static final int[] EXTREME_VALUES = {
+    0, -1, -100_000, Integer.MIN_VALUE, Integer.MAX_VALUE
+  };
   private static final int[] TAKER_TYPES = {
-    OrderType.IOC, OrderType.MARKET, OrderType.FOK, OrderType.FOK, OrderType.LIMIT, OrderType.POST_ONLY
+    OrderType.IOC,
+    OrderType.MARKET,
+    OrderType.FOK,
+    OrderType.FOK,
+    OrderType.LIMIT,
+    OrderType.POST_ONLY
   };
   private static final int[] MODIFYING_TYPES = {
     OrderType.REDUCE, OrderType.AMEND, OrderType.REPLACE, OrderType.REPLACE, OrderType.REPLACE
   };
   private static final ControlKind[] CONTROL_KINDS = {
-    ControlKind.HALT, ControlKind.CLOSE, ControlKind.ADD_FIRM, ControlKind.SUSPEND_FIRM,
-    ControlKind.CANCEL_ALL, ControlKind.RESET_IDS, ControlKind.SET_FIRM_LIMIT,
-    ControlKind.SET_FIRM_LIMIT, ControlKind.SET_VENUE_LIMIT, ControlKind.SET_VENUE_LIMIT
+    ControlKind.HALT,
+    ControlKind.CLOSE,
+    ControlKind.ADD_FIRM,
+    ControlKind.SUSPEND_FIRM,
+    ControlKind.CANCEL_ALL,
+    ControlKind.RESET_IDS,
+    ControlKind.SET_FIRM_LIMIT,
+    ControlKind.SET_FIRM_LIMIT,
+    ControlKind.SET_VENUE_LIMIT,
+    ControlKind.SET_VENUE_LIMIT
   };
 
   final VenueSettings settings;
@@ -99,7 +114,9 @@ final class MixedFlow {
   static void addEventsToTrace(LongArrayList trace, EventBatch events, long step) {
     int count = 0;
     for (int index = 0; index < events.getCount(); index++) {
-      for (int word = 0; word < EventBatch.WORDS_PER_EVENT && events.getStep(index) == step; word++) {
+      for (int word = 0;
+          word < EventBatch.WORDS_PER_EVENT && events.getStep(index) == step;
+          word++) {
         trace.addLong(events.getWords()[index * EventBatch.WORDS_PER_EVENT + word]);
         count++;
       }
@@ -198,14 +215,16 @@ final class MixedFlow {
     int price = choosePrice(random.nextInt(2));
     long targetId = chooseTarget(firm, false);
     return switch (random.nextInt(12)) {
-      case 0, 1 -> new Step(firm, type, flags, id - 2 * idStride, price, chooseQuantity(), targetId);
+      case 0, 1 ->
+          new Step(firm, type, flags, id - 2 * idStride, price, chooseQuantity(), targetId);
       case 2, 3 -> new Step(firm, type, flags, id, choose(EXTREME_VALUES), 1, targetId);
       case 4, 5 -> new Step(firm, type, flags, id, price, choose(EXTREME_VALUES), targetId);
       case 6 -> new Step(0, OrderType.MALFORMED, 0, id, 0, ResultCode.RATE_LIMIT, 0);
       case 7 -> Step.createCancel(firm, id, id + idStride * random.nextInt(3));
       case 8 -> Step.createLimit(firm + (4096 << random.nextInt(4)), id, flags, price, 1);
       case 9 -> {
-        midPrice = Math.clamp(midPrice + random.nextLong(-spread, spread) / 8, 1, Integer.MAX_VALUE);
+        midPrice =
+            Math.clamp(midPrice + random.nextLong(-spread, spread) / 8, 1, Integer.MAX_VALUE);
         yield new Step(firm, random.nextInt(13, 16), flags, id, price, 1, 0);
       }
       default ->
@@ -217,7 +236,7 @@ final class MixedFlow {
 
   private Step createControl(int firm) {
     ControlKind kind = CONTROL_KINDS[random.nextInt(CONTROL_KINDS.length)];
-    VenueLimit limit = VenueLimit.values()[random.nextInt(VenueLimit.values().length)];
+    VenueLimit limit = LIMITS[random.nextInt(LIMITS.length)];
     long value =
         switch (limit) {
           case MAX_QUANTITY -> maxQuantity - maxQuantity / 10;

@@ -207,7 +207,9 @@ class OrderBookTest {
         reference.apply(step);
         step.addTo(steps);
       }
-      try (var servingBook = new OrderBook(new VenueSettings(ReferenceControls.LANE_COUNT, RandomSteps.FIRM_COUNT, 400))) {
+      try (var servingBook =
+          new OrderBook(
+              new VenueSettings(ReferenceControls.LANE_COUNT, RandomSteps.FIRM_COUNT, 400))) {
         assertSteadyStateAllocatesNothing(
             servingBook::reset, () -> applyWithRollbacks(servingBook, steps));
         assertThat(servingBook.getRestingOrderCount()).isEqualTo(reference.getOrders().size());

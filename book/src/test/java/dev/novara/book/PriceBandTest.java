@@ -49,7 +49,8 @@ class PriceBandTest {
   void quoteBeyondTheBandCannotBlockTheOtherSide(int side) {
     setBand();
     tryTrade(1000);
-    assertThat(driver.applyLimit(0, side, side == BUY ? 1101 : 899, 1).code()).isEqualTo(PRICE_BAND);
+    assertThat(driver.applyLimit(0, side, side == BUY ? 1101 : 899, 1).code())
+        .isEqualTo(PRICE_BAND);
     assertThat(driver.applyLimit(1, side ^ SELL, 1000, 1).code()).isEqualTo(ResultCode.RESTING);
     assertThat(driver.applyLimit(0, side, side == BUY ? 1 : 9000, 1).code())
         .isEqualTo(ResultCode.RESTING);

@@ -22,9 +22,10 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the book to memory at a block boundary, then encodes the copy and writes it in paced chunks while the
- * book moves on. The replicas take turns, so that a quorum never writes snapshots at the same time.
- * A snapshot by time or on request first closes the active segment, so that it covers that segment.
+ * Copies the book to memory at a block boundary, then encodes the copy and writes it in paced
+ * chunks while the book moves on. The replicas take turns, so that a quorum never writes snapshots
+ * at the same time. A snapshot by time or on request first closes the active segment, so that it
+ * covers that segment.
  *
  * <p>No snapshot ends with a cancel on disconnect, because it would not tell a sequencer that its
  * next step must end the registration.
