@@ -12,6 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.novara</groupId>
+      <artifactId>novara-gateway</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.novara</groupId>
       <artifactId>novara-client</artifactId>
       <version>${project.version}</version>
       <scope>provided</scope>

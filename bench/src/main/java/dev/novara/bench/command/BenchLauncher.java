@@ -48,6 +48,9 @@ final class BenchLauncher {
     this.options = options;
     this.progress = progress;
     faults = options.faults.stream().map(Fault::parseFault).toList();
+    if (options.via == Via.BINARY) {
+      NetworkPlan.checkRun(workload, faults);
+    }
     resources = ResourcePlan.choosePlan(workload, options);
   }
 
@@ -69,11 +72,13 @@ final class BenchLauncher {
   private Report runOnFreshCluster() throws IOException {
     int boundNanos = getBoundNanos(ClusterConfig.DEFAULT_BOUND_NANOS);
     CpuLayout layout = CpuLayout.chooseForLocalCluster();
+    NetworkPlan network =
+        options.via == Via.BINARY ? NetworkPlan.choosePlan(layout.spareCpus(), workload.laneCount(), options) : null;
     CpuPlan cpus =
         chooseCpus(
-            layout.spareCpus(),
+            network == null ? layout.spareCpus() : network.remainingCpus(),
             layout.isDedicated() ? layout.backgroundCpus() : CpuAffinity.getAllowedCpus());
-    RunPlan plan = createPlan(cpus, layout.guardCpus().size());
+    RunPlan plan = createPlan(cpus, layout.guardCpus().size(), network == null ? 0 : options.gatewayCount);
     if (resources.isPruning()
         && faults.stream().anyMatch(fault -> fault.action().isDestructive())) {
       throw new NovaraException(
@@ -91,6 +96,9 @@ final class BenchLauncher {
             .setSnapshotIntervalSteps(resources.snapshotIntervalSteps())
             .setParentDirectory(options.parentDirectory)
             .setKeepingFiles(options.isKeepingFiles);
+    if (network != null) {
+      network.configureCluster(clusterOptions, workload.laneCount(), layout.backgroundCpus());
+    }
     if (options.isFreezeForecastEnabled != null) {
       clusterOptions.setFreezeForecastEnabled(options.isFreezeForecastEnabled);
     }
@@ -113,7 +121,7 @@ final class BenchLauncher {
               config,
               laneDirectory,
               cluster,
-              boundNanos,
+              getReportBoundNanos(boundNanos, finalityBoundNanos),
               finalityBoundNanos);
       return executeRun(plan, cpus, files, target);
     }
@@ -122,6 +130,9 @@ final class BenchLauncher {
   private Report runOnRunningCluster(Path configFile) throws IOException {
     ClusterConfig config = ClusterFile.read(configFile);
     checkVenue(configFile, config.venue());
+    if (options.via == Via.BINARY || config.getNetworkLaneMask() != 0) {
+      NetworkPlan.checkCluster(config, options.via);
+    }
     if (faults.stream().anyMatch(fault -> fault.target() != Fault.Target.CLIENT)) {
       throw new NovaraException(
           "with --config, a fault can only target a client: bench signals no process that it did not start");
@@ -151,14 +162,14 @@ final class BenchLauncher {
     List<Integer> sharedCpus = CpuPlan.findUnpinnedCpus(config, localNames);
     sharedCpus.removeAll(spareCpus);
     CpuPlan cpus = chooseCpus(spareCpus, sharedCpus);
-    RunPlan plan = createPlan(cpus, 0);
+    RunPlan plan = createPlan(cpus, 0, 0);
     var target =
         new TargetCluster(
             configFile.toAbsolutePath(),
             config,
             laneDirectory,
             null,
-            getBoundNanos(config.boundNanos()),
+            getReportBoundNanos(getBoundNanos(config.boundNanos()), config.finalityBoundNanos()),
             config.finalityBoundNanos());
     try (var files = new RunFiles(plan, cpus, resources)) {
       return executeRun(plan, cpus, files, target);
@@ -179,10 +190,10 @@ final class BenchLauncher {
         spareCpus, sharedCpus, options, ResourcePlan.isLong(workload) || resources.isPruning());
   }
 
-  private RunPlan createPlan(CpuPlan cpus, int guardCount) {
+  private RunPlan createPlan(CpuPlan cpus, int guardCount, int gatewayCount) {
     RunPlan plan =
         RunPlan.create(
-            workload,
+            options.via == Via.BINARY ? workload.splitByFirm() : workload,
             cpus.idleMode(),
             options.getWarmUpMillis(),
             cpus.generatorCpus(),
@@ -190,8 +201,13 @@ final class BenchLauncher {
     faults.forEach(
         fault ->
             fault.checkFault(
-                workload.getDurationNanos() / 1_000_000, guardCount, plan.countProcesses()));
+                workload.getDurationNanos() / 1_000_000, guardCount, gatewayCount, plan.countProcesses()));
     return plan;
+  }
+
+  /** The response bound ends at the lane, so a round trip is late only after the finality bound. */
+  private long getReportBoundNanos(int boundNanos, long finalityBoundNanos) {
+    return options.via == Via.BINARY ? finalityBoundNanos : boundNanos;
   }
 
   private int getBoundNanos(int defaultNanos) {

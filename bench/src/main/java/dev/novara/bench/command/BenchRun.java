@@ -270,7 +270,7 @@ final class BenchRun implements AutoCloseable {
             : Math.ceilDiv(workload.getDurationNanos() / 1_000_000, DEFAULT_INTERVAL_COUNT)
                 * 1_000_000;
     return new RunStatistics.Settings(
-        workload.laneCount(),
+        setup.cluster().config().venue().laneCount(),
         workload.phases().size(),
         monitor::getStartNanos,
         workload.getDurationNanos(),

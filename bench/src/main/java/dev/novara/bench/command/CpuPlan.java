@@ -53,7 +53,7 @@ record CpuPlan(
     }
     List<Integer> freeCpus = new ArrayList<>(spareCpus);
     List<Integer> witnessCpus = options.witnessCpus;
-    if (witnessCpus.isEmpty() && freeCpus.size() >= MIN_SPARE_CPUS_FOR_WITNESSES) {
+    if (witnessCpus.isEmpty() && options.via == Via.LANES && freeCpus.size() >= MIN_SPARE_CPUS_FOR_WITNESSES) {
       boolean hasManyCpus =
           spareCpus.size() >= MIN_SPARE_CPUS_FOR_MORE_WITNESSES && !isAnalyzingDuringRun;
       int witnessCount = hasManyCpus ? MAX_WITNESS_COUNT : WitnessStalls.MIN_WITNESS_COUNT;
@@ -75,7 +75,7 @@ record CpuPlan(
     }
     int defaultCount =
         Math.min(
-            spareCpus.size() < MIN_SPARE_CPUS_FOR_WITNESSES
+            spareCpus.size() < MIN_SPARE_CPUS_FOR_WITNESSES && options.via == Via.LANES
                 ? SMALL_HOST_THREAD_COUNT
                 : MAX_THREAD_COUNT,
             freeCpus.size()

@@ -1,5 +1,11 @@
 package dev.novara.bench.command;
 
+import dev.novara.client.RemoteConfig;
+import dev.novara.client.RemoteClient;
+import dev.novara.client.LaneListener;
+import dev.novara.bench.load.SessionGroup;
+import dev.novara.bench.load.LoadClient;
+import static java.util.stream.Collectors.joining;
 import dev.novara.bench.Deadlines;
 import dev.novara.bench.load.GeneratorAgent;
 import dev.novara.bench.load.LaneDriver;
@@ -48,6 +54,9 @@ public final class GeneratorCommand implements ExtensionCommand {
   @Option(names = "--adopt-orders")
   private boolean isAdoptingOrders;
 
+  @Option(names = "--via")
+  private Via via = Via.LANES;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = ClusterFile.read(configFile);
@@ -58,10 +67,7 @@ public final class GeneratorCommand implements ExtensionCommand {
     List<List<LaneDriver>> driversByThread =
         threads.parallelStream()
             .map(
-                thread ->
-                    thread.lanes().stream()
-                        .map(lane -> createDriver(config, directory, plan, lane))
-                        .toList())
+                thread -> createDrivers(config, directory, plan, thread.lanes()))
             .toList();
     List<LaneDriver> drivers = driversByThread.stream().flatMap(List::stream).toList();
     waitUntilSettled(drivers);
@@ -84,28 +90,49 @@ public final class GeneratorCommand implements ExtensionCommand {
     return 0;
   }
 
-  private LaneDriver createDriver(
-      ClusterConfig config, RunDirectory directory, RunPlan plan, int lane) {
-    var options =
-        new LaneClientOptions()
-            .setStateFile(directory.getClientState(lane))
-            .setOpenCapacity(plan.computeOpenCapacity(lane, config.finalityBoundNanos()))
-            .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
-    return new LaneDriver(
-        plan.workload(),
-        lane,
-        RecordingRing.openForWriting(directory.getLaneRecording(lane)),
-        listener -> LaneClient.open(laneDirectory, lane, listener, options));
+  private List<LaneDriver> createDrivers(
+      ClusterConfig config, RunDirectory directory, RunPlan plan, List<Integer> lanes) {
+    SessionGroup sessions = via == Via.BINARY ? new SessionGroup() : null;
+    List<LaneDriver> drivers = new ArrayList<>();
+    for (int lane : lanes) {
+      var options =
+          new LaneClientOptions().setOpenCapacity(plan.computeOpenCapacity(lane, config.finalityBoundNanos()));
+      drivers.add(
+          new LaneDriver(
+              plan.workload(),
+              lane,
+              RecordingRing.openForWriting(directory.getLaneRecording(lane)),
+              listener ->
+                  sessions == null
+                      ? openLane(config, directory, lane, listener, options)
+                      : sessions.addSession(RemoteClient.open(readRemoteConfig(config, lane), listener, options))));
+    }
+    return drivers;
+  }
+
+  private LoadClient openLane(
+      ClusterConfig config, RunDirectory directory, int lane, LaneListener listener, LaneClientOptions options) {
+    options
+        .setStateFile(directory.getClientState(lane))
+        .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
+    return new LoadClient.Local(LaneClient.open(laneDirectory, lane, listener, options));
+  }
+
+  private static RemoteConfig readRemoteConfig(ClusterConfig config, int firm) {
+    Path directory = config.gateways().getFirst().directory();
+    return RemoteConfig.parse(
+        config.gateways().stream().map(gateway -> gateway.host() + ":" + gateway.binaryPort()).collect(joining(",")),
+        directory.resolve("tls.crt").toString(),
+        firm,
+        directory.resolve("passwords/firm" + firm + ".password").toString());
   }
 
   /** The benchmark ends this process if the lanes never connect. */
   @SuppressWarnings("ThreadPriorityCheck")
   private static void waitUntilSettled(List<LaneDriver> drivers) {
-    List<LaneDriver> unsettled = new ArrayList<>(drivers);
-    while (!unsettled.isEmpty()) {
-      if (!unsettled.removeIf(LaneDriver::pollAndCheckSettled)) {
-        Thread.yield();
-      }
+    // A settled client still needs polls: it may select the input of others.
+    while (drivers.stream().filter(LaneDriver::pollAndCheckSettled).count() < drivers.size()) {
+      Thread.yield();
     }
   }
 

@@ -88,6 +88,7 @@ final class GeneratorProcess implements ProcessControl {
                 "--run-directory=" + setup.directory().path(),
                 "--index=" + index,
                 "--background-cpus=" + CpuList.format(setup.cpus().backgroundCpus())));
+    arguments.add("--via=" + setup.options().via);
     if (hasHistory) {
       arguments.add("--adopt-orders");
     }

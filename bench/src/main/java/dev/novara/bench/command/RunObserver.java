@@ -119,7 +119,7 @@ final class RunObserver {
           "%d generator threads took turns on %d CPUs, so their requests came in larger batches"
               .formatted(setup.plan().threads().size(), setup.cpus().generatorCpus().size()));
     }
-    if (setup.cpus().witnessCpus().isEmpty()) {
+    if (setup.cpus().witnessCpus().isEmpty() && setup.options().via == Via.LANES) {
       notes.add(
           "there are no CPUs for witnesses, so no late response is attributed to a host freeze");
     }

@@ -15,6 +15,10 @@ import picocli.CommandLine.Option;
 final class RunOptions {
   private static final int MAX_BOUND_MICROS = 1_000_000;
   private static final int MAX_WARM_UP_MILLIS = 10_000;
+  private static final int MAX_GATEWAYS = 16;
+
+  /** The gateway, the ingress threads and the TLS code of both ends start cold. */
+  private static final int BINARY_WARM_UP_MILLIS = 4000;
   private static final int BASE_WARM_UP_MILLIS = 1150;
 
   /** Each process compiles the generator for itself, on CPUs that all of them share. */
@@ -32,6 +36,21 @@ final class RunOptions {
       description =
           "With --config, trade even on a cluster that has traded or was not created for testing.")
   boolean isTradingAllowed;
+
+  @Option(
+      names = "--via",
+      paramLabel = "lanes|binary",
+      description = "The interface that takes the load. With binary, each firm has a session through a gateway. Default: lanes.")
+  Via via = Via.LANES;
+
+  @Option(names = "--gateways", paramLabel = "N", description = "With --via binary, the fresh cluster's gateways. Default: 1.")
+  int gatewayCount = 1;
+
+  @Option(
+      names = "--ingress-threads",
+      paramLabel = "N",
+      description = "With --via binary, the fresh cluster's shards. Default: from the spare CPUs, up to 4.")
+  @Nullable Integer ingressThreadCount;
 
   @Option(
       names = "--fault",
@@ -118,7 +137,7 @@ final class RunOptions {
   int getWarmUpMillis() {
     return warmUpMillis != null
         ? warmUpMillis
-        : BASE_WARM_UP_MILLIS + WARM_UP_MILLIS_PER_PROCESS * clientProcessCount;
+        : (via == Via.BINARY ? BINARY_WARM_UP_MILLIS : BASE_WARM_UP_MILLIS) + WARM_UP_MILLIS_PER_PROCESS * clientProcessCount;
   }
 
   void checkOptions() {
@@ -128,6 +147,11 @@ final class RunOptions {
     checkRange("--warm-up-ms", warmUpMillis, 0, MAX_WARM_UP_MILLIS);
     checkRange("--interval-us", intervalMicros, 1, Integer.MAX_VALUE);
     checkRange("--late-clusters", lateClusterCount, 0, Integer.MAX_VALUE);
+    checkRange("--gateways", gatewayCount, 1, MAX_GATEWAYS);
+    checkRange("--ingress-threads", ingressThreadCount, 1, Limits.MAX_LANES);
+    if ((via == Via.LANES || configFile != null) && (gatewayCount != 1 || ingressThreadCount != null)) {
+      throw new NovaraException("--gateways and --ingress-threads need --via binary and a fresh cluster");
+    }
     checkPositive("--recording-mb", recordingMegabytes);
     checkPositive("--log-gb", logGigabytes);
     if (!witnessCpus.isEmpty()

@@ -24,6 +24,7 @@ public record Fault(
     SEQUENCER,
     GUARD,
     REPLICA,
+    GATEWAY,
     CLIENT
   }
 
@@ -79,14 +80,17 @@ public record Fault(
   }
 
   /** Refuses a fault that would start after the run, or whose target does not exist in it. */
-  public void checkFault(long runMillis, int guardCount, int clientCount) {
+  public void checkFault(long runMillis, int guardCount, int gatewayCount, int clientCount) {
     if (startMillis >= runMillis) {
       throw createError(toString(), "it starts after the phases, which last " + runMillis + " ms");
     }
     int count =
-        target == Target.GUARD
-            ? guardCount
-            : target == Target.CLIENT ? clientCount : Limits.REPLICA_COUNT;
+        switch (target) {
+          case GUARD -> guardCount;
+          case GATEWAY -> gatewayCount;
+          case CLIENT -> clientCount;
+          default -> Limits.REPLICA_COUNT;
+        };
     if (targetIndex >= count) {
       throw createError(
           toString(),

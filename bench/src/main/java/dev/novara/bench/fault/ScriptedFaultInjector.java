@@ -120,6 +120,7 @@ public final class ScriptedFaultInjector {
           targetsByName.computeIfAbsent(
               "client" + index, name -> new FaultTarget(name, clients.apply(index), null));
       case GUARD -> getTarget(new Member(Role.GUARD, index));
+      case GATEWAY -> getTarget(new Member(Role.GATEWAY, index));
       case REPLICA -> getTarget(new Member(Role.REPLICA, index));
       case SEQUENCER -> getTarget(new Member(Role.SEQUENCER, waitForActiveSequencer(fault)));
     };

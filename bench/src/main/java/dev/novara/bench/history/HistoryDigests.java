@@ -22,10 +22,15 @@ public final class HistoryDigests {
 
   /** Covers the steps after {@code baseStep}. {@code expectedStepCount} only sizes the windows. */
   public HistoryDigests(VenueSettings venue, long baseStep, long expectedStepCount) {
+    this(venue.laneCount(), baseStep, expectedStepCount);
+  }
+
+  /** With a {@code laneCount} of all firms, each firm has digests of its own. */
+  public HistoryDigests(int laneCount, long baseStep, long expectedStepCount) {
     int windowShift = Long.SIZE - Long.numberOfLeadingZeros(expectedStepCount / MAX_WINDOW_COUNT);
-    laneByFirm = IntStream.range(0, Limits.MAX_FIRMS).map(venue::getLane).toArray();
-    results = createDigests(venue, baseStep, windowShift);
-    events = createDigests(venue, baseStep, windowShift);
+    laneByFirm = IntStream.range(0, Limits.MAX_FIRMS).map(firm -> firm % laneCount).toArray();
+    results = createDigests(laneCount, baseStep, windowShift);
+    events = createDigests(laneCount, baseStep, windowShift);
   }
 
   /** Reports where these digests of the clients differ from {@code replayed}. */
@@ -80,9 +85,9 @@ public final class HistoryDigests {
         Fingerprints.hashEvent(header, orderId, priceQuantity));
   }
 
-  private static StepDigest[] createDigests(VenueSettings venue, long baseStep, int windowShift) {
+  private static StepDigest[] createDigests(int laneCount, long baseStep, int windowShift) {
     return Stream.generate(() -> new StepDigest(baseStep, windowShift))
-        .limit(venue.laneCount())
+        .limit(laneCount)
         .toArray(StepDigest[]::new);
   }
 }

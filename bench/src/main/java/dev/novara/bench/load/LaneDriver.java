@@ -1,11 +1,11 @@
 package dev.novara.bench.load;
 
+import dev.novara.client.OrderClient;
 import dev.novara.bench.workload.ArrivalSchedule;
 import dev.novara.bench.workload.OrderFlow;
 import dev.novara.bench.workload.Workload;
 import dev.novara.bench.workload.Workload.Phase;
 import dev.novara.client.ConnectionState;
-import dev.novara.client.LaneClient;
 import dev.novara.client.LaneListener;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.OrderType;
@@ -15,7 +15,7 @@ import java.lang.invoke.VarHandle;
 import java.util.function.Function;
 
 /**
- * Offers one lane's requests through its {@link LaneClient}, and records all that happens. The
+ * Offers one lane's requests through its client, and records all that happens. The
  * methods that take {@code nowNanos} return it, or a later clock read if they did any work.
  */
 public final class LaneDriver {
@@ -24,7 +24,8 @@ public final class LaneDriver {
   private final OrderFlow flow;
   private final ArrivalSchedule schedule;
   private final LaneRecorder recorder;
-  private final LaneClient client;
+  private final LoadClient sender;
+  private final OrderClient client;
   private final StepBatch batch = new StepBatch(Records.MAX_BATCH_SIZE);
   private final boolean isNeverReading;
   private final long timedSkewNanos;
@@ -37,7 +38,7 @@ public final class LaneDriver {
       Workload workload,
       int lane,
       RecordingRing ring,
-      Function<LaneListener, LaneClient> clientFactory) {
+      Function<LaneListener, LoadClient> clientFactory) {
     this.workload = workload;
     this.lane = lane;
     flow = new OrderFlow(workload, lane);
@@ -46,7 +47,8 @@ public final class LaneDriver {
     Workload.FaultyLanes faultyLanes = workload.faultyLanes();
     isNeverReading = faultyLanes.neverReading().contains(lane);
     timedSkewNanos = faultyLanes.skewed().contains(lane) ? faultyLanes.skewMicros() * 1_000 : 0;
-    client = clientFactory.apply(new RecordingListener(recorder, flow));
+    sender = clientFactory.apply(new RecordingListener(recorder, flow));
+    client = sender.getOrderClient();
     recorder.recordAttach(client.getNextSequence());
   }
 
@@ -94,7 +96,7 @@ public final class LaneDriver {
 
   long pollClient(long nowNanos) {
     if (!isReading
-        || (client.poll(nowNanos, LaneClient.DEFAULT_POLL_LIMIT) == 0
+        || (sender.poll(nowNanos) == 0
             && !recorder.hasUnobservedCallbacks())) {
       return nowNanos;
     }
@@ -105,7 +107,7 @@ public final class LaneDriver {
     return observedNanos;
   }
 
-  /** Offers one batch of the requests that are due. */
+  /** Offers one batch of the requests that are due, or on a connection as many as fit. */
   long offerDueRequests(long nowNanos) {
     long lagNanos = schedule.getLagNanos(nowNanos);
     if (lagNanos < 0) {
@@ -115,6 +117,15 @@ public final class LaneDriver {
       maxLagNanos = lagNanos;
       recorder.recordLag(lagNanos);
     }
+    long publishedNanos = offerBatch(nowNanos);
+    for (int count = 1; count < sender.getMaxBatchCount() && schedule.getLagNanos(nowNanos) >= 0; count++) {
+      publishedNanos = offerBatch(nowNanos);
+    }
+    sender.flush();
+    return publishedNanos;
+  }
+
+  private long offerBatch(long nowNanos) {
     recorder.reserveBatch();
 
     if (schedule.takeSweep(nowNanos)) {
@@ -137,7 +148,9 @@ public final class LaneDriver {
     recorder.reserveBatch();
 
     flow.generatePreload(batch, count);
-    return publishBatch();
+    long publishedNanos = publishBatch();
+    sender.flush();
+    return publishedNanos;
   }
 
   boolean isLoaded() {
@@ -161,10 +174,10 @@ public final class LaneDriver {
     }
     skewNanos = -skewNanos;
     long stageNanos = System.nanoTime();
-    int enqueuedCount = client.stageBatch(batch, stageNanos + skewNanos);
+    int enqueuedCount = sender.stageBatch(batch, stageNanos + skewNanos);
     recorder.recordBatch(stageNanos, skewNanos, offeredCount, enqueuedCount, cancelMask);
     if (skewNanos == 0) {
-      recorder.recordTimestamp(client.publishNow());
+      recorder.recordTimestamp(sender.publishNow());
     } else {
       client.publish();
     }

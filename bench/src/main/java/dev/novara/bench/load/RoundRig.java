@@ -124,7 +124,7 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
               workload,
               lane,
               RecordingRing.openForWriting(recording),
-              listener -> openClient(memory, listener, options));
+              listener -> new LoadClient.Local(openClient(memory, listener, options)));
     }
   }
 

@@ -49,7 +49,7 @@ public final class RunControl implements AutoCloseable {
   public static RunControl create(Path path) {
     MappedFile.create(
         path,
-        LANES_OFFSET + Limits.MAX_LANES * Long.BYTES,
+        LANES_OFFSET + Limits.MAX_FIRMS * Long.BYTES,
         file -> UnsafeApi.putLong(file.getAddress(), FORMAT_VERSION));
     return open(path);
   }

@@ -1,5 +1,6 @@
 package dev.novara.bench.load;
 
+import dev.novara.protocol.Limits;
 import dev.novara.bench.workload.Workload;
 import dev.novara.bench.workload.Workload.Arrivals;
 import dev.novara.bench.workload.Workload.Burst;
@@ -67,7 +68,7 @@ public record RunPlan(
       int processCount) {
     double[] weights = workload.computeLaneShares();
     for (int lane = 0; lane < weights.length; lane++) {
-      weights[lane] += LANE_WEIGHT + (isBursting(workload, lane) ? BURST_WEIGHT : 0);
+      weights[lane] += LANE_WEIGHT * Math.min(1, (double) Limits.MAX_LANES / weights.length) + (isBursting(workload, lane) ? BURST_WEIGHT : 0);
     }
     int threadCount = Math.min(Math.max(cpus.size(), processCount), weights.length);
     List<List<Integer>> lanesByThread = balanceIndexes(weights, threadCount);
@@ -138,10 +139,11 @@ public record RunPlan(
     List<Phase> phases = new ArrayList<>(createWarmUpPhases());
     phases.addAll(workload.phases());
     long[] wordCounts = new long[shares.length];
+    double retryWords = PRELOAD_RETRY_WORDS * Math.min(1, (double) Limits.MAX_LANES / shares.length);
     for (ThreadPlan thread : threads) {
       for (int lane : thread.lanes()) {
         double wordCount =
-            PRELOAD_RETRY_WORDS
+            retryWords
                 + shares[lane] * workload.book().restingOrders() * 2 * WORDS_PER_REQUEST;
         for (Phase phase : phases) {
           double requestCount =

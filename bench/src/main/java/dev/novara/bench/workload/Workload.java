@@ -34,7 +34,7 @@ public record Workload(
   private static final int SPARE_BOOK_CAPACITY = 250_000;
 
   public Workload {
-    checkRange("lanes", laneCount, 1, Limits.MAX_LANES);
+    checkRange("lanes", laneCount, 1, laneCount == firmCount ? Limits.MAX_FIRMS : Limits.MAX_LANES);
     checkRange("firms", firmCount, 1, Limits.MAX_FIRMS);
     checkRange("firm_zipf", firmZipf, 0, 10);
     checkRange("id_gap", idGap, 1, MAX_ID_GAP);
@@ -167,6 +167,14 @@ public record Workload(
   /** Returns this workload with every rate, burst rates included, multiplied by {@code factor}. */
   public Workload scaleRates(double factor) {
     return replacePhases(phases.stream().map(phase -> scaleRates(phase, factor)).toList());
+  }
+
+  /**
+   * Returns this workload with a lane for each firm, which the generator and the history check
+   * treat as that firm's session. A lane's bursts and faults go to its first firm.
+   */
+  public Workload splitByFirm() {
+    return new Workload(name, seed, firmCount, firmCount, firmZipf, idGap, book, mix, faultyLanes, phases);
   }
 
   private Workload replacePhases(List<Phase> newPhases) {

@@ -75,6 +75,30 @@ class BenchCommandTest {
   }
 
   @Test
+  void theHistoryHoldsThroughGatewaysThatFail() throws IOException {
+    Files.writeString(workloadFile, WORKLOAD + PHASE.formatted(4000));
+
+    JsonNode report =
+        runBenchmark(
+            "--via=binary",
+            "--gateways=2",
+            "--ingress-threads=2",
+            "--fault=pause:gateway0@0+1000",
+            "--fault=kill:gateway1@1500",
+            "--fault=kill:sequencer@2000");
+
+    assertThat(report.get("elections").asInt()).isPositive();
+    assertThat(report.get("lane_busy_share")).hasSize(4);
+  }
+
+  @Test
+  void refusesOptionsOfTheOtherInterface() {
+    runCommand("--gateways=2").assertUserError("need --via binary");
+    runCommand("--fault=kill:gateway0@1").assertUserError("the run has 0 gateway processes");
+    runCommand("--via=binary", "--fault=kill:client0@1").assertUserError("needs --via lanes");
+  }
+
+  @Test
   void theHistoryHoldsUnderEveryFaultAction() throws IOException {
     Files.writeString(workloadFile, WORKLOAD + PHASE.formatted(1500) + PHASE.formatted(3500));
     Path page = directory.resolve("report.html");

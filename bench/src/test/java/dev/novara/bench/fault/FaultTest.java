@@ -46,7 +46,7 @@ class FaultTest {
     "kill:client1@1, the run has 1 client processes"
   })
   void refusesAnInvalidFault(String text, String reason) {
-    assertThatThrownBy(() -> Fault.parseFault(text).checkFault(3000, 2, 1))
+    assertThatThrownBy(() -> Fault.parseFault(text).checkFault(3000, 2, 0, 1))
         .isInstanceOf(NovaraException.class)
         .hasMessageContainingAll(text, reason);
   }
