@@ -73,12 +73,15 @@ final class BenchLauncher {
     int boundNanos = getBoundNanos(ClusterConfig.DEFAULT_BOUND_NANOS);
     CpuLayout layout = CpuLayout.chooseForLocalCluster();
     NetworkPlan network =
-        options.via == Via.BINARY ? NetworkPlan.choosePlan(layout.spareCpus(), workload.laneCount(), options) : null;
+        options.via == Via.BINARY
+            ? NetworkPlan.choosePlan(layout.spareCpus(), workload.laneCount(), options)
+            : null;
     CpuPlan cpus =
         chooseCpus(
             network == null ? layout.spareCpus() : network.remainingCpus(),
             layout.isDedicated() ? layout.backgroundCpus() : CpuAffinity.getAllowedCpus());
-    RunPlan plan = createPlan(cpus, layout.guardCpus().size(), network == null ? 0 : options.gatewayCount);
+    RunPlan plan =
+        createPlan(cpus, layout.guardCpus().size(), network == null ? 0 : options.gatewayCount);
     if (resources.isPruning()
         && faults.stream().anyMatch(fault -> fault.action().isDestructive())) {
       throw new NovaraException(
@@ -201,7 +204,10 @@ final class BenchLauncher {
     faults.forEach(
         fault ->
             fault.checkFault(
-                workload.getDurationNanos() / 1_000_000, guardCount, gatewayCount, plan.countProcesses()));
+                workload.getDurationNanos() / 1_000_000,
+                guardCount,
+                gatewayCount,
+                plan.countProcesses()));
     return plan;
   }
 

@@ -53,7 +53,9 @@ record CpuPlan(
     }
     List<Integer> freeCpus = new ArrayList<>(spareCpus);
     List<Integer> witnessCpus = options.witnessCpus;
-    if (witnessCpus.isEmpty() && options.via == Via.LANES && freeCpus.size() >= MIN_SPARE_CPUS_FOR_WITNESSES) {
+    if (witnessCpus.isEmpty()
+        && options.via == Via.LANES
+        && freeCpus.size() >= MIN_SPARE_CPUS_FOR_WITNESSES) {
       boolean hasManyCpus =
           spareCpus.size() >= MIN_SPARE_CPUS_FOR_MORE_WITNESSES && !isAnalyzingDuringRun;
       int witnessCount = hasManyCpus ? MAX_WITNESS_COUNT : WitnessStalls.MIN_WITNESS_COUNT;

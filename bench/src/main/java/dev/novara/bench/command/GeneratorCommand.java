@@ -1,20 +1,21 @@
 package dev.novara.bench.command;
 
-import dev.novara.client.RemoteConfig;
-import dev.novara.client.RemoteClient;
-import dev.novara.client.LaneListener;
-import dev.novara.bench.load.SessionGroup;
-import dev.novara.bench.load.LoadClient;
 import static java.util.stream.Collectors.joining;
+
 import dev.novara.bench.Deadlines;
 import dev.novara.bench.load.GeneratorAgent;
 import dev.novara.bench.load.LaneDriver;
+import dev.novara.bench.load.LoadClient;
 import dev.novara.bench.load.RecordingRing;
 import dev.novara.bench.load.RunControl;
 import dev.novara.bench.load.RunPlan;
 import dev.novara.bench.load.RunPlan.ThreadPlan;
+import dev.novara.bench.load.SessionGroup;
 import dev.novara.client.LaneClient;
 import dev.novara.client.LaneClientOptions;
+import dev.novara.client.LaneListener;
+import dev.novara.client.RemoteClient;
+import dev.novara.client.RemoteConfig;
 import dev.novara.client.ReplicaFeed;
 import dev.novara.client.feed.FeedException;
 import dev.novara.client.feed.FeedQueries;
@@ -66,8 +67,7 @@ public final class GeneratorCommand implements ExtensionCommand {
         plan.threads().stream().filter(thread -> thread.processIndex() == processIndex).toList();
     List<List<LaneDriver>> driversByThread =
         threads.parallelStream()
-            .map(
-                thread -> createDrivers(config, directory, plan, thread.lanes()))
+            .map(thread -> createDrivers(config, directory, plan, thread.lanes()))
             .toList();
     List<LaneDriver> drivers = driversByThread.stream().flatMap(List::stream).toList();
     waitUntilSettled(drivers);
@@ -96,7 +96,8 @@ public final class GeneratorCommand implements ExtensionCommand {
     List<LaneDriver> drivers = new ArrayList<>();
     for (int lane : lanes) {
       var options =
-          new LaneClientOptions().setOpenCapacity(plan.computeOpenCapacity(lane, config.finalityBoundNanos()));
+          new LaneClientOptions()
+              .setOpenCapacity(plan.computeOpenCapacity(lane, config.finalityBoundNanos()));
       drivers.add(
           new LaneDriver(
               plan.workload(),
@@ -105,13 +106,18 @@ public final class GeneratorCommand implements ExtensionCommand {
               listener ->
                   sessions == null
                       ? openLane(config, directory, lane, listener, options)
-                      : sessions.addSession(RemoteClient.open(readRemoteConfig(config, lane), listener, options))));
+                      : sessions.addSession(
+                          RemoteClient.open(readRemoteConfig(config, lane), listener, options))));
     }
     return drivers;
   }
 
   private LoadClient openLane(
-      ClusterConfig config, RunDirectory directory, int lane, LaneListener listener, LaneClientOptions options) {
+      ClusterConfig config,
+      RunDirectory directory,
+      int lane,
+      LaneListener listener,
+      LaneClientOptions options) {
     options
         .setStateFile(directory.getClientState(lane))
         .setFeed(ReplicaFeed.open(config.keyDirectory(), lane, config.getFeedAddresses()));
@@ -121,7 +127,9 @@ public final class GeneratorCommand implements ExtensionCommand {
   private static RemoteConfig readRemoteConfig(ClusterConfig config, int firm) {
     Path directory = config.gateways().getFirst().directory();
     return RemoteConfig.parse(
-        config.gateways().stream().map(gateway -> gateway.host() + ":" + gateway.binaryPort()).collect(joining(",")),
+        config.gateways().stream()
+            .map(gateway -> gateway.host() + ":" + gateway.binaryPort())
+            .collect(joining(",")),
         directory.resolve("tls.crt").toString(),
         firm,
         directory.resolve("passwords/firm" + firm + ".password").toString());

@@ -48,9 +48,11 @@ final class HistoryCheck implements AutoCloseable {
     ClusterConfig config = setup.cluster().config();
     queries = ReplicaProbe.createQueries(config);
     clientDigests =
-        new HistoryDigests(setup.plan().workload().laneCount(), baseStep, setup.resources().expectedStepCount());
+        new HistoryDigests(
+            setup.plan().workload().laneCount(), baseStep, setup.resources().expectedStepCount());
     replayDigests =
-        new HistoryDigests(setup.plan().workload().laneCount(), baseStep, setup.resources().expectedStepCount());
+        new HistoryDigests(
+            setup.plan().workload().laneCount(), baseStep, setup.resources().expectedStepCount());
     if (setup.cluster().processes() != null || areLogsReadable()) {
       List<Disk> disks =
           config.replicas().stream()

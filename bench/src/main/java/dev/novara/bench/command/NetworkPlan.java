@@ -11,12 +11,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The shards of a fresh cluster whose lanes are all network lanes, and their part of the spare CPUs.
+ * The shards of a fresh cluster whose lanes are all network lanes, and their part of the spare
+ * CPUs.
  *
  * @param remainingCpus the spare CPUs that are left for the generator
  */
 record NetworkPlan(
-    int shardCount, int gatewayCount, List<Integer> ingressCpus, List<Integer> gatewayCpus, List<Integer> remainingCpus) {
+    int shardCount,
+    int gatewayCount,
+    List<Integer> ingressCpus,
+    List<Integer> gatewayCpus,
+    List<Integer> remainingCpus) {
   private static final int MAX_DEFAULT_SHARD_COUNT = 4;
 
   /** The clients pay as much for TLS and sockets as the gateways, and also generate the load. */
@@ -44,9 +49,13 @@ record NetworkPlan(
   /** Refuses what only a client on a lane can do. */
   static void checkRun(Workload workload, List<Fault> faults) {
     if (!workload.faultyLanes().skewed().isEmpty()) {
-      throw new NovaraException("faulty_lanes.skewed needs --via lanes: a remote request has no timestamp");
+      throw new NovaraException(
+          "faulty_lanes.skewed needs --via lanes: a remote request has no timestamp");
     }
-    if (faults.stream().anyMatch(fault -> fault.target() == Fault.Target.CLIENT && fault.action() == Fault.Action.KILL)) {
+    if (faults.stream()
+        .anyMatch(
+            fault ->
+                fault.target() == Fault.Target.CLIENT && fault.action() == Fault.Action.KILL)) {
       throw new NovaraException("kill:client needs --via lanes: a remote client has no state file");
     }
   }
@@ -67,7 +76,10 @@ record NetworkPlan(
     cluster
         .setNetworkLanes(IntStream.range(0, laneCount).boxed().toList(), gatewayCount)
         .setIngressThreads(shardCount, ingressCpus)
-        .setGatewayCpus(gatewayCpus.isEmpty() ? List.of() : Stream.concat(gatewayCpus.stream(), sharedCpus.stream()).toList())
+        .setGatewayCpus(
+            gatewayCpus.isEmpty()
+                ? List.of()
+                : Stream.concat(gatewayCpus.stream(), sharedCpus.stream()).toList())
         .setCommitTraceEnabled(false);
   }
 }

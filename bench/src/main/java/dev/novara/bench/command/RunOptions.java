@@ -19,6 +19,7 @@ final class RunOptions {
 
   /** The gateway, the ingress threads and the TLS code of both ends start cold. */
   private static final int BINARY_WARM_UP_MILLIS = 4000;
+
   private static final int BASE_WARM_UP_MILLIS = 1150;
 
   /** Each process compiles the generator for itself, on CPUs that all of them share. */
@@ -40,16 +41,21 @@ final class RunOptions {
   @Option(
       names = "--via",
       paramLabel = "lanes|binary",
-      description = "The interface that takes the load. With binary, each firm has a session through a gateway. Default: lanes.")
+      description =
+          "The interface that takes the load. With binary, each firm has a session through a gateway. Default: lanes.")
   Via via = Via.LANES;
 
-  @Option(names = "--gateways", paramLabel = "N", description = "With --via binary, the fresh cluster's gateways. Default: 1.")
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "With --via binary, the fresh cluster's gateways. Default: 1.")
   int gatewayCount = 1;
 
   @Option(
       names = "--ingress-threads",
       paramLabel = "N",
-      description = "With --via binary, the fresh cluster's shards. Default: from the spare CPUs, up to 4.")
+      description =
+          "With --via binary, the fresh cluster's shards. Default: from the spare CPUs, up to 4.")
   @Nullable Integer ingressThreadCount;
 
   @Option(
@@ -137,7 +143,8 @@ final class RunOptions {
   int getWarmUpMillis() {
     return warmUpMillis != null
         ? warmUpMillis
-        : (via == Via.BINARY ? BINARY_WARM_UP_MILLIS : BASE_WARM_UP_MILLIS) + WARM_UP_MILLIS_PER_PROCESS * clientProcessCount;
+        : (via == Via.BINARY ? BINARY_WARM_UP_MILLIS : BASE_WARM_UP_MILLIS)
+            + WARM_UP_MILLIS_PER_PROCESS * clientProcessCount;
   }
 
   void checkOptions() {
@@ -149,8 +156,10 @@ final class RunOptions {
     checkRange("--late-clusters", lateClusterCount, 0, Integer.MAX_VALUE);
     checkRange("--gateways", gatewayCount, 1, MAX_GATEWAYS);
     checkRange("--ingress-threads", ingressThreadCount, 1, Limits.MAX_LANES);
-    if ((via == Via.LANES || configFile != null) && (gatewayCount != 1 || ingressThreadCount != null)) {
-      throw new NovaraException("--gateways and --ingress-threads need --via binary and a fresh cluster");
+    if ((via == Via.LANES || configFile != null)
+        && (gatewayCount != 1 || ingressThreadCount != null)) {
+      throw new NovaraException(
+          "--gateways and --ingress-threads need --via binary and a fresh cluster");
     }
     checkPositive("--recording-mb", recordingMegabytes);
     checkPositive("--log-gb", logGigabytes);

@@ -1,12 +1,12 @@
 package dev.novara.bench.load;
 
-import dev.novara.client.OrderClient;
 import dev.novara.bench.workload.ArrivalSchedule;
 import dev.novara.bench.workload.OrderFlow;
 import dev.novara.bench.workload.Workload;
 import dev.novara.bench.workload.Workload.Phase;
 import dev.novara.client.ConnectionState;
 import dev.novara.client.LaneListener;
+import dev.novara.client.OrderClient;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
@@ -15,8 +15,8 @@ import java.lang.invoke.VarHandle;
 import java.util.function.Function;
 
 /**
- * Offers one lane's requests through its client, and records all that happens. The
- * methods that take {@code nowNanos} return it, or a later clock read if they did any work.
+ * Offers one lane's requests through its client, and records all that happens. The methods that
+ * take {@code nowNanos} return it, or a later clock read if they did any work.
  */
 public final class LaneDriver {
   private final Workload workload;
@@ -95,9 +95,7 @@ public final class LaneDriver {
   }
 
   long pollClient(long nowNanos) {
-    if (!isReading
-        || (sender.poll(nowNanos) == 0
-            && !recorder.hasUnobservedCallbacks())) {
+    if (!isReading || (sender.poll(nowNanos) == 0 && !recorder.hasUnobservedCallbacks())) {
       return nowNanos;
     }
     long observedNanos = System.nanoTime();
@@ -118,7 +116,9 @@ public final class LaneDriver {
       recorder.recordLag(lagNanos);
     }
     long publishedNanos = offerBatch(nowNanos);
-    for (int count = 1; count < sender.getMaxBatchCount() && schedule.getLagNanos(nowNanos) >= 0; count++) {
+    for (int count = 1;
+        count < sender.getMaxBatchCount() && schedule.getLagNanos(nowNanos) >= 0;
+        count++) {
       publishedNanos = offerBatch(nowNanos);
     }
     sender.flush();

@@ -1,12 +1,12 @@
 package dev.novara.bench.load;
 
-import dev.novara.protocol.Limits;
 import dev.novara.bench.workload.Workload;
 import dev.novara.bench.workload.Workload.Arrivals;
 import dev.novara.bench.workload.Workload.Burst;
 import dev.novara.bench.workload.Workload.Phase;
 import dev.novara.bench.workload.Workload.Sweep;
 import dev.novara.platform.thread.CpuAffinity;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.runtime.IdleMode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,7 +68,9 @@ public record RunPlan(
       int processCount) {
     double[] weights = workload.computeLaneShares();
     for (int lane = 0; lane < weights.length; lane++) {
-      weights[lane] += LANE_WEIGHT * Math.min(1, (double) Limits.MAX_LANES / weights.length) + (isBursting(workload, lane) ? BURST_WEIGHT : 0);
+      weights[lane] +=
+          LANE_WEIGHT * Math.min(1, (double) Limits.MAX_LANES / weights.length)
+              + (isBursting(workload, lane) ? BURST_WEIGHT : 0);
     }
     int threadCount = Math.min(Math.max(cpus.size(), processCount), weights.length);
     List<List<Integer>> lanesByThread = balanceIndexes(weights, threadCount);
@@ -139,12 +141,12 @@ public record RunPlan(
     List<Phase> phases = new ArrayList<>(createWarmUpPhases());
     phases.addAll(workload.phases());
     long[] wordCounts = new long[shares.length];
-    double retryWords = PRELOAD_RETRY_WORDS * Math.min(1, (double) Limits.MAX_LANES / shares.length);
+    double retryWords =
+        PRELOAD_RETRY_WORDS * Math.min(1, (double) Limits.MAX_LANES / shares.length);
     for (ThreadPlan thread : threads) {
       for (int lane : thread.lanes()) {
         double wordCount =
-            retryWords
-                + shares[lane] * workload.book().restingOrders() * 2 * WORDS_PER_REQUEST;
+            retryWords + shares[lane] * workload.book().restingOrders() * 2 * WORDS_PER_REQUEST;
         for (Phase phase : phases) {
           double requestCount =
               computeLaneRate(phase, lane, shares[lane]) * (double) phase.durationMillis() / 1e3;

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Selector;
 
-/** The remote clients of one generator thread. They share a selector, so an idle one costs no system call. */
+/**
+ * The remote clients of one generator thread. They share a selector, so an idle one costs no system
+ * call.
+ */
 public final class SessionGroup {
   /** A client without input still needs polls for its timers. */
   private static final long TIMER_INTERVAL_NANOS = 2_000_000;

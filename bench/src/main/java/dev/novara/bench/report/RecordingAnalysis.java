@@ -96,7 +96,10 @@ public final class RecordingAnalysis implements AutoCloseable {
                         rings.get(lane),
                         digests,
                         new LatencyAnalyzer(
-                            lane % settings.laneCount(), statistics, monitor.getCommits(), monitor.getStalls()),
+                            lane % settings.laneCount(),
+                            statistics,
+                            monitor.getCommits(),
+                            monitor.getStalls()),
                         violations))
             .toList();
     for (boolean isLastPass = false; !isLastPass && !isCancelled; ) {

@@ -174,7 +174,8 @@ public record Workload(
    * treat as that firm's session. A lane's bursts and faults go to its first firm.
    */
   public Workload splitByFirm() {
-    return new Workload(name, seed, firmCount, firmCount, firmZipf, idGap, book, mix, faultyLanes, phases);
+    return new Workload(
+        name, seed, firmCount, firmCount, firmZipf, idGap, book, mix, faultyLanes, phases);
   }
 
   private Workload replacePhases(List<Phase> newPhases) {

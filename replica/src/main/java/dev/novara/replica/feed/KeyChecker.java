@@ -44,6 +44,10 @@ final class KeyChecker {
   private final Object2LongHashMap<Principal> knownKeySteps = new Object2LongHashMap<>(0);
 
   private long loadedIncarnation;
+
+  /** The last incarnation that a list has named. It is confirmed once its epoch is established. */
+  private long listedIncarnation;
+
   private long confirmedIncarnation;
   private long nextReloadNanos;
 
@@ -74,9 +78,12 @@ final class KeyChecker {
       nextReloadNanos = clock.nanoTime() + RELOAD_INTERVAL_NANOS;
       RevocationList loaded = revocationLoader.apply(incarnation);
       loaded.keySteps().forEach(this::raiseKnownKeyStep);
-      if (loaded.isConfirmedFor(incarnation) && isEpochEstablished()) {
-        confirmedIncarnation = incarnation;
+      if (loaded.isConfirmedFor(incarnation)) {
+        listedIncarnation = incarnation;
       }
+    }
+    if (incarnation == listedIncarnation && !isConfirmed(incarnation) && isEpochEstablished()) {
+      confirmedIncarnation = incarnation;
     }
     unconfirmedCounter.setRelease(isConfirmed(incarnation) ? 0 : 1);
   }
@@ -157,7 +164,7 @@ final class KeyChecker {
     EpochHistory.Entry entry = findEntryOfFirstStep();
     return entry == null
         || applier.getAppliedStep() >= entry.firstStep()
-        || (voter.hasSequencer() && voter.getPromisedEpoch() == entry.epoch());
+        || (voter.hasSequencer() && voter.getPromisedEpoch() <= entry.epoch());
   }
 
   /** Returns the value that {@link RevocationList#confirmedIncarnation} must have. */
