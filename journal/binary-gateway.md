@@ -39,6 +39,16 @@ Replays of old steps share a pass, because a replica has only two replay threads
   A late response alone does not condemn a gateway, because the sequencer can be the late one.
 - **A silent gateway gets Unbind, not a close.** If the silence is overload, 300 new handshakes would add to it.
 
+## Speed
+
+`bench --via binary --workload workloads/remote.toml` ran on 20 CPUs of a virtual machine whose other 12 were overloaded, which left two gateway threads and three generator threads for 300 sessions.
+A gateway thread spends half its time in the kernel and about a fifth in TLS, so the count of socket calls sets its latency, and the batch in each call its throughput.
+
+The first version read every ready client, and then the link once. That pass took milliseconds, and one read of the link takes at most 64 KiB, so responses queued there: 1.5M/s were applied, at a
+round trip of 17-108 ms. The requests of a pass also reached the sequencer as one burst, and exceeded their slack.
+
+Two changes were measured only together: the thread returns to the link after 100 µs of reads and of writes, and a finality notice waits for an idle cycle or for a response to the same firm.
+
 ## Tests
 
 `BinarySimulationTest` runs the production client, sessions and log follower on a manual clock, between models of a sequencer and a replica. It compares the callbacks with the log after

@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a status for a terminal. */
@@ -28,7 +30,8 @@ public final class StatusText {
     output.appendSequencers(status.sequencers());
     output.appendProcesses(status.guards(), "GUARD", "COMMITS", Guard.COMMITS);
     if (!status.gateways().isEmpty()) {
-      output.appendProcesses(status.gateways(), "GATEWAY", "SESSIONS", "fix_sessions");
+      output.appendProcesses(
+          status.gateways(), "GATEWAY", "SESSIONS", "fix_sessions", "binary_sessions");
     }
     output.appendLateCounts(status);
     status.sequencers().forEach(output::appendBusy);
@@ -95,7 +98,7 @@ public final class StatusText {
       List<ClusterStatus.Responder> processes,
       String nameTitle,
       String counterTitle,
-      String counterName) {
+      String... counterNames) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(createRow(nameTitle, "HOST", "STATE", counterTitle));
     for (ClusterStatus.Responder process : processes) {
@@ -104,7 +107,11 @@ public final class StatusText {
               process.name(),
               process.host(),
               process.state(),
-              process.counters().get(counterName)));
+              Stream.of(counterNames)
+                  .map(process.counters()::get)
+                  .filter(Objects::nonNull)
+                  .reduce(Long::sum)
+                  .orElse(null)));
     }
     appendTable(rows);
   }

@@ -72,6 +72,7 @@ public final class FeedClient implements AutoCloseable {
   /** The previous attempt, whose handshake exceeded the timeout. It is used if it ends first. */
   private @Nullable Connection overdueConnection;
 
+  private @Nullable FeedRequest laneSelection;
   private boolean isConnected;
   private boolean isSubscribed;
   private boolean isClosed;
@@ -185,6 +186,12 @@ public final class FeedClient implements AutoCloseable {
       throw new IllegalArgumentException("incarnation must be -1 or more, but is " + incarnation);
     }
     startSubscription(fromStep, filter, OptionalLong.of(incarnation));
+  }
+
+  /** Makes later subscriptions cover only the key's firms on the lanes of {@code laneMask}. */
+  public FeedClient selectLanes(long laneMask) {
+    laneSelection = new FeedRequest(FeedRequest.SELECT_LANES, 0, 0, 0, laneMask);
+    return this;
   }
 
   /**
@@ -403,6 +410,11 @@ public final class FeedClient implements AutoCloseable {
   }
 
   private void sendRequest() {
+    if (laneSelection != null && connection != null) {
+      // If the queue is full, the request below fails too.
+      laneSelection.encode(requestBuffer);
+      connection.send(requestBuffer, 0, FeedRequest.BYTES);
+    }
     decoder.startRequest().encode(requestBuffer);
     monitor.startRequest();
     liveFinalStep = -1;

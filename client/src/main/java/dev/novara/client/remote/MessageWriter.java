@@ -20,10 +20,11 @@ public final class MessageWriter {
 
   /** Appends a message, whose fields the caller sets through {@code encoder} at once. */
   public <T extends MessageEncoderFlyweight> T append(T encoder) {
-    int offset = claimBytes(HEADER_BYTES + encoder.sbeBlockLength());
+    int blockLength = encoder.sbeBlockLength();
+    int offset = claimBytes(HEADER_BYTES + blockLength);
     header
         .wrap(buffer, offset)
-        .blockLength(encoder.sbeBlockLength())
+        .blockLength(blockLength)
         .templateId(encoder.sbeTemplateId())
         .schemaId(MessageHeaderEncoder.SCHEMA_ID)
         .version(MessageHeaderEncoder.SCHEMA_VERSION);

@@ -2,6 +2,7 @@ package dev.novara.gateway.binary;
 
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.launch.CounterNames;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.ReplicaQueries;
 import dev.novara.gateway.transport.SharedFiles;
@@ -56,11 +57,13 @@ public final class BinaryGateway {
             config.finalityBoundNanos());
     Supplier<FeedQueries> queryFactory =
         () -> FeedQueries.create(credentials, config.getFeedAddresses(), QUERY_TIMEOUT);
-    // A client chooses the minStep of its order query, so no bind may wait behind one.
+    // An order query can be large, so no bind waits behind one.
     var orderQueries = new ReplicaQueries(queryFactory, "order-queries");
     var follower =
         new LogFollower(
-            listener -> FeedClient.create(credentials, config.getFeedAddresses(), listener),
+            listener ->
+                FeedClient.create(credentials, config.getFeedAddresses(), listener)
+                    .selectLanes(shards.laneMask()),
             new ReplicaQueries(queryFactory, "replay-queries")::findFirstOrderStep,
             acceptor::hasLogins,
             SystemNanoClock.INSTANCE);
@@ -76,7 +79,10 @@ public final class BinaryGateway {
               follower,
               orderQueries,
               config.idleMode() == IdleMode.SPIN ? SPIN_NANOS : 0,
-              counters.getCounter("binary_sessions", "shard", shard)));
+              counters.getCounter("binary_sessions"),
+              // The counter has one writer, which is the FIX session thread if there is one.
+              (shard == 0 && gateway.lanes().isEmpty() ? counters : Counters.createInMemory())
+                  .getCounter(CounterNames.GATEWAY_CYCLES)));
     }
     threads.start(follower, new SleepingIdleStrategy(FOLLOWER_SLEEP_NANOS), CpuAffinity.UNPINNED);
     agents.forEach(agent -> threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED));

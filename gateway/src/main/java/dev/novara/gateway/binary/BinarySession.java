@@ -40,6 +40,9 @@ final class BinarySession {
   /** The epochs that the client has from this connection. */
   EpochHistory sentHistory = EpochHistory.EMPTY;
 
+  /** When the thread received the oldest unsent notice. */
+  long noticeNanos;
+
   private final ByteStream stream;
   private final MessageReader reader;
   private final Venue venue;
@@ -54,6 +57,8 @@ final class BinarySession {
   private int unansweredCount;
   private int stagedCount;
   private boolean isHeartbeatDue;
+  private boolean isNoticeDue;
+  private boolean isNoticeScheduled;
   private boolean isScheduled;
   private boolean isWriteBlocked;
 
@@ -125,6 +130,23 @@ final class BinarySession {
     }
   }
 
+  void scheduleNotice() {
+    isNoticeDue = true;
+    if (!isNoticeScheduled) {
+      isNoticeScheduled = true;
+      venue.scheduleNotice(this);
+    }
+  }
+
+  /** Schedules a poll, unless other output has taken the notice along. Returns whether it has. */
+  boolean sendNotice() {
+    isNoticeScheduled = false;
+    if (isNoticeDue) {
+      schedulePoll();
+    }
+    return isNoticeDue;
+  }
+
   /** Writes the output. Returns true if it awaits another thread, and so needs another poll. */
   boolean poll(long nowNanos) {
     if (binding != null) {
@@ -134,9 +156,9 @@ final class BinarySession {
       endOrderQuery(orderQuery);
     }
     // A notice that goes with other output costs no system call, and moves the resume step.
-    boolean hasOutput = isHeartbeatDue || output.writer.getByteCount() > 0;
-    if (hasOutput && binding != null && !isWriteBlocked) {
-      binding.tryAppendFinality();
+    if (binding != null && !isWriteBlocked) {
+      binding.appendFinality();
+      isNoticeDue = false;
     }
     if (isHeartbeatDue && output.writer.getByteCount() == 0) {
       output.appendHeartbeat();

@@ -85,9 +85,12 @@ final class Binding implements IngressSession.Listener {
     }
   }
 
-  /** Reports the final step, if it has advanced. Returns whether it has. */
-  boolean tryAppendFinality() {
-    return ingress != null && isBound() && tryAppendFinality(ingress.getFinalStep());
+  /** Reports the final step, if it has advanced. */
+  void appendFinality() {
+    if (ingress != null && isBound() && ingress.getFinalStep() > reportedStep) {
+      reportedStep = ingress.getFinalStep();
+      output.appendFinality(reportedStep);
+    }
   }
 
   void close() {
@@ -140,17 +143,7 @@ final class Binding implements IngressSession.Listener {
 
   @Override
   public void onFinality(long finalStep) {
-    tryAppendFinality(finalStep);
-    owner.schedulePoll();
-  }
-
-  private boolean tryAppendFinality(long finalStep) {
-    if (finalStep <= reportedStep) {
-      return false;
-    }
-    reportedStep = finalStep;
-    (heldOutput == null ? output : heldOutput).appendFinality(finalStep);
-    return true;
+    owner.scheduleNotice();
   }
 
   private void checkLiveBytes(SessionOutput target) {

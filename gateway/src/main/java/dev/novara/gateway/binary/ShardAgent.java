@@ -14,9 +14,8 @@ import dev.novara.protocol.ingress.IngressTiming;
 import dev.novara.protocol.net.TcpNetwork;
 import java.io.IOException;
 import java.nio.channels.SelectionKey;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,19 +36,31 @@ final class ShardAgent implements Agent, Venue {
   /** The wait while another thread prepares a replay or a query's result. */
   private static final long SHORT_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
+  /**
+   * The thread reads, and writes, sockets for this long before it serves the link again. A pass
+   * over all of them takes milliseconds, and would reach the sequencer as one burst.
+   */
+  private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
   private final int shard;
   private final TcpNetwork network;
   private final IngressEndpoint endpoint;
   private final LogFollower follower;
   private final ReplicaQueries queries;
   private final long finalityBoundNanos;
+  private final long maxNoticeDelayNanos;
   private final long spinNanos;
   private final AtomicCounter boundSessionCount;
+  private final AtomicCounter cycleCount;
   private final Queue<Login> newLogins = new ConcurrentLinkedQueue<>();
   private final IdentityHashMap<BinarySession, Member> members = new IdentityHashMap<>();
-  private final List<BinarySession> scheduledSessions = new ArrayList<>();
+  private final Queue<Member> readableMembers = new ArrayDeque<>();
+  private final Queue<BinarySession> scheduledSessions = new ArrayDeque<>();
+  private final Queue<BinarySession> noticeSessions = new ArrayDeque<>();
   private final UnsafeBuffer requestRecords =
       new UnsafeBuffer(new byte[IngressMessages.MAX_OPEN_REQUESTS * IngressMessages.REQUEST_BYTES]);
+  private boolean hasPendingWrites;
+  private int reportedBoundCount;
   private long checkNanos = System.nanoTime();
   private long lastRequestNanos = checkNanos;
 
@@ -61,7 +72,9 @@ final class ShardAgent implements Agent, Venue {
       LogFollower follower,
       ReplicaQueries queries,
       long spinNanos,
-      AtomicCounter boundSessionCount) {
+      AtomicCounter boundSessionCount,
+      AtomicCounter cycleCount) {
+    this.cycleCount = cycleCount;
     this.shard = shard;
     this.network = network;
     this.follower = follower;
@@ -69,6 +82,7 @@ final class ShardAgent implements Agent, Venue {
     this.spinNanos = spinNanos;
     this.boundSessionCount = boundSessionCount;
     finalityBoundNanos = timing.finalityBoundNanos();
+    maxNoticeDelayNanos = finalityBoundNanos / 10;
     endpoint = new IngressEndpoint(network, SystemNanoClock.INSTANCE, timing);
   }
 
@@ -85,8 +99,8 @@ final class ShardAgent implements Agent, Venue {
 
   @Override
   public int doWork() {
-    long waitNanos = scheduledSessions.isEmpty() ? BLOCKING_WAIT_NANOS : SHORT_WAIT_NANOS;
-    int workCount = endpoint.poll(System.nanoTime() - lastRequestNanos < spinNanos ? 0 : waitNanos);
+    cycleCount.incrementRelease();
+    int workCount = endpoint.poll(chooseWaitNanos());
     long nowNanos = System.nanoTime();
     for (Login login = newLogins.poll(); login != null; login = newLogins.poll()) {
       openSession(login, nowNanos);
@@ -95,7 +109,9 @@ final class ShardAgent implements Agent, Venue {
       checkNanos = nowNanos;
       checkSessions(nowNanos);
     }
-    pollScheduledSessions(nowNanos);
+    scheduleNotices(workCount == 0 && !hasPendingWrites, nowNanos);
+    // What a read has queued for the link leaves in the next poll, so the writes come first.
+    readSessions(pollScheduledSessions(nowNanos));
     return workCount;
   }
 
@@ -139,6 +155,13 @@ final class ShardAgent implements Agent, Venue {
   @Override
   public void schedulePoll(BinarySession session) {
     scheduledSessions.add(session);
+    hasPendingWrites = true;
+  }
+
+  @Override
+  public void scheduleNotice(BinarySession session) {
+    session.noticeNanos = System.nanoTime();
+    noticeSessions.add(session);
   }
 
   private void openSession(Login login, long nowNanos) {
@@ -169,15 +192,50 @@ final class ShardAgent implements Agent, Venue {
       member.session.checkIdleTimeout(nowNanos);
       boundCount += member.session.isBound() ? 1 : 0;
     }
-    boundSessionCount.setRelease(boundCount);
+    // All shards add to this counter.
+    boundSessionCount.getAndAdd(boundCount - reportedBoundCount);
+    reportedBoundCount = boundCount;
   }
 
-  private void pollScheduledSessions(long nowNanos) {
-    int keptCount = 0;
-    for (int index = 0; index < scheduledSessions.size(); index++) {
-      BinarySession session = scheduledSessions.get(index);
+  private long chooseWaitNanos() {
+    if (hasPendingWrites
+        || !readableMembers.isEmpty()
+        || !noticeSessions.isEmpty()
+        || System.nanoTime() - lastRequestNanos < spinNanos) {
+      return 0;
+    }
+    return scheduledSessions.isEmpty() ? BLOCKING_WAIT_NANOS : SHORT_WAIT_NANOS;
+  }
+
+  /** A notice of its own costs as much as a response, so it waits for an idle cycle or its time. */
+  private void scheduleNotices(boolean isIdle, long nowNanos) {
+    boolean hasTime = isIdle;
+    while (!noticeSessions.isEmpty()
+        && (hasTime || nowNanos - noticeSessions.element().noticeNanos > maxNoticeDelayNanos)) {
+      hasTime &= !noticeSessions.remove().sendNotice();
+    }
+  }
+
+  private void readSessions(long startNanos) {
+    long nowNanos = startNanos;
+    while (!readableMembers.isEmpty() && nowNanos - startNanos < SLICE_NANOS) {
+      Member member = readableMembers.remove();
+      member.isQueued = false;
+      if (member.session.receiveMessages(nowNanos) > 0 && member.session.hasUnansweredRequests()) {
+        lastRequestNanos = nowNanos;
+      }
+      nowNanos = System.nanoTime();
+    }
+  }
+
+  /** Returns the time at its end. */
+  private long pollScheduledSessions(long startNanos) {
+    long nowNanos = startNanos;
+    int count = scheduledSessions.size();
+    for (; count > 0 && nowNanos - startNanos < SLICE_NANOS; count--) {
+      BinarySession session = scheduledSessions.remove();
       if (session.poll(nowNanos)) {
-        scheduledSessions.set(keptCount++, session);
+        scheduledSessions.add(session);
       }
       String closeReason = session.getCloseReason();
       if (closeReason != null) {
@@ -190,16 +248,17 @@ final class ShardAgent implements Agent, Venue {
             .key
             .interestOps(SelectionKey.OP_READ | SelectionKey.OP_WRITE);
       }
+      nowNanos = System.nanoTime();
     }
-    while (scheduledSessions.size() > keptCount) {
-      scheduledSessions.removeLast();
-    }
+    hasPendingWrites = count > 0;
+    return nowNanos;
   }
 
   private final class Member implements TcpNetwork.KeyHandler {
     final BinarySession session;
     final Login login;
     final SelectionKey key;
+    boolean isQueued;
 
     Member(BinarySession session, Login login) throws IOException {
       this.session = session;
@@ -213,11 +272,9 @@ final class ShardAgent implements Agent, Venue {
         readyKey.interestOps(SelectionKey.OP_READ);
         session.onWritable();
       }
-      if (readyKey.isReadable()) {
-        long nowNanos = System.nanoTime();
-        if (session.receiveMessages(nowNanos) > 0 && session.hasUnansweredRequests()) {
-          lastRequestNanos = nowNanos;
-        }
+      if (readyKey.isReadable() && !isQueued) {
+        isQueued = true;
+        readableMembers.add(this);
       }
       return 1;
     }

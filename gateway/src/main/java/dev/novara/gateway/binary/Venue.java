@@ -22,6 +22,9 @@ interface Venue {
 
   CompletableFuture<OpenOrders> findOpenOrders(int firm, long afterOrderId, long minStep);
 
-  /** Asks for a call of {@link BinarySession#poll} in this duty cycle. */
+  /** Asks for a call of {@link BinarySession#poll} soon. */
   void schedulePoll(BinarySession session);
+
+  /** Asks for a call of {@link BinarySession#sendNotice}, which responses may precede. */
+  void scheduleNotice(BinarySession session);
 }

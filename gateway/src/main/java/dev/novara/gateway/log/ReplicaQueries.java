@@ -1,6 +1,7 @@
 package dev.novara.gateway.log;
 
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.feed.OpenOrders;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -24,7 +25,14 @@ public final class ReplicaQueries {
   }
 
   public CompletableFuture<OpenOrders> findOpenOrders(int firm, long afterOrderId, long minStep) {
-    return startQuery(source -> source.getOpenOrders(firm, afterOrderId, minStep));
+    return startQuery(
+        source -> {
+          // The query itself would wait for that step, and so delay those of other firms.
+          if (source.getFinalStep(minStep) < minStep) {
+            throw new NovaraException("minStep " + minStep + " is not final");
+          }
+          return source.getOpenOrders(firm, afterOrderId, minStep);
+        });
   }
 
   private <T> CompletableFuture<T> startQuery(Function<FeedQueries, T> query) {

@@ -35,6 +35,7 @@ final class SimulatedGateway implements Venue {
   private final LogFollower follower;
   private final List<Pipe> pipes = new ArrayList<>();
   private final List<BinarySession> scheduledSessions = new ArrayList<>();
+  private final List<BinarySession> noticeSessions = new ArrayList<>();
   private final UnsafeBuffer requestRecords =
       new UnsafeBuffer(new byte[IngressMessages.MAX_OPEN_REQUESTS * IngressMessages.REQUEST_BYTES]);
 
@@ -90,6 +91,8 @@ final class SimulatedGateway implements Venue {
       }
     }
     follower.doWork();
+    noticeSessions.forEach(BinarySession::sendNotice);
+    noticeSessions.clear();
     scheduledSessions.removeIf(session -> !session.poll(nowNanos));
     sessions.removeIf(session -> session.getCloseReason() != null);
   }
@@ -131,5 +134,10 @@ final class SimulatedGateway implements Venue {
   @Override
   public void schedulePoll(BinarySession session) {
     scheduledSessions.add(session);
+  }
+
+  @Override
+  public void scheduleNotice(BinarySession session) {
+    noticeSessions.add(session);
   }
 }

@@ -64,6 +64,12 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
    */
   public static final int LANE_OWNERS = 12;
 
+  /**
+   * Makes the connection's later subscriptions cover only firms of the lanes whose bits are set in
+   * {@code argument}. It has no response.
+   */
+  public static final int SELECT_LANES = 13;
+
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);
     FeedMessages.checkLength(length == BYTES, length);

@@ -200,6 +200,10 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
     refuseUnless(
         session.client.role() != Role.REPLICA || request.type() == FeedRequest.STATUS,
         FeedError.FORBIDDEN);
+    if (request.type() == FeedRequest.SELECT_LANES) {
+      session.selectedLaneMask = request.argument();
+      return;
+    }
     FeedError keyError = keyChecker.checkKey(session.client, session.keyStep);
     if (keyError != null) {
       throw new RequestRefusedException(keyError);
@@ -240,7 +244,7 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
     var subscription =
         new Subscription(
             session.sender,
-            session.access,
+            session.access.selectLanes(session.selectedLaneMask),
             request,
             settings.heartbeatIntervalNanos(),
             clock.nanoTime());

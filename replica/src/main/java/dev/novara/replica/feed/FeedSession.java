@@ -15,6 +15,7 @@ final class FeedSession {
   final MessageSender sender;
   final FirmAccess access;
   @Nullable Subscription subscription;
+  long selectedLaneMask = -1;
 
   private @Nullable Query query;
   private int queryType;

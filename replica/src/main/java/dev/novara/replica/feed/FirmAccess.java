@@ -11,10 +11,21 @@ import org.jspecify.annotations.Nullable;
 final class FirmAccess {
   private final VenueSettings venue;
   private final Principal client;
+  private final long laneMask;
 
   FirmAccess(VenueSettings venue, Principal client) {
+    this(venue, client, -1);
+  }
+
+  private FirmAccess(VenueSettings venue, Principal client, long laneMask) {
     this.venue = venue;
     this.client = client;
+    this.laneMask = laneMask;
+  }
+
+  /** Returns this access without the firms of the lanes that {@code selectedLaneMask} lacks. */
+  FirmAccess selectLanes(long selectedLaneMask) {
+    return new FirmAccess(venue, client, selectedLaneMask);
   }
 
   /** Returns whether the step concerns all firms alike, as a halt does. */
@@ -36,7 +47,8 @@ final class FirmAccess {
   }
 
   boolean ownsFirm(int firm) {
-    return client.coversFirm(firm, venue);
+    return client.coversFirm(firm, venue)
+        && (laneMask == -1 || (laneMask >>> venue.getLane(firm) & 1) != 0);
   }
 
   /** A MALFORMED step and some control steps belong to no firm, although their firm field is 0. */

@@ -62,6 +62,8 @@ abstract class FeedFixture {
   @BeforeAll
   static void createKeys(@TempDir Path directory) {
     keys = KeyDirectory.create(directory, 1, GeneratedLog.VENUE.laneCount());
+    keys.addGatewayKeys(1);
+    keys = KeyDirectory.open(directory);
     keys.issueKeys(
         IntStream.range(0, GeneratedLog.VENUE.firmCount()).mapToObj(Principal::ofFirm).toList(), 0);
     CREDENTIALS.clear();

@@ -40,6 +40,22 @@ class FeedSubscriptionTest extends FeedFixture {
   }
 
   @Test
+  void deliversOnlyTheSelectedLanesAlsoFromTheNextReplica() {
+    log.addRandomBlocks(20);
+    applyLog();
+    RecordingSubscriber subscriber = subscribe(Principal.ofGateway(0), 1, OWN_LANE);
+    subscriber.client.selectLanes(0b101);
+    runUntilComplete(subscriber);
+    subscriber.client.leaveReplica();
+    log.addRandomBlocks(20);
+    applyLog();
+    runUntilComplete(subscriber);
+    assertThat(subscriber.rows)
+        .isNotEmpty()
+        .isEqualTo(log.getVisibleRows(firm -> firm % 3 != 1, 1, true));
+  }
+
+  @Test
   void deliversFromAnyPositionAndHidesOtherLanes() {
     log.addRandomBlocks(80);
     log.startEpoch();
