@@ -13,7 +13,7 @@ package dev.novara.protocol.lane;
  */
 public final class SlotChecksum {
   /** Is odd, so each change of a word changes the sum, whose high bits are the checksum. */
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  public static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private static final long STEP_FLAG = 1L << 62;
   private static final long LOW_STEP_MASK = (1L << 40) - 1;
@@ -31,23 +31,6 @@ public final class SlotChecksum {
   public static long compareRequest(
       long checksum, long header, long id, long targetId, long priceQuantity, long timestamp) {
     return (sumRequest(header, id, targetId, priceQuantity, timestamp) - 2 * checksum) >>> 1;
-  }
-
-  /**
-   * Returns a factor for each word of a slot. The sum of the products is 0 or 1 if {@link
-   * #compareRequest} returns 0, and only then.
-   */
-  public static long[] createWordFactors() {
-    return new long[] {
-      sumRequest(1, 0, 0, 0, 0),
-      sumRequest(0, 1, 0, 0, 0),
-      sumRequest(0, 0, 1, 0, 0),
-      sumRequest(0, 0, 0, 1, 0),
-      sumRequest(0, 0, 0, 0, 1),
-      0,
-      -2,
-      0
-    };
   }
 
   /** Returns {@code checksum} for the same request with {@code newTimestamp}. */

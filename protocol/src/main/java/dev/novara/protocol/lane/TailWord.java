@@ -50,8 +50,12 @@ public final class TailWord {
     return ((cutoffNanos >> stampShift) & STAMP_MASK) * STAMP_ONES;
   }
 
-  /** Returns how many of the stamps do not precede the cutoff's stamp unit. */
+  /**
+   * Returns how many of the newest stamps do not precede the cutoff's stamp unit. It stops at the
+   * first that does, because an older one can have wrapped.
+   */
   public static int countOpen(long word, long packedCutoff) {
-    return Long.bitCount(~((word | BORROW_BITS) - packedCutoff) & SIGN_BITS);
+    long expiredBits = ((word | BORROW_BITS) - packedCutoff) & SIGN_BITS;
+    return Long.numberOfLeadingZeros(expiredBits | LaneLayout.TAG_MASK) >> 3;
   }
 }

@@ -35,12 +35,12 @@ final class FirmGate {
    * Has a bit for each type, and the flags that are valid for all types, with which a request needs
    * only a permit.
    */
-  private static final long PLAIN_OPERATIONS = findPlainOperations();
+  static final long PLAIN_OPERATIONS = findPlainOperations();
 
-  private static final int OPERATION_SHIFT = 16;
+  static final int OPERATION_SHIFT = 16;
 
   /** A header with one of these bits names no firm or has a replace's options. */
-  private static final int SPECIAL_BITS =
+  static final int SPECIAL_BITS =
       (int) StepBatch.packHeader(0xFFFF & -Limits.MAX_FIRMS, 0, OrderFlags.REPLACE_OPTIONS);
 
   /** An entry has the lane in its low bits, and above them the count of permits minus 1. */
@@ -55,7 +55,7 @@ final class FirmGate {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   /** A cancel with this id, as a gateway's log marker is, takes none of its firm's tokens. */
-  private static final long MARKER_ID = 1;
+  static final long MARKER_ID = 1;
 
   private final VenueControls controls;
   private final LongOrderPenalties penalties;
@@ -85,14 +85,18 @@ final class FirmGate {
     return permitsAddress;
   }
 
-  /** Returns true if a request passes. Otherwise {@link #checkRequest} decides. */
-  static boolean tryUsePermit(long permitsAddress, long header, long clientOrderId, int lane) {
+  /** Returns whether a request needs only a permit. Otherwise {@link #checkRequest} decides. */
+  static boolean isPlainRequest(long header, long clientOrderId) {
+    return clientOrderId > MARKER_ID
+        && ((int) header & SPECIAL_BITS) == 0
+        && (PLAIN_OPERATIONS >>> (header >>> OPERATION_SHIFT) & 1) != 0;
+  }
+
+  /** Returns true if a plain request passes. Otherwise {@link #checkRequest} decides. */
+  static boolean tryUsePermit(long permitsAddress, long header, int lane) {
     long address = getEntryAddress(permitsAddress, header);
     int entry = getInt(address);
-    if ((entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) != lane
-        || clientOrderId <= MARKER_ID
-        || ((int) header & SPECIAL_BITS) != 0
-        || (PLAIN_OPERATIONS >>> (header >>> OPERATION_SHIFT) & 1) == 0) {
+    if ((entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) != lane) {
       return false;
     }
     putInt(address, entry - ONE_PERMIT);

@@ -44,7 +44,7 @@ final class LaneSweeper {
   private final long[] positions;
 
   /** By lane, the count of new requests that are probably open. */
-  private final long[] openCounts = new long[Limits.MAX_LANES];
+  private final long[] openCounts = new long[RoundVectors.HEAVY_LANES_INDEX + 1];
 
   private final long[] requests = new long[OrderBook.MAX_STEPS_PER_ROUND + 4 * GROUP_SIZE];
 
@@ -53,6 +53,7 @@ final class LaneSweeper {
   private long openLanes;
   private long heavyLanes;
   private int openCount;
+  private boolean usesVectors;
   private long zeroedLanes;
   private int rotation;
   private int limitedCount;
@@ -95,6 +96,16 @@ final class LaneSweeper {
     return lanesAddress;
   }
 
+  /** A subclass of {@link SharedMemory} must see every access, so it gets the scalar code. */
+  @SuppressWarnings("ReferenceEquality")
+  void setUsesVectors(boolean isEnabled) {
+    usesVectors = isEnabled && memory == SharedMemory.DIRECT;
+  }
+
+  boolean usesVectors() {
+    return usesVectors;
+  }
+
   /** Returns the list of {@link #selectRequests}. */
   long[] getRequests() {
     return requests;
@@ -126,10 +137,29 @@ final class LaneSweeper {
    * @param openFraction which part of a lane's new requests without a stamp are taken to be open
    */
   boolean findOpenLanes(long cutoffNanos, int openFraction) {
+    long cutoff = TailWord.packCutoff(cutoffNanos, stampShift);
+    if (usesVectors) {
+      openCount =
+          RoundVectors.countOpenRequests(
+              tailWords,
+              previousTailWords,
+              openCounts,
+              tailAddresses.length,
+              cutoff,
+              openFraction,
+              ringCapacity);
+      openLanes = openCounts[RoundVectors.OPEN_LANES_INDEX];
+      heavyLanes = openCounts[RoundVectors.HEAVY_LANES_INDEX];
+    } else {
+      countOpenRequests(cutoff, openFraction);
+    }
+    return openLanes != 0;
+  }
+
+  private void countOpenRequests(long cutoff, int openFraction) {
     long[] words = requireNonNull(tailWords);
     long[] previousWords = requireNonNull(previousTailWords);
     long[] counts = requireNonNull(openCounts);
-    long cutoff = TailWord.packCutoff(cutoffNanos, stampShift);
     long open = 0;
     long heavy = 0;
     long sum = 0;
@@ -152,7 +182,6 @@ final class LaneSweeper {
     openLanes = open;
     heavyLanes = heavy;
     openCount = (int) sum;
-    return open != 0;
   }
 
   /** Lists at most {@code maxCount} requests, and returns their count. */
@@ -226,6 +255,18 @@ final class LaneSweeper {
   }
 
   private int appendLanes(int start, long selectedLanes, int firstLane) {
+    if (usesVectors) {
+      return RoundVectors.appendLanes(
+          requests,
+          start,
+          selectedLanes,
+          firstLane,
+          tailWords,
+          openCounts,
+          ringWords,
+          positions,
+          ringCapacity - 1L);
+    }
     long end = start;
     for (long lanes = Long.rotateRight(selectedLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
       long lane = findLane(lanes, firstLane);
@@ -310,7 +351,7 @@ final class LaneSweeper {
   }
 
   /** Returns the first of {@code lanes}, a set that is rotated by {@code firstLane}. */
-  private static long findLane(long lanes, int firstLane) {
+  static long findLane(long lanes, int firstLane) {
     return ((long) Long.numberOfTrailingZeros(lanes) + firstLane) & (Long.SIZE - 1);
   }
 }

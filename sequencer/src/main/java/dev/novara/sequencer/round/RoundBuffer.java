@@ -1,5 +1,7 @@
 package dev.novara.sequencer.round;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import static dev.novara.protocol.lane.LaneLayout.CLIENT_ORDER_ID_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.HEADER_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.PRICE_QUANTITY_OFFSET;
@@ -33,6 +35,16 @@ final class RoundBuffer {
   private final FirmGate firmGate;
   private final long firstRecord;
   private final long[] requests;
+  private final LaneSweeper sweeper;
+
+  /** The copies of the listed slots, which only the vector code uses. */
+  private final MemorySegment copies =
+      Arena.ofAuto()
+          .allocate(
+              (OrderBook.MAX_STEPS_PER_ROUND + RoundVectors.LENGTH) * (long) LaneLayout.SLOT_BYTES,
+              LaneLayout.SLOT_BYTES);
+
+  private final long copiesAddress = copies.address();
 
   /** The {@link RequestWord} of each record. */
   private final long[] admittedRequests = new long[OrderBook.MAX_STEPS_PER_ROUND];
@@ -51,6 +63,7 @@ final class RoundBuffer {
   private long prefetchSink;
 
   RoundBuffer(SharedMemory memory, StepRecords records, LaneSweeper sweeper, FirmGate firmGate) {
+    this.sweeper = sweeper;
     this.memory = memory;
     this.firmGate = firmGate;
     firstRecord = records.getRecord(0);
@@ -74,6 +87,13 @@ final class RoundBuffer {
     lanesAddress = address;
     slackEndNanos = Long.MAX_VALUE;
     long timeBits = StepBatch.packTimestamp(nowNanos);
+    if (sweeper.usesVectors()) {
+      RoundVectors.copySlots(address, requests, count, copiesAddress);
+      for (int index = 0; index < count; index += Long.SIZE) {
+        admitCopies(index, Math.min(count - index, Long.SIZE), cutoffNanos, nowNanos, commitNanos);
+      }
+      return admittedCount;
+    }
     loadSlots(count);
     for (int index = 0;
         (index = copyRequests(index, count, cutoffNanos, timeBits)) != count;
@@ -156,6 +176,33 @@ final class RoundBuffer {
     return firstRecord + index * RECORD_BYTES;
   }
 
+  /** Admits or drops the {@code count} copied requests from {@code firstIndex} on, at most 64. */
+  private void admitCopies(
+      int firstIndex, int count, long cutoffNanos, long nowNanos, long commitNanos) {
+    long openBits =
+        RoundVectors.checkCopies(copiesAddress, requests, firstIndex, count, cutoffNanos);
+    while (true) {
+      long remainingBits =
+          RoundVectors.copyRecords(
+              copiesAddress,
+              requests,
+              firstIndex,
+              openBits,
+              firmGate.getPermitsAddress(),
+              StepBatch.packTimestamp(nowNanos),
+              getRecord(admittedCount),
+              admittedRequests,
+              admittedCount);
+      admittedCount += Long.bitCount(openBits ^ remainingBits);
+      if (remainingBits == 0) {
+        return;
+      }
+      long request = requests[firstIndex + Long.numberOfTrailingZeros(remainingBits)];
+      checkRequest(request, cutoffNanos, nowNanos, commitNanos);
+      openBits = remainingBits & (remainingBits - 1);
+    }
+  }
+
   /** The loop has so few instructions that all its misses overlap. */
   private void loadSlots(int count) {
     SharedMemory slots = requireNonNull(memory);
@@ -196,7 +243,8 @@ final class RoundBuffer {
       long orderId = slots.getLong(slot + CLIENT_ORDER_ID_OFFSET);
       if (!tryCopyRequest(slots, slot, header, timestamp, orderId, timeBits, getRecord(count))
           || ((header ^ (request & TAG_BITS)) & (TAG_BITS | LaneLayout.SLACK_MASK)) != 0
-          || !FirmGate.tryUsePermit(permits, header, orderId, RequestWord.getPermitLane(request))) {
+          || !FirmGate.isPlainRequest(header, orderId)
+          || !FirmGate.tryUsePermit(permits, header, RequestWord.getPermitLane(request))) {
         break;
       }
       UncheckedArrays.putLong(admitted, count++, request);

@@ -64,6 +64,7 @@ public final class RoundEngine implements Agent {
 
   private State state = State.INACTIVE;
 
+  private boolean isWarmingVectors;
   private long nextCounterNanos;
   private long previousSweepNanos;
 
@@ -170,6 +171,12 @@ public final class RoundEngine implements Agent {
     return firmGate.getRegistrationGate();
   }
 
+  /** Makes a warm-up's engine run the vector code before it is compiled. */
+  void setWarmingVectors(boolean isWarming) {
+    isWarmingVectors = isWarming;
+    sweeper.setUsesVectors(isWarming);
+  }
+
   @Override
   public int doWork() {
     if (state == State.SERVING) {
@@ -222,6 +229,7 @@ public final class RoundEngine implements Agent {
 
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
+      sweeper.setUsesVectors(isWarmingVectors || VectorSwitch.isOn());
       counters.publishNext(sweeper, buffer.getAppliedCounts());
     }
     return hasRequests ? 1 : 0;

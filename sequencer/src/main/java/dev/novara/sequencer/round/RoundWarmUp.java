@@ -1,5 +1,7 @@
 package dev.novara.sequencer.round;
 
+import com.sun.management.ThreadMXBean;
+import java.util.function.BooleanSupplier;
 import dev.novara.book.OrderBook;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.EventBatch;
@@ -26,6 +28,8 @@ public final class RoundWarmUp {
   private static final int ROUNDS_PER_PASS = 4000;
   private static final int MIN_PASS_COUNT = 6;
   private static final int MAX_PASS_COUNT = 40;
+
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final NanoClock clock = SystemNanoClock.INSTANCE;
   private final WarmUpFlow flow = new WarmUpFlow(VENUE);
@@ -62,20 +66,21 @@ public final class RoundWarmUp {
             for (int count = 0; count < 200 * ROUNDS_PER_PASS; count++) {
               guards[count % guards.length].doWork();
             }
+            return true;
           });
     }
   }
 
-  private static void repeatUntilCompiled(Runnable pass) {
+  /** {@code pass} returns false if it has seen code that is not compiled. */
+  private static void repeatUntilCompiled(BooleanSupplier pass) {
     var compiler = ManagementFactory.getCompilationMXBean();
     int idlePassCount = 0;
     for (int count = 0;
         count < MAX_PASS_COUNT && (count < MIN_PASS_COUNT || idlePassCount < 3);
         count++) {
       long compilationMillis = compiler.getTotalCompilationTime();
-      pass.run();
       idlePassCount =
-          compiler.getTotalCompilationTime() == compilationMillis ? idlePassCount + 1 : 0;
+          pass.getAsBoolean() && compiler.getTotalCompilationTime() == compilationMillis ? idlePassCount + 1 : 0;
     }
   }
 
@@ -104,7 +109,9 @@ public final class RoundWarmUp {
       engine.activate(1);
       repeatUntilCompiled(
           () -> {
+            long allocatedBytes = 0;
             for (int round = 0; round < ROUNDS_PER_PASS; round++) {
+              engine.setWarmingVectors(VectorSwitch.IS_SUPPORTED && round % 8 != 7);
               gate.setStepLimit(book.getLastStep() + (round % 2 == 0 ? 36 : 64));
               gate.setAgeLimit(
                   book.getLastStep() - round % 3, round % 100 == 0 ? 0 : MAX_AGE_NANOS);
@@ -117,10 +124,12 @@ public final class RoundWarmUp {
                 rival.reload();
                 rival.tryCommit(rival.getWord(), 0, Long.MIN_VALUE, clock.nanoTime());
               }
+              allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
               do {
                 engine.doWork();
               } while (book.isPending());
               engine.doWork();
+              allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
               flow.readResponses();
               while (queue.drain(steps, events) > 0) {
                 consumer.accept(steps, events);
@@ -128,6 +137,10 @@ public final class RoundWarmUp {
                 events.setCount(0);
               }
             }
+            if (VectorSwitch.IS_SUPPORTED && allocatedBytes == 0) {
+              VectorSwitch.turnOn();
+            }
+            return allocatedBytes == 0;
           });
     }
   }
