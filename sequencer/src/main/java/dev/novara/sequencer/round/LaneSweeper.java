@@ -192,10 +192,7 @@ final class LaneSweeper {
     int count =
         openCount <= maxCount ? listLanes(openLanes, firstLane) : listShares(maxCount, firstLane);
     limitedCount = openCount - count;
-    // The entries after the list could name slots that a client is about to write.
-    for (int index = 0; index < 2 * GROUP_SIZE; index++) {
-      putLong(requests, count + index, getLong(requests, 0));
-    }
+    padList(count);
     return count;
   }
 
@@ -218,17 +215,25 @@ final class LaneSweeper {
   }
 
   /**
-   * Lists one request of {@code lane}, with the distance 0 and the tag 0. It also runs the code of
-   * a selection, and keeps the address translation of the lane's slots cached. It loads the last
-   * slot, because the next one's line should stay with the client.
+   * Lists {@code warmRequests}, whose slots are not those of the lanes. It also runs the code of a
+   * selection, and keeps the address translations of their lanes' next slots cached.
    */
-  void warmLane(int lane, long flags) {
-    openLanes = 1L << lane;
-    openCounts[lane] = 1;
-    openCount = 1;
-    selectRequests(1);
-    prefetchSink = memory.getLong(lanesAddress + (int) requests[0]);
-    Arrays.fill(requests, 0, 2 * GROUP_SIZE + 1, RequestWord.packRing(lane, 0) | flags);
+  void warmLanes(long[] warmRequests) {
+    long sum = 0;
+    for (long request : warmRequests) {
+      int lane = RequestWord.getLane(request);
+      openLanes |= 1L << lane;
+      openCounts[lane] = 1;
+      // A slot that is a fraction of a lap ahead has the same page, and its line is not in use.
+      long sequence = tailWords[lane] + (rotation >>> 30) + ringCapacity / 8;
+      long position = positions[(int) sequence & (ringCapacity - 1)];
+      sum += memory.getLong(lanesAddress + (int) (ringWords[lane] + position));
+    }
+    prefetchSink = sum;
+    openCount = Long.bitCount(openLanes);
+    selectRequests(openCount);
+    System.arraycopy(warmRequests, 0, requests, 0, warmRequests.length);
+    padList(warmRequests.length);
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */
@@ -246,6 +251,13 @@ final class LaneSweeper {
       zeroedLanes &= ~laneBit;
     }
     return receivedCounts[laneIndex];
+  }
+
+  /** The entries after the list are loaded too, and could name slots that a client is writing. */
+  private void padList(int count) {
+    for (int index = 0; index < GROUP_SIZE; index++) {
+      putLong(requests, count + index, getLong(requests, 0));
+    }
   }
 
   /** Starts the list with all open requests of {@code lanes}, and returns their count. */

@@ -31,15 +31,14 @@ final class RecordRing {
     return (int) Math.min(cursors.getPlain(PRODUCER_HEAD_INDEX) - limit, requiredCount);
   }
 
-  /** Producer: appends the first {@code count} records of {@code source}, which must fit. */
-  void write(long[] source, int count) {
+  /** Producer: fills the next {@code count} records, which must be free, from {@code source}. */
+  void copy(long[] source, int count) {
     int index = getWriteIndex();
     int firstWordCount = Math.min(count, capacity - index) * wordsPerRecord;
     System.arraycopy(source, 0, words, index * wordsPerRecord, firstWordCount);
     if (index + count > capacity) {
       System.arraycopy(source, firstWordCount, words, 0, count * wordsPerRecord - firstWordCount);
     }
-    publish(count);
   }
 
   /** Producer: returns the array, in which it may fill free records itself. */

@@ -1,7 +1,5 @@
 package dev.novara.sequencer.round;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
 import static dev.novara.protocol.lane.LaneLayout.CLIENT_ORDER_ID_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.HEADER_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.PRICE_QUANTITY_OFFSET;
@@ -21,6 +19,8 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.SlotChecksum;
 import dev.novara.protocol.runtime.UncheckedArrays;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import org.agrona.UnsafeApi;
 
 /**

@@ -239,8 +239,9 @@ public final class RoundEngine implements Agent {
     long cutoffNanos = decision.getCutoffNanos();
     int capacity = planner.getListCapacity(startNanos - cutoffNanos);
     int maxCount = Math.min(capacity, allowance);
-    long lanesAddress = isDryRun ? warmer.selectRequest(startNanos) : sweeper.getLanesAddress();
-    int selectedCount = isDryRun ? Math.min(maxCount, 1) : sweeper.selectRequests(maxCount);
+    long lanesAddress = isDryRun ? warmer.selectRequests(startNanos) : sweeper.getLanesAddress();
+    int selectedCount =
+        isDryRun ? Math.min(maxCount, CacheWarmer.REQUEST_COUNT) : sweeper.selectRequests(maxCount);
     int stagedCount = stageRequests(lanesAddress, selectedCount, startNanos);
     long stagedNanos = clock.nanoTime();
     if (stagedNanos - startNanos > MAX_TIMESTAMP_AGE_NANOS) {
@@ -257,8 +258,11 @@ public final class RoundEngine implements Agent {
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
     BusyCause cause = isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD;
     if (isDryRun) {
+      queue.warmWrites(book.getRecords(), stepCount, book.getEvents());
       buffer.clearResponses();
       book.rollback();
+      book.commit();
+      planner.updateWindow();
     } else {
       seatWriter.setHints(startNanos, shedCount == 0 ? SheddingCause.NONE : cause.getHint());
     }

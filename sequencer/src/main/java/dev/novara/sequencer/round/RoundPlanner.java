@@ -130,7 +130,8 @@ final class RoundPlanner {
     }
   }
 
-  private void updateWindow() {
+  /** Adapts the window to the averages. */
+  void updateWindow() {
     float utilization = openCount * stepNanos / openNanos;
     int reserveNanos = Math.max(minReserveNanos, (int) (MAX_RESERVE_NANOS * (1 - utilization)));
     float spareNanos = commitAgeNanos - reserveNanos - loadNanos - FIXED_STEP_COUNT * stepNanos;

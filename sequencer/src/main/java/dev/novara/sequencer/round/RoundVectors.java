@@ -1,11 +1,10 @@
 package dev.novara.sequencer.round;
 
-import org.agrona.UnsafeApi;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static jdk.incubator.vector.VectorOperators.LEADING_ZEROS_COUNT;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.LEADING_ZEROS_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
@@ -19,14 +18,15 @@ import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.agrona.UnsafeApi;
 
 /**
  * The 512-bit forms of the loops of {@link LaneSweeper} and {@link RoundBuffer}. They admit only
  * plain requests, and leave every other decision to the scalar code.
  *
- * <p>A vector is allocated unless C2 has compiled all its uses. So no vector leaves this class, each
- * method runs in every round, and {@code sequencer.options} keeps it from being inlined: a caller's
- * deoptimization then leaves it compiled. See journal/lane-format-3.md.
+ * <p>A vector is allocated unless C2 has compiled all its uses. So no vector leaves this class,
+ * each method runs in every round, and {@code sequencer.options} keeps it from being inlined: a
+ * caller's deoptimization then leaves it compiled. See journal/lane-format-3.md.
  */
 final class RoundVectors {
   static final int LENGTH = 8;

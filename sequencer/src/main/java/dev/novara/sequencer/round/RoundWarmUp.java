@@ -1,7 +1,6 @@
 package dev.novara.sequencer.round;
 
 import com.sun.management.ThreadMXBean;
-import java.util.function.BooleanSupplier;
 import dev.novara.book.OrderBook;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.EventBatch;
@@ -11,6 +10,7 @@ import dev.novara.protocol.lane.LaneSettings;
 import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 
@@ -80,7 +80,9 @@ public final class RoundWarmUp {
         count++) {
       long compilationMillis = compiler.getTotalCompilationTime();
       idlePassCount =
-          pass.getAsBoolean() && compiler.getTotalCompilationTime() == compilationMillis ? idlePassCount + 1 : 0;
+          pass.getAsBoolean() && compiler.getTotalCompilationTime() == compilationMillis
+              ? idlePassCount + 1
+              : 0;
     }
   }
 

@@ -72,19 +72,32 @@ public final class StepQueue {
 
   /** Appends the inputs of the first {@code count} records. */
   void writeSteps(StepRecords records, int count) {
+    copySteps(records, count);
+    steps.publish(count);
+  }
+
+  /** Runs the code of a round's writes, and touches their memory, but appends nothing. */
+  void warmWrites(StepRecords records, int stepCount, EventBatch batch) {
+    events.copy(batch.getWords(), batch.getCount());
+    events.publish(0);
+    copySteps(records, stepCount);
+    steps.publish(0);
+  }
+
+  private void copySteps(StepRecords records, int count) {
     int index = steps.getWriteIndex();
     int firstCount = Math.min(count, capacity - index);
     records.copyToWords(0, firstCount, steps.getWords(), index);
     if (firstCount < count) {
       records.copyToWords(firstCount, count - firstCount, steps.getWords(), 0);
     }
-    steps.publish(count);
   }
 
   /** Moves all of {@code batch} to the queue. */
   void writeEvents(EventBatch batch) {
     if (batch.getCount() > 0) {
-      events.write(batch.getWords(), batch.getCount());
+      events.copy(batch.getWords(), batch.getCount());
+      events.publish(batch.getCount());
       batch.setCount(0);
     }
   }

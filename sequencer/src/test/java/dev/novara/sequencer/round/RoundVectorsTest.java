@@ -41,7 +41,8 @@ final class RoundVectorsTest {
 
         List<Long> words = scalar.stageRequests(nowNanos, cutoffNanos, fraction, maxCount);
 
-        assertThat(vector.stageRequests(nowNanos, cutoffNanos, fraction, maxCount)).isEqualTo(words);
+        assertThat(vector.stageRequests(nowNanos, cutoffNanos, fraction, maxCount))
+            .isEqualTo(words);
         wordCount += words.size();
       }
       assertThat(wordCount).isGreaterThan(2000);
@@ -53,10 +54,13 @@ final class RoundVectorsTest {
     int firm = (int) Math.pow(venue.firmCount() + 1, random.nextDouble()) - 1;
     int lane = venue.getLane(firm);
     int kind = random.nextInt(14);
-    long header = StepBatch.packHeader(firm, random.nextInt(OrderType.LIMIT, OrderType.MASS_CANCEL + 1), random.nextInt(4));
+    long header =
+        StepBatch.packHeader(
+            firm, random.nextInt(OrderType.LIMIT, OrderType.MASS_CANCEL + 1), random.nextInt(4));
     header ^= kind < 2 ? 1L << random.nextInt(24) : 0;
     long orderId = kind == 2 ? drawSmallId() : random.nextLong(2, Long.MAX_VALUE);
-    long slot = lanes.enqueue(lane, timestamp, header, orderId, random.nextLong(), random.nextLong());
+    long slot =
+        lanes.enqueue(lane, timestamp, header, orderId, random.nextLong(), random.nextLong());
     SharedMemory memory = SharedMemory.DIRECT;
     if (kind == 3 || kind == 4) {
       // A correct checksum covers another slack or tag.
@@ -103,7 +107,8 @@ final class RoundVectorsTest {
               sweeper.getLanesAddress(), listedCount, cutoffNanos, nowNanos, nowNanos);
       for (int index = 0; index < count * StepBatch.WORDS_PER_STEP; index++) {
         words.add(
-            SharedMemory.DIRECT.getLong(book.getRecords().getRecord(0) + (long) index * Long.BYTES));
+            SharedMemory.DIRECT.getLong(
+                book.getRecords().getRecord(0) + (long) index * Long.BYTES));
       }
       buffer.endRound();
       return words;
