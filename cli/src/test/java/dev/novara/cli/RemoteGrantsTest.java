@@ -2,14 +2,21 @@ package dev.novara.cli;
 
 import static dev.novara.cli.CommandResult.runNovara;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.launch.CpuLayout;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.feed.FeedError;
+import dev.novara.protocol.net.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,7 +35,7 @@ class RemoteGrantsTest {
   static void startCluster() throws IOException {
     cluster =
         LocalCluster.start(
-            new LocalClusterOptions(new VenueSettings(4, 4, 1_000), CpuLayout.createSleeping()));
+            new LocalClusterOptions(new VenueSettings(5, 5, 1_000), CpuLayout.createSleeping()));
     firstHost = createHostFiles("first", 1);
     secondHost = createHostFiles("second", 0);
   }
@@ -42,23 +49,23 @@ class RemoteGrantsTest {
   void firmOfALaneThatOneHostHasGrantedIsAddedOnlyIfTheGrantNamesIt() {
     runCommand(firstHost, "lane grant --lane=0 --user=nobody --firms=0").assertSuccess();
 
-    runCommand(secondHost, "firm add --firm=4").assertUserError("granted on " + REMOTE_HOST);
-    runCommand(secondHost, "firm add --firm=4 --checked-hosts=" + REMOTE_HOST)
+    runCommand(secondHost, "firm add --firm=5").assertUserError("granted on " + REMOTE_HOST);
+    runCommand(secondHost, "firm add --firm=5 --checked-hosts=" + REMOTE_HOST)
         .assertUserError("granted on " + REMOTE_HOST);
-    runCommand(firstHost, "firm add --firm=4").assertUserError("nobody could act as it");
-    runCommand(firstHost, "firm resume --firm=4").assertUserError("does not exist");
+    runCommand(firstHost, "firm add --firm=5").assertUserError("nobody could act as it");
+    runCommand(firstHost, "firm resume --firm=5").assertUserError("does not exist");
 
-    runCommand(firstHost, "lane grant --lane=0 --user=nobody --firms=0,4").assertSuccess();
-    runCommand(firstHost, "firm add --firm=4").assertSuccess();
+    runCommand(firstHost, "lane grant --lane=0 --user=nobody --firms=0,5").assertSuccess();
+    runCommand(firstHost, "firm add --firm=5").assertSuccess();
   }
 
   @Test
   void firmOfAnUngrantedLaneIsAddedOnOneHostAndSeenByAGrantOnTheOther() {
-    runCommand(firstHost, "firm add --firm=5").assertSuccess();
+    runCommand(firstHost, "firm add --firm=6").assertSuccess();
 
     runCommand(secondHost, "lane grant --lane=1 --user=nobody --firms=1")
-        .assertUserError("also carries the firms [5]");
-    assertThat(runCommand(secondHost, "firm add --firm=5").assertSuccess()).contains("firm5.key");
+        .assertUserError("also carries the firms [6]");
+    assertThat(runCommand(secondHost, "firm add --firm=6").assertSuccess()).contains("firm6.key");
   }
 
   @Test
@@ -84,7 +91,25 @@ class RemoteGrantsTest {
     runCommand(firstHost, "lane revoke --lane=3 --lost-host=" + REMOTE_HOST).assertSuccess();
 
     runCommand(secondHost, "book --lane=3").assertUserError("revoked");
-    runCommand(firstHost, "firm add --firm=7").assertSuccess();
+    runCommand(firstHost, "firm add --firm=8").assertSuccess();
+  }
+
+  @Test
+  void laneKeySeesOnlyTheHostsOfAGrantAndAFirmKeyNothing() {
+    runCommand(firstHost, "lane grant --lane=4 --user=nobody --firms=4").assertSuccess();
+
+    assertThat(queryOwners(Principal.OPERATOR).get(4))
+        .isEqualTo(new LaneOwner(LaneOwner.hashName("nobody"), 1));
+    assertThat(queryOwners(Principal.ofLane(1)).get(4)).isEqualTo(new LaneOwner(0, 1));
+    assertThatThrownBy(() -> queryOwners(Principal.ofFirm(1)))
+        .hasMessageContaining(FeedError.FORBIDDEN.getDescription());
+  }
+
+  private static List<LaneOwner> queryOwners(Principal holder) {
+    try (FeedQueries queries =
+        FeedAccess.load(cluster.getConfig(), holder, Duration.ofMinutes(1)).openQueries()) {
+      return queries.getLaneOwners();
+    }
   }
 
   /** Returns a cluster file with one remote sequencer, and with an unshared lane directory. */

@@ -156,7 +156,7 @@ public final class StatusReader implements AutoCloseable {
    * progress: a new cycle if it is a gateway or the active sequencer, and for a standby a book that
    * has reached {@code finalStep}.
    */
-  private ProcessObservation observeProcess(Member member, long finalStep) {
+  ProcessObservation observeProcess(Member member, long finalStep) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos() + config.electionTimeoutNanos();
     ProcessObservation process = ProcessObservation.read(config, member);
     String cycleCounter =
