@@ -1,5 +1,6 @@
 package dev.novara.sequencer;
 
+import dev.novara.sequencer.ingress.IngressWarmUp;
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
@@ -226,6 +227,9 @@ public final class SequencerProcess implements AutoCloseable {
   private void warmUp(SequencerNode node, EventLog eventLog) {
     long startNanos = System.nanoTime();
     SequencerWarmUp.run();
+    if (!node.getIngressAgents().isEmpty()) {
+      IngressWarmUp.run();
+    }
     if (!node.getRoundAgent().isActive()) {
       // It empties the young generation. See journal/process-launch.md.
       System.gc();

@@ -15,7 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the nodes of one thread through queues. */
-final class MemoryNetwork implements Network {
+public final class MemoryNetwork implements Network {
   private final Principal self;
   private final Map<InetSocketAddress, MemoryNetwork> listeners;
   private final BiPredicate<Principal, Principal> isLinkUp;
@@ -77,7 +77,7 @@ final class MemoryNetwork implements Network {
   }
 
   /** Events from a sender to a receiver wait while {@code isLinkUp} is false for that pair. */
-  MemoryNetwork(
+  public MemoryNetwork(
       Principal self,
       Map<InetSocketAddress, MemoryNetwork> listeners,
       BiPredicate<Principal, Principal> isLinkUp) {

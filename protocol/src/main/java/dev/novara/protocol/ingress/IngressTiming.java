@@ -36,6 +36,6 @@ public record IngressTiming(int boundNanos, int finalityBoundNanos, long electio
 
   /** Returns the slack of a request that names none. */
   public int getDefaultSlackNanos() {
-    return (int) Math.min(Integer.MAX_VALUE, Math.max(finalityBoundNanos / 10, 4L * boundNanos));
+    return (int) Math.min(Integer.MAX_VALUE, Math.max(finalityBoundNanos / 4, 4L * boundNanos));
   }
 }

@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * sessions of all gateways. On a standby it only passes on which firms are live.
  */
 public final class IngressAgent implements Agent {
-  /** A system call takes as long as several batches, so a backlog delays it by up to this time. */
-  private static final long MAX_NETWORK_DELAY_NANOS = 20_000;
+  // A poll of the network takes as long as several batches. During a backlog, the next one therefore
+  // waits for a multiple of its duration, within these limits.
+  private static final int NETWORK_DELAY_FACTOR = 3;
+  private static final long MIN_NETWORK_DELAY_NANOS = 20_000;
+  private static final long MAX_NETWORK_DELAY_NANOS = 200_000;
 
   /** An unpinned thread notices events and finality within this time. */
   private static final long MAX_WAIT_NANOS = 1_000_000;
@@ -51,7 +54,9 @@ public final class IngressAgent implements Agent {
   /** All responses and events through this step were written to the links. */
   private long forwardedStep;
 
+  /** When a thread with requests polls the network again. */
   private long networkNanos;
+
   private long checkNanos;
 
   public IngressAgent(
@@ -98,11 +103,11 @@ public final class IngressAgent implements Agent {
     followEpoch();
     int workCount = scheduler.pollResponses(nowNanos);
     boolean isNetworkDue =
-        !scheduler.hasRequests() || nowNanos - networkNanos >= MAX_NETWORK_DELAY_NANOS;
+        !scheduler.hasRequests() || nowNanos - networkNanos >= 0;
     if (scheduler.isBatchComplete()) {
       workCount += isNetworkDue ? forwardLog() : 0;
       workCount += scheduler.sendBatch(nowNanos);
-    } else if (nowNanos - networkNanos < MAX_NETWORK_DELAY_NANOS + timing.boundNanos()) {
+    } else if (nowNanos - networkNanos < MIN_NETWORK_DELAY_NANOS) {
       // The events and the final step wait for the end of the batch, and go in the same frame.
       isNetworkDue = false;
     }
@@ -186,7 +191,9 @@ public final class IngressAgent implements Agent {
       binder.endTimedOutSessions();
       counters.gateways.setRelease(presentCount);
     }
-    networkNanos = clock.nanoTime();
+    long endNanos = clock.nanoTime();
+    long delayNanos = timeoutNanos == 0 ? NETWORK_DELAY_FACTOR * (endNanos - startNanos) : 0;
+    networkNanos = endNanos + Math.clamp(delayNanos, MIN_NETWORK_DELAY_NANOS, MAX_NETWORK_DELAY_NANOS);
     return workCount;
   }
 
