@@ -44,6 +44,11 @@ end of a batch is also a point at which no response is missing, so events, final
 **Who leads.** A standby without clients waits ten election timeouts before it replaces a leader that has only timed out, which would have made the loss
 of a host cost 550 ms. A sequencer that reaches a gateway now reports the network lanes as having a client. The report's format is unchanged.
 
+**Two faults that we found by reading, after the model and 600 seeds had passed.** Both concern progress, which the model does not check. A leader that was
+cut off together with one gateway answered that gateway's firms BUSY for ever: their heartbeats were answered, so they did not move. The simulator's firms move
+when a result is overdue, which hid it. Such a leader now ends its sessions. And after the restart of the only gateway, a standby could reconnect up to 80 ms before
+the leader, which then handed over for nothing. Faster retries would allocate on the active sequencer for as long as a gateway is down, so a standby instead waits before it counts a new link.
+
 ## The simulator
 
 The first 20 network seeds passed at once, which proved little until five planted bugs failed them. The sixth, an old challenge, needs a scripted scenario.

@@ -1,5 +1,6 @@
 package dev.novara.sequencer;
 
+import dev.novara.protocol.Limits;
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
@@ -120,7 +121,7 @@ public final class SequencerNode {
     if (ingress != null) {
       var exchange = new IngressExchange(ingress.shards());
       queues.setIngress(exchange);
-      controller.setIngress(exchange);
+      controller.setIngress(exchange, () -> proposer.getSyncedReplicaCount() >= Limits.QUORUM_SIZE);
       clientMonitor.setReachedLanes(exchange::getReachedLaneMask);
       proposer.getReports().setNetworkLaneMask(exchange.getLaneMask());
       Consumer<PollReport> reportSink = controller::onPollReport;

@@ -1,5 +1,6 @@
 package dev.novara.simulator;
 
+import java.util.List;
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +81,32 @@ class NetworkScenarioTest {
     assertThat(
             measureNanos(() -> cluster.waitUntil("it has resigned", () -> !isolated.holdsEpoch())))
         .isLessThan(8 * Profile.ELECTION_TIMEOUT_NANOS);
+    checkNoOrderIsCanceled();
+  }
+
+  @Test
+  void restartsOfAllGatewaysCauseNoHandover() {
+    int epoch = getActive().getEpoch();
+    for (int count = 0; count < 4; count++) {
+      remote.gateways.forEach(Service::disable);
+      cluster.runFor((5 + 10 * count) * MILLISECOND);
+      // The standby's attempts to connect then come at other times than the leader's.
+      cluster.sequencers.stream().filter(other -> other != getActive()).forEach(Service::kill);
+      cluster.runFor((300 + 10 * count) * MILLISECOND);
+      remote.gateways.forEach(Service::enable);
+      waitForNewSessions();
+    }
+
+    assertThat(getActive().getEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void firmLeavesAGatewayThatIsCutOffTogetherWithTheLeader() {
+    remote.drain();
+    GatewayService isolated = firm.getGateway();
+    cluster.setPartitioned(List.of(getActive().getHost(), isolated.getHost()), true);
+
+    cluster.waitUntil("the firm has moved", () -> firm.getGateway() != isolated && firm.isBound());
     checkNoOrderIsCanceled();
   }
 

@@ -1,5 +1,6 @@
 package dev.novara.sequencer.control;
 
+import java.util.function.BooleanSupplier;
 import dev.novara.book.VenueControls;
 import dev.novara.consensus.messages.PollReport;
 import dev.novara.consensus.proposer.ControlHandler;
@@ -62,9 +63,9 @@ public final class VenueController implements ControlHandler {
   }
 
   /** Serves the binds of the ingress threads. Call it before the first poll. */
-  public void setIngress(IngressExchange exchange) {
+  public void setIngress(IngressExchange exchange, BooleanSupplier hasQuorum) {
     disconnectMonitor.setNetworkLanes(exchange.getLaneMask());
-    fenceSubmitter = new FenceSubmitter(exchange, submitter, disconnectMonitor);
+    fenceSubmitter = new FenceSubmitter(exchange, hasQuorum, submitter, disconnectMonitor);
   }
 
   /** Returns the part that the round thread runs. */

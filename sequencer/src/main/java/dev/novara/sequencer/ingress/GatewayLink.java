@@ -25,6 +25,7 @@ final class GatewayLink {
   private boolean isOpen;
   private int retryIntervals;
   private long retryNanos;
+  private long openNanos;
   private long messageNanos;
   private long statusNanos;
   private int sentEpoch;
@@ -64,6 +65,11 @@ final class GatewayLink {
     return isOpen && nowNanos - messageNanos <= timing.getSilenceNanos();
   }
 
+  /** Returns whether each other sequencer that can reach the gateway has connected by now. */
+  boolean isSettled(long nowNanos) {
+    return nowNanos - openNanos > (MAX_RETRY_INTERVALS + 1L) * timing.getReportIntervalNanos();
+  }
+
   /** Connects, or closes a silent connection. Call it after the network was polled. */
   void maintainConnection(long nowNanos) {
     if (connection == null && nowNanos - retryNanos >= 0) {
@@ -77,6 +83,7 @@ final class GatewayLink {
   void onConnected(Connection opened, long nowNanos) {
     writer.setConnection(opened);
     isOpen = true;
+    openNanos = nowNanos;
     retryIntervals = 0;
     messageNanos = nowNanos;
     statusNanos = nowNanos - timing.getReportIntervalNanos();

@@ -183,7 +183,8 @@ public final class IngressAgent implements Agent {
     int presentCount = 0;
     for (GatewayLink link : links) {
       link.maintainConnection(startNanos);
-      presentCount += link.isPresent(startNanos) ? 1 : 0;
+      // A standby that is first to reconnect must not take the lead for that.
+      presentCount += link.isPresent(startNanos) && (getEpoch() != 0 || link.isSettled(startNanos)) ? 1 : 0;
     }
     exchange.publishCycle(shard, presentCount > 0);
     if (startNanos - checkNanos >= timing.getReportIntervalNanos()) {
