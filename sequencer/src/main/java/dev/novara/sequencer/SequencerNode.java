@@ -1,6 +1,5 @@
 package dev.novara.sequencer;
 
-import dev.novara.protocol.Limits;
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.consensus.EventLog;
@@ -8,6 +7,7 @@ import dev.novara.consensus.messages.PollReport;
 import dev.novara.consensus.proposer.Proposer;
 import dev.novara.consensus.proposer.ProposerEndpoint;
 import dev.novara.platform.process.Counters;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.net.Network;
 import dev.novara.sequencer.control.VenueController;

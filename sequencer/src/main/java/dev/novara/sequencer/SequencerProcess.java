@@ -1,6 +1,5 @@
 package dev.novara.sequencer;
 
-import dev.novara.sequencer.ingress.IngressWarmUp;
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.AsyncEventLog;
 import dev.novara.consensus.ConsensusSettings;
@@ -25,6 +24,7 @@ import dev.novara.protocol.runtime.IdleMode;
 import dev.novara.protocol.runtime.ResourceStack;
 import dev.novara.sequencer.ingress.IngressAgent;
 import dev.novara.sequencer.ingress.IngressSetup;
+import dev.novara.sequencer.ingress.IngressWarmUp;
 import dev.novara.sequencer.lanefile.LaneFileMappings;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ReplicationAgent;

@@ -1,6 +1,5 @@
 package dev.novara.simulator;
 
-import java.util.List;
 import static dev.novara.simulator.Profile.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import dev.novara.simulator.GatewayService.Connection;
 import dev.novara.simulator.GatewayService.Notice;
 import dev.novara.simulator.GatewayService.Request;
 import dev.novara.simulator.GatewayService.Unbound;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;

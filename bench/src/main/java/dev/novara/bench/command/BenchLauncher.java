@@ -95,6 +95,7 @@ final class BenchLauncher {
             .setBoundNanos(isBoundKept ? boundNanos : layout.getBoundNanos())
             .setLimits(LimitCheck.createUnreachedLimits(workload))
             .setCommitTraceEnabled(true)
+            .setLaneDirectoryCount(options.sequencerHostCount)
             .setServerCommands(FaultServers.selectCommands(faults))
             .setSnapshotIntervalSteps(resources.snapshotIntervalSteps())
             .setParentDirectory(options.parentDirectory)

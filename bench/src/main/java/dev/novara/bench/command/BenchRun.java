@@ -22,6 +22,9 @@ import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.ProcessSupervisor;
 import dev.novara.platform.thread.CpuAffinity;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.lane.LaneDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +77,11 @@ final class BenchRun implements AutoCloseable {
             setup.cluster().config().commitTraceDirectory(),
             witnessRings,
             workload.phases());
+    if (setup.cluster().processes() != null) {
+      setup.cluster().config().getLaneDirectories().stream()
+          .skip(1)
+          .forEach(monitor::addFinalityRecords);
+    }
     historyCheck = new HistoryCheck(setup, monitor.readFinalStep());
     analysis =
         new RecordingAnalysis(
@@ -90,7 +98,11 @@ final class BenchRun implements AutoCloseable {
     preloadBook();
     var injector =
         new ScriptedFaultInjector(
-            setup.faults(), setup.cluster().processes(), generators::get, setup.progress());
+            setup.faults(),
+            setup.cluster().processes(),
+            generators::get,
+            new HostListener(),
+            setup.progress());
     injector.saveEarlierStates();
     // Collects now, so that no pause of this process delays a fault.
     System.gc();
@@ -305,6 +317,30 @@ final class BenchRun implements AutoCloseable {
           return condition.getAsBoolean();
         },
         timeoutNanos);
+  }
+
+  private final class HostListener implements ScriptedFaultInjector.HostListener {
+    @Override
+    public void onHostLost(Path laneDirectory) {
+      listLaneClients(laneDirectory).forEach(GeneratorProcess::kill);
+    }
+
+    @Override
+    public void onHostRestarted(Path laneDirectory) {
+      Path controlFile = LaneDirectory.getControlPath(laneDirectory);
+      if (!Deadlines.waitUntil(() -> Files.exists(controlFile), STAGE_TIMEOUT_NANOS)) {
+        throw new NovaraException("no process has created " + laneDirectory + " again");
+      }
+      monitor.addFinalityRecords(laneDirectory);
+      listLaneClients(laneDirectory).forEach(GeneratorProcess::restart);
+    }
+
+    private List<GeneratorProcess> listLaneClients(Path laneDirectory) {
+      return setup.options().via == Via.LANES
+              && laneDirectory.equals(setup.cluster().laneDirectory())
+          ? generators
+          : List.of();
+    }
   }
 
   private void startAnalysisDuringRun() {

@@ -59,6 +59,13 @@ final class RunOptions {
   @Nullable Integer ingressThreadCount;
 
   @Option(
+      names = "--sequencer-hosts",
+      paramLabel = "N",
+      description =
+          "With 2, the fresh cluster has two lane directories, as on two hosts. Default: 1.")
+  int sequencerHostCount = 1;
+
+  @Option(
       names = "--fault",
       paramLabel = "SPEC",
       description = "ACTION:TARGET@START_MS[+DURATION_MS], as in kill:sequencer@2000. Repeatable.")
@@ -160,6 +167,10 @@ final class RunOptions {
         && (gatewayCount != 1 || ingressThreadCount != null)) {
       throw new NovaraException(
           "--gateways and --ingress-threads need --via binary and a fresh cluster");
+    }
+    checkRange("--sequencer-hosts", sequencerHostCount, 1, 2);
+    if (configFile != null && sequencerHostCount != 1) {
+      throw new NovaraException("--sequencer-hosts needs a fresh cluster");
     }
     checkPositive("--recording-mb", recordingMegabytes);
     checkPositive("--log-gb", logGigabytes);

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /**
  * A fault, written {@code ACTION:TARGET@START_MS[+DURATION_MS]}.
  *
- * @param targetIndex is 0 for {@link Target#SEQUENCER}, which represents the active one
+ * @param targetIndex is 0 if the target {@link Target#isLeader is the leader}
  * @param startMillis counts from the start of the first phase
  */
 public record Fault(
@@ -25,7 +25,14 @@ public record Fault(
     GUARD,
     REPLICA,
     GATEWAY,
-    CLIENT
+    CLIENT,
+    /** The sequencers and guards of the active sequencer's lane directory. */
+    HOST;
+
+    /** Returns whether it means the active sequencer, and so has no index. */
+    public boolean isLeader() {
+      return this == SEQUENCER || this == HOST;
+    }
   }
 
   /** What a fault does. */
@@ -61,12 +68,12 @@ public record Fault(
     Action action = parseConstant(text, "action", matcher.group(1), List.of(Action.values()));
     Target target =
         parseConstant(text, "target of " + matcher.group(1), matcher.group(2), action.getTargets());
-    if (matcher.group(3).isEmpty() != (target == Target.SEQUENCER)) {
+    if (matcher.group(3).isEmpty() != target.isLeader()) {
       throw createError(
           text,
-          "the target must be sequencer, or have an index, as in replica0, guard0 or client0");
+          "the target must be sequencer or host, or have an index, as in replica0, guard0 or client0");
     }
-    int index = target == Target.SEQUENCER ? 0 : Integer.parseInt(matcher.group(3));
+    int index = target.isLeader() ? 0 : Integer.parseInt(matcher.group(3));
     if (target == Target.REPLICA && index >= Limits.REPLICA_COUNT) {
       throw createError(text, "the replicas are replica0 to replica" + (Limits.REPLICA_COUNT - 1));
     }
@@ -103,7 +110,7 @@ public record Fault(
     return formatConstant(action)
         + ":"
         + formatConstant(target)
-        + (target == Target.SEQUENCER ? "" : targetIndex)
+        + (target.isLeader() ? "" : targetIndex)
         + "@"
         + startMillis
         + (durationMillis.isPresent() ? "+" + durationMillis.getAsLong() : "");

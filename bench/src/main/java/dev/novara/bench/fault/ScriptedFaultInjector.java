@@ -4,11 +4,14 @@ import dev.novara.bench.Deadlines;
 import dev.novara.bench.fault.Fault.Action;
 import dev.novara.bench.fault.Fault.Target;
 import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
 import dev.novara.cluster.config.Role;
 import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.platform.process.Counters;
+import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.NovaraException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +32,18 @@ public final class ScriptedFaultInjector {
   private static final long ACTIVE_SEQUENCER_TIMEOUT_NANOS = 30_000_000_000L;
   private static final long RETRY_NANOS = 1_000_000;
 
+  /** The parts of a benchmark that use a lane directory, and so share its host's fate. */
+  public interface HostListener {
+    void onHostLost(Path laneDirectory);
+
+    /** The directory's processes have been started, and will create it again. */
+    void onHostRestarted(Path laneDirectory);
+  }
+
   private final List<Fault> faults;
   private final @Nullable LocalCluster launchedCluster;
   private final IntFunction<ProcessControl> clients;
+  private final HostListener hostListener;
   private final Consumer<String> progress;
   private final Map<String, FaultTarget> targetsByName = new ConcurrentHashMap<>();
 
@@ -39,10 +52,12 @@ public final class ScriptedFaultInjector {
       List<Fault> faults,
       @Nullable LocalCluster launchedCluster,
       IntFunction<ProcessControl> clients,
+      HostListener hostListener,
       Consumer<String> progress) {
     this.faults = faults;
     this.launchedCluster = launchedCluster;
     this.clients = clients;
+    this.hostListener = hostListener;
     this.progress = progress;
   }
 
@@ -73,11 +88,14 @@ public final class ScriptedFaultInjector {
 
   private InjectedFault runFault(int index, long phasesStartNanos, long phasesEndNanos) {
     Fault fault = faults.get(index);
-    if (fault.target() == Target.SEQUENCER) {
+    if (fault.target().isLeader()) {
       // Loads and compiles the lookup, which would otherwise delay the fault.
       var unused = getCluster().findActiveSequencer();
     }
     Deadlines.sleepUntil(phasesStartNanos + fault.startMillis() * 1_000_000);
+    if (fault.target() == Target.HOST) {
+      return runHostFault(fault, phasesEndNanos);
+    }
     FaultTarget target = findTarget(fault);
     int epoch = fault.target() == Target.SEQUENCER ? (int) readCounter(target, "epoch") : 0;
     long startNanos = System.nanoTime();
@@ -95,17 +113,65 @@ public final class ScriptedFaultInjector {
                   ReplicaFiles.flipBitInFinalBlock(
                       getDirectory(fault), readCounter(target, "final_step")));
     }
-    progress.accept("fault " + fault + " started on " + target.getName());
-    Deadlines.sleepUntil(
-        fault.durationMillis().isPresent()
-            ? startNanos + fault.durationMillis().getAsLong() * 1_000_000
-            : phasesEndNanos);
+    waitForEnd(fault, target, startNanos, phasesEndNanos);
     switch (fault.action()) {
       case KILL, WIPE, ROLLBACK, CORRUPT -> target.restartProcess();
       case PAUSE -> target.resumeProcess();
       case SLOW_DISK, PARTITION -> target.switchFault(fault.action(), -1);
     }
     return new InjectedFault(fault, target.getName(), epoch, startNanos, System.nanoTime());
+  }
+
+  /**
+   * A lost host resets no connection, whereas the kernel resets those of a killed process. Its
+   * processes are therefore stopped at once, and killed only when the host returns.
+   */
+  private InjectedFault runHostFault(Fault fault, long phasesEndNanos) {
+    ClusterConfig config = getCluster().getConfig();
+    int activeIndex = waitForActiveSequencer(fault);
+    Path laneDirectory = config.sequencers().get(activeIndex).laneDirectory();
+    FaultTarget active = getTarget(new Member(Role.SEQUENCER, activeIndex));
+    // The active sequencer stops last, so that no process of its host can report that.
+    List<FaultTarget> targets =
+        Members.listAll(config).stream()
+            .filter(member -> laneDirectory.equals(findLaneDirectory(config, member)))
+            .map(this::getTarget)
+            .sorted(Comparator.comparing(active::equals))
+            .toList();
+    int epoch = (int) readCounter(active, "epoch");
+    long startNanos = System.nanoTime();
+    targets.forEach(FaultTarget::pauseProcess);
+    if (fault.action() == Action.KILL) {
+      hostListener.onHostLost(laneDirectory);
+    }
+    waitForEnd(fault, active, startNanos, phasesEndNanos);
+    long endNanos = System.nanoTime();
+    if (fault.action() == Action.KILL) {
+      targets.forEach(target -> target.killProcess(() -> {}));
+      targets.forEach(FaultTarget::resumeProcess);
+      IoUtil.delete(laneDirectory.toFile(), false);
+      targets.forEach(FaultTarget::restartProcess);
+      hostListener.onHostRestarted(laneDirectory);
+    } else {
+      targets.forEach(FaultTarget::resumeProcess);
+    }
+    return new InjectedFault(fault, active.getName(), epoch, startNanos, endNanos);
+  }
+
+  private static @Nullable Path findLaneDirectory(ClusterConfig config, Member member) {
+    return switch (member.role()) {
+      case SEQUENCER -> config.sequencers().get(member.index()).laneDirectory();
+      case GUARD -> config.guards().get(member.index()).laneDirectory();
+      case REPLICA, GATEWAY -> null;
+    };
+  }
+
+  private void waitForEnd(Fault fault, FaultTarget target, long startNanos, long phasesEndNanos) {
+    progress.accept("fault " + fault + " started on " + target.getName());
+    Deadlines.sleepUntil(
+        fault.durationMillis().isPresent()
+            ? startNanos + fault.durationMillis().getAsLong() * 1_000_000
+            : phasesEndNanos);
   }
 
   /** The counters of a process outlive it. */
@@ -122,7 +188,7 @@ public final class ScriptedFaultInjector {
       case GUARD -> getTarget(new Member(Role.GUARD, index));
       case GATEWAY -> getTarget(new Member(Role.GATEWAY, index));
       case REPLICA -> getTarget(new Member(Role.REPLICA, index));
-      case SEQUENCER -> getTarget(new Member(Role.SEQUENCER, waitForActiveSequencer(fault)));
+      case SEQUENCER, HOST -> getTarget(new Member(Role.SEQUENCER, waitForActiveSequencer(fault)));
     };
   }
 

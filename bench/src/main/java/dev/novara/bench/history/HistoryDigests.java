@@ -4,6 +4,7 @@ import dev.novara.bench.load.Fingerprints;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.lane.EventWords;
@@ -61,9 +62,12 @@ public final class HistoryDigests {
       long priceQuantity,
       int resultCode,
       long detail) {
-    // The venue issues these steps itself, so no client has a response to them.
+    // No client has a response to the venue's own steps, or to the probe with the id 0 by which the
+    // library recovers on a new lane directory.
     int type = StepBatch.unpackType(header);
-    if (type != OrderType.DISCONNECT_CANCEL && type != OrderType.CONTROL) {
+    if (type != OrderType.DISCONNECT_CANCEL
+        && type != OrderType.CONTROL
+        && resultCode != ResultCode.INVALID_ID) {
       long fingerprint =
           Fingerprints.hashResult(
               header & REQUEST_HEADER_MASK, id, targetId, priceQuantity, resultCode, detail);

@@ -1,6 +1,5 @@
 package dev.novara.bench.report;
 
-import dev.novara.bench.fault.Fault;
 import dev.novara.bench.fault.InjectedFault;
 import dev.novara.bench.history.LogAudit;
 import dev.novara.bench.history.LogAudit.Checkpoint;
@@ -201,12 +200,12 @@ public final class MetricsCalculator {
 
   /** A fault caused no failover if the next sequencer fault found the same epoch after its end. */
   private @Nullable Double computeFailoverMillis(InjectedFault fault) {
-    if (fault.fault().target() != Fault.Target.SEQUENCER) {
+    if (!fault.fault().target().isLeader()) {
       return null;
     }
     long limitNanos =
         faults.stream()
-            .filter(other -> other.fault().target() == Fault.Target.SEQUENCER)
+            .filter(other -> other.fault().target().isLeader())
             .filter(
                 other -> other.startNanos() > fault.endNanos() && other.epoch() == fault.epoch())
             .mapToLong(InjectedFault::startNanos)

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,8 @@ public final class RunMonitor implements AutoCloseable {
 
   private final @Nullable Path traceDirectory;
   private final LaneDirectory lanes;
-  private final EventFiles eventFiles;
-  private final List<FinalityRecord> finalityRecords;
+  private final List<EventFiles> eventFiles = new CopyOnWriteArrayList<>();
+  private final List<FinalityRecord> finalityRecords = new CopyOnWriteArrayList<>();
   private final CommitTimeline commits = new CommitTimeline(System.nanoTime());
   private final WitnessStalls stalls;
   private CompletableFuture<Void> thread = CompletableFuture.completedFuture(null);
@@ -52,12 +53,19 @@ public final class RunMonitor implements AutoCloseable {
     maxUnfinalizedSteps = new long[phases.size()];
     this.traceDirectory = traceDirectory;
     lanes = LaneDirectory.openAsClient(laneDirectory);
-    eventFiles = EventFiles.openLane(laneDirectory, 0);
-    finalityRecords =
-        IntStream.range(0, lanes.getControl().getSettings().seatCount())
-            .mapToObj(eventFiles::getFinalityRecord)
-            .toList();
     stalls = new WitnessStalls(witnessRings);
+    addFinalityRecords(laneDirectory);
+  }
+
+  /**
+   * Also reads the final step from another host's directory, or from one that was created again.
+   */
+  public void addFinalityRecords(Path laneDirectory) {
+    EventFiles files = EventFiles.openLane(laneDirectory, 0);
+    eventFiles.add(files);
+    IntStream.range(0, files.getSettings().seatCount())
+        .mapToObj(files::getFinalityRecord)
+        .forEach(finalityRecords::add);
   }
 
   public void startMonitor() {
@@ -115,7 +123,7 @@ public final class RunMonitor implements AutoCloseable {
     thread.handle((_, _) -> 0).join();
     commits.close();
     stalls.close();
-    eventFiles.close();
+    eventFiles.forEach(EventFiles::close);
     lanes.close();
   }
 

@@ -85,10 +85,20 @@ class BenchCommandTest {
             "--ingress-threads=2",
             "--fault=pause:gateway0@0+1000",
             "--fault=kill:gateway1@1500",
-            "--fault=kill:sequencer@2000");
+            "--sequencer-hosts=2",
+            "--fault=kill:host@2000");
 
     assertThat(report.get("elections").asInt()).isPositive();
     assertThat(report.get("lane_busy_share")).hasSize(4);
+  }
+
+  @Test
+  void laneClientsRestartWithTheirHost() throws IOException {
+    Files.writeString(workloadFile, WORKLOAD + PHASE.formatted(1000));
+
+    JsonNode report = runBenchmark("--sequencer-hosts=2", "--fault=kill:host@500+100");
+
+    assertThat(report.get("elections").asInt()).isPositive();
   }
 
   @Test

@@ -33,6 +33,7 @@ public final class LocalClusterOptions {
   private List<Integer> gatewayLanes = List.of();
   private List<Integer> networkLanes = List.of();
   private int gatewayCount = 1;
+  private int laneDirectoryCount = 1;
   private int ingressThreadCount = 1;
   private List<Integer> ingressCpus = List.of();
   private List<Integer> gatewayCpus = List.of();
@@ -93,6 +94,12 @@ public final class LocalClusterOptions {
     return this;
   }
 
+  /** Deals the sequencers and guards to {@code count} lane directories, as to that many hosts. */
+  public LocalClusterOptions setLaneDirectoryCount(int count) {
+    laneDirectoryCount = count;
+    return this;
+  }
+
   /** Sets the CPUs that all gateways share. */
   public LocalClusterOptions setGatewayCpus(List<Integer> cpus) {
     gatewayCpus = cpus;
@@ -138,7 +145,7 @@ public final class LocalClusterOptions {
       String sequencerHost,
       List<String> replicaHosts,
       List<Integer> ports) {
-    Path laneDirectory = memoryDirectory.resolve("lanes");
+    Path laneDirectory = getLaneDirectory(memoryDirectory, 0);
     return new ClusterConfig(
         venue,
         limits,
@@ -162,13 +169,22 @@ public final class LocalClusterOptions {
                         dataDirectory.resolve("replica" + index),
                         layout.replicaCpus()))
             .toList(),
-        layout.sequencerCpus().stream()
-            .map(
-                cpus ->
-                    new ClusterConfig.Sequencer(sequencerHost, laneDirectory, cpus, ingressCpus))
+        IntStream.range(0, layout.sequencerCpus().size())
+            .mapToObj(
+                index ->
+                    new ClusterConfig.Sequencer(
+                        sequencerHost,
+                        getLaneDirectory(memoryDirectory, index),
+                        layout.sequencerCpus().get(index),
+                        ingressCpus))
             .toList(),
-        layout.guardCpus().stream()
-            .map(cpu -> new ClusterConfig.Guard(sequencerHost, laneDirectory, cpu))
+        IntStream.range(0, layout.guardCpus().size())
+            .mapToObj(
+                index ->
+                    new ClusterConfig.Guard(
+                        sequencerHost,
+                        getLaneDirectory(memoryDirectory, index),
+                        layout.guardCpus().get(index)))
             .toList(),
         IntStream.range(0, countGateways())
             .mapToObj(
@@ -179,6 +195,11 @@ public final class LocalClusterOptions {
   /** Returns the count of ports that {@link #createConfig} needs. */
   public int getPortCount() {
     return Math.max(PORT_COUNT, 2 * Limits.REPLICA_COUNT + countGateways() * countGatewayPorts());
+  }
+
+  private Path getLaneDirectory(Path memoryDirectory, int memberIndex) {
+    int index = memberIndex % laneDirectoryCount;
+    return memoryDirectory.resolve(index == 0 ? "lanes" : "lanes" + index);
   }
 
   private int countGateways() {

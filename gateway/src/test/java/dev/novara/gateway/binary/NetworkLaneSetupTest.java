@@ -17,9 +17,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NetworkLaneSetupTest {
   @Test
-  void clusterWithoutGatewayKeysGetsNetworkLanesThatNoLocalClientCanUse(@TempDir Path directory) throws IOException {
+  void clusterWithoutGatewayKeysGetsNetworkLanesThatNoLocalClientCanUse(@TempDir Path directory)
+      throws IOException {
     Path file = directory.resolve("cluster.toml");
-    runNovara("init", "--sleep", "--lanes=2", "--firms=2", "--book-capacity=100", "--network-lanes=1", "-c", file).assertSuccess();
+    runNovara(
+            "init",
+            "--sleep",
+            "--lanes=2",
+            "--firms=2",
+            "--book-capacity=100",
+            "--network-lanes=1",
+            "-c",
+            file)
+        .assertSuccess();
     String text = Files.readString(file);
     Files.writeString(file, text.substring(0, text.indexOf("[[gateway]]")));
     runNovara("format", "-c", file).assertSuccess();
@@ -31,8 +41,12 @@ class NetworkLaneSetupTest {
       Path laneDirectory = ClusterFile.read(file).sequencers().getFirst().laneDirectory();
       assertThatThrownBy(() -> LaneClient.open(laneDirectory, 1, _ -> {}, new LaneClientOptions()))
           .hasMessageContaining("lane 1 is one of the network_lanes");
-      runNovara("lane", "grant", "--lane=1", "--user=nobody", "--firms=1", "-c", file).assertUserError("belongs to a gateway");
-      await().atMost(Duration.ofMinutes(1)).pollInSameThread().untilAsserted(() -> runNovara("status", "-c", file).assertSuccess());
+      runNovara("lane", "grant", "--lane=1", "--user=nobody", "--firms=1", "-c", file)
+          .assertUserError("belongs to a gateway");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .pollInSameThread()
+          .untilAsserted(() -> runNovara("status", "-c", file).assertSuccess());
     }
   }
 }

@@ -1,9 +1,9 @@
 package dev.novara.sequencer.control;
 
-import java.util.function.BooleanSupplier;
 import dev.novara.sequencer.ingress.Fence;
 import dev.novara.sequencer.ingress.IngressExchange;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /** Tells the ingress threads the epoch and the final step, and logs the steps of their binds. */
 final class FenceSubmitter {
@@ -13,7 +13,10 @@ final class FenceSubmitter {
   private final DisconnectMonitor disconnectMonitor;
 
   FenceSubmitter(
-      IngressExchange exchange, BooleanSupplier hasQuorum, ControlSubmitter submitter, DisconnectMonitor disconnectMonitor) {
+      IngressExchange exchange,
+      BooleanSupplier hasQuorum,
+      ControlSubmitter submitter,
+      DisconnectMonitor disconnectMonitor) {
     this.exchange = exchange;
     this.hasQuorum = hasQuorum;
     this.submitter = submitter;

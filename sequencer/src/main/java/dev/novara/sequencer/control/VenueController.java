@@ -1,6 +1,5 @@
 package dev.novara.sequencer.control;
 
-import java.util.function.BooleanSupplier;
 import dev.novara.book.VenueControls;
 import dev.novara.consensus.messages.PollReport;
 import dev.novara.consensus.proposer.ControlHandler;
@@ -14,6 +13,7 @@ import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.sequencer.ingress.IngressExchange;
 import dev.novara.sequencer.round.RegistrationGate;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.status.AtomicCounter;
 import org.jspecify.annotations.Nullable;
 

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * sessions of all gateways. On a standby it only passes on which firms are live.
  */
 public final class IngressAgent implements Agent {
-  // A poll of the network takes as long as several batches. During a backlog, the next one therefore
+  // A poll of the network takes as long as several batches. During a backlog, the next one
+  // therefore
   // waits for a multiple of its duration, within these limits.
   private static final int NETWORK_DELAY_FACTOR = 3;
   private static final long MIN_NETWORK_DELAY_NANOS = 20_000;
@@ -102,8 +103,7 @@ public final class IngressAgent implements Agent {
     long nowNanos = clock.nanoTime();
     followEpoch();
     int workCount = scheduler.pollResponses(nowNanos);
-    boolean isNetworkDue =
-        !scheduler.hasRequests() || nowNanos - networkNanos >= 0;
+    boolean isNetworkDue = !scheduler.hasRequests() || nowNanos - networkNanos >= 0;
     if (scheduler.isBatchComplete()) {
       workCount += isNetworkDue ? forwardLog() : 0;
       workCount += scheduler.sendBatch(nowNanos);
@@ -184,7 +184,8 @@ public final class IngressAgent implements Agent {
     for (GatewayLink link : links) {
       link.maintainConnection(startNanos);
       // A standby that is first to reconnect must not take the lead for that.
-      presentCount += link.isPresent(startNanos) && (getEpoch() != 0 || link.isSettled(startNanos)) ? 1 : 0;
+      presentCount +=
+          link.isPresent(startNanos) && (getEpoch() != 0 || link.isSettled(startNanos)) ? 1 : 0;
     }
     exchange.publishCycle(shard, presentCount > 0);
     if (startNanos - checkNanos >= timing.getReportIntervalNanos()) {
@@ -194,7 +195,8 @@ public final class IngressAgent implements Agent {
     }
     long endNanos = clock.nanoTime();
     long delayNanos = timeoutNanos == 0 ? NETWORK_DELAY_FACTOR * (endNanos - startNanos) : 0;
-    networkNanos = endNanos + Math.clamp(delayNanos, MIN_NETWORK_DELAY_NANOS, MAX_NETWORK_DELAY_NANOS);
+    networkNanos =
+        endNanos + Math.clamp(delayNanos, MIN_NETWORK_DELAY_NANOS, MAX_NETWORK_DELAY_NANOS);
     return workCount;
   }
 

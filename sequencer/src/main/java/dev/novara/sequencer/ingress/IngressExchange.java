@@ -45,7 +45,10 @@ public final class IngressExchange {
     return shards.laneMask();
   }
 
-  /** {@code epoch} is 0 unless its start is final and the round thread serves it. It can return after a 0, if the quorum does. */
+  /**
+   * {@code epoch} is 0 unless its start is final and the round thread serves it. It can return
+   * after a 0, if the quorum does.
+   */
   public void publishEpoch(int epoch, long finalStep) {
     long epochWord = epoch != 0 ? epoch : -Math.abs(words.getPlain(EPOCH_WORD));
     // The ingress threads poll this line, so it is written only after a change.

@@ -1,6 +1,5 @@
 package dev.novara.sequencer.ingress;
 
-import dev.novara.protocol.net.Network;
 import dev.novara.book.OrderBook;
 import dev.novara.consensus.EventLog;
 import dev.novara.consensus.warmup.MemoryNetwork;
@@ -21,6 +20,7 @@ import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
+import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.sequencer.LaneSeat;
 import dev.novara.sequencer.publish.EventPublisher;
@@ -48,7 +48,8 @@ public final class IngressWarmUp {
   static final VenueSettings VENUE = new VenueSettings(4, 8, 10_000);
 
   /** Wide enough for interpreted code. */
-  private static final IngressTiming TIMING = new IngressTiming(20_000_000, 1_000_000_000, 10_000_000_000L);
+  private static final IngressTiming TIMING =
+      new IngressTiming(20_000_000, 1_000_000_000, 10_000_000_000L);
 
   private static final int CYCLE_COUNT = 6000;
   private static final int CYCLES_PER_BIND = 40;
@@ -61,7 +62,8 @@ public final class IngressWarmUp {
   private final StepQueue queue = new StepQueue(StepQueue.DEFAULT_CAPACITY);
   private final StepBatch steps = new StepBatch(OrderBook.MAX_STEPS_PER_ROUND);
   private final EventBatch events = new EventBatch(OrderBook.MAX_STEPS_PER_ROUND);
-  private final UnsafeBuffer records = new UnsafeBuffer(new byte[REQUESTS_PER_MESSAGE * IngressMessages.REQUEST_BYTES]);
+  private final UnsafeBuffer records =
+      new UnsafeBuffer(new byte[REQUESTS_PER_MESSAGE * IngressMessages.REQUEST_BYTES]);
   private final Client[] clients = new Client[VENUE.firmCount()];
   private final RoundEngine engine;
   private final EventPublisher publisher;
@@ -71,7 +73,12 @@ public final class IngressWarmUp {
   private long responseCount;
 
   /** {@code gatewayNetwork} listens on {@code address}. */
-  IngressWarmUp(Arena arena, OrderBook book, Network network, Network gatewayNetwork, InetSocketAddress address) {
+  IngressWarmUp(
+      Arena arena,
+      OrderBook book,
+      Network network,
+      Network gatewayNetwork,
+      InetSocketAddress address) {
     this.book = book;
     NanoClock clock = SystemNanoClock.INSTANCE;
     var settings = new LaneSettings(VENUE, 1, TIMING.boundNanos(), TIMING.finalityBoundNanos());
@@ -79,14 +86,17 @@ public final class IngressWarmUp {
     EventFiles files = EventFiles.allocate(arena, new EventSettings(VENUE.laneCount(), 1, 1024, 8));
     var lanes =
         new LaneSeat(
-            ControlBlock.initialize(SharedMemory.DIRECT, controlAddress, settings, 0, 0, clock.nanoTime()),
+            ControlBlock.initialize(
+                SharedMemory.DIRECT, controlAddress, settings, 0, 0, clock.nanoTime()),
             LaneLayout.allocateLanes(arena, settings),
             files,
             0,
             new RingDamage(files.getFinalityRecord(0)),
             null);
     Counters counters = Counters.createInMemory();
-    engine = new RoundEngine(lanes.control(), lanes.laneAddresses(), 0, book, queue, gate, clock, counters, null);
+    engine =
+        new RoundEngine(
+            lanes.control(), lanes.laneAddresses(), 0, book, queue, gate, clock, counters, null);
     engine.activate(EPOCH);
     publisher = new EventPublisher(files, 0);
     publisher.startEpoch(EPOCH, 1);
@@ -171,7 +181,8 @@ public final class IngressWarmUp {
       } else if (token != 0) {
         for (int offset = 0; offset < records.capacity(); offset += IngressMessages.REQUEST_BYTES) {
           // The sides alternate, so each second order trades.
-          records.putLong(offset, StepBatch.packHeader(firm, OrderType.LIMIT, (int) ++lastOrderId & 1));
+          records.putLong(
+              offset, StepBatch.packHeader(firm, OrderType.LIMIT, (int) ++lastOrderId & 1));
           records.putLong(offset + Long.BYTES, lastOrderId + 1);
           records.putLong(offset + 3 * Long.BYTES, StepBatch.packPriceQuantity(100, 1));
         }

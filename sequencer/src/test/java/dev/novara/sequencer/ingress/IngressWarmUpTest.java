@@ -1,20 +1,20 @@
 package dev.novara.sequencer.ingress;
 
-import dev.novara.protocol.net.TcpSettings;
-import dev.novara.protocol.net.TcpNetwork;
-import dev.novara.protocol.net.Principal;
-import dev.novara.protocol.net.KeyDirectory;
-import dev.novara.book.OrderBook;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.lang.foreign.Arena;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import dev.novara.book.OrderBook;
+import dev.novara.protocol.net.KeyDirectory;
+import dev.novara.protocol.net.Principal;
+import dev.novara.protocol.net.TcpNetwork;
+import dev.novara.protocol.net.TcpSettings;
+import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class IngressWarmUpTest {
   @Test
@@ -27,8 +27,10 @@ class IngressWarmUpTest {
     KeyDirectory.create(directory, 1, 1).addGatewayKeys(1);
     KeyDirectory keys = KeyDirectory.open(directory);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    try (var network = new TcpNetwork(keys.loadCredentials(Principal.ofSequencer(0)), TcpSettings.INGRESS);
-        var gateway = new TcpNetwork(keys.loadCredentials(Principal.ofGateway(0)), TcpSettings.INGRESS);
+    try (var network =
+            new TcpNetwork(keys.loadCredentials(Principal.ofSequencer(0)), TcpSettings.INGRESS);
+        var gateway =
+            new TcpNetwork(keys.loadCredentials(Principal.ofGateway(0)), TcpSettings.INGRESS);
         Arena arena = Arena.ofConfined();
         var book = new OrderBook(IngressWarmUp.VENUE)) {
       gateway.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
