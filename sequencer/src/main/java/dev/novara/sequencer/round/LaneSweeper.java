@@ -44,7 +44,7 @@ final class LaneSweeper {
   private final long[] positions;
 
   /** By lane, the count of new requests that are probably open. */
-  private final long[] openCounts = new long[RoundVectors.HEAVY_LANES_INDEX + 1];
+  private final long[] openCounts = new long[RoundVectors.COUNTS_LENGTH];
 
   private final long[] requests = new long[OrderBook.MAX_STEPS_PER_ROUND + 4 * GROUP_SIZE];
 
@@ -76,7 +76,7 @@ final class LaneSweeper {
         sequence ->
             RequestWord.packPosition(sequence, LaneLayout.getSlotOffset(settings, sequence)));
     tailAddresses = new long[laneCount];
-    ringWords = new long[laneCount];
+    ringWords = new long[Limits.MAX_LANES];
     receivedCounts = new long[laneCount];
     countedTails = new long[laneCount];
     for (int lane = 0; lane < laneCount; lane++) {
@@ -143,6 +143,7 @@ final class LaneSweeper {
           RoundVectors.countOpenRequests(
               tailWords,
               previousTailWords,
+              ringWords,
               openCounts,
               tailAddresses.length,
               cutoff,
@@ -262,23 +263,15 @@ final class LaneSweeper {
 
   /** Starts the list with all open requests of {@code lanes}, and returns their count. */
   private int listLanes(long lanes, int firstLane) {
+    if (usesVectors) {
+      return RoundVectors.listLanes(
+          requests, lanes & ~heavyLanes, lanes & heavyLanes, firstLane, openCounts, positions);
+    }
     int end = appendLanes(0, lanes & ~heavyLanes, firstLane);
     return appendLanes(end, lanes & heavyLanes, firstLane);
   }
 
   private int appendLanes(int start, long selectedLanes, int firstLane) {
-    if (usesVectors) {
-      return RoundVectors.appendLanes(
-          requests,
-          start,
-          selectedLanes,
-          firstLane,
-          tailWords,
-          openCounts,
-          ringWords,
-          positions,
-          ringCapacity - 1L);
-    }
     long end = start;
     for (long lanes = Long.rotateRight(selectedLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
       long lane = findLane(lanes, firstLane);

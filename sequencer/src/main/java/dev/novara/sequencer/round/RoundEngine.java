@@ -216,9 +216,6 @@ public final class RoundEngine implements Agent {
         sweeper.findOpenLanes(
             decision.getCutoffNanos(), planner.getOpenFraction(ageNanos, periodNanos));
     boolean isRefreshDue = ageNanos > timing.refreshAgeNanos();
-    if (periodNanos < boundNanos) {
-      planner.recordDemand(sweeper.getDemand(MAX_LANE_DEMAND), Math.min(periodNanos, ageNanos));
-    }
     // A dry run shares this call, so that it warms the same compiled code.
     if (hasRequests || (isRefreshDue && warmer.isDue(startNanos))) {
       runRound(startNanos, stepWords == null ? getStepAllowance(startNanos) : 0, !hasRequests);
@@ -227,6 +224,10 @@ public final class RoundEngine implements Agent {
       commit(startNanos - timing.idleAgeNanos(), startNanos, 0);
     }
 
+    if (periodNanos < boundNanos) {
+      planner.recordDemand(
+          hasRequests ? sweeper.getDemand(MAX_LANE_DEMAND) : 0, Math.min(periodNanos, ageNanos));
+    }
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       sweeper.setUsesVectors(isWarmingVectors || VectorSwitch.isOn());

@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import static java.util.Objects.requireNonNull;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -38,8 +39,15 @@ final class RoundVectors {
   static final int OPEN_LANES_INDEX = Limits.MAX_LANES;
   static final int HEAVY_LANES_INDEX = Limits.MAX_LANES + 1;
 
+  // By lane: the index in the positions of its first open request, and the word to add to them.
+  private static final int POSITIONS_INDEX = Limits.MAX_LANES + LENGTH;
+  private static final int RINGS_INDEX = POSITIONS_INDEX + Limits.MAX_LANES;
+
+  /** The length of the array that {@link #countOpenRequests} fills. */
+  static final int COUNTS_LENGTH = RINGS_INDEX + Limits.MAX_LANES;
+
   private static final VectorSpecies<Long> LINE = LongVector.SPECIES_512;
-  private static final VectorSpecies<Long> RECORD = LongVector.SPECIES_256;
+  private static final VectorSpecies<Long> HALF_LINE = LongVector.SPECIES_256;
 
   @SuppressWarnings("restricted")
   private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -60,6 +68,7 @@ final class RoundVectors {
   static int countOpenRequests(
       long[] words,
       long[] previousWords,
+      long[] ringWords,
       long[] counts,
       int laneCount,
       long packedCutoff,
@@ -67,7 +76,7 @@ final class RoundVectors {
       long ringCapacity) {
     long openLanes = 0;
     long heavyLanes = 0;
-    long sum = 0;
+    LongVector sum = LongVector.zero(LINE);
     for (int lane = 0; lane < laneCount; lane += LENGTH) {
       LongVector word = LongVector.fromArray(LINE, words, lane);
       LongVector newCount =
@@ -91,38 +100,51 @@ final class RoundVectors {
       LongVector count =
           stampedCount.add(estimate, stampedCount.eq(TailWord.STAMP_COUNT)).min(newCount);
       count.intoArray(counts, lane);
-      sum += count.reduceLanes(VectorOperators.ADD);
+      sum = sum.add(count);
+      LongVector sequence = word.sub(count);
+      LongVector position = sequence.and(ringCapacity - 1);
+      position.intoArray(counts, POSITIONS_INDEX + lane);
+      sequence
+          .sub(position)
+          .lanewise(VectorOperators.LSHL, LaneLayout.TAG_SHIFT)
+          .add(LongVector.fromArray(LINE, ringWords, lane))
+          .intoArray(counts, RINGS_INDEX + lane);
       openLanes |= count.compare(GT, 0).toLong() << lane;
       heavyLanes |= count.compare(GT, LaneSweeper.MAX_LIGHT_COUNT).toLong() << lane;
     }
     putLong(counts, OPEN_LANES_INDEX, openLanes);
     putLong(counts, HEAVY_LANES_INDEX, heavyLanes);
-    return (int) sum;
+    return (int) sum.reduceLanes(VectorOperators.ADD);
   }
 
-  /** Appends the open requests of {@code selectedLanes} to {@code list}, and returns its end. */
-  static int appendLanes(
-      long[] list,
-      int start,
-      long selectedLanes,
-      int firstLane,
-      long[] tailWords,
-      long[] counts,
-      long[] ringWords,
-      long[] positions,
-      long indexMask) {
-    int end = start;
-    for (long lanes = Long.rotateRight(selectedLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
+  /**
+   * Lists the open requests of the selected lanes, those of {@code heavyLanes} last, and returns
+   * their count.
+   */
+  static int listLanes(
+      long[] list, long lightLanes, long heavyLanes, int firstLane, long[] counts, long[] positions) {
+    requireNonNull(list);
+    requireNonNull(counts);
+    requireNonNull(positions);
+    int end = 0;
+    for (long lanes = Long.rotateRight(lightLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
+      long lane = LaneSweeper.findLane(lanes, firstLane);
+      LongVector.fromArray(HALF_LINE, positions, (int) getLong(counts, POSITIONS_INDEX + lane))
+          .add(getLong(counts, RINGS_INDEX + lane))
+          .intoArray(list, end);
+      end += (int) getLong(counts, lane);
+    }
+    for (long lanes = Long.rotateRight(heavyLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
       long lane = LaneSweeper.findLane(lanes, firstLane);
       int count = (int) getLong(counts, lane);
-      long sequence = getLong(tailWords, lane) - count;
-      long ring = getLong(ringWords, lane) + RequestWord.packPosition(sequence & ~indexMask, 0);
-      int position = (int) (sequence & indexMask);
-      LongVector.fromArray(LINE, positions, position).add(ring).intoArray(list, end);
-      for (int offset = LENGTH; offset < count; offset += LENGTH) {
-        LongVector.fromArray(LINE, positions, position + offset)
-            .add(ring)
-            .intoArray(list, end + offset);
+      int position = (int) getLong(counts, POSITIONS_INDEX + lane);
+      long ring = getLong(counts, RINGS_INDEX + lane);
+      // Two stores hold nearly every lane, so the loop's end is predictable.
+      for (long offset = 0; offset < count; offset += 2 * LENGTH) {
+        int first = position + (int) offset;
+        int index = end + (int) offset;
+        LongVector.fromArray(LINE, positions, first).add(ring).intoArray(list, index);
+        LongVector.fromArray(LINE, positions, first + LENGTH).add(ring).intoArray(list, index + LENGTH);
       }
       end += count;
     }
@@ -131,6 +153,7 @@ final class RoundVectors {
 
   /** Copies the listed slots. At three instructions each, all their cache misses overlap. */
   static void copySlots(long lanesAddress, long[] list, int count, long copies) {
+    requireNonNull(list);
     for (long index = 0; index < count; index += 4, copies += 4 * LaneLayout.SLOT_BYTES) {
       copySlot(lanesAddress + (int) getLong(list, index), copies);
       copySlot(lanesAddress + (int) getLong(list, index + 1), copies + LaneLayout.SLOT_BYTES);
@@ -222,6 +245,8 @@ final class RoundVectors {
       long firstRecord,
       long[] admitted,
       long admittedCount) {
+    requireNonNull(list);
+    requireNonNull(admitted);
     long record = firstRecord;
     for (; openBits != 0; openBits &= openBits - 1, record += StepRecords.RECORD_BYTES) {
       long index = firstIndex + Long.numberOfTrailingZeros(openBits);
@@ -231,9 +256,9 @@ final class RoundVectors {
       if (!FirmGate.tryUsePermit(permits, header, RequestWord.getPermitLane(request))) {
         break;
       }
-      LongVector.fromMemorySegment(RECORD, ADDRESS_SPACE, copy, LITTLE_ENDIAN)
-          .and(LongVector.fromArray(RECORD, RECORD_MASK, 0))
-          .or(LongVector.fromArray(RECORD, HEADER_MASK, 0).and(timeBits))
+      LongVector.fromMemorySegment(HALF_LINE, ADDRESS_SPACE, copy, LITTLE_ENDIAN)
+          .and(LongVector.fromArray(HALF_LINE, RECORD_MASK, 0))
+          .or(LongVector.fromArray(HALF_LINE, HEADER_MASK, 0).and(timeBits))
           .intoMemorySegment(ADDRESS_SPACE, record, LITTLE_ENDIAN);
       putLong(admitted, admittedCount++, request);
     }
