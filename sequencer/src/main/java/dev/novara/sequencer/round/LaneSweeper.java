@@ -54,6 +54,7 @@ final class LaneSweeper {
   private long heavyLanes;
   private int openCount;
   private boolean usesVectors;
+  private long floodingLanes;
   private long zeroedLanes;
   private int rotation;
   private int limitedCount;
@@ -109,6 +110,11 @@ final class LaneSweeper {
   /** Returns the list of {@link #selectRequests}. */
   long[] getRequests() {
     return requests;
+  }
+
+  /** Gives {@code lanes} only what the other lanes leave of a round. */
+  void setFloodingLanes(long lanes) {
+    floodingLanes = lanes;
   }
 
   /** Ignores every request that is enqueued now. */
@@ -301,9 +307,21 @@ final class LaneSweeper {
 
   /** Lists {@code maxCount} requests. What a lane leaves of its equal share goes to the others. */
   private int listShares(int maxCount, int firstLane) {
-    long limitedLanes = openLanes;
+    long limitedLanes;
     int share = 0;
     int freeCount = maxCount;
+    long openFloodingLanes = openLanes & floodingLanes;
+    int otherCount = openCount;
+    for (long lanes = openFloodingLanes; lanes != 0; lanes &= lanes - 1) {
+      otherCount -= (int) getLong(openCounts, Long.numberOfTrailingZeros(lanes));
+    }
+    if (otherCount <= maxCount) {
+      limitedLanes = openFloodingLanes;
+      freeCount -= otherCount;
+    } else {
+      openLanes &= ~floodingLanes;
+      limitedLanes = openLanes;
+    }
     for (int increase; (increase = freeCount / Long.bitCount(limitedLanes)) > 0; ) {
       for (long lanes = limitedLanes; lanes != 0; lanes &= lanes - 1) {
         int unservedCount = (int) getLong(openCounts, Long.numberOfTrailingZeros(lanes)) - share;

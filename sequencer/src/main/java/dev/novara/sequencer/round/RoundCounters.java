@@ -111,15 +111,20 @@ public final class RoundCounters {
     return maxResponseNanos;
   }
 
-  /** Publishes the counters of one lane, or after the last lane the totals. */
-  void publishNext(LaneSweeper sweeper, long[] appliedCounts) {
+  /**
+   * Publishes the counters of one lane. After the last it publishes the totals, and returns true.
+   */
+  boolean publishNext(LaneSweeper sweeper, long[] appliedCounts, FloodDetector detector) {
     int lane = nextIndex++;
     if (lane < laneRequestCounters.length) {
-      publishLane(lane, sweeper.updateReceivedCount(lane), appliedCounts[lane]);
+      long receivedCount = sweeper.updateReceivedCount(lane);
+      publishLane(lane, receivedCount, appliedCounts[lane]);
+      detector.recordLane(lane, receivedCount);
     } else {
       nextIndex = 0;
       publishTotals();
     }
+    return nextIndex == 0;
   }
 
   private void publishLane(int lane, long receivedCount, long appliedCount) {

@@ -49,6 +49,7 @@ public final class RoundEngine implements Agent {
   private final RoundCounters counters;
   private final CacheWarmer warmer;
   private final RoundPlanner planner;
+  private final FloodDetector floodDetector;
   private final RoundTiming timing;
   private final int boundNanos;
   private final int maxRoundSteps;
@@ -103,6 +104,7 @@ public final class RoundEngine implements Agent {
     seatWriter = new SeatWriter(control, seat, decision, clock);
     sweeper = new LaneSweeper(control, laneAddresses, seat);
     planner = new RoundPlanner(timing);
+    floodDetector = new FloodDetector(laneAddresses.length);
     firmGate = new FirmGate(book.getControls(), boundNanos);
     buffer = new RoundBuffer(control.getMemory(), book.getRecords(), sweeper, firmGate);
     warmer = new CacheWarmer(book, sweeper, firmGate);
@@ -231,7 +233,11 @@ public final class RoundEngine implements Agent {
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
       sweeper.setUsesVectors(isWarmingVectors || VectorSwitch.isOn());
-      counters.publishNext(sweeper, buffer.getAppliedCounts());
+      if (counters.publishNext(sweeper, buffer.getAppliedCounts(), floodDetector)) {
+        long lanes = floodDetector.findFloodingLanes(startNanos, planner.getLosslessRate());
+        sweeper.setFloodingLanes(lanes);
+        planner.setLossless(lanes != 0);
+      }
     }
     return hasRequests ? 1 : 0;
   }
@@ -278,7 +284,7 @@ public final class RoundEngine implements Agent {
       counters.recordRound(isWon, stepCount);
       counters.addBusy(cause, shedCount);
       planner.recordCosts(
-          stagedNanos - startNanos, decision.getCommitNanos() - stagedNanos, stepCount);
+          stagedNanos - startNanos, decision.getCommitNanos() - stagedNanos, stepCount, isWon);
       respondedNanos = endNanos;
     }
   }

@@ -19,11 +19,18 @@ final class RoundPlanner {
 
   private static final int MIN_STEP_CAPACITY = 4;
 
+  private static final int MIN_LOSSLESS_CAPACITY = 12;
+
   /** Reading this many requests costs little more than reading one, and the clock then decides. */
   private static final int MIN_LIST_CAPACITY = 8;
 
   /** The reserve of an idle sequencer. It falls with the utilization, where it sheds requests. */
   private static final int MAX_RESERVE_NANOS = 900;
+
+  /** The margin is steady if one round is lost for this many that are won. */
+  private static final int WON_ROUNDS_PER_LOSS = 32;
+
+  private static final int MAX_MARGIN_INCREMENTS = 16;
 
   private static final int MAX_FINISH_NANOS = 1500;
 
@@ -36,9 +43,16 @@ final class RoundPlanner {
   private final int minReserveNanos;
   private final int minWindowNanos;
   private final int stallMarginNanos;
+  private final float marginIncrementNanos;
 
   private float loadNanos = 700;
   private float stepNanos = 25;
+
+  /** The mean of a round's steps plus {@link #FIXED_STEP_COUNT}. */
+  private float meanSize = FIXED_STEP_COUNT;
+
+  /** How much earlier than the commit age a round plans to commit. Lost rounds raise it. */
+  private float marginNanos;
 
   /** The reciprocal of {@link #stepNanos}, so that a capacity needs no division. */
   private float stepsPerNano = 1 / stepNanos;
@@ -52,6 +66,7 @@ final class RoundPlanner {
 
   private long windowNanos;
   private int roundCount;
+  private boolean isLossless;
 
   RoundPlanner(RoundTiming timing) {
     visibilityNanos = timing.visibilityNanos();
@@ -60,11 +75,23 @@ final class RoundPlanner {
     minReserveNanos = commitAgeNanos / 12;
     minWindowNanos = commitAgeNanos / 7;
     stallMarginNanos = commitAgeNanos / 5;
+    marginIncrementNanos = commitAgeNanos / 128f;
     windowNanos = commitAgeNanos / 2;
   }
 
   long getWindowNanos() {
     return windowNanos;
+  }
+
+  /** A lossless round is so short that the next still has time for every request that it missed. */
+  void setLossless(boolean isEnabled) {
+    isLossless = isEnabled;
+  }
+
+  /** Returns the steps that lossless rounds apply in a nanosecond. */
+  float getLosslessRate() {
+    int capacity = getLosslessCapacity();
+    return capacity / (predictRoundNanos(capacity) + finishNanos);
   }
 
   /** Returns whether a cutoff of {@code ageNanos} should be moved before a round starts. */
@@ -85,12 +112,16 @@ final class RoundPlanner {
 
   /** Returns how many requests to read at a cutoff of {@code ageNanos}. Some will have expired. */
   int getListCapacity(long ageNanos) {
-    return Math.max(MIN_LIST_CAPACITY, getStepCapacity(ageNanos + (long) loadNanos) * 5 / 4);
+    int capacity = getStepCapacity(ageNanos + (long) loadNanos);
+    return Math.max(MIN_LIST_CAPACITY, isLossless ? capacity : capacity * 5 / 4);
   }
 
   /** Returns how many staged requests can be committed in time at a cutoff of {@code ageNanos}. */
   int getStepCapacity(long ageNanos) {
-    int count = (int) ((commitAgeNanos - ageNanos) * stepsPerNano - FIXED_STEP_COUNT);
+    int count = (int) ((commitAgeNanos - marginNanos - ageNanos) * stepsPerNano - FIXED_STEP_COUNT);
+    if (isLossless) {
+      count = Math.min(count, getLosslessCapacity());
+    }
     return Math.clamp(count, MIN_STEP_CAPACITY, 2 * OrderBook.MAX_STEPS_PER_ROUND);
   }
 
@@ -108,10 +139,15 @@ final class RoundPlanner {
   }
 
   /** Records a round's time from its start to the end of its staging, and then to its commit. */
-  void recordCosts(long loadSampleNanos, long applySampleNanos, int stepCount) {
+  void recordCosts(long loadSampleNanos, long applySampleNanos, int stepCount, boolean isWon) {
     loadNanos = smoothCost(loadNanos, loadSampleNanos + 1f, 1f / 16);
-    float stepSample = (applySampleNanos + FIXED_STEP_COUNT) / (stepCount + FIXED_STEP_COUNT);
-    stepNanos = smoothCost(stepNanos, stepSample, 1f / 32);
+    // The weight grows with the round, because only a large one can miss its deadline.
+    float size = stepCount + FIXED_STEP_COUNT;
+    meanSize += (size - meanSize) / 32;
+    stepNanos =
+        smoothCost(stepNanos, (applySampleNanos + 1) / size + 1f / 16, size / (32 * meanSize));
+    marginNanos += isWon ? -marginIncrementNanos / WON_ROUNDS_PER_LOSS : marginIncrementNanos;
+    marginNanos = Math.clamp(marginNanos, 0, MAX_MARGIN_INCREMENTS * marginIncrementNanos);
     if ((++roundCount & (WINDOW_UPDATE_ROUNDS - 1)) == 0) {
       updateWindow();
     }
@@ -135,8 +171,18 @@ final class RoundPlanner {
     float utilization = openCount * stepNanos / openNanos;
     int reserveNanos = Math.max(minReserveNanos, (int) (MAX_RESERVE_NANOS * (1 - utilization)));
     float spareNanos = commitAgeNanos - reserveNanos - loadNanos - FIXED_STEP_COUNT * stepNanos;
-    windowNanos = Math.max(minWindowNanos, (long) (spareNanos / (1 + utilization)));
+    long maxAgeNanos =
+        isLossless
+            ? commitAgeNanos - predictRoundNanos(MIN_LOSSLESS_CAPACITY)
+            : (long) (spareNanos / (1 + utilization));
+    windowNanos = Math.max(minWindowNanos, maxAgeNanos);
     stepsPerNano = 1 / stepNanos;
+  }
+
+  private int getLosslessCapacity() {
+    float roundNanos = (commitAgeNanos - minReserveNanos - visibilityNanos - finishNanos) / 2;
+    int count = (int) ((roundNanos - loadNanos) * stepsPerNano - FIXED_STEP_COUNT);
+    return Math.clamp(count, MIN_LOSSLESS_CAPACITY, OrderBook.MAX_STEPS_PER_ROUND);
   }
 
   private static float smoothCost(float average, float sample, float weight) {

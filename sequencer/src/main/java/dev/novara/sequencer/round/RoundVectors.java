@@ -1,9 +1,9 @@
 package dev.novara.sequencer.round;
 
-import static java.util.Objects.requireNonNull;
 import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
 import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LEADING_ZEROS_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHR;
@@ -122,7 +122,12 @@ final class RoundVectors {
    * their count.
    */
   static int listLanes(
-      long[] list, long lightLanes, long heavyLanes, int firstLane, long[] counts, long[] positions) {
+      long[] list,
+      long lightLanes,
+      long heavyLanes,
+      int firstLane,
+      long[] counts,
+      long[] positions) {
     requireNonNull(list);
     requireNonNull(counts);
     requireNonNull(positions);
@@ -144,7 +149,9 @@ final class RoundVectors {
         int first = position + (int) offset;
         int index = end + (int) offset;
         LongVector.fromArray(LINE, positions, first).add(ring).intoArray(list, index);
-        LongVector.fromArray(LINE, positions, first + LENGTH).add(ring).intoArray(list, index + LENGTH);
+        LongVector.fromArray(LINE, positions, first + LENGTH)
+            .add(ring)
+            .intoArray(list, index + LENGTH);
       }
       end += count;
     }
