@@ -10,7 +10,6 @@ import dev.novara.client.remote.codec.OrderQueryDecoder;
 import dev.novara.client.remote.codec.RequestDecoder;
 import dev.novara.client.remote.codec.UnbindDecoder;
 import dev.novara.client.remote.codec.UnboundCause;
-import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.OpenOrders;
 import dev.novara.protocol.ingress.IngressMessages;
@@ -36,9 +35,6 @@ final class BinarySession {
 
   final int firm;
   final SessionOutput output = new SessionOutput();
-
-  /** The epochs that the client has from this connection. */
-  EpochHistory sentHistory = EpochHistory.EMPTY;
 
   /** When the thread received the oldest unsent notice. */
   long noticeNanos;

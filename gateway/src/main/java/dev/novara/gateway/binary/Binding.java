@@ -36,6 +36,9 @@ final class Binding implements IngressSession.Listener {
   /** The live messages that must follow the replay; null once Bound has been sent. */
   private @Nullable SessionOutput heldOutput = new SessionOutput();
 
+  /** Each bind sends all epochs, because a client discards the messages of one that it abandons. */
+  private EpochHistory sentHistory = EpochHistory.EMPTY;
+
   private long token;
   private long fenceStep;
   private long reportedStep;
@@ -153,14 +156,14 @@ final class Binding implements IngressSession.Listener {
     owner.schedulePoll();
   }
 
-  /** Sends the first entry of {@code history} that this connection lacks, if there is one. */
+  /** Sends the first entry of {@code history} that this bind has not sent, if there is one. */
   private boolean tryAppendEpoch(EpochHistory history) {
-    int index = owner.sentHistory.countCommonEntries(history);
+    int index = sentHistory.countCommonEntries(history);
     if (index == history.entries().size()) {
       return false;
     }
     output.appendEpoch(index, history.entries().get(index));
-    owner.sentHistory = history.getFirstEntries(index + 1);
+    sentHistory = history.getFirstEntries(index + 1);
     return true;
   }
 

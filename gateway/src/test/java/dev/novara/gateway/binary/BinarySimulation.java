@@ -50,6 +50,11 @@ final class BinarySimulation {
   boolean hasFailingCallbacks;
   boolean isFinalityStalled;
 
+  /** While it is set, the client receives nothing, and the gateways receive as usual. */
+  boolean isClientInputDelayed;
+
+  private boolean isClientPolling;
+
   private final Random random;
   private final List<Entry> earlierRequests = new ArrayList<>();
   private final List<Entry> earlierEvents = new ArrayList<>();
@@ -77,10 +82,13 @@ final class BinarySimulation {
     }
     try {
       if (!isPaused(gateways.length)) {
+        isClientPolling = true;
         client.poll();
       }
     } catch (CallbackFailure _) {
       // The next poll repeats the callback.
+    } finally {
+      isClientPolling = false;
     }
   }
 
@@ -138,6 +146,13 @@ final class BinarySimulation {
     assertThat(earlierEvents).isEqualTo(listEntries(true));
   }
 
+  private int limitRead(int byteCount) {
+    if (isClientPolling && isClientInputDelayed) {
+      return 0;
+    }
+    return random.nextInt(3) == 0 ? random.nextInt(byteCount + 1) : byteCount;
+  }
+
   private boolean isPaused(int index) {
     pauseTicks[index] = Math.max(0, pauseTicks[index] - 1);
     return pauseTicks[index] > 0;
@@ -174,9 +189,6 @@ final class BinarySimulation {
         checker,
         options,
         log.clock,
-        index ->
-            CompletableFuture.completedFuture(
-                gateways[index].connect(
-                    count -> random.nextInt(3) == 0 ? random.nextInt(count + 1) : count)));
+        index -> CompletableFuture.completedFuture(gateways[index].connect(this::limitRead)));
   }
 }

@@ -59,6 +59,18 @@ final class BinarySimulationTest {
     subject.checkHistory();
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void aBindGetsTheEpochsThatAnAbandonedOneHasDiscarded(long tickCount) {
+    subject.gateways[0].hasSequencer = false;
+    runTicks((int) tickCount);
+    subject.isClientInputDelayed = true;
+    runTicks(5 * TICKS_PER_BOUND);
+    subject.isClientInputDelayed = false;
+
+    subject.checkHistory();
+  }
+
   @Test
   void theCheckFindsASequencerThatAcceptsOldTokens() {
     subject.sequencer.acceptsOldTokens = true;
