@@ -35,9 +35,14 @@ import dev.novara.protocol.ResultCode;
  * those of applying one step at a time. See journal/generational-book.md.
  */
 final class Batch {
-  /** Room for a batch, for the records that a wraparound skips, and for linked tombstones. */
-  private static final int MIN_FREE_NURSERY_BYTES =
-      3 * OrderBook.MAX_STEPS_PER_ROUND * ORDER_BYTES + Nursery.BLOCK_BYTES;
+  /** Room for a batch, and for the records that a wraparound skips. */
+  private static final int MIN_FREE_NURSERY_BYTES = 2 * OrderBook.MAX_STEPS_PER_ROUND * ORDER_BYTES;
+
+  /** The scan is this much further ahead, so that survivors can wait for a round of misses. */
+  private static final int SCAN_LEAD_BYTES = 256 * ORDER_BYTES;
+
+  /** The stores to the neighbors of this many old targets fit in the CPU's store buffer. */
+  private static final int MAX_UNPREFETCHED_MISS_BYTES = 6 * ITEM_BYTES;
 
   private final long base;
   private final OrderTable table;
@@ -51,17 +56,19 @@ final class Batch {
   private long allocationPosition;
   private long promotionPosition;
 
-  // What the last batch left in the tombstone list and at the start of the prefetch list.
-  private long tombstoneBytes;
-  private long neighborBytes;
+  // The live records from the promotion position to the scanned one, and the start of the prefetch
+  // list that has their lines. That is empty once a batch has loaded them with its targets.
+  private long scannedPosition;
+  private long survivorBytes;
+  private long survivorLineBytes;
 
   // The current batch.
   private long endStep;
   private long firstPosition;
   private long firstOrder;
   private long endOrder;
-  private long scannedPosition;
-  private long survivorBytes;
+  private long missBytes;
+  private long tombstoneBytes;
   private boolean hasLooseBounds;
 
   /** Keeps the compiler from removing the prefetching loads. */
@@ -95,7 +102,8 @@ final class Batch {
     promotionPosition = NURSERY_BYTES;
     scannedPosition = NURSERY_BYTES;
     tombstoneBytes = 0;
-    neighborBytes = 0;
+    missBytes = 0;
+    survivorLineBytes = 0;
     survivorBytes = 0;
     endStep = 0;
   }
@@ -107,8 +115,11 @@ final class Batch {
     search.setLaterOrders(endOrder, endOrder);
     long removeBytes = sizes >>> 16 & 0xFFFF;
     BatchDecoder.runProbePass(base, removeBytes);
-    probeTargets(BatchDecoder.runMissPass(base, removeBytes));
-    unlinkTombstones();
+    missBytes = BatchDecoder.runMissPass(base, removeBytes);
+    if (missBytes != 0) {
+      prefetchLines(table.runMissListingPass(missBytes, survivorLineBytes));
+      table.runLookupPass(missBytes);
+    }
     copySides(replaceBytes);
     linkOrders();
     applyInStepOrder(workBudget, firstStepNumber);
@@ -123,14 +134,13 @@ final class Batch {
 
   void commit() {
     if (endStep != 0) {
-      promotionPosition = scannedPosition;
       allocationPosition = firstPosition + (endOrder - firstOrder);
       endStep = 0;
+      unlinkTombstones();
     }
     // A long order holds references to orders, so they stay in their records until it ends.
-    if (survivorBytes != 0 && !matcher.isPending()) {
-      table.runPromotionPass(survivorBytes);
-      survivorBytes = 0;
+    if (!matcher.isPending()) {
+      advanceNursery();
     }
     if (hasLooseBounds) {
       search.tightenBounds();
@@ -146,8 +156,6 @@ final class Batch {
     search.setLaterOrders(endOrder, endOrder);
     store.rollBack(tombstoneBytes, newOrdersEnd);
     tombstoneBytes = 0;
-    scannedPosition = promotionPosition;
-    survivorBytes = 0;
   }
 
   private static long getGeneralStepWord(long step) {
@@ -187,22 +195,39 @@ final class Batch {
     store.setFirstOrder(firstOrder);
   }
 
-  /** Finds the targets. One pass loads their cache lines and those of all deferred maintenance. */
-  private void probeTargets(long missBytes) {
-    long prefetchBytes = table.runMissListingPass(missBytes, neighborBytes);
-    long minPosition = firstPosition + (endOrder - firstOrder) + MIN_FREE_NURSERY_BYTES;
-    long survivorCount = 0;
-    for (; scannedPosition < minPosition; scannedPosition += Nursery.BLOCK_BYTES) {
-      long block = NURSERY + (scannedPosition & (NURSERY_BYTES - 1));
-      survivorCount = Nursery.runSurvivorPass(base, block, survivorCount);
-    }
-    survivorBytes = survivorCount * ITEM_BYTES;
-    prefetchBytes = table.runSurvivorListingPass(survivorBytes, prefetchBytes);
+  /** Loads the lines of the prefetch list in one round of misses, and empties it. */
+  private void prefetchLines(long prefetchBytes) {
     prefetchChecksum += BatchPasses.runPrefetchPass(base, prefetchBytes);
-    neighborBytes = table.runLookupPass(missBytes);
+    survivorLineBytes = 0;
+  }
+
+  /** Promotes the listed survivors if their lines are loaded or it is due, and lists the next. */
+  private void advanceNursery() {
+    long minPosition = allocationPosition + MIN_FREE_NURSERY_BYTES;
+    while (survivorLineBytes == 0 || promotionPosition < minPosition) {
+      if (survivorLineBytes != 0) {
+        prefetchLines(survivorLineBytes);
+      }
+      table.runPromotionPass(survivorBytes);
+      promotionPosition = scannedPosition;
+      long survivorCount = 0;
+      for (; scannedPosition < minPosition + SCAN_LEAD_BYTES; scannedPosition += Nursery.BLOCK_BYTES) {
+        long block = NURSERY + (scannedPosition & (NURSERY_BYTES - 1));
+        survivorCount = Nursery.runSurvivorPass(base, block, survivorCount);
+      }
+      survivorBytes = survivorCount * ITEM_BYTES;
+      if (survivorCount == 0) {
+        promotionPosition = scannedPosition;
+        return;
+      }
+      survivorLineBytes = table.runSurvivorListingPass(survivorBytes);
+    }
   }
 
   private void unlinkTombstones() {
+    if (missBytes > MAX_UNPREFETCHED_MISS_BYTES) {
+      prefetchLines(BatchPasses.runNeighborListingPass(base, missBytes));
+    }
     long item = BatchPasses.runUnlinkPass(base, 0, tombstoneBytes);
     while (item != tombstoneBytes) {
       table.updateDisplacement(getUnsignedInt(base, TOMBSTONES + item), -1);

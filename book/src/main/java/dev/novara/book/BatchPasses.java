@@ -10,8 +10,10 @@ import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.DAY_BIT;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.LEAF;
+import static dev.novara.book.Layout.MISS_LIST;
 import static dev.novara.book.Layout.NO_FIRM;
 import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.NURSERY;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.OWNER;
 import static dev.novara.book.Layout.PREFETCH_LIST;
@@ -54,7 +56,19 @@ final class BatchPasses {
     return sum + getInt(base, getUnsignedInt(pair, 4));
   }
 
-  /** Frees the previous batch's tombstones. It stops after one that is displaced. */
+  /** Writes the neighbors of the missed targets to the prefetch list, and returns its size. */
+  static long runNeighborListingPass(long base, long missBytes) {
+    for (long item = 0; item != missBytes; item += ITEM_BYTES) {
+      long target = getUnsignedInt(base, getUnsignedInt(base, item + MISS_LIST) + TARGETS);
+      // NULL has no links.
+      long order = Math.max(target, NURSERY);
+      putLong(base, 2 * item + PREFETCH_LIST, getLong(base, order + PREVIOUS));
+      putLong(base, 2 * item + PREFETCH_LIST + 8, getLong(base, FirmTable.getLinks(base, order)));
+    }
+    return 2 * missBytes;
+  }
+
+  /** Frees the tombstones. It stops after one that is displaced. */
   static long runUnlinkPass(long base, long item, long endItem) {
     for (; item != endItem; item += ITEM_BYTES) {
       long order = getUnsignedInt(base, item + TOMBSTONES);

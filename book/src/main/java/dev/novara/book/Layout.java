@@ -109,7 +109,7 @@ final class Layout {
   /** Pairs of a nursery order that the commit promotes, and its bucket. */
   static final int SURVIVOR_LIST = SPLIT_LIST + 2 * LIST_BYTES;
 
-  /** References whose lines the prefetch pass loads: up to 7 for a target, and 5 for a survivor. */
+  /** References whose lines the prefetch pass loads: up to 4 for a target, and 5 for a survivor. */
   static final int PREFETCH_LIST = SURVIVOR_LIST + 3 * LIST_BYTES;
 
   static final int UNDO_LOG = PREFETCH_LIST + 10 * LIST_BYTES;

@@ -83,7 +83,7 @@ public final class OrderBook implements AutoCloseable {
     records = new StepRecords(base);
     batchEvents = new EventBatch(getMaxEventsPerRound(settings));
     var table = new OrderTable(base, capacity);
-    pages = new PricePages(base, layout);
+    pages = new PricePages(base, layout, capacity);
     search = new OrderSearch(base, table, hashSeed);
     store = new OrderStore(base, table, search, pages);
     passiveLimits = new PassiveLimits(base, controls);

@@ -32,6 +32,7 @@ import java.util.SplittableRandom;
 final class OrderSearch {
   private static final long EMPTY_BUY_BOUND = Integer.MAX_VALUE;
   private static final long EMPTY_SELL_BOUND = 0xFFFF_FFFFL;
+  private static final int MAX_ENTRIES_WITHOUT_FLUSH = 48;
 
   private final long base;
   private final OrderTable table;
@@ -51,6 +52,10 @@ final class OrderSearch {
 
   /** The size of the later steps' records, which end at {@link #endOrder}. */
   private long laterBytes;
+
+  // For addPageTotals: the greatest span of an inner entry whose total it uses, and its budget.
+  private int innerTotalShift;
+  private int remainingEntryCount;
 
   OrderSearch(long base, OrderTable table, long hashSeed) {
     this.base = base;
@@ -251,16 +256,23 @@ final class OrderSearch {
    * right by {@code keyShift}.
    */
   void copyTotals(int side, int keyShift, long firstKey, long lastKey, long[] totals) {
-    if (keyShift > 0) {
-      PriceTotals.runFlushPass(base, 0);
-    }
-    Arrays.fill(totals, 0);
     long lowPriceRank = PriceTrie.toRank(firstKey << keyShift, side);
     long highPriceRank = PriceTrie.toRank(((lastKey + 1) << keyShift) - 1, side);
     long minRank = Math.min(lowPriceRank, highPriceRank);
     long maxRank = Math.max(lowPriceRank, highPriceRank);
-    addPageTotals(
-        PricePages.getRoot(side), PricePages.ROOT_SHIFT, 0, minRank, maxRank, keyShift, totals);
+    // Leaves are exact, so a range with few of them needs no flush of the inner entries' totals.
+    long root = PricePages.getRoot(side);
+    innerTotalShift = 0;
+    remainingEntryCount = keyShift == 0 ? Integer.MAX_VALUE : MAX_ENTRIES_WITHOUT_FLUSH;
+    Arrays.fill(totals, 0);
+    addPageTotals(root, PricePages.ROOT_SHIFT, 0, minRank, maxRank, keyShift, totals);
+    if (remainingEntryCount < 0) {
+      PriceTotals.runFlushPass(base, 0);
+      innerTotalShift = keyShift;
+      remainingEntryCount = Integer.MAX_VALUE;
+      Arrays.fill(totals, 0);
+      addPageTotals(root, PricePages.ROOT_SHIFT, 0, minRank, maxRank, keyShift, totals);
+    }
     for (long order = endOrder - laterBytes; order != endOrder; order += ORDER_BYTES) {
       if (getRank(order) >= minRank && getRank(order) <= maxRank) {
         addToTotals(getRank(order), -getQuantity(order), keyShift, totals);
@@ -295,13 +307,14 @@ final class OrderSearch {
     int lastDigit = (int) Math.min(15, (maxRank - pageRank) >>> shift);
     int mask =
         getInt(base, PriceTrie.getHeader(base, page)) & -1 << firstDigit & ~(-2 << lastDigit);
-    for (; mask != 0; mask &= mask - 1) {
+    for (; mask != 0 && --remainingEntryCount >= 0; mask &= mask - 1) {
       long digit = Integer.numberOfTrailingZeros(mask);
       long entry = page + digit * PriceTrie.ENTRY_BYTES;
       long rank = pageRank + (digit << shift);
-      if (shift <= keyShift) {
+      boolean isLeaf = PriceTrie.isLeaf(base, entry);
+      if (shift <= (isLeaf ? keyShift : innerTotalShift)) {
         addToTotals(rank, PriceTotals.getQuantity(base, entry), keyShift, totals);
-      } else if (PriceTrie.isLeaf(base, entry)) {
+      } else if (isLeaf) {
         addLeafTotals(entry, minRank, maxRank, keyShift, totals);
       } else {
         long child = PriceTrie.getPage(base, entry);

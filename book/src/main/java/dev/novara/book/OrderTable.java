@@ -102,9 +102,9 @@ final class OrderTable {
 
   /**
    * Sets each missed target to its record in the home bucket or second in its nursery chain, or to
-   * NULL. It starts the next batch's prefetch list with their neighbors, and returns its size.
+   * NULL.
    */
-  long runLookupPass(long missBytes) {
+  void runLookupPass(long missBytes) {
     long base = this.base;
     for (long item = 0; item != missBytes; item += ITEM_BYTES) {
       long removeItem = getUnsignedInt(base, item + MISS_LIST);
@@ -120,16 +120,13 @@ final class OrderTable {
       long firm = getUnsignedShort(base, removeItem + TARGET_FIRMS);
       long foundMask = -countZero(compareKey(base, order, firm, key));
       putInt(base, removeItem + TARGETS, order & foundMask);
-      long firmNeighbors = getLong(base, FirmTable.getLinks(base, order));
-      putLong(base, 2 * item + PREFETCH_LIST, getLong(base, order + PREVIOUS) & foundMask);
-      putLong(base, 2 * item + PREFETCH_LIST + 8, firmNeighbors & foundMask);
     }
-    return 2 * missBytes;
   }
 
-  /** Appends each survivor's bucket and predecessors to the prefetch list, and returns its size. */
-  long runSurvivorListingPass(long survivorBytes, long prefetchBytes) {
+  /** Writes each survivor's bucket and predecessors to the prefetch list, and returns its size. */
+  long runSurvivorListingPass(long survivorBytes) {
     long base = this.base;
+    long prefetchBytes = 0;
     for (long item = 0; item != survivorBytes; item += ITEM_BYTES) {
       long order = getUnsignedInt(base, item + SURVIVOR_LIST);
       long bucket = getHomeBucket(getLong(base, order + KEY));

@@ -51,6 +51,7 @@ final class PricePages {
 
   private final long base;
   private final Layout layout;
+  private final int maxDirtyCount;
 
   /** No page is merged while fewer are in use. */
   private final int spareCount;
@@ -59,7 +60,8 @@ final class PricePages {
   private long freePage;
   private int usedCount;
 
-  PricePages(long base, Layout layout) {
+  PricePages(long base, Layout layout, int capacity) {
+    maxDirtyCount = PriceTotals.getMaxDirtyCount(capacity);
     this.base = base;
     this.layout = layout;
     spareCount = (int) ((layout.pagesEnd - layout.firstDynamicPage) / PAGE_BYTES / 4);
@@ -71,7 +73,7 @@ final class PricePages {
     for (int shift = DIRECTORY_SHIFT;
         shift > 0 && capacity > PREFERRED_LEAF_ORDERS;
         shift -= DIGIT_BITS) {
-      long levelCount = (long) capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.MAX_DIRTY_COUNT;
+      long levelCount = (long) capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.getMaxDirtyCount(capacity);
       pageCount += Math.min(levelCount, 1L << (Integer.SIZE - shift));
     }
     return pageCount;
@@ -120,7 +122,7 @@ final class PricePages {
 
   /** Bounds the dirty entries and the merge candidates. */
   void reclaimPages() {
-    PriceTotals.runFlushPass(base, PriceTotals.MAX_DIRTY_COUNT);
+    PriceTotals.runFlushPass(base, maxDirtyCount);
     while (getInt(base, MERGE_CANDIDATE_COUNT)
         > Math.max(0, spareCount + INSPECTIONS_PER_PAGE * (spareCount - usedCount))) {
       long entry = PriceTotals.pollMergeCandidate(base);

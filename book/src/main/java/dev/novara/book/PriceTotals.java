@@ -26,8 +26,7 @@ import static dev.novara.book.Layout.PREVIOUS;
  * </pre>
  */
 final class PriceTotals {
-  /** The most dirty entries between two batches. */
-  static final int MAX_DIRTY_COUNT = 256;
+  private static final int MAX_DIRTY_COUNT = 1024;
 
   private static final int RING_ITEM_BYTES = 16;
 
@@ -45,6 +44,11 @@ final class PriceTotals {
   private static final long CANDIDATE_BIT = 1;
 
   private PriceTotals() {}
+
+  /** Returns the most dirty entries between two batches. Each can keep pages from being merged. */
+  static int getMaxDirtyCount(int capacity) {
+    return Math.clamp(capacity / 64, 32, MAX_DIRTY_COUNT);
+  }
 
   static long packQuantity(long quantity) {
     return quantity << QUANTITY_SHIFT;

@@ -102,7 +102,7 @@ class OrderBookShapeTest {
         driver.applyLimit(1, BUY, 1 + index * priceStride, clusterSize);
       }
       assertThat(driver.book.getRestingOrderCount()).isZero();
-      assertThat(driver.book.getPageCount()).isBetween(1, 2 * PriceTotals.MAX_DIRTY_COUNT);
+      assertThat(driver.book.getPageCount()).isBetween(1, 100);
     }
   }
 
