@@ -6,6 +6,7 @@ import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.getUnsignedShort;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.Layout.DECODED_END_STEP;
 import static dev.novara.book.Layout.GENERAL_LIST;
 import static dev.novara.book.Layout.GENERAL_STEPS;
 import static dev.novara.book.Layout.ITEM_BYTES;
@@ -35,7 +36,7 @@ import dev.novara.protocol.ResultCode;
  */
 final class Batch {
   /** Room for a batch, and for the records that a wraparound skips. */
-  private static final int MIN_FREE_NURSERY_BYTES = 2 * (OrderBook.MAX_STEPS_PER_ROUND + VectorDecoder.LENGTH) * ORDER_BYTES;
+  private static final int MIN_FREE_NURSERY_BYTES = 2 * OrderBook.MAX_STEPS_PER_ROUND * ORDER_BYTES;
 
   /** The scan is this much further ahead, so that survivors can wait for a round of misses. */
   private static final int SCAN_LEAD_BYTES = 256 * ORDER_BYTES;
@@ -70,8 +71,6 @@ final class Batch {
   private long tombstoneBytes;
   private boolean hasLooseBounds;
 
-  private boolean usesVectors;
-
   /** Keeps the compiler from removing the prefetching loads. */
   @SuppressWarnings("UnusedVariable")
   private int prefetchChecksum;
@@ -98,10 +97,6 @@ final class Batch {
     putLong(base, word, getLong(base, word) | 1L << (step >>> RECORD_SHIFT));
   }
 
-  void setUsesVectors(boolean shouldUseVectors) {
-    usesVectors = shouldUseVectors;
-  }
-
   void initialize() {
     allocationPosition = 0;
     promotionPosition = NURSERY_BYTES;
@@ -115,20 +110,17 @@ final class Batch {
 
   /** See {@link OrderBook#applyBatch}. {@code stepCount} is positive. */
   int applySteps(int stepCount, int workBudget, long firstStepNumber) {
-    endStep = BatchDecoder.runIdPass(base, (long) stepCount * RECORD_BYTES);
-    reserveOrders(((endStep >>> RECORD_SHIFT) + VectorDecoder.LENGTH) * ORDER_BYTES);
-    long sizes = usesVectors ? decodeWithVectors() : decodeSteps();
-    endOrder = BatchPasses.getNewOrder(firstOrder, sizes & 0xFFFF);
-    putLong(getRecord(endStep), StepRecords.LIST_SIZES, sizes);
-    markGeneralStep(base, endStep);
+    long sizes = decodeSteps(stepCount);
+    long replaceBytes = BatchDecoder.runAllocationPass(base, sizes & 0xFFFF, firstOrder);
     search.setLaterOrders(endOrder, endOrder);
-    Nursery.runIndexPass(base, firstOrder, endOrder);
-    missBytes = Nursery.runProbePass(base, sizes >>> 16 & 0xFFFF);
+    long removeBytes = sizes >>> 16 & 0xFFFF;
+    BatchDecoder.runProbePass(base, removeBytes);
+    missBytes = BatchDecoder.runMissPass(base, removeBytes);
     if (missBytes != 0) {
       prefetchLines(table.runMissListingPass(missBytes, survivorLineBytes));
       table.runLookupPass(missBytes);
     }
-    copySides(sizes >>> 32);
+    copySides(replaceBytes);
     linkOrders();
     applyInStepOrder(workBudget, firstStepNumber);
     search.setLaterOrders(endOrder, endOrder);
@@ -170,24 +162,24 @@ final class Batch {
     return (step >>> (RECORD_SHIFT + 6)) * Long.BYTES + GENERAL_STEPS;
   }
 
-  /** Returns the sizes of the add, remove and replace list, 16 bits each. */
-  private long decodeSteps() {
-    long sizes = BatchDecoder.runPartitionPass(base, endStep);
-    long endWord = getGeneralStepWord(endStep) + Long.BYTES;
+  /** Returns the sizes of the add, remove and general list, 16 bits each. */
+  private long decodeSteps(int stepCount) {
+    boolean isControl = StepRecords.getType(getRecord(0)) == OrderType.CONTROL;
+    long maxEndStep = isControl ? RECORD_BYTES : (long) stepCount * RECORD_BYTES;
+    putInt(base, DECODED_END_STEP, maxEndStep);
+    long sizes = BatchDecoder.runPartitionPass(base, maxEndStep);
+    endStep = getUnsignedInt(base, DECODED_END_STEP);
+    putLong(getRecord(endStep), StepRecords.LIST_SIZES, sizes);
+    reserveOrders((sizes & 0xFFFF) * (ORDER_BYTES / ITEM_BYTES));
+    long endWord = getGeneralStepWord(endStep);
     for (long word = GENERAL_STEPS; word != endWord; word += Long.BYTES) {
       putLong(base, word, 0);
     }
+    putLong(base, endWord, 1L << (endStep >>> RECORD_SHIFT));
     for (long item = 0; item != sizes >>> 32; item += ITEM_BYTES) {
       markGeneralStep(base, getLong(base, item + GENERAL_LIST));
     }
-    BatchDecoder.runKeyPass(base, sizes >>> 16 & 0xFFFF);
-    long replaceBytes = BatchDecoder.runAllocationPass(base, sizes & 0xFFFF, firstOrder);
-    return (sizes & 0xFFFF_FFFFL) | replaceBytes << 32;
-  }
-
-  private long decodeWithVectors() {
-    VectorDecoder.runPartitionPass(base, endStep);
-    return VectorDecoder.runListingPass(base, endStep, firstOrder);
+    return sizes;
   }
 
   /** Wraps around early if necessary, so that the batch's new orders are contiguous. */
@@ -199,6 +191,7 @@ final class Batch {
       offset = 0;
     }
     firstOrder = NURSERY + offset;
+    endOrder = firstOrder + sizeBytes;
     store.setFirstOrder(firstOrder);
   }
 
@@ -293,11 +286,12 @@ final class Batch {
   /** Links an order that only extends its side's bound, and defers any other to its step. */
   private void classifyOrder(long order) {
     long rank = search.getRank(order);
+    int quantity = search.getQuantity(order);
     long firmRecord = FirmTable.getRecord(search.getFirm(order));
     boolean isCounted = FirmTable.hasOrderAllowance(base, firmRecord);
     if (!isCounted
         || rank < limits.getMinRank(search.getSide(order))
-        || !FirmTable.admitsQuantity(base, firmRecord, order)) {
+        || !PassiveLimits.admitsOrder(base, firmRecord, (int) rank, quantity)) {
       store.deferOrder(order, isCounted);
     } else if (search.mayCross(rank)) {
       store.deferOrder(order, true);

@@ -1,26 +1,31 @@
 package dev.novara.book;
 
+import static dev.novara.book.BookMemory.countZero;
 import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedByte;
 import static dev.novara.book.BookMemory.getUnsignedInt;
+import static dev.novara.book.BookMemory.getUnsignedShort;
 import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.ADD_LIST;
 import static dev.novara.book.Layout.CHAIN;
 import static dev.novara.book.Layout.DAY_BIT;
-import static dev.novara.book.Layout.EARLIER_IDS;
+import static dev.novara.book.Layout.DECODED_END_STEP;
 import static dev.novara.book.Layout.FIRM_MULTIPLIER;
 import static dev.novara.book.Layout.GENERAL_LIST;
+import static dev.novara.book.Layout.HEAD_DIFFERENCES;
 import static dev.novara.book.Layout.ID_MULTIPLIER;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
-import static dev.novara.book.Layout.NOTIONAL;
+import static dev.novara.book.Layout.MISS_LIST;
+import static dev.novara.book.Layout.NURSERY;
 import static dev.novara.book.Layout.OPERATIONS;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.RANK;
 import static dev.novara.book.Layout.REMOVE_LIST;
 import static dev.novara.book.Layout.REPLACE_LIST;
+import static dev.novara.book.Layout.TARGETS;
 import static dev.novara.book.Layout.TARGET_FIRMS;
 import static dev.novara.book.Layout.TARGET_KEYS;
 
@@ -29,7 +34,6 @@ import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
-import java.util.stream.IntStream;
 import org.agrona.UnsafeApi;
 
 /**
@@ -46,14 +50,10 @@ final class BatchDecoder {
 
   // The increments of the packed list sizes, and the preset result code.
   private static final long ADD_INCREMENT = ITEM_BYTES | (long) ResultCode.RESTING << 48;
-  static final long REMOVE_INCREMENT = ITEM_BYTES << 16;
-  static final long GENERAL_INCREMENT = (long) ITEM_BYTES << 32;
+  private static final long REMOVE_INCREMENT = ITEM_BYTES << 16;
+  private static final long GENERAL_INCREMENT = (long) ITEM_BYTES << 32;
 
-  static final int FIRM_OVERFLOW_BITS = 0xFFFF & -Limits.MAX_FIRMS;
-
-  /** A bit for each type that uses an id. */
-  private static final int REQUEST_TYPES =
-      IntStream.range(0, 16).map(type -> Long.signum(computeIncrements(type, 0)) << type).sum();
+  private static final int FIRM_OVERFLOW_BITS = 0xFFFF & -Limits.MAX_FIRMS;
 
   private BatchDecoder() {}
 
@@ -73,7 +73,7 @@ final class BatchDecoder {
   }
 
   /** Returns 0 for a type that uses no id. */
-  static long computeIncrements(int type, int flags) {
+  private static long computeIncrements(int type, int flags) {
     boolean keepsQuantity = (flags & OrderFlags.KEEP_QUANTITY) != 0;
     return switch (type) {
       case OrderType.LIMIT, OrderType.POST_ONLY -> ADD_INCREMENT;
@@ -89,43 +89,26 @@ final class BatchDecoder {
   }
 
   /**
-   * Records each valid id as its firm's last, and lists the earlier ids. Returns {@code endStep}, or
-   * the first control step after the first step.
+   * Returns the sizes of the add, remove and general list, 16 bits each. It stops before a control
+   * step that is not the first, and then stores that step in {@link Layout#DECODED_END_STEP}.
    */
-  static long runIdPass(long base, long endStep) {
-    long earlierIds = base + EARLIER_IDS;
+  static long runPartitionPass(long base, long endStep) {
+    long sizes = 0;
     for (long step = 0; step != endStep; step += StepRecords.RECORD_BYTES) {
       long record = StepRecords.getRecordOfStep(base, step);
       long header = StepRecords.getHeader(record);
       long firmRecord = FirmTable.getRecord(header);
       long id = StepRecords.getOrderId(record);
       long lastId = FirmTable.getLastId(base, firmRecord);
-      putLong(earlierIds, step >>> 2, lastId);
-      if (usesId(header, id, lastId)) {
+      long increments = getLong(base, getEntry(record) + INCREMENTS);
+      if (id > lastId && increments != 0 && (header & FIRM_OVERFLOW_BITS) == 0) {
         FirmTable.setLastId(base, firmRecord, id);
-      } else if (StepBatch.unpackType(header) == OrderType.CONTROL) {
-        return Math.max(step, StepRecords.RECORD_BYTES);
+      } else if (StepBatch.unpackType(header) != OrderType.CONTROL || step == 0) {
+        increments = GENERAL_INCREMENT;
+      } else {
+        putInt(base, DECODED_END_STEP, step);
+        break;
       }
-    }
-    return endStep;
-  }
-
-  private static boolean usesId(long header, long id, long lastId) {
-    return id > lastId
-        && (REQUEST_TYPES & 1 << StepBatch.unpackType(header)) != 0
-        && (header & FIRM_OVERFLOW_BITS) == 0;
-  }
-
-  /** Returns the sizes of the add, remove and general list, 16 bits each. */
-  static long runPartitionPass(long base, long endStep) {
-    long sizes = 0;
-    for (long step = 0; step != endStep; step += StepRecords.RECORD_BYTES) {
-      long record = StepRecords.getRecordOfStep(base, step);
-      long lastId = getLong(base, (step >>> 2) + EARLIER_IDS);
-      long increments =
-          usesId(StepRecords.getHeader(record), StepRecords.getOrderId(record), lastId)
-              ? getLong(base, getEntry(record) + INCREMENTS)
-              : GENERAL_INCREMENT;
       UnsafeApi.putLong(record + StepRecords.DETAIL, 0);
       UnsafeApi.putLong(record + StepRecords.CODE_WORD, increments);
       UnsafeApi.putLong(record + StepRecords.EARLIER_ID, lastId);
@@ -139,8 +122,8 @@ final class BatchDecoder {
   }
 
   /**
-   * Writes the new orders, and returns the size of the replace list. The order of a general step, or
-   * one whose price is not admitted, gets the quantity 0, at which the admission pass stops.
+   * Writes and indexes the new orders, and returns the size of the replace list. The order of a
+   * general step gets the quantity 0, at which the link pass stops.
    */
   static long runAllocationPass(long base, long endItem, long firstOrder) {
     long idMultiplier = getLong(base, ID_MULTIPLIER);
@@ -153,16 +136,18 @@ final class BatchDecoder {
       long firm = StepRecords.getFirm(record);
       long key = StepRecords.getOrderId(record) * idMultiplier + firm * firmMultiplier;
       long entry = getEntry(record);
+      long indexEntry = Nursery.getIndexEntry(key);
       long ownerBits = firm << 16 | getUnsignedInt(base, entry + DAY_MASK);
       long priceQuantity = UnsafeApi.getLong(record + StepRecords.PRICE);
       long rankQuantity = priceQuantity ^ getUnsignedInt(base, entry + RANK_MASK);
-      if (!PassiveLimits.admitsPrice(base, (int) priceQuantity) || getUnsignedByte(base, entry + INCREMENTS + 4) != 0) {
+      // A negative price would invert the side.
+      if ((int) priceQuantity < 0 || getUnsignedByte(base, entry + INCREMENTS + 4) != 0) {
         rankQuantity = 0;
       }
-      putLong(base, order + NOTIONAL, (int) priceQuantity * (priceQuantity >>> 32));
       putLong(base, order + RANK, rankQuantity);
       putLong(base, order + KEY, key);
-      putLong(base, order + CHAIN, ownerBits);
+      putLong(base, order + CHAIN, getUnsignedShort(base, indexEntry) | ownerBits);
+      putShort(base, indexEntry, (order - NURSERY) >>> 3);
       putLong(base, replaceBytes + REPLACE_LIST, step);
       // REPLACE equals ITEM_BYTES. Of the add list's other types, only AMEND has that bit.
       replaceBytes += getUnsignedByte(record, 2) & OrderType.REPLACE;
@@ -170,8 +155,11 @@ final class BatchDecoder {
     return replaceBytes;
   }
 
-  /** Hashes the targets. */
-  static void runKeyPass(long base, long endItem) {
+  /**
+   * Sets each target to the head of its nursery chain. No address of a store depends on a load, so
+   * the loads of all items overlap.
+   */
+  static void runProbePass(long base, long endItem) {
     long idMultiplier = getLong(base, ID_MULTIPLIER);
     long firmMultiplier = getLong(base, FIRM_MULTIPLIER);
     for (long item = 0; item != endItem; item += ITEM_BYTES) {
@@ -183,9 +171,22 @@ final class BatchDecoder {
         targetId = 0;
       }
       long key = targetId * idMultiplier + firm * firmMultiplier;
+      long order = Nursery.getOrder(base, Nursery.getIndexEntry(key));
       putLong(base, item + TARGET_KEYS, key);
       putShort(base, item + TARGET_FIRMS, firm);
+      putInt(base, item + TARGETS, order);
+      putLong(base, item + HEAD_DIFFERENCES, OrderTable.compareKey(base, order, firm, key));
     }
+  }
+
+  /** Lists the items whose target is not the head of its chain, and returns the list's size. */
+  static long runMissPass(long base, long endItem) {
+    long missCount = 0;
+    for (long item = 0; item != endItem; item += ITEM_BYTES) {
+      putInt(base, missCount * ITEM_BYTES + MISS_LIST, item);
+      missCount += 1 - countZero(getLong(base, item + HEAD_DIFFERENCES));
+    }
+    return missCount * ITEM_BYTES;
   }
 
   private static long getEntry(long record) {

@@ -121,10 +121,11 @@ final class BatchPasses {
       long base, long order, long endOrder, int minBuyRank, int minSellRank) {
     for (; order != endOrder; order += ORDER_BYTES) {
       int rank = getInt(base, order + RANK);
+      int quantity = getInt(base, order + QUANTITY);
       long firmRecord = FirmTable.getRecord(getUnsignedShort(base, order + OWNER));
       if (rank < minSellRank
           || Integer.compareUnsigned(rank, minBuyRank) < 0
-          || !FirmTable.admitsQuantity(base, firmRecord, order)
+          || !PassiveLimits.admitsOrder(base, firmRecord, rank, quantity)
           || !FirmTable.hasOrderAllowance(base, firmRecord)) {
         break;
       }

@@ -9,11 +9,9 @@ import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.Layout.FIRMS;
 import static dev.novara.book.Layout.FIRM_LINKS;
 import static dev.novara.book.Layout.NEXT;
-import static dev.novara.book.Layout.NOTIONAL;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.NURSERY;
 import static dev.novara.book.Layout.PREVIOUS;
-import static dev.novara.book.Layout.QUANTITY;
 
 import dev.novara.protocol.Limits;
 
@@ -70,11 +68,10 @@ final class FirmTable {
     putLong(base, record, id);
   }
 
-  /** Returns whether the new order's quantity is positive and within both limits of the firm. */
-  static boolean admitsQuantity(long base, long record, long order) {
-    int quantity = getInt(base, order + QUANTITY);
+  /** Returns whether {@code quantity} is positive and within both limits of the firm. */
+  static boolean admitsQuantity(long base, long record, int price, int quantity) {
     return Integer.compareUnsigned(quantity - 1, getInt(base, record + MAX_QUANTITY)) < 0
-        && getLong(base, order + NOTIONAL) <= getLong(base, record + MAX_NOTIONAL);
+        && (long) price * quantity <= getLong(base, record + MAX_NOTIONAL);
   }
 
   static boolean hasOrderAllowance(long base, long record) {

@@ -17,9 +17,6 @@ final class Layout {
   static final int PREVIOUS = 0;
   static final int NEXT = 4;
 
-  /** Price times quantity, in a new order that is neither linked nor deferred yet. */
-  static final int NOTIONAL = 0;
-
   /** The side in bit 31, and the price such that a lesser rank is a better price. */
   static final int RANK = 8;
 
@@ -46,6 +43,7 @@ final class Layout {
 
   static final int ID_MULTIPLIER = 64;
   static final int FIRM_MULTIPLIER = 72;
+  static final int DECODED_END_STEP = 84;
 
   /** The offset to which a quarter of an order's reference is added to get its firm links. */
   static final int FIRM_LINKS = 88;
@@ -94,17 +92,10 @@ final class Layout {
   static final int TARGET_FIRMS = REMOVE_LIST + 2;
   static final int TARGETS = REMOVE_LIST + 4;
   static final int TARGET_KEYS = GENERAL_LIST + LIST_BYTES;
-
-  // For each step, as VectorDecoder reads them.
-  static final int EARLIER_IDS = TARGET_KEYS + LIST_BYTES;
-  static final int HEADER_COLUMN = EARLIER_IDS + LIST_BYTES;
-  static final int ID_COLUMN = HEADER_COLUMN + LIST_BYTES;
-  static final int TARGET_ID_COLUMN = ID_COLUMN + LIST_BYTES;
-  static final int PRICE_QUANTITY_COLUMN = TARGET_ID_COLUMN + LIST_BYTES;
-  static final int INCREMENT_COLUMN = PRICE_QUANTITY_COLUMN + LIST_BYTES;
+  static final int HEAD_DIFFERENCES = TARGET_KEYS + LIST_BYTES;
 
   /** Pairs of an order that the removal pass removed, and its quantity. */
-  static final int TOMBSTONES = INCREMENT_COLUMN + LIST_BYTES;
+  static final int TOMBSTONES = HEAD_DIFFERENCES + LIST_BYTES;
 
   /** Pairs of a remove item whose target is not the head of its nursery chain, and its bucket. */
   static final int MISS_LIST = TOMBSTONES + LIST_BYTES;
@@ -133,7 +124,8 @@ final class Layout {
   static final int NURSERY = (DIRTY_RING + PriceTotals.RING_BYTES + 255) & -256;
   static final int NURSERY_BYTES = 16_384 * ORDER_BYTES;
 
-  static final int TABLE = NURSERY + NURSERY_BYTES;
+  /** The gap takes the vector stores that pass the nursery's end. */
+  static final int TABLE = NURSERY + NURSERY_BYTES + 8 * ORDER_BYTES;
 
   final long tableEnd;
   final long firstDynamicPage;

@@ -1,16 +1,13 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.countZero;
 import static dev.novara.book.BookMemory.getLong;
 import static dev.novara.book.BookMemory.getUnsignedInt;
 import static dev.novara.book.BookMemory.getUnsignedShort;
-import static dev.novara.book.BookMemory.putInt;
 import static dev.novara.book.BookMemory.putLong;
 import static dev.novara.book.BookMemory.putShort;
 import static dev.novara.book.Layout.CHAIN;
 import static dev.novara.book.Layout.ITEM_BYTES;
 import static dev.novara.book.Layout.KEY;
-import static dev.novara.book.Layout.MISS_LIST;
 import static dev.novara.book.Layout.NULL;
 import static dev.novara.book.Layout.NURSERY;
 import static dev.novara.book.Layout.NURSERY_BYTES;
@@ -19,9 +16,6 @@ import static dev.novara.book.Layout.NURSERY_INDEX_BITS;
 import static dev.novara.book.Layout.ORDER_BYTES;
 import static dev.novara.book.Layout.QUANTITY;
 import static dev.novara.book.Layout.SURVIVOR_LIST;
-import static dev.novara.book.Layout.TARGETS;
-import static dev.novara.book.Layout.TARGET_FIRMS;
-import static dev.novara.book.Layout.TARGET_KEYS;
 
 import java.util.random.RandomGenerator;
 
@@ -80,29 +74,6 @@ final class Nursery {
       order = getOrder(base, order + CHAIN);
     }
     return order;
-  }
-
-  static void runIndexPass(long base, long firstOrder, long endOrder) {
-    long endEntry = (endOrder - NURSERY) >>> 3;
-    for (long entry = (firstOrder - NURSERY) >>> 3; entry != endEntry; entry += ORDER_BYTES / 8) {
-      long indexEntry = getIndexEntry(getLong(base, entry * 8 + NURSERY + KEY));
-      putShort(base, entry * 8 + NURSERY + CHAIN, getUnsignedShort(base, indexEntry));
-      putShort(base, indexEntry, entry);
-    }
-  }
-
-  /** Sets each target to the head of its chain, and returns the size of the miss list. */
-  static long runProbePass(long base, long endItem) {
-    long missCount = 0;
-    for (long item = 0; item != endItem; item += ITEM_BYTES) {
-      long key = getLong(base, item + TARGET_KEYS);
-      long order = getOrder(base, getIndexEntry(key));
-      long firm = getUnsignedShort(base, item + TARGET_FIRMS);
-      putInt(base, item + TARGETS, order);
-      putInt(base, missCount * ITEM_BYTES + MISS_LIST, item);
-      missCount += 1 - countZero(OrderTable.compareKey(base, order, firm, key));
-    }
-    return missCount * ITEM_BYTES;
   }
 
   /** Removes {@code order}, which must be the newest, from the index. */

@@ -127,16 +127,6 @@ public final class OrderBook implements AutoCloseable {
     return StepRecords.getResultCode(resultRecord);
   }
 
-  /**
-   * Selects the decoder with 512-bit vectors, which needs the module {@code jdk.incubator.vector}.
-   * It is off by default, because it is slow and allocates until C2 has compiled it, and on a CPU
-   * without AVX-512. Turn it on once a warm-up with it allocates nothing; see
-   * journal/generational-book.md for its gain.
-   */
-  public void setUsesVectors(boolean usesVectors) {
-    batch.setUsesVectors(usesVectors);
-  }
-
   public StepRecords getRecords() {
     return records;
   }

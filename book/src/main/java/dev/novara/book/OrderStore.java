@@ -31,7 +31,7 @@ import dev.novara.protocol.OrderFlags;
 /**
  * Changes single orders, and reverts those changes.
  *
- * <p>A new order of the batch is <i>passive</i> if the passes have linked it, and otherwise
+ * <p>A new order of the batch is <i>passive</i> if the link pass has linked it, and otherwise
  * <i>deferred</i> to its step. A deferred order is <i>counted</i> if no limit on the count of
  * orders can reject it. The counts of the book and of its firm then include it until its step. Once
  * an order is not counted, no later order under the same limit is, so that count is exact at its
@@ -150,7 +150,6 @@ final class OrderStore {
   /** Defers a new order that is neither linked nor counted yet. */
   void deferOrder(long order, boolean isCounted) {
     putInt(base, order + QUANTITY, 0);
-    putInt(base, order + PREVIOUS, NULL);
     putInt(base, order + NEXT, isCounted ? COUNTED : 0);
     if (isCounted) {
       addToCounts(order, 1);

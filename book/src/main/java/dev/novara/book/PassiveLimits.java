@@ -10,7 +10,7 @@ import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 
 /**
- * Keeps the copies of the {@link VenueControls} that the passes check. A control step is alone
+ * Keeps the copies of the {@link VenueControls} that the link pass checks. A control step is alone
  * in its batch, whose commit or rollback makes the copies again.
  */
 final class PassiveLimits {
@@ -35,10 +35,12 @@ final class PassiveLimits {
     this.controls = controls;
   }
 
-  /** Returns whether {@code price} is valid and within the venue's limits, and trading is open. */
-  static boolean admitsPrice(long base, int price) {
+  /** Returns whether an order is valid, and within all limits on its price and quantity. */
+  static boolean admitsOrder(long base, long firmRecord, int rank, int quantity) {
+    int price = PriceTrie.toPrice(rank);
     int priceIndex = price - getInt(base, MIN_PASSIVE_PRICE);
-    return Integer.compareUnsigned(priceIndex, getInt(base, PASSIVE_PRICE_COUNT)) < 0;
+    return Integer.compareUnsigned(priceIndex, getInt(base, PASSIVE_PRICE_COUNT)) < 0
+        && FirmTable.admitsQuantity(base, firmRecord, price, quantity);
   }
 
   int getUnreservedCapacity() {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Compares batches of both decoders, with rollbacks and snapshots between them, with one step at a time. */
+/** Compares batches, with rollbacks and snapshots between them, with one step at a time. */
 final class OrderBookBatchTest {
   static final int STEP_COUNT = 120_000;
   private static final int[] MAX_BATCH_LENGTHS = {3, 20, 100, 100, OrderBook.MAX_STEPS_PER_ROUND};
@@ -69,7 +69,6 @@ final class OrderBookBatchTest {
     var trace = new LongArrayList();
     try (var book = new OrderBook(flow.settings, seed)) {
       for (int start = 0; start < flow.steps.getCount(); start = (int) book.getLastStep()) {
-        book.setUsesVectors(seed % 4 == 1 && random.nextInt(8) != 0);
         while (random.nextInt(4) == 0) {
           // Some steps are skipped, so that the next batch does not just repeat this one.
           applyBatch(book, flow.steps, start + random.nextInt(3), maxLength, random);
