@@ -41,9 +41,6 @@ final class Batch {
   /** The scan is this much further ahead, so that survivors can wait for a round of misses. */
   private static final int SCAN_LEAD_BYTES = 256 * ORDER_BYTES;
 
-  /** The stores to the neighbors of this many old targets fit in the CPU's store buffer. */
-  private static final int MAX_UNPREFETCHED_MISS_BYTES = 6 * ITEM_BYTES;
-
   private final long base;
   private final OrderTable table;
   private final OrderSearch search;
@@ -225,7 +222,7 @@ final class Batch {
   }
 
   private void unlinkTombstones() {
-    if (missBytes > MAX_UNPREFETCHED_MISS_BYTES) {
+    if (missBytes != 0) {
       prefetchLines(BatchPasses.runNeighborListingPass(base, missBytes));
     }
     long item = BatchPasses.runUnlinkPass(base, 0, tombstoneBytes);

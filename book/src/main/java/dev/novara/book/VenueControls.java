@@ -72,10 +72,17 @@ public final class VenueControls {
   private long appliedOutcome;
   private volatile long committedOutcome;
 
+  // These follow from the reserve's percentage and the count of firms, by divisions.
+  private volatile int unreservedCapacity;
+
+  /** The count of resting orders that a firm may have however many the others have. */
+  private int firmReserve;
+
   private final PriceBand band = new PriceBand(this);
 
   public VenueControls(VenueSettings settings) {
     this.settings = settings;
+    updateReserve();
   }
 
   /** Returns false for any number that is not a firm of the cluster file or an added firm. */
@@ -152,8 +159,7 @@ public final class VenueControls {
 
   /** Returns the count of resting orders below which no order is rejected with BOOK_FULL. */
   public int getUnreservedCapacity() {
-    long reservedForOthers = (long) getFirmReserve() * (getFirmCount() - 1);
-    return settings.bookCapacity() - (int) Math.min(getReservedCapacity(), reservedForOthers);
+    return unreservedCapacity;
   }
 
   /** Returns 0 unless the firm is registered for cancel on disconnect. */
@@ -262,9 +268,7 @@ public final class VenueControls {
     if (firmOrderCount >= getMaxRestingOrders(firm)) {
       return ResultCode.RESTING_ORDER_LIMIT;
     }
-    return getReservedCapacity() > 0
-            && bookOrderCount >= getUnreservedCapacity()
-            && firmOrderCount >= getFirmReserve()
+    return bookOrderCount >= unreservedCapacity && firmOrderCount >= firmReserve
         ? ResultCode.BOOK_FULL
         : 0;
   }
@@ -451,6 +455,9 @@ public final class VenueControls {
   private void storeWord(int index, long value) {
     nonZeroWordCount += (value != 0 ? 1 : 0) - (words.get(index) != 0 ? 1 : 0);
     words.setRelease(index, value);
+    if (index == ADDED_FIRM_COUNT || index == VENUE + VenueLimit.BOOK_RESERVE_PERCENT.getCode()) {
+      updateReserve();
+    }
   }
 
   /** Returns the first index from {@code index} on whose word is not 0, or STORED_WORDS. */
@@ -475,14 +482,13 @@ public final class VenueControls {
     return value > VenueLimit.NONE ? value : limit.getMaxValue();
   }
 
-  private int getReservedCapacity() {
+  private void updateReserve() {
     long percent = Math.max(getVenueLimit(VenueLimit.BOOK_RESERVE_PERCENT), 0);
-    return (int) Math.ceilDiv(settings.bookCapacity() * percent, 100);
-  }
-
-  /** Returns the count of resting orders that a firm may have however many the others have. */
-  private int getFirmReserve() {
-    return Math.max(getReservedCapacity() / getFirmCount(), 1);
+    long reservedCount = Math.ceilDiv(settings.bookCapacity() * percent, 100);
+    long share = Math.max(reservedCount / getFirmCount(), 1);
+    unreservedCapacity =
+        settings.bookCapacity() - (int) Math.min(reservedCount, share * (getFirmCount() - 1));
+    firmReserve = reservedCount == 0 ? Integer.MAX_VALUE : (int) share;
   }
 
   private boolean violatesPriceLimits(int side, int price, int oppositePrice) {
