@@ -15,6 +15,7 @@ import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** The stored log has 16 steps, and the upgrade adds step 17 for the price band. */
 class ReplicaReplacementTest {
   @Test
   void replacementGetsEveryStepSinceTheLastPrune(@TempDir Path directory) throws IOException {
@@ -26,7 +27,7 @@ class ReplicaReplacementTest {
       }
       cluster.stopInOrder();
     }
-    String expected = runNovara("export", replica, "--from", 18).assertSuccess();
+    String expected = runNovara("export", replica, "--from", 19).assertSuccess();
     assertThat(expected).hasLineCount(2);
     IoUtil.delete(replica.toFile(), false);
 
@@ -35,7 +36,7 @@ class ReplicaReplacementTest {
       cluster.stopInOrder();
     }
 
-    assertThat(runNovara("export", replica, "--from", 18).assertSuccess()).isEqualTo(expected);
+    assertThat(runNovara("export", replica, "--from", 19).assertSuccess()).isEqualTo(expected);
   }
 
   @Test
@@ -70,8 +71,8 @@ class ReplicaReplacementTest {
       cluster.stopInOrder();
     }
 
-    assertThat(runNovara("export", replica.resolve("archive"), "--from", 17).assertSuccess())
+    assertThat(runNovara("export", replica.resolve("archive"), "--from", 18).assertSuccess())
         .hasLineCount(3)
-        .isEqualTo(runNovara("export", replica, "--from", 17).assertSuccess());
+        .isEqualTo(runNovara("export", replica, "--from", 18).assertSuccess());
   }
 }
