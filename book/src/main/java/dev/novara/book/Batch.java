@@ -208,7 +208,9 @@ final class Batch {
       table.runPromotionPass(survivorBytes);
       promotionPosition = scannedPosition;
       long survivorCount = 0;
-      for (; scannedPosition < minPosition + SCAN_LEAD_BYTES; scannedPosition += Nursery.BLOCK_BYTES) {
+      for (;
+          scannedPosition < minPosition + SCAN_LEAD_BYTES;
+          scannedPosition += Nursery.BLOCK_BYTES) {
         long block = NURSERY + (scannedPosition & (NURSERY_BYTES - 1));
         survivorCount = Nursery.runSurvivorPass(base, block, survivorCount);
       }

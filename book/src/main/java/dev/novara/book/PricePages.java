@@ -73,7 +73,8 @@ final class PricePages {
     for (int shift = DIRECTORY_SHIFT;
         shift > 0 && capacity > PREFERRED_LEAF_ORDERS;
         shift -= DIGIT_BITS) {
-      long levelCount = (long) capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.getMaxDirtyCount(capacity);
+      long levelCount =
+          (long) capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.getMaxDirtyCount(capacity);
       pageCount += Math.min(levelCount, 1L << (Integer.SIZE - shift));
     }
     return pageCount;
