@@ -1,0 +1,33 @@
+# One pool of test JVMs
+
+## Problem
+
+CI took 17-20 minutes on 32 CPUs, most of which were idle. Maven starts a module only when the tests of its dependencies have ended, so `cli`,
+`gateway` and `distribution` ran one after another. Within `gateway`, one class set the time.
+
+| Test time of 0.5.0, on 12 loaded CPUs | Seconds |
+|---|---|
+| All classes, summed | 3,525 |
+| `gateway`; `cli`; `simulator` | 1,475; 1,125; 535 |
+| `GatewayRestartTest` alone | 741 |
+| The nine modules that start no cluster | 224 |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More Surefire forks, and JUnit's concurrent execution within a class | The modules still run in turn, and tests that share a JVM would have to be made thread-safe. Not built. |
+| One module that runs all test jars through `dependenciesToScan` | It merges the class paths. Tests start servers with their own class path, and would no longer notice a missing dependency. Not built. |
+| A Maven process for each module | Maven 3 resolves a sibling module only from the same build or from the local repository, so this needs `install`. Not built. |
+| Maven only builds, and a script runs JUnit's console launcher for each class | Built, as `.ci/run_tests.py`. |
+
+A slow class is split by the length of its methods' names, modulo the number of parts. That needs no list of methods, so no test can be
+left out. `.ci/test-durations` only orders and splits classes; a class that it lacks still runs.
+
+I checked the runner with planted classes: a failing Jupiter test, a failing jqwik property, a parameterized test, all in a class of three
+parts, and a test that calls `System.exit(0)`. It reported the three failures and the three passes.
+
+## What a cluster test costs
+
+With a dozen sleeping clusters on 12 CPUs, 45% of the CPU time went to threads that poll every 100 µs, and 23% to the JIT compilers. Stopping at
+the first compiler cut one class from 109 to 75 CPU seconds. I did not adopt that, because the tests would then never run the optimized code.
