@@ -157,3 +157,24 @@ in proportion to its depth error. The depth stayed between 95,800 and 100,900 of
 
 That failed under a fast drift, where the depth fell to 72,400: each extra buy traded with a sell that
 the price had run into. Far below the target, such a flow now rests on the trailing side.
+
+## Races after a quiet spell
+
+`race.toml` schedules 80 requests in 20 µs, every 50 ms. At first all lanes of a burst were due at the same instants, which made two waves of 40
+requests; they now take turns. A thread that has only polled for 50 ms is also cold. It sent its first request several microseconds late, and the
+backlog then followed at once. Each idle lane now generates, stages and discards a request 150 µs before a burst. Three alternating pairs on an otherwise idle host, with 12 threads:
+
+| Four sampled lanes | Cold | Warmed |
+|---|---|---|
+| Median time from due to published | 2.1-7.6 µs | 1.0-2.7 µs |
+| 90th percentile | 5.0-11.0 µs | 2.1-6.0 µs |
+| BUSY, with lane format 3 and the old book | 68, 79, 87% | 74, 84, 84% |
+
+So the generator had distorted the arrivals, but was not the cause of the BUSY responses. Shifting a late lane's remaining arrivals would rule out
+compression, but would also stretch every burst that the generator cannot keep up with, which makes a workload easier.
+
+## After lane format 3
+
+Without handles, lane 0 of `zipf_1_6.toml` costs its thread about 64 ns a request. The client library has 62% of the samples, or 40 ns: staging 17%,
+publishing with its fences and the recording 16%, polling 30%. The same six runs offered 33.6-39.3M/s of the scheduled 40M/s, with at most 7M/s
+applied. Both miss their targets, which are 35 ns and the full rate.

@@ -5,6 +5,7 @@ import dev.novara.bench.workload.OrderFlow;
 import dev.novara.bench.workload.Workload;
 import dev.novara.bench.workload.Workload.Phase;
 import dev.novara.client.ConnectionState;
+import dev.novara.client.LaneClient;
 import dev.novara.client.LaneListener;
 import dev.novara.client.OrderClient;
 import dev.novara.client.feed.FeedQueries;
@@ -19,6 +20,9 @@ import java.util.function.Function;
  * take {@code nowNanos} return it, or a later clock read if they did any work.
  */
 public final class LaneDriver {
+  /** Long enough for one thread to warm up all its lanes before a burst. */
+  private static final long BURST_LEAD_NANOS = 150_000;
+
   private final Workload workload;
   private final int lane;
   private final OrderFlow flow;
@@ -32,6 +36,7 @@ public final class LaneDriver {
   private boolean isReading = true;
   private long skewNanos;
   private long maxLagNanos;
+  private long lastStageNanos;
   private int sweepMakerCount;
 
   public LaneDriver(
@@ -109,7 +114,10 @@ public final class LaneDriver {
   long offerDueRequests(long nowNanos) {
     long lagNanos = schedule.getLagNanos(nowNanos);
     if (lagNanos < 0) {
-      return nowNanos;
+      boolean isCold = nowNanos - lastStageNanos > LaneClient.COLD_NANOS;
+      return isCold && schedule.isBurstDueWithin(nowNanos, BURST_LEAD_NANOS)
+          ? stageAndDiscardRequest(nowNanos)
+          : nowNanos;
     }
     if (lagNanos > maxLagNanos) {
       maxLagNanos = lagNanos;
@@ -165,6 +173,19 @@ public final class LaneDriver {
     return client.getDeliveredEventStep() >= step;
   }
 
+  /**
+   * A cold thread would send the first request of a burst late, and then the others closer together
+   * than scheduled. The venue sees nothing of this request.
+   */
+  private long stageAndDiscardRequest(long nowNanos) {
+    lastStageNanos = nowNanos;
+    recorder.reserveBatch();
+    long sequence = client.getNextSequence();
+    flow.generateRequests(batch, 1, sequence - client.getUnansweredCount(), sequence);
+    sender.stageAndDiscardBatch(batch, nowNanos);
+    return System.nanoTime();
+  }
+
   private long publishBatch() {
     int offeredCount = batch.getCount();
     long cancelMask = 0;
@@ -174,6 +195,7 @@ public final class LaneDriver {
     }
     skewNanos = -skewNanos;
     long stageNanos = System.nanoTime();
+    lastStageNanos = stageNanos;
     int enqueuedCount = sender.stageBatch(batch, stageNanos + skewNanos);
     recorder.recordBatch(stageNanos, skewNanos, offeredCount, enqueuedCount, cancelMask);
     if (skewNanos == 0) {

@@ -14,6 +14,9 @@ public interface LoadClient {
   /** Returns the count of first requests of {@code batch} that were staged. */
   int stageBatch(StepBatch batch, long nowNanos);
 
+  /** Runs the staging code, and sends nothing. A remote client has no such call. */
+  default void stageAndDiscardBatch(StepBatch batch, long nowNanos) {}
+
   /** Ends a batch, and returns the time from which its bound runs. */
   long publishNow();
 
@@ -39,6 +42,12 @@ public interface LoadClient {
     @Override
     public int stageBatch(StepBatch batch, long nowNanos) {
       return client.stageBatch(batch, nowNanos);
+    }
+
+    @Override
+    public void stageAndDiscardBatch(StepBatch batch, long nowNanos) {
+      int unused = client.stageBatch(batch, nowNanos);
+      client.discardStaged();
     }
 
     @Override

@@ -69,6 +69,11 @@ public final class ArrivalSchedule {
         Math.floor((double) (nowNanos - startNanos) - (next < nextSweep ? next : nextSweep));
   }
 
+  /** Returns whether the next arrival of a burst is due within {@code leadNanos}. */
+  public boolean isBurstDueWithin(long nowNanos, long leadNanos) {
+    return nextBurstArrival <= (double) (nowNanos + leadNanos - startNanos);
+  }
+
   /** Removes up to {@code maxCount} arrivals that are due, and returns their count. */
   public int takeArrivals(long nowNanos, int maxCount) {
     double now = (double) (nowNanos - startNanos);

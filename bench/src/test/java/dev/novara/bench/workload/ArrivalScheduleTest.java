@@ -69,6 +69,18 @@ class ArrivalScheduleTest {
   }
 
   @Test
+  void onlyABurstIsAnnounced() {
+    var phase =
+        new Phase(1000, 1e6, Arrivals.POISSON, new Burst(List.of(2), 1, 1e6, 60), Sweep.NONE);
+    ArrivalSchedule schedule = startSchedule(phase, 2);
+    assertThat(schedule.takeArrivals(START_NANOS, 48)).isEqualTo(1);
+
+    assertThat(schedule.isBurstDueWithin(START_NANOS + 49_999, 10_000)).isFalse();
+    assertThat(schedule.isBurstDueWithin(START_NANOS + 50_000, 10_000)).isTrue();
+    assertThat(startSchedule(phase, 1).isBurstDueWithin(START_NANOS, 10_000)).isFalse();
+  }
+
+  @Test
   void sweepsArriveOncePerPeriodOnLaneZero() {
     var phase = new Phase(1000, 0, Arrivals.POISSON, Burst.NONE, new Sweep(100, 250));
     ArrivalSchedule schedule = startSchedule(phase, 0);
