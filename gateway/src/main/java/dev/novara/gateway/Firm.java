@@ -24,6 +24,7 @@ import dev.novara.gateway.store.Store;
 import dev.novara.gateway.store.Store.Counter;
 import dev.novara.gateway.transport.Logon;
 import java.time.Duration;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
@@ -71,16 +72,22 @@ public final class Firm implements FixSession.Listener {
     void runAfterResults(Runnable action);
   }
 
-  /** Loads the firm from {@code store}. */
-  Firm(Store store, int firm, Instrument instrument, NanoClock clock, Lane lane) {
+  /** Loads the firm from {@code store}. Its requests and reports depend on no other clock. */
+  Firm(
+      Store store,
+      int firm,
+      Instrument instrument,
+      NanoClock clock,
+      EpochMicroClock utcClock,
+      Lane lane) {
     this.lane = lane;
 
     sessionStore = new SessionStore(store, firm);
-    session = new FixSession(sessionStore, firm, instrument, clock, this);
+    session = new FixSession(sessionStore, firm, instrument, clock, utcClock, this);
     orders = new OrderTable(store, firm);
     pendingRequests =
         new PendingRequests(
-            store, firm, orders, request -> lane.submitRequest(request, commandAgeNanos));
+            store, firm, orders, utcClock, request -> lane.submitRequest(request, commandAgeNanos));
     var tickSizes =
         new TickSizes(
             store,
@@ -88,7 +95,7 @@ public final class Firm implements FixSession.Listener {
             instrument,
             pendingRequests.getNextId(),
             !orders.getOpenOrders().isEmpty());
-    var reports = new Reports(tickSizes::getInstrument);
+    var reports = new Reports(tickSizes::getInstrument, utcClock);
     commands = new CommandHandler(firm, orders, pendingRequests, reports, session::sendReport);
     upgradedOrders = new UpgradedOrders(store, firm, orders, sessionStore, commands::submitCancel);
     returnFlag = store.loadCounter(firm, "is_returning", 0);

@@ -43,6 +43,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.HighResolutionClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 import org.agrona.concurrent.status.AtomicCounter;
@@ -672,7 +673,14 @@ public final class SessionAgent implements Agent {
 
   private Firm loadFirm(int number) {
     store.putValue(Table.FIRM, getLane(number), (long) number, number);
-    var firm = new Firm(store, number, instrument, sessionClock, new FirmLane(number));
+    var firm =
+        new Firm(
+            store,
+            number,
+            instrument,
+            sessionClock,
+            HighResolutionClock::epochMicros,
+            new FirmLane(number));
     if (getLaneState(getLane(number)).mayRepeatReports) {
       firm.sessionStore.startPossibleResends();
     }

@@ -84,8 +84,8 @@ public final class FixMessageFuzzer {
       assertThat(command.quantity()).isPositive();
       assertThat(command.price() > 0).isEqualTo(command.type() != RequestType.MARKET);
     }
-    var reports = new Reports(_ -> INSTRUMENT);
-    var stamp = Reports.Stamp.createNow("0");
+    var reports = new Reports(_ -> INSTRUMENT, () -> 0);
+    var stamp = reports.createStamp("0");
     for (Message report :
         List.of(
             reports.createOrderReject(command, null, Rejection.BUSY, stamp),

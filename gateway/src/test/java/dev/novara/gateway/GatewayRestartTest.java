@@ -1205,9 +1205,10 @@ final class GatewayRestartTest {
   private void storePendingOrder(ClusterConfig config, int firm) throws Exception {
     try (var store = openStore(config)) {
       var orders = new OrderTable(store, firm);
-      var requests = new PendingRequests(store, firm, orders, _ -> {});
+      var requests =
+          new PendingRequests(store, firm, orders, HighResolutionClock::epochMicros, _ -> {});
       new CommandHandler(
-              firm, orders, requests, new Reports(_ -> InProcessFirm.INSTRUMENT), _ -> {})
+              firm, orders, requests, new Reports(_ -> InProcessFirm.INSTRUMENT, () -> 0), _ -> {})
           .executeCommand(InProcessFirm.parseCommand("35=D 11=pending 54=1 44=1 38=1"));
       store.commit(() -> {}).join();
     }

@@ -27,6 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.EpochMicroClock;
+import org.agrona.concurrent.HighResolutionClock;
 import quickfix.Message;
 
 /** One firm on a real store. The test plays its lane, and reads its unsent reports. */
@@ -52,6 +54,11 @@ public final class InProcessFirm implements Firm.Lane, AutoCloseable {
 
   /** Opens {@code directory}/store, with the commit markers beside it. */
   public InProcessFirm(Path directory, Instrument instrument) throws IOException {
+    this(directory, instrument, HighResolutionClock::epochMicros);
+  }
+
+  InProcessFirm(Path directory, Instrument instrument, EpochMicroClock utcClock)
+      throws IOException {
     Path storeDirectory = Files.createDirectories(directory.resolve("store"));
     store =
         new Store(
@@ -60,7 +67,7 @@ public final class InProcessFirm implements Firm.Lane, AutoCloseable {
             directory.resolve("disk-marker"),
             directory.resolve("memory-marker"));
     try {
-      firm = new Firm(store, NUMBER, instrument, () -> nowNanos, this);
+      firm = new Firm(store, NUMBER, instrument, () -> nowNanos, utcClock, this);
       lastStep = firm.getAppliedStep();
     } catch (RuntimeException exception) {
       store.close();

@@ -102,7 +102,7 @@ public final class CommandHandler {
 
   /** Returns the stamp of a report that no step caused. */
   Stamp createStamp() {
-    return Stamp.createNow("0-" + pendingRequests.takeId() + "-" + firm);
+    return reports.createStamp("0-" + pendingRequests.takeId() + "-" + firm);
   }
 
   /** Returns the order that a cancel or a replacement names, by any ClOrdID of its chain. */
@@ -188,7 +188,7 @@ public final class CommandHandler {
   private void sendStatus(Command command) {
     String clOrdId = command.clOrdId();
     Order order = findOrder(clOrdId);
-    Stamp stamp = Stamp.createNow(Reports.STATUS_EXEC_ID);
+    Stamp stamp = reports.createStamp(Reports.STATUS_EXEC_ID);
     Message report;
     if (order == null) {
       Rejection rejection =

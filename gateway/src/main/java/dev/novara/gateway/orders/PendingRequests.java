@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.agrona.concurrent.HighResolutionClock;
+import org.agrona.concurrent.EpochMicroClock;
 import org.jspecify.annotations.Nullable;
 
 /** One firm's lane requests whose outcome it has not been told, and its client order ids. */
@@ -28,6 +28,7 @@ public final class PendingRequests {
   private final int firm;
   private final OrderTable orders;
   private final Consumer<LaneRequest> requestSink;
+  private final EpochMicroClock utcClock;
   private final Counter nextId;
   private final Map<Long, LaneRequest> requestsById = new LinkedHashMap<>();
   private final Map<String, LaneRequest> requestsByClOrdId = new HashMap<>();
@@ -35,14 +36,19 @@ public final class PendingRequests {
   private int disconnectCancelCount;
 
   public PendingRequests(
-      Store store, int firm, OrderTable orders, Consumer<LaneRequest> requestSink) {
+      Store store,
+      int firm,
+      OrderTable orders,
+      EpochMicroClock utcClock,
+      Consumer<LaneRequest> requestSink) {
+    this.utcClock = utcClock;
     this.store = store;
     this.firm = firm;
     this.orders = orders;
     this.requestSink = requestSink;
     nextId = store.loadCounter(firm, "next_id", 0);
     // Ids that continue at the time in microseconds exceed those of a later, lost store.
-    skipIds(HighResolutionClock.epochMicros());
+    skipIds(utcClock.microTime());
     store.listValues(Table.PENDING_REQUEST, firm, LaneRequest.class).forEach(this::indexRequest);
   }
 
@@ -93,7 +99,7 @@ public final class PendingRequests {
 
   /** Returns the id of a new request, which is at least the time in microseconds. */
   long takeRequestId() {
-    skipIds(Math.max(getNextId() + MIN_ID_DISTANCE, HighResolutionClock.epochMicros()));
+    skipIds(Math.max(getNextId() + MIN_ID_DISTANCE, utcClock.microTime()));
     return takeId();
   }
 

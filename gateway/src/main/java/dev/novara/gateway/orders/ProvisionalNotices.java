@@ -91,7 +91,7 @@ public final class ProvisionalNotices {
   }
 
   private Message createMessage(Order order, char resultExecType) {
-    var stamp = Reports.Stamp.createNow("P-" + nextIndex.getValue() + "-" + firm);
+    var stamp = reports.createStamp("P-" + nextIndex.getValue() + "-" + firm);
     Message message = reports.createExecutionReport(order, ExecType.ORDER_STATUS, stamp);
     message.setChar(Tags.RESULT_EXEC_TYPE, resultExecType);
     message.setChar(Tags.FINALITY, 'P');

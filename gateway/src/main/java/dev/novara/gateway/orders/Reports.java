@@ -7,7 +7,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.function.Function;
-import org.agrona.concurrent.HighResolutionClock;
+import org.agrona.concurrent.EpochMicroClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.FixVersions;
 import quickfix.Message;
@@ -21,16 +21,19 @@ public final class Reports {
   private static final String NO_ORDER_ID = "NONE";
 
   private final Function<Order, Instrument> instrumentsByOrder;
+  private final EpochMicroClock utcClock;
 
   /** The ExecID and the TransactTime of a report. */
-  public record Stamp(String execId, long timeMicros) {
-    public static Stamp createNow(String execId) {
-      return new Stamp(execId, HighResolutionClock.epochMicros());
-    }
+  public record Stamp(String execId, long timeMicros) {}
+
+  public Reports(Function<Order, Instrument> instrumentsByOrder, EpochMicroClock utcClock) {
+    this.instrumentsByOrder = instrumentsByOrder;
+    this.utcClock = utcClock;
   }
 
-  public Reports(Function<Order, Instrument> instrumentsByOrder) {
-    this.instrumentsByOrder = instrumentsByOrder;
+  /** Returns the stamp of a report that no step caused. */
+  public Stamp createStamp(String execId) {
+    return new Stamp(execId, utcClock.microTime());
   }
 
   Message createExecutionReport(Order order, char execType, Stamp stamp) {

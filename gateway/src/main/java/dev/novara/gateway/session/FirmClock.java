@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.novara.gateway.orders.Command;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import quickfix.FieldNotFound;
 import quickfix.Message;
@@ -27,6 +28,7 @@ final class FirmClock {
   private static final long MEASUREMENT_DELAY_MILLIS = 1000;
 
   private final NanoClock clock;
+  private final EpochMicroClock utcClock;
   private final SessionStore store;
 
   /** The monotonic time less the firm's time. */
@@ -39,7 +41,8 @@ final class FirmClock {
   /** Whether the SendingTime has gone back since the last measurement. */
   private boolean hasUnmeasuredStep;
 
-  FirmClock(NanoClock clock, SessionStore store) {
+  FirmClock(NanoClock clock, EpochMicroClock utcClock, SessionStore store) {
+    this.utcClock = utcClock;
     this.store = store;
     this.clock = clock;
   }
@@ -67,7 +70,7 @@ final class FirmClock {
   /** Takes the SendingTime of each message that is processed. */
   void observeMessage(Message message) throws FieldNotFound {
     long nowMillis = getNowMillis();
-    long utcMillis = System.currentTimeMillis();
+    long utcMillis = utcClock.microTime() / 1000;
     long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
     offsetMillis += getCorrectionMillis(message);
     hasUnmeasuredStep |= isSteppedBack(message);
@@ -171,7 +174,7 @@ final class FirmClock {
   private long getCorrectionMillis(Message message) throws FieldNotFound {
     long sendingMillis = getTimeMillis(message, SendingTime.FIELD);
     boolean isTrueTime =
-        Math.abs(System.currentTimeMillis() - sendingMillis) <= MAX_DEVIATION_MILLIS;
+        Math.abs(utcClock.microTime() / 1000 - sendingMillis) <= MAX_DEVIATION_MILLIS;
     return isTrueTime && isSteppedBack(message) ? lastSendingMillis - sendingMillis : 0;
   }
 

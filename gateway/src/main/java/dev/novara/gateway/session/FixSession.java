@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
@@ -160,9 +161,14 @@ public final class FixSession {
   }
 
   public FixSession(
-      SessionStore store, int firm, Instrument instrument, NanoClock clock, Listener listener) {
+      SessionStore store,
+      int firm,
+      Instrument instrument,
+      NanoClock clock,
+      EpochMicroClock utcClock,
+      Listener listener) {
     this.clock = clock;
-    firmClock = new FirmClock(clock, store);
+    firmClock = new FirmClock(clock, utcClock, store);
     timer = new HeartbeatTimer(clock);
     this.store = store;
     this.instrument = instrument;
