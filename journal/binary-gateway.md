@@ -49,13 +49,27 @@ round trip of 17-108 ms. The requests of a pass also reached the sequencer as on
 
 Two changes were measured only together: the thread returns to the link after 100 µs of reads and of writes, and a finality notice waits for an idle cycle or for a response to the same firm.
 
+| Three runs each, in turn | First version | With both changes |
+|---|---|---|
+| Round trip at 100,000/s, p50 | 228, 393, 221 µs | 176, 141, 198 µs |
+| The same, p99 | 4, 10, 11 ms | 42, 3, 10 ms |
+| Applied in the last phase | 1.51, 1.33, 2.10M/s | 2.20, 2.60, 1.85M/s |
+| Round trip in the last phase, p50 | 108, 93, 40 ms | 14, 8, 10 ms |
+
+The third pair reverses the order of the rates, so only the shorter queue is certain. The first pair ran under a profiler.
+
+The targets of 6M/s and 60 µs are missed. Both gateway threads were busy, so the next step is more of them, on a host with CPUs to spare. The log follower took 0.2 µs for each record, which is a whole
+CPU at 5M/s. Above that it would fall behind, and binds would be slow; following the compressed blocks would then be the better option after all.
+
 ## Tests
 
 `BinarySimulationTest` runs the production client, sessions and log follower on a manual clock, between models of a sequencer and a replica. It compares the callbacks with the log after
 failovers, restarts, pauses and throwing callbacks. A sequencer that accepts old tokens is its planted bug.
 
-It has no TLS, and so missed the one bug that a model tester found with real load: a client failed on every full TLS record that followed a short one, and again in each replay.
+It has no TLS, and so missed a bug that a model tester found with real load: a client failed on every full TLS record that followed a short one, and again in each replay.
 `SSLEngine` reports BUFFER_OVERFLOW from the header of a record that is still incomplete, and I had taken that status for impossible. `TlsStreamTest` failed before the fix.
+
+A benchmark with two cold gateways found [a second one](bugs/abandoned-bind-discards-epochs.md). The simulation had accepted a client that recovers from a protocol error by a new connection, and no longer does.
 
 ## Limits
 

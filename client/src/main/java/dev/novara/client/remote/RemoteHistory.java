@@ -10,7 +10,7 @@ import dev.novara.protocol.MalformedDataException;
 import dev.novara.protocol.NovaraException;
 import java.net.ProtocolException;
 
-/** The final epochs that the current gateway has named, checked against all that was known. */
+/** The final epochs that the gateways have named, checked against all that was known. */
 final class RemoteHistory {
   private record EndedEpoch(int getEpoch, long getFirstStep, int getNextEpoch)
       implements RevokedSteps {}
@@ -38,11 +38,14 @@ final class RemoteHistory {
     clusterId = gatewayClusterId;
   }
 
-  /** Makes {@code entry} the last one, at {@code index}. */
+  /** Makes {@code entry} the last one, at {@code index}, unless it is known. */
   void putEntry(int index, EpochHistory.Entry entry) throws ProtocolException {
     if (index < 0 || index > history.entries().size()) {
       throw new ProtocolException(
           "historyIndex is " + index + " after " + history.entries().size() + " epochs");
+    }
+    if (index < history.entries().size() && history.entries().get(index).equals(entry)) {
+      return;
     }
     EpochHistory prefix = history.getFirstEntries(index);
     if (Incarnations.getGeneration(entry.epoch())
@@ -57,7 +60,10 @@ final class RemoteHistory {
   }
 
   /** Checks the epochs before anything of {@code finalStep} is delivered, and returns its epoch. */
-  int verifyStep(long finalStep) {
+  int verifyStep(long finalStep) throws ProtocolException {
+    if (finalStep > 0 && history.entries().isEmpty()) {
+      throw new ProtocolException("step " + finalStep + " precedes the first epoch");
+    }
     verifier.verifyFinality(finalStep, history);
     startCheck.verifyHistory(history, finalStep);
     return history.getEpochOfStep(finalStep);

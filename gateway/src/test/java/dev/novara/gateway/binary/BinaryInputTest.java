@@ -3,13 +3,18 @@ package dev.novara.gateway.binary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.novara.client.remote.GatewayConnection;
+import dev.novara.client.remote.MessageReader;
 import dev.novara.client.remote.codec.BindEncoder;
+import dev.novara.client.remote.codec.BoundEncoder;
+import dev.novara.client.remote.codec.EpochEncoder;
 import dev.novara.client.remote.codec.HeartbeatEncoder;
 import dev.novara.client.remote.codec.OrderQueryEncoder;
 import dev.novara.client.remote.codec.RequestEncoder;
+import dev.novara.client.remote.codec.UnbindEncoder;
 import dev.novara.protocol.ingress.IngressMessages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -45,6 +50,24 @@ final class BinaryInputTest {
     exchange(0);
     assertThat(session.getCloseReason()).contains("at most 1024 requests");
     assertThat(gateway.up).hasSize(IngressMessages.MAX_OPEN_REQUESTS);
+  }
+
+  /** A client discards the messages of a bind that it has abandoned. */
+  @Test
+  void eachBindOfAConnectionGetsTheEpochs() throws IOException {
+    for (int count = 1; count <= 2; count++) {
+      client.writer().append(new UnbindEncoder());
+      for (long challenge : new long[] {0, 1L << 32 | count}) {
+        client.writer().append(new BindEncoder()).challenge(challenge).resumeStep(1);
+        exchange(100);
+      }
+      List<Integer> templateIds = new ArrayList<>();
+      MessageReader reader = client.reader();
+      for (reader.readFrom(client.stream()); reader.hasMessage(); reader.consumeMessage()) {
+        templateIds.add(reader.getTemplateId());
+      }
+      assertThat(templateIds).endsWith(EpochEncoder.TEMPLATE_ID, BoundEncoder.TEMPLATE_ID);
+    }
   }
 
   @Test

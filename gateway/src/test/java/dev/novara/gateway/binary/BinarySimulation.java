@@ -90,6 +90,10 @@ final class BinarySimulation {
     } finally {
       isClientPolling = false;
     }
+    // A new connection would hide a violation of the protocol.
+    if (log.clock.nanoTime() % (10 * TICK_NANOS) == 0) {
+      assertThat(client.getLastFailure()).doesNotContain("historyIndex", "epoch", "Bound");
+    }
   }
 
   /** Returns the count of ticks. */

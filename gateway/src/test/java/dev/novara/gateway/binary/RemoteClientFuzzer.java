@@ -63,6 +63,9 @@ public final class RemoteClientFuzzer {
           long responseCount;
 
           @Override
+          public void onEventGap(long firstStep, long lastStep) {}
+
+          @Override
           public void onResponse(Response response) {
             if (response.getSequence() != responseCount++) {
               throw new AssertionError("response " + response.getSequence() + " is out of order");
