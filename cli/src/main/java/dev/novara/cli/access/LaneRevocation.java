@@ -103,13 +103,15 @@ final class LaneRevocation {
               .formatted(
                   lane, owner.isGranted() ? ", but on " + loggedGrant.formatHosts(owner) : ""));
     }
+    // The files can be the grant's only record, so a repetition needs them until the key is
+    // revoked.
+    issuer.replaceGrantedKey();
     for (int userId : userIds) {
       String name =
           AccessControlLists.findUserName(userId).orElse(Integer.toUnsignedString(userId));
       grants.removeGrant(new LaneGrant(lane, name, userId, List.of()));
       System.out.printf("%s can no longer open lane %d.%n", name, lane);
     }
-    issuer.replaceGrantedKey();
     ReplacedLaneFiles.waitForNewFiles(config, lane, control.getTimeout());
     loggedGrant.removeHosts(owner.nameHash(), localMask);
     printRemainingHosts();

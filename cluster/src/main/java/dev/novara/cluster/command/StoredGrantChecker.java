@@ -14,8 +14,11 @@ import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /**
  * Compares a grant's file with the log after a sequencer's start. The log lacks a grant of release
@@ -34,74 +37,100 @@ final class StoredGrantChecker {
   private static final System.Logger LOGGER = System.getLogger(StoredGrantChecker.class.getName());
 
   private final ClusterConfig config;
-  private final int lane;
   private final LaneGrants grants;
+  private final List<Integer> uncheckedLanes;
+  private long attemptCount;
 
-  private StoredGrantChecker(ClusterConfig config, int lane) {
+  private StoredGrantChecker(ClusterConfig config, List<Integer> lanes) {
     this.config = config;
-    this.lane = lane;
     grants = new LaneGrants(config.keyDirectory(), Members.listLocalLaneDirectories(config));
+    uncheckedLanes = new ArrayList<>(lanes);
   }
 
-  /** Starts a thread for each stored grant. */
-  static void startCheckers(ClusterConfig config) {
-    for (int lane = 0; lane < config.venue().laneCount(); lane++) {
-      int grantLane = lane;
-      if (LaneGrant.isStored(config.keyDirectory(), lane)) {
-        Thread.ofPlatform()
-            .name("grant-checker")
-            .daemon()
-            .start(() -> new StoredGrantChecker(config, grantLane).checkUntilDone());
-      }
+  /** One thread and one connection serve all grants, because a sequencer must allocate little. */
+  static void startChecker(ClusterConfig config) {
+    List<Integer> lanes =
+        IntStream.range(0, config.venue().laneCount())
+            .filter(lane -> LaneGrant.isStored(config.keyDirectory(), lane))
+            .boxed()
+            .toList();
+    if (!lanes.isEmpty()) {
+      Thread.ofPlatform()
+          .name("grant-checker")
+          .daemon()
+          .start(() -> new StoredGrantChecker(config, lanes).checkUntilDone());
     }
   }
 
   private void checkUntilDone() {
-    for (long attempt = 1; ; attempt++) {
-      try {
-        if (tryCheckGrant()) {
-          return;
-        }
-      } catch (NovaraException exception) {
-        if (attempt % ATTEMPTS_PER_REPORT == 0) {
-          LOGGER.log(
-              Level.ERROR,
-              "cannot check the grant of lane " + lane + ": " + exception.getMessage());
-        }
+    try (FeedQueries queries =
+        FeedQueries.create(
+            KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR),
+            config.getFeedAddresses(),
+            TIMEOUT)) {
+      while (!uncheckedLanes.isEmpty()) {
+        LockSupport.parkNanos(
+            Math.min(attemptCount++ * MIN_RETRY_INTERVAL.toNanos(), MAX_RETRY_INTERVAL.toNanos()));
+        checkLanes(queries);
       }
-      LockSupport.parkNanos(
-          Math.min(attempt * MIN_RETRY_INTERVAL.toNanos(), MAX_RETRY_INTERVAL.toNanos()));
+    } catch (NovaraException exception) {
+      logFailure(uncheckedLanes, exception);
     }
   }
 
+  private void checkLanes(FeedQueries queries) {
+    List<LaneOwner> owners;
+    try {
+      owners = queries.getLaneOwners();
+    } catch (NovaraException exception) {
+      logRepeatedFailure(uncheckedLanes, exception);
+      return;
+    }
+    uncheckedLanes.removeIf(
+        lane -> {
+          try {
+            return tryCheckGrant(lane, owners.get(lane), queries);
+          } catch (NovaraException exception) {
+            logRepeatedFailure(List.of(lane), exception);
+            return false;
+          }
+        });
+  }
+
+  private void logRepeatedFailure(List<Integer> lanes, NovaraException cause) {
+    if (attemptCount % ATTEMPTS_PER_REPORT == 0) {
+      logFailure(lanes, cause);
+    }
+  }
+
+  private static void logFailure(List<Integer> lanes, NovaraException cause) {
+    LOGGER.log(
+        Level.ERROR, "cannot check the grants of lanes " + lanes + ": " + cause.getMessage());
+  }
+
   /** Returns false if it must be repeated. It skips a grant that a start does not apply. */
-  private boolean tryCheckGrant() {
+  private boolean tryCheckGrant(int lane, LaneOwner owner, FeedQueries queries) {
     LaneGrant grant = LaneGrant.read(config.keyDirectory(), lane);
     if (grant == null || grant.isRevoked(config.keyDirectory())) {
+      return true;
+    }
+    ControlStep grantStep = GrantSteps.createGrantStep(config, grant);
+    if (owner.includesGrant(LaneOwner.decode(grantStep.value()))) {
       return true;
     }
     OptionalInt userId = AccessControlLists.findUserId(grant.userName());
     if (!userId.equals(OptionalInt.of(grant.userId()))) {
       return userId.isPresent();
     }
-    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
     Principal holder = Principal.ofLane(lane);
-    ControlStep grantStep = GrantSteps.createGrantStep(config, grant);
-    boolean isKeyRevoked;
-    try (FeedQueries queries =
-        FeedQueries.create(
-            keys.loadCredentials(Principal.OPERATOR), config.getFeedAddresses(), TIMEOUT)) {
-      if (queries.getLaneOwners().get(lane).includesGrant(LaneOwner.decode(grantStep.value()))) {
-        return true;
-      }
-      isKeyRevoked =
-          queries.getKeyStep(holder)
-              > Math.max(keys.findKeyFileStep(holder).orElse(0), keys.findLastKeyStep(holder));
-    }
+    long currentKeyStep = queries.getKeyStep(holder);
+    KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
+    long localKeyStep =
+        Math.max(keys.findKeyFileStep(holder).orElse(0), keys.findLastKeyStep(holder));
     if (!grant.equals(LaneGrant.read(config.keyDirectory(), lane))) {
       return false;
     }
-    if (isKeyRevoked) {
+    if (currentKeyStep > localKeyStep) {
       grants.discardGrant(grant);
       LOGGER.log(
           Level.ERROR,
