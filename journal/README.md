@@ -26,15 +26,14 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Host freezes](freeze-forecast.md)
 - [A firm's share of the sequencer's time](firm-time-share.md)
 - [Damaged lane files](truncated-lane-files.md). *Partly superseded: slots now have the checksums that it rejects.*
-- [A wiped replica votes first, and fetches its history afterwards](backfill.md)
 - [Bug notes](bugs/README.md#rounds-and-lanes)
 
 ## Book and controls
 
 - [The generational book](generational-book.md)
-- [Book layout](book-layout.md)
-- [The book's loop for passive steps](book-loop.md)
-- [Prefetching in the book](book-prefetch.md)
+- [Book layout](book-layout.md). *Superseded by [the generational book](generational-book.md).*
+- [The book's loop for passive steps](book-loop.md). *Superseded by [the generational book](generational-book.md).*
+- [Prefetching in the book](book-prefetch.md). *Superseded by [the generational book](generational-book.md).*
 - [A burst trie of prices](price-tree.md)
 - [Controls, limits and cancel on disconnect](controls.md)
 - [Step times](step-times.md)
@@ -53,6 +52,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Admission on the finality deadline](finality-admission.md)
 - [Block size, seal interval and fan-out](block-pipeline.md)
 - [Transport: authentication without stalling the vote](transport.md)
+- [A wiped replica votes first, and fetches its history afterwards](backfill.md)
 - [Bug notes](bugs/README.md#replication-and-elections)
 
 ## Storage, archives and backups
@@ -110,4 +110,5 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Measuring and checking every request](benchmark-measurement.md)
 - [The load generator](load-generator.md)
 - [Parallel tests](parallel-tests.md)
+- [One pool of test JVMs](test-pool.md)
 - [Bug notes](bugs/README.md#tests-and-measurement)

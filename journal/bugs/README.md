@@ -76,6 +76,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Two rolled-back disks and a late host lost final steps](two-rollbacks-lose-final-step.md)
 - [Two replicas that returned to their old hosts lost final steps](two-stale-host-records.md)
 - [A waiting sequencer named a disk of another restore only after its back-off](wait-cause-logged-late.md)
+- [A remote client reported a restore that had not happened](abandoned-bind-discards-epochs.md)
 
 ## Storage, archives and backups
 
