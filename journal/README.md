@@ -107,6 +107,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [The deterministic simulator](simulator.md)
 - [The independent audit](audit.md)
 - [The independent history checker on 0.5.0](history-checker.md)
+- [Independent checks of the new book, lanes, sessions and catch-up](independent-checks.md)
 - [Measuring and checking every request](benchmark-measurement.md)
 - [The load generator](load-generator.md)
 - [Parallel tests](parallel-tests.md)
