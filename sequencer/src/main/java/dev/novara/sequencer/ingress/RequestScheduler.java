@@ -22,7 +22,7 @@ final class RequestScheduler {
   private static final int MAX_BATCH_SIZE = 256;
 
   /** Each lane in a batch costs the round a cache miss, so a turn is not shorter than this. */
-  private static final int MIN_TURN_SIZE = 8;
+  private static final int MIN_TURN_SIZE = 32;
 
   private final NanoClock clock;
   private final IngressCounters counters;
