@@ -36,6 +36,7 @@ final class SequencerService extends Service {
   private boolean acceptsDataLoss;
   private int suspectedEpoch;
   private Function<Supplier<Network>, @Nullable IngressSetup> ingressFactory = _ -> null;
+  private boolean isRoundStalled;
   private boolean isIngressStalled;
   private boolean isEncoderStalled;
   private boolean isReplicationStalled;
@@ -119,8 +120,8 @@ final class SequencerService extends Service {
           environment.coverage().add(Coverage.Event.ELECTIONS, getProposer().getElectionCount());
           instance = null;
         });
-    process.startAgent(
-        node.getRoundAgent(),
+    process.startDutyCycle(
+        () -> isRoundStalled ? 0 : SimulatedProcess.runAgent(node.getRoundAgent()),
         () -> holdsEpoch() ? SimulatedProcess.SPINNING_NANOS : SimulatedProcess.POLLING_NANOS);
     process.startDutyCycle(
         () -> isEncoderStalled ? 0 : SimulatedProcess.runAgent(node.getEncoderAgent()),
@@ -191,6 +192,10 @@ final class SequencerService extends Service {
   /** {@code factory} gets a source of networks. Call it before the cluster runs. */
   void setIngressFactory(Function<Supplier<Network>, @Nullable IngressSetup> factory) {
     ingressFactory = factory;
+  }
+
+  void setRoundStalled(boolean shouldStall) {
+    isRoundStalled = shouldStall;
   }
 
   void setIngressStalled(boolean shouldStall) {

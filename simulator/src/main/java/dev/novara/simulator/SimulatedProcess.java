@@ -185,6 +185,10 @@ final class SimulatedProcess implements NanoClock {
     addTask(dutyCycle, () -> idleNanos);
   }
 
+  void startDutyCycle(IntSupplier dutyCycle, LongSupplier idleNanos) {
+    addTask(dutyCycle, idleNanos);
+  }
+
   private void addTask(IntSupplier dutyCycle, LongSupplier idleNanos) {
     var task = new AgentTask(dutyCycle, idleNanos);
     tasks.add(task);

@@ -369,7 +369,11 @@ class DisconnectScenarioTest {
                 .runUntil(active::hasPendingStep, 2L * TIMEOUT_MILLIS * Profile.MILLISECOND))
         .isTrue();
 
+    // The cancel must not end before the replication thread has requested the stop.
+    active.setRoundStalled(true);
     active.requestHandover();
+    cluster.runFor(2 * SimulatedProcess.POLLING_NANOS);
+    active.setRoundStalled(false);
     scenario.runMillis(3 * TIMEOUT_MILLIS);
 
     List<Long> cancelSteps =
