@@ -59,6 +59,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 
 - [Block codec](block-codec.md)
 - [Log layout and recovery](log-recovery.md)
+- [A wiped replica votes first, and fetches its history afterwards](backfill.md)
 - [Direct writes into growing files](disk-writes.md)
 - [Slow flushes in a local cluster](flush-latency.md)
 - [Segment compaction and the trade record](segment-compaction.md)
@@ -69,7 +70,9 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 ## Feed
 
 - [Feed: results from any position](feed.md)
+- [One pass for all subscribers](feed-dispatch.md)
 - [Serving pruned steps](archived-feed.md)
+- [Trades and exports of a whole day](parallel-records.md)
 - [Certificates: binding one step without showing the block](certificates.md)
 - [Bug notes](bugs/README.md#feed)
 

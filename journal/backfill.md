@@ -40,3 +40,14 @@ It now waits only for files in its own range of sequences.
 ## Cost
 
 A backfilled replica has no snapshots among the old blocks. A replay of those steps starts at its first block, and `trades` reads them on one thread.
+
+## Measurement
+
+One run at 5M/s, with five replicas on ten CPUs and a tmpfs, and a log of 95M steps. From the start of the process:
+
+| Event | Seconds |
+|---|---|
+| It has joined the epoch, as an empty replica | 1.01 |
+| It installs a snapshot, which a peer has taken for it | 1.31 |
+| It votes | 1.33 |
+| Its log starts at block 1 | 6.41 |

@@ -70,6 +70,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [A lagging standby resigned in favor of the leader that had been killed](standby-resigns-for-killed-leader.md)
 - [A standby got no snapshot from slow disks while the venue traded](standby-snapshot-on-slow-disks-under-load.md)
 - [One replica with a hung disk kept a restarted standby without a book](standby-waits-for-hung-disk.md)
+- [A restarted sequencer waited for a snapshot that never came](standby-waits-for-snapshot.md)
 - [A restarted replica truncated blocks that its files record as final](survivor-truncates-stored-final-steps.md)
 - [Two disks of an earlier restore bring its lost steps back (open)](two-disks-of-an-earlier-restore.md)
 - [Two empty replicas and one process restart stopped the venue](two-empty-one-restart-no-election.md)

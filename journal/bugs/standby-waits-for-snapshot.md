@@ -16,3 +16,9 @@ so the read thread makes that decision from the block that it has just read. A s
 
 - **Cost:** A sequencer can load two snapshots, the old and the new one, where it loaded one.
 - **Tests:** `SnapshotMisreadTest.transferBeginsWithoutAVerification` and `standbyGetsAnOlderSnapshotAfterATransferOfADamagedOne`, `SnapshotRefresherTest` and `FetchServerTest`.
+- **Reproduction:** The script with slow reads now gets `can take over`.
+
+## The restart afterwards
+
+One restart at 5M/s with 100,000 orders, in seconds from the command: the agents run at 0.85, the first snapshot loads at 1.00 and a newer one at 1.16, and it can take over at 1.63. Earlier runs at higher rates had taken 3.4-4.3 s.
+No stage of the first second exceeds 0.2 s. The last half second is a replay with cold code. The warm-up ends at 4.9 s, as it is bound by the compiler, so a sequencer that takes over before then is not at full speed.

@@ -6,8 +6,10 @@ import dev.novara.protocol.feed.ReplicaState;
 import dev.novara.replica.storage.DirectoryInspection;
 import dev.novara.simulator.Violation.Kind;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wiped replica starts at a peer's newest snapshot, and fetches the earlier blocks later. */
@@ -93,48 +95,48 @@ class BackfillScenarioTest {
     }
   }
 
+  /** Each trial has a new cluster, because a backfill takes longer as the log grows. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void backfillSurvivesAKillAPowerLossOrAFullDisk(int seed) {
-    try (Scenario scenario = createLongLog(seed)) {
+  @MethodSource("listTrials")
+  void backfillSurvivesAKillAPowerLossOrAFullDisk(int trial) {
+    try (Scenario scenario = createLongLog(trial + 1)) {
       Cluster cluster = scenario.cluster;
       ReplicaService replica = scenario.getReplica(0);
-      for (int trial = 0; trial < 6; trial++) {
-        replica.wipeDisk();
-        assertThat(cluster.environment.scheduler().runUntil(replica::isBackfilling, TIMEOUT_NANOS))
-            .isTrue();
-        if (trial < 3) {
-          cluster.runFor(cluster.environment.drawNanos(30 * Profile.MILLISECOND));
-        } else {
-          // The faults then hit the renames that add the segments to the log.
-          assertThat(
-                  cluster
-                      .environment
-                      .scheduler()
-                      .runUntil(() -> hasLinkFile(replica), TIMEOUT_NANOS))
-              .isTrue();
-          cluster.runFor(cluster.environment.drawNanos(Profile.MILLISECOND));
-        }
-        switch (trial % 3) {
-          case 0 -> replica.kill();
-          case 1 -> cluster.cutPower(replica.getHost());
-          default -> replica.fillDisk(0);
-        }
-        scenario.runMillis(2);
-        cluster.restorePower(replica.getHost());
-        replica.repairDisk();
+      replica.wipeDisk();
+      assertThat(cluster.environment.scheduler().runUntil(replica::isBackfilling, TIMEOUT_NANOS))
+          .isTrue();
+      if (trial % 6 < 3) {
+        cluster.runFor(cluster.environment.drawNanos(30 * Profile.MILLISECOND));
+      } else {
+        // The faults then hit the renames that add the segments to the log.
         assertThat(
-                cluster
-                    .environment
-                    .scheduler()
-                    .runUntil(
-                        () -> replica.hasState(ReplicaState.SYNCED) && !replica.hasKnownDamage(),
-                        TIMEOUT_NANOS))
+                cluster.environment.scheduler().runUntil(() -> hasLinkFile(replica), TIMEOUT_NANOS))
             .isTrue();
-        assertThat(replica.getLog().getFirstBlockIndex()).isOne();
+        cluster.runFor(cluster.environment.drawNanos(Profile.MILLISECOND));
       }
+      switch (trial % 3) {
+        case 0 -> replica.kill();
+        case 1 -> cluster.cutPower(replica.getHost());
+        default -> replica.fillDisk(0);
+      }
+      scenario.runMillis(2);
+      cluster.restorePower(replica.getHost());
+      replica.repairDisk();
+      assertThat(
+              cluster
+                  .environment
+                  .scheduler()
+                  .runUntil(
+                      () -> replica.hasState(ReplicaState.SYNCED) && !replica.hasKnownDamage(),
+                      TIMEOUT_NANOS))
+          .isTrue();
+      assertThat(replica.getLog().getFirstBlockIndex()).isOne();
       checkWholeLogs(scenario);
     }
+  }
+
+  static IntStream listTrials() {
+    return IntStream.range(0, 18);
   }
 
   /** The sequence of that file is one below a multiple of 2^32. */

@@ -29,7 +29,7 @@ final class StoredRangePrinter {
   private static final long MIN_PART_STEPS = 16_000_000;
 
   /** An upper bound for a book, by its capacity. */
-  private static final long BOOK_BYTES_PER_ORDER = 160;
+  private static final long BOOK_BYTES_PER_ORDER = 200;
 
   interface PrinterFactory {
     RecordPrinter createPrinter(long firstStep, long lastStep);

@@ -35,10 +35,13 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
   private static final long IDLE_WAIT_NANOS = 20_000_000;
 
   /**
-   * A write to a socket takes about a third of this. With many subscribers, each therefore gets
-   * fewer and larger messages, and the applier keeps its share of the CPUs.
+   * The messages of a pass take about 10 µs for each subscriber. With many subscribers, each
+   * therefore gets fewer and larger ones, and the applier keeps its share of the CPUs.
    */
-  private static final long PASS_NANOS_PER_SUBSCRIPTION = 25_000;
+  private static final long PASS_NANOS_PER_SUBSCRIPTION = 100_000;
+
+  private static final int MAX_UNPACED_SUBSCRIPTIONS = 10;
+  private static final long MAX_PASS_INTERVAL_NANOS = 10_000_000;
 
   private final FeedSettings settings;
   private final VenueSettings venue;
@@ -309,7 +312,10 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
     if (isConsistent) {
       finalStep = Math.max(finalStep, history.entries().getLast().firstStep() - 1);
     }
-    boolean isPassDue = nowNanos - passNanos >= PASS_NANOS_PER_SUBSCRIPTION * subscriptions.size();
+    int pacedCount = subscriptions.size() - MAX_UNPACED_SUBSCRIPTIONS;
+    boolean isPassDue =
+        nowNanos - passNanos
+            >= Math.min(MAX_PASS_INTERVAL_NANOS, PASS_NANOS_PER_SUBSCRIPTION * pacedCount);
     passNanos = isPassDue ? nowNanos : passNanos;
     int workCount = 0;
     for (int index = 0; index < subscriptions.size(); index++) {
