@@ -20,7 +20,10 @@ A prune cuts at a segment boundary, and under load no snapshot lies exactly ther
 | Keep the segments back to the preceding snapshot | The first of those has the same problem. |
 | Count those steps as pruned | It protects other subscribers, but the steps are still unreadable once the operator has deleted the archive. |
 | Take every snapshot at a boundary | The boundary follows from a quorum's snapshots, not from the replica's own, and snapshots of earlier releases lie anywhere. |
-| The prune replays to the boundary on a scratch book, and writes a snapshot | Chosen. It costs nothing after `snapshot` on an idle venue, and otherwise a replay of one snapshot interval at most. |
+| The prune replays to the boundary on a scratch book, and writes a snapshot | Chosen. It costs nothing after `snapshot` on an idle venue, and otherwise a replay of at most 32M steps. |
+
+The first version replayed to any boundary. `bench` prunes a long run every second, so each replica would have applied every step twice. A prune now ends at the last boundary within 32M steps of a snapshot,
+and so can leave up to one more snapshot interval in the log.
 
 The new snapshot is pinned until the prune is complete, because the thinning of old snapshots would otherwise delete it at once. It is skipped on a full disk, and after a cancel on disconnect.
 

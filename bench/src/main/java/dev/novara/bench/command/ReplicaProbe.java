@@ -59,6 +59,7 @@ final class ReplicaProbe {
    */
   static boolean isRepairPending(ClusterObserver.View view, List<StatusResult> laterResults) {
     return view.faults().containsValue(ClusterObserver.ReplicaFault.DAMAGED_LOG)
+        || view.faults().containsValue(ClusterObserver.ReplicaFault.BACKFILLING)
         || view.answerCount()
             < laterResults.stream().filter(result -> result.status() != null).count();
   }

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 public abstract class ServeCommand implements Callable<Integer> {
   /** The threads that can stay busy for long, on the CPUs on which replicas flush and vote. */
   private static final Pattern BACKGROUND_THREAD_NAMES =
-      Pattern.compile("C[12] Compiler|applier|feed-que");
+      Pattern.compile("C[12] Compiler|applier|feed-que|feed-arc");
 
   /** A replay for one subscriber must not take the applier's CPU from all others. */
   private static final Pattern REPLAYER_THREAD_NAMES = Pattern.compile("feed-rep");

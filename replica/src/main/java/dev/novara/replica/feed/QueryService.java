@@ -74,7 +74,9 @@ final class QueryService implements Agent, AutoCloseable {
     this.applier = applier;
     this.signer = signer;
     archiveReader = directory.getArchive().newReader();
-    boundarySnapshots = new BoundarySnapshotWriter(directory, applier::createScratchFollower);
+    boundarySnapshots =
+        new BoundarySnapshotWriter(
+            directory, applier::createScratchFollower, BoundarySnapshotWriter.MAX_REPLAY_STEPS);
     diskQueries = new QueryQueue(clock);
     archiveQueries = new QueryQueue(clock);
     logSource = new BlockSource(diskQueries, this::readFinalBlock, new BlockDecoder());
@@ -406,7 +408,7 @@ final class QueryService implements Agent, AutoCloseable {
       segmentCount =
           step > 0
               ? copySegments(step)
-              : directory.archiveSegments(blockIndex, boundarySnapshots::writeIfMissing);
+              : directory.archiveSegments(blockIndex, boundarySnapshots::prepareBoundary);
     } catch (ArchiveFailureException | DiskFullException exception) {
       failures.add(String.valueOf(exception.getMessage()));
     }

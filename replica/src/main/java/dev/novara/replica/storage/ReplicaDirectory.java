@@ -21,7 +21,7 @@ import dev.novara.replica.storage.snapshot.SnapshotStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -349,18 +349,19 @@ public final class ReplicaDirectory implements AutoCloseable {
    * thread may call it.
    */
   public int archiveSegments(long blockIndex) {
-    return archiveSegments(blockIndex, _ -> {});
+    return archiveSegments(blockIndex, UnaryOperator.identity());
   }
 
-  /** {@code boundaryListener} gets the end of the last such segment, before any file moves. */
-  public int archiveSegments(long blockIndex, Consumer<LogPosition> boundaryListener) {
+  /**
+   * {@code boundarySelector} gets the end of the last such segment, and may choose an earlier one.
+   */
+  public int archiveSegments(long blockIndex, UnaryOperator<LogPosition> boundarySelector) {
     checkUndamaged();
     long snapshotBlockIndex = snapshots.findNewestPrefix().position().blockIndex();
     disk.syncDirectory();
     log.getMaintenance().completeCompaction();
     long limit = Math.min(Math.min(blockIndex, snapshotBlockIndex), log.getFlushedBlockIndex());
-    LogPosition boundary = log.findSegmentBase(limit);
-    boundaryListener.accept(boundary);
+    LogPosition boundary = boundarySelector.apply(log.findSegmentBase(limit));
     return archive.moveFiles(boundary.blockIndex(), this::raiseFirstBlockIndex);
   }
 

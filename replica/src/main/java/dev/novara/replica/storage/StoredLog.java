@@ -16,7 +16,6 @@ import dev.novara.replica.storage.archive.BackupManifest;
 import dev.novara.replica.storage.archive.BackupVerifier;
 import dev.novara.replica.storage.archive.ReplicaBackup;
 import dev.novara.replica.storage.disk.Disk;
-import dev.novara.replica.storage.disk.DiskFailureException;
 import dev.novara.replica.storage.disk.FileNames;
 import dev.novara.replica.storage.disk.PageBuffer;
 import dev.novara.replica.storage.disk.RecordFrame;
@@ -39,7 +38,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -318,26 +316,14 @@ public final class StoredLog {
             reader);
   }
 
-  /**
-   * Returns the last steps of the snapshots of this history, in ascending order. It reads only
-   * their headers, and omits those that it cannot read.
-   */
+  /** Returns the last steps of the snapshots of this history, in ascending order. */
   public List<Long> listSnapshotSteps() {
     EpochHistory history = readBaseHistory();
     long baseIndex = getBase().blockIndex();
-    var steps = new TreeSet<Long>();
-    for (StoredFile file : listAllSnapshots().files()) {
-      try {
-        LogPrefix prefix = file.readSnapshotPrefix();
-        if (prefix != null
-            && (file.digest() == null || ArchiveReader.isPrefixOf(prefix, history, baseIndex))) {
-          steps.add(prefix.position().lastStep());
-        }
-      } catch (DiskFailureException _) {
-        // A running replica deletes snapshots. A load reports the failure of one that it needs.
-      }
-    }
-    return List.copyOf(steps);
+    return listAllSnapshots()
+        .listSteps(
+            (file, prefix) ->
+                file.digest() == null || ArchiveReader.isPrefixOf(prefix, history, baseIndex));
   }
 
   /** Returns the first step whose result a snapshot and the stored blocks give, if there is one. */

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.novara.platform.thread.AgentThreads;
 import dev.novara.platform.thread.CpuAffinity;
+import dev.novara.protocol.block.LogPosition;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.Agent;
@@ -150,6 +152,29 @@ class HungArchiveTest extends FeedFixture {
     assertReplaysLog();
 
     assertThat(accessCount).as("archive accesses").hasValue(0);
+  }
+
+  @Test
+  void pruneEndsEarlierInsteadOfReplayingFarFromASnapshot() {
+    var boundarySteps = new ArrayList<Long>();
+    for (int count = 0; count < 3; count++) {
+      log.addRandomBlocks(30);
+      applyLog();
+      replica.directory.getLog().requestRoll();
+      runCycles(20);
+      boundarySteps.add(log.getLastStep());
+    }
+    Applier applier = replica.feed.getApplier();
+    long maxReplaySteps = boundarySteps.get(1) - applier.getSnapshotPosition().lastStep();
+    var writer =
+        new BoundarySnapshotWriter(
+            replica.directory, applier::createScratchFollower, maxReplaySteps);
+
+    LogPosition boundary =
+        writer.prepareBoundary(replica.directory.getLog().getSegments().getLast().base());
+
+    assertThat(boundary.lastStep()).isEqualTo(boundarySteps.get(1));
+    assertThat(replica.directory.getSnapshots().findNewestPrefix().position()).isEqualTo(boundary);
   }
 
   @Test

@@ -8,6 +8,8 @@ import dev.novara.replica.storage.log.LogPrefix;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,25 @@ public record SnapshotCandidates(List<StoredFile> files, @Nullable Long clusterI
    */
   @Nullable SnapshotFile openFirst(Predicate<LogPrefix> isUsable, Predicate<LogPrefix> isTrusted) {
     return findFirstResult(isUsable, isTrusted, snapshot -> snapshot);
+  }
+
+  /**
+   * Returns the last steps of the snapshots that {@code filter} accepts, in ascending order. It
+   * reads only their headers, and omits those that it cannot read.
+   */
+  public List<Long> listSteps(BiPredicate<StoredFile, LogPrefix> filter) {
+    var steps = new TreeSet<Long>();
+    for (StoredFile file : files) {
+      try {
+        LogPrefix prefix = file.readSnapshotPrefix();
+        if (prefix != null && filter.test(file, prefix)) {
+          steps.add(prefix.position().lastStep());
+        }
+      } catch (DiskFailureException _) {
+        // A running replica deletes snapshots. A load reports the failure of one that it needs.
+      }
+    }
+    return List.copyOf(steps);
   }
 
   /** Returns the prefix of the snapshot that {@link #openFirst} opens. */
