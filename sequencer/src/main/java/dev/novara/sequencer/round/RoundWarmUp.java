@@ -1,6 +1,7 @@
 package dev.novara.sequencer.round;
 
 import com.sun.management.ThreadMXBean;
+import dev.novara.book.BookWarmUp;
 import dev.novara.book.OrderBook;
 import dev.novara.platform.process.Counters;
 import dev.novara.protocol.EventBatch;
@@ -88,6 +89,7 @@ public final class RoundWarmUp {
 
   private void runRounds(BiConsumer<StepBatch, EventBatch> consumer) {
     try (var book = new OrderBook(VENUE);
+        var bookWarmUp = new BookWarmUp();
         var lanes =
             new ScratchLanes(
                 new LaneSettings(VENUE, 1, BOUND_NANOS, BOUND_NANOS), clock.nanoTime())) {
@@ -111,6 +113,7 @@ public final class RoundWarmUp {
       engine.activate(1);
       repeatUntilCompiled(
           () -> {
+            bookWarmUp.runPass();
             long allocatedBytes = 0;
             for (int round = 0; round < ROUNDS_PER_PASS; round++) {
               engine.setWarmingVectors(VectorSwitch.IS_SUPPORTED && round % 8 != 7);
