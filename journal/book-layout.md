@@ -1,5 +1,7 @@
 # Book layout
 
+This describes the book up to release 0.5.0. [The generational book](generational-book.md) has replaced it.
+
 ## Problem
 
 The book has one writer, so its time per step limits the whole system. The target was 25 ns a step

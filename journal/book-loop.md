@@ -1,5 +1,7 @@
 # The book's loop for passive steps
 
+This describes the book up to release 0.5.0. [The generational book](generational-book.md) has replaced it.
+
 ## Problem
 
 The book took 48-50 ns a step alone, against a target of 25, and half of the round thread in place. The compiled loop

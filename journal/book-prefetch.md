@@ -1,5 +1,7 @@
 # Prefetching in the book
 
+This describes the book up to release 0.5.0. [The generational book](generational-book.md) has replaced it.
+
 ## Problem
 
 With 2,000 orders a step took 33 ns, with 100,000 it took 57, and with a million 133. Canceling an
