@@ -81,6 +81,7 @@ A `fok` over more than 48 trie entries flushes up to 1,024 waiting totals first.
 | Merge pages only once a quarter of the pool is used, and split at 8 orders until then | 1.27 on the trace, whose best prices were split and merged again and again. Splitting at 8 alone gave 0.99. | Yes |
 | 1,024 waiting totals instead of 256 | 1.08 on wide prices and on the trace | Yes |
 | Unlink and scan in the commit, after the responses | 1.02-1.04 in the round, which is within its noise | Yes; tombstones no longer outlive their batch |
+| Scan at most twice a batch's records, and run 4,096 records ahead while idle | Not measured alone. After a preload every record survives, and one batch then loaded the lines of up to 320 survivors. | Yes |
 | No prefetch of the firm lists' neighbors | 0.92 | No |
 | All five levels of a descent in one pass | 0.89 on wide prices | No |
 | A nursery of 8,192 or 4,096 orders; a scan just ahead of the allocation | 0.95-1.02 | No |

@@ -41,6 +41,11 @@ final class Batch {
   /** The scan is this much further ahead, so that survivors can wait for a round of misses. */
   private static final int SCAN_LEAD_BYTES = 256 * ORDER_BYTES;
 
+  /**
+   * Commits without steps take the scan this far ahead, so that the next burst promotes nothing.
+   */
+  private static final int IDLE_SCAN_LEAD_BYTES = 4096 * ORDER_BYTES;
+
   private final long base;
   private final OrderTable table;
   private final OrderSearch search;
@@ -130,14 +135,15 @@ final class Batch {
   }
 
   void commit() {
-    if (endStep != 0) {
+    boolean isIdle = endStep == 0;
+    if (!isIdle) {
       allocationPosition = firstPosition + (endOrder - firstOrder);
       endStep = 0;
       unlinkTombstones();
     }
     // A long order holds references to orders, so they stay in their records until it ends.
     if (!matcher.isPending()) {
-      advanceNursery();
+      advanceNursery(isIdle);
     }
     if (hasLooseBounds) {
       search.tightenBounds();
@@ -198,29 +204,31 @@ final class Batch {
     survivorLineBytes = 0;
   }
 
-  /** Promotes the listed survivors if their lines are loaded or it is due, and lists the next. */
-  private void advanceNursery() {
+  /**
+   * Promotes the listed survivors if their lines are loaded or it is due, and lists the next.
+   * Unless it is due, it scans about twice the batch's records, because all of them can be
+   * survivors.
+   */
+  private void advanceNursery(boolean isIdle) {
     long minPosition = allocationPosition + MIN_FREE_NURSERY_BYTES;
-    while (survivorLineBytes == 0 || promotionPosition < minPosition) {
+    if (survivorLineBytes != 0 && promotionPosition >= minPosition && !isIdle) {
+      return;
+    }
+    long maxPosition = minPosition + (isIdle ? IDLE_SCAN_LEAD_BYTES : SCAN_LEAD_BYTES);
+    long maxScanBytes = isIdle ? Nursery.BLOCK_BYTES : 2 * (endOrder - firstOrder);
+    do {
       if (survivorLineBytes != 0) {
         prefetchLines(survivorLineBytes);
       }
       table.runPromotionPass(survivorBytes);
       promotionPosition = scannedPosition;
-      long survivorCount = 0;
-      for (;
-          scannedPosition < minPosition + SCAN_LEAD_BYTES;
-          scannedPosition += Nursery.BLOCK_BYTES) {
-        long block = NURSERY + (scannedPosition & (NURSERY_BYTES - 1));
-        survivorCount = Nursery.runSurvivorPass(base, block, survivorCount);
-      }
-      survivorBytes = survivorCount * ITEM_BYTES;
-      if (survivorCount == 0) {
-        promotionPosition = scannedPosition;
-        return;
-      }
+      long endPosition = Math.clamp(scannedPosition + maxScanBytes, minPosition, maxPosition);
+      scannedPosition =
+          Math.max(scannedPosition, (endPosition + Nursery.BLOCK_BYTES - 1) & -Nursery.BLOCK_BYTES);
+      survivorBytes =
+          Nursery.runSurvivorPass(base, promotionPosition, scannedPosition) * ITEM_BYTES;
       survivorLineBytes = table.runSurvivorListingPass(survivorBytes);
-    }
+    } while (promotionPosition < minPosition);
   }
 
   private void unlinkTombstones() {

@@ -18,7 +18,12 @@ public final class BookWarmUp implements AutoCloseable {
   private static final int BATCHES_PER_PRICE_RANGE = 3;
 
   private static final int[] RARE_TYPES = {
-    OrderType.LIMIT, OrderType.LIMIT, OrderType.FOK, OrderType.AMEND, OrderType.REDUCE, OrderType.REPLACE
+    OrderType.LIMIT,
+    OrderType.LIMIT,
+    OrderType.FOK,
+    OrderType.AMEND,
+    OrderType.REDUCE,
+    OrderType.REPLACE
   };
 
   private final OrderBook book = new OrderBook(new VenueSettings(1, FIRM_COUNT, 400));

@@ -25,7 +25,7 @@ import java.util.random.RandomGenerator;
  */
 final class Nursery {
   /** The oldest records are scanned for survivors in blocks of this size. */
-  static final int BLOCK_BYTES = 64 * ORDER_BYTES;
+  static final int BLOCK_BYTES = 8 * ORDER_BYTES;
 
   private static final int MAX_PARTIAL_QUOTIENT = 16;
 
@@ -82,9 +82,11 @@ final class Nursery {
     putShort(base, indexEntry, getUnsignedShort(base, order + CHAIN));
   }
 
-  /** Appends the live orders of {@code block} to the survivor list, and returns their new count. */
-  static long runSurvivorPass(long base, long block, long count) {
-    for (long order = block; order != block + BLOCK_BYTES; order += 8 * ORDER_BYTES) {
+  /** Lists the live orders between two monotonic byte positions, and returns their count. */
+  static long runSurvivorPass(long base, long startPosition, long endPosition) {
+    long count = 0;
+    for (long position = startPosition; position != endPosition; position += BLOCK_BYTES) {
+      long order = NURSERY + (position & (NURSERY_BYTES - 1));
       count = appendLiveOrders(base, order, count);
       count = appendLiveOrders(base, order + 4 * ORDER_BYTES, count);
     }

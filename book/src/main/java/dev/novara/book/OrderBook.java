@@ -212,7 +212,7 @@ public final class OrderBook implements AutoCloseable {
     return isComplete;
   }
 
-  /** Makes the steps since the last commit permanent. */
+  /** Makes the steps since the last commit permanent. Without any, it does maintenance ahead. */
   public void commit() {
     batch.commit();
     controls.commit();
@@ -246,7 +246,9 @@ public final class OrderBook implements AutoCloseable {
   /** Applies and commits every step, long orders included. It leaves no events behind. */
   public void applyAll(StepBatch steps, StepListener listener) {
     batchEvents.setCount(0);
-    commit();
+    if (appliedCount > 0) {
+      commit();
+    }
     int maxCount = BULK_BATCH_STEPS;
     for (int start = 0; start < steps.getCount(); ) {
       int count = Math.min(maxCount, steps.getCount() - start);

@@ -73,6 +73,10 @@ final class OrderBookBatchTest {
           // Some steps are skipped, so that the next batch does not just repeat this one.
           applyBatch(book, flow.steps, start + random.nextInt(3), maxLength, random);
           book.rollback();
+          // An idle sequencer's commits promote orders early.
+          for (int count = seed % 2 == 0 ? 0 : random.nextInt(40); count > 0; count--) {
+            book.commit();
+          }
         }
         int traceIndex = trace.size();
         int count = applyBatch(book, flow.steps, start, maxLength, random);
