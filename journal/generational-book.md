@@ -33,7 +33,8 @@ No target of speed is met, and a full book is slower than before. Memory is 162 
 about 500,000 it exceeds the target of 170.
 
 Inside the round, where a batch has about 30 steps and 0.5.0 has its handles, the gain disappears. In four comparisons at 40M/s offered, the first round with lane format 3 and
-versions of this book applied 0.93 to 1.11 times as much as 0.5.0.
+versions of this book applied 0.93 to 1.11 times as much as 0.5.0. The final version applied 1.04 to 1.08 times as much in two more, and lost 3-4% of its
+rounds against 1%. On another host, with an older CPU, it applied 0.80 to 0.91 times as much. The table precedes the last change of the scan.
 
 ## What identical results require
 
@@ -65,7 +66,7 @@ the counts and totals of each removal. The book stays off the heap although an a
 | Case in the prototype | Now |
 |---|---|
 | An empty page pool left leaves unsplit. | Flushing a total lists each page with few orders, so merging needs no search. The pool has room for the worst spread of the others. |
-| A split of a cold leaf | It follows the responses, and visits at most 17 orders and those that the batch added. |
+| A split of a cold leaf | It follows the responses, and visits at most 17 orders and those that the batch added, on each of up to five levels. |
 | A duplicate id sent the whole batch to other passes. | Each irregular step is one entry in the list of general steps. |
 | A crossing order widened its side's bound, even if it was rejected, and so deferred other firms' orders. | Only an order that really rests defers the later ones that it crosses. |
 | Many takers in one batch | The caller's work budget ends the batch before the next. |
@@ -81,8 +82,9 @@ A `fok` over more than 48 trie entries flushes up to 1,024 waiting totals first.
 | Merge pages only once a quarter of the pool is used, and split at 8 orders until then | 1.27 on the trace, whose best prices were split and merged again and again. Splitting at 8 alone gave 0.99. | Yes |
 | 1,024 waiting totals instead of 256 | 1.08 on wide prices and on the trace | Yes |
 | Unlink and scan in the commit, after the responses | 1.02-1.04 in the round, which is within its noise | Yes; tombstones no longer outlive their batch |
-| Scan at most twice a batch's records, and run 4,096 records ahead while idle | Not measured alone. After a preload every record survives, and one batch then loaded the lines of up to 320 survivors. | Yes |
+| Scan at most twice a batch's records, and run 4,096 records ahead while idle | 1.05 in the round in one comparison, with 3.7% of rounds lost instead of 4.9%. After a preload every record survives, and one batch could then load the lines of 320 survivors. | Yes |
 | No prefetch of the firm lists' neighbors | 0.92 | No |
+| No prefetch of neighbors in the commit of a short batch | 0.97-1.02 in the round | No |
 | All five levels of a descent in one pass | 0.89 on wide prices | No |
 | A nursery of 8,192 or 4,096 orders; a scan just ahead of the allocation | 0.95-1.02 | No |
 | Separate short passes for the index and the chain heads | 0.98-1.05 | No |
