@@ -35,7 +35,6 @@ final class RoundBuffer {
   private final FirmGate firmGate;
   private final long firstRecord;
   private final long[] requests;
-  private final LaneSweeper sweeper;
 
   /** The copies of the listed slots, which only the vector code uses. */
   private final MemorySegment copies =
@@ -51,6 +50,7 @@ final class RoundBuffer {
 
   private final long[] appliedCounts = new long[Limits.MAX_LANES];
 
+  private boolean usesVectors;
   private long lanesAddress;
   private long slackEndNanos = Long.MAX_VALUE;
 
@@ -63,11 +63,14 @@ final class RoundBuffer {
   private long prefetchSink;
 
   RoundBuffer(SharedMemory memory, StepRecords records, LaneSweeper sweeper, FirmGate firmGate) {
-    this.sweeper = sweeper;
     this.memory = memory;
     this.firmGate = firmGate;
     firstRecord = records.getRecord(0);
     requests = sweeper.getRequests();
+  }
+
+  void setUsesVectors(boolean isEnabled) {
+    usesVectors = isEnabled;
   }
 
   /** Returns for each lane the count of its responses that were not taken back. */
@@ -87,7 +90,7 @@ final class RoundBuffer {
     lanesAddress = address;
     slackEndNanos = Long.MAX_VALUE;
     long timeBits = StepBatch.packTimestamp(nowNanos);
-    if (sweeper.usesVectors()) {
+    if (usesVectors) {
       RoundVectors.copySlots(address, requests, count, copiesAddress);
       for (int index = 0; index < count; index += Long.SIZE) {
         admitCopies(index, Math.min(count - index, Long.SIZE), cutoffNanos, nowNanos, commitNanos);

@@ -176,7 +176,12 @@ public final class RoundEngine implements Agent {
   /** Makes a warm-up's engine run the vector code before it is compiled. */
   void setWarmingVectors(boolean isWarming) {
     isWarmingVectors = isWarming;
-    sweeper.setUsesVectors(isWarming);
+    setUsesVectors(isWarming);
+  }
+
+  private void setUsesVectors(boolean isEnabled) {
+    sweeper.setUsesVectors(isEnabled);
+    buffer.setUsesVectors(sweeper.usesVectors() && VectorSwitch.CAN_CHECK_SLOTS);
   }
 
   @Override
@@ -232,7 +237,7 @@ public final class RoundEngine implements Agent {
     }
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
-      sweeper.setUsesVectors(isWarmingVectors || VectorSwitch.isOn());
+      setUsesVectors(isWarmingVectors || VectorSwitch.isOn());
       if (counters.publishNext(sweeper, buffer.getAppliedCounts(), floodDetector)) {
         long lanes = floodDetector.findFloodingLanes(startNanos, planner.getLosslessRate());
         sweeper.setFloodingLanes(lanes);

@@ -22,7 +22,7 @@ import jdk.incubator.vector.VectorSpecies;
 import org.agrona.UnsafeApi;
 
 /**
- * The 512-bit forms of the loops of {@link LaneSweeper} and {@link RoundBuffer}. They admit only
+ * The vector forms of the loops of {@link LaneSweeper} and {@link RoundBuffer}. They admit only
  * plain requests, and leave every other decision to the scalar code.
  *
  * <p>A vector is allocated unless C2 has compiled all its uses. So no vector leaves this class,
@@ -48,6 +48,8 @@ final class RoundVectors {
 
   private static final VectorSpecies<Long> LINE = LongVector.SPECIES_512;
   private static final VectorSpecies<Long> HALF_LINE = LongVector.SPECIES_256;
+  private static final VectorSpecies<Long> SWEEP = canCheckSlots() ? LINE : HALF_LINE;
+  private static final int SWEEP_LENGTH = SWEEP.length();
 
   @SuppressWarnings("restricted")
   private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -59,8 +61,13 @@ final class RoundVectors {
 
   private RoundVectors() {}
 
-  /** Returns whether the CPU has vectors of 512 bits. */
+  /** Returns whether the CPU has the vectors of the sweep, which take at least 256 bits. */
   static boolean isSupported() {
+    return LongVector.SPECIES_PREFERRED.length() >= SWEEP_LENGTH;
+  }
+
+  /** Returns whether a vector holds a whole slot, as the checks of the requests require. */
+  static boolean canCheckSlots() {
     return LongVector.SPECIES_PREFERRED.length() >= LENGTH;
   }
 
@@ -76,11 +83,11 @@ final class RoundVectors {
       long ringCapacity) {
     long openLanes = 0;
     long heavyLanes = 0;
-    LongVector sum = LongVector.zero(LINE);
-    for (int lane = 0; lane < laneCount; lane += LENGTH) {
-      LongVector word = LongVector.fromArray(LINE, words, lane);
+    LongVector sum = LongVector.zero(SWEEP);
+    for (int lane = 0; lane < laneCount; lane += SWEEP_LENGTH) {
+      LongVector word = LongVector.fromArray(SWEEP, words, lane);
       LongVector newCount =
-          word.sub(LongVector.fromArray(LINE, previousWords, lane))
+          word.sub(LongVector.fromArray(SWEEP, previousWords, lane))
               .and(LaneLayout.TAG_MASK)
               .min(ringCapacity);
       LongVector stampedCount =
@@ -107,7 +114,7 @@ final class RoundVectors {
       sequence
           .sub(position)
           .lanewise(VectorOperators.LSHL, LaneLayout.TAG_SHIFT)
-          .add(LongVector.fromArray(LINE, ringWords, lane))
+          .add(LongVector.fromArray(SWEEP, ringWords, lane))
           .intoArray(counts, RINGS_INDEX + lane);
       openLanes |= count.compare(GT, 0).toLong() << lane;
       heavyLanes |= count.compare(GT, LaneSweeper.MAX_LIGHT_COUNT).toLong() << lane;
@@ -145,13 +152,13 @@ final class RoundVectors {
       int position = (int) getLong(counts, POSITIONS_INDEX + lane);
       long ring = getLong(counts, RINGS_INDEX + lane);
       // Two stores hold nearly every lane, so the loop's end is predictable.
-      for (long offset = 0; offset < count; offset += 2 * LENGTH) {
+      for (long offset = 0; offset < count; offset += 2L * SWEEP_LENGTH) {
         int first = position + (int) offset;
         int index = end + (int) offset;
-        LongVector.fromArray(LINE, positions, first).add(ring).intoArray(list, index);
-        LongVector.fromArray(LINE, positions, first + LENGTH)
+        LongVector.fromArray(SWEEP, positions, first).add(ring).intoArray(list, index);
+        LongVector.fromArray(SWEEP, positions, first + SWEEP_LENGTH)
             .add(ring)
-            .intoArray(list, index + LENGTH);
+            .intoArray(list, index + SWEEP_LENGTH);
       }
       end += count;
     }

@@ -93,6 +93,7 @@ final class RoundVectorsTest {
       sweeper.setUsesVectors(usesVectors);
       var gate = new FirmGate(book.getControls(), BOUND_NANOS);
       buffer = new RoundBuffer(SharedMemory.DIRECT, book.getRecords(), sweeper, gate);
+      buffer.setUsesVectors(usesVectors);
     }
 
     /** Returns the listed requests, and then the words of the records. */
