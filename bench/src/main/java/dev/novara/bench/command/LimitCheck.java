@@ -22,6 +22,8 @@ final class LimitCheck {
     for (VenueLimit limit : VenueLimit.values()) {
       limits.put(limit, limit.getMaxValue());
     }
+    // The venue takes the highest rate for none.
+    limits.put(VenueLimit.MAX_REQUEST_RATE, Workload.MAX_RATE);
     limits.put(VenueLimit.MIN_PRICE, 1L);
     limits.put(VenueLimit.BOOK_RESERVE_PERCENT, 1L);
     Workload.Book book = workload.book();
