@@ -21,6 +21,8 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [The compact round](compact-round.md). *Superseded by [the lean round](lean-round.md).*
 - [The lean round](lean-round.md)
 - [Hiding the round's cache misses](round-latency.md)
+- [Lane format 3 and its round](lane-format-3.md)
+- [Who pays for an overload](flood-fairness.md)
 - [The first request after an idle spell](idle-caches.md)
 - [Which CPU runs the round](cpu-exchange.md)
 - [Host freezes](freeze-forecast.md)

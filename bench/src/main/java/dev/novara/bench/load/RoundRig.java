@@ -82,7 +82,12 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
     Workload workload = WorkloadFile.readWorkload(workloadFile);
     plan = RunPlan.create(workload, IdleMode.SPIN, 0, generatorCpus, 1);
     var settings =
-        new LaneSettings(workload.createVenueSettings(), 1, boundNanos, FINALITY_BOUND_NANOS);
+        new LaneSettings(
+            workload.createVenueSettings(),
+            1,
+            boundNanos,
+            FINALITY_BOUND_NANOS,
+            LaneSettings.chooseRingCapacity(boundNanos));
     ControlBlock control =
         ControlBlock.initialize(
             SharedMemory.DIRECT, allocate(ControlBlock.SIZE_BYTES), settings, 1, 1, 0);

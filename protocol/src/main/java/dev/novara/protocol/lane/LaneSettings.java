@@ -35,6 +35,14 @@ public record LaneSettings(
     }
   }
 
+  /**
+   * Returns the ring capacity of a venue with {@code boundNanos}. A short bound gets a ring for one
+   * bound at 50M requests/s, whose lines displace less of the book from the sequencer's cache.
+   */
+  public static int chooseRingCapacity(int boundNanos) {
+    return boundNanos <= 5000 ? DEFAULT_RING_CAPACITY / 4 : DEFAULT_RING_CAPACITY;
+  }
+
   public LaneSettings(VenueSettings venue, int seatCount, int boundNanos, int finalityBoundNanos) {
     this(venue, seatCount, boundNanos, finalityBoundNanos, DEFAULT_RING_CAPACITY);
   }

@@ -19,7 +19,8 @@ public final class ResponderFiles {
             config.venue(),
             config.getSeatCount(host, directory),
             config.boundNanos(),
-            config.finalityBoundNanos());
+            config.finalityBoundNanos(),
+            LaneSettings.chooseRingCapacity(config.boundNanos()));
     LaneDirectory.prepare(directory, settings);
     LaneGrants.restoreGrants(config.keyDirectory(), directory, config.venue().laneCount());
     return LaneDirectory.openAsResponder(directory);

@@ -1,0 +1,83 @@
+# Lane format 3 and its round
+
+## Problem
+
+Release 0.5.0 applied 7-10M/s of 40M/s. A prototype of a new round with the [generational book](generational-book.md) applied 1.5-1.7 times as much. It had no epochs, seats, slack, permits
+or fairness, an 8-bit checksum, and a timestamp that wrapped after 137 s. The aim was to keep its gain with all of these.
+
+**That failed.** The product's round applies about as much as 0.5.0, and the figures are below. What the change did give is a format without handles, with stronger checksums, and a header-only C library.
+
+All figures are from a shared 32-vCPU AMD EPYC virtual machine with AVX-512, while builds loaded 12 of its CPUs. Unless they name `bench`, they are of `scripts/compare-rounds` at 40M/s offered, with
+25-30 turns of 40 ms for each variant and no replication. Equal variants differ by up to 4%, so compare only within a row, and take smaller differences for noise.
+
+## The format
+
+| Choice | Reason | Rejected |
+|---|---|---|
+| A slot starts with the book's step record | One 32-byte copy stages a request. | Slots of 32 or 16 bytes with separate responses: 0.88-0.93 in the prototype |
+| A full timestamp, a 24-bit tag and a 63-bit checksum in the rest of the line | The whole line is loaded anyway. Without the tag, a round could apply a slot's next request twice. | The prototype's header with ticks and 8 bits. Its scalar round with wide slots applied 0.95 of that. |
+| The checksum is a polynomial with one multiplier, and is required | Scalar and vector code use the same Horner steps, and a new timestamp is one multiplication. A change of one word is missed with a chance of 2^-63. The cases for clients without checksums are gone. | 32-bit lanes: one 64-bit store that flips two sign bits would cancel out. |
+| Slots in bit-reversed order | No prefetcher takes the lines that the other side is about to write. Linear order was 0.95 in the prototype. | |
+| 5 stamps in the tail word, and 64 cancel flags in a second word | The flags are read only for a lane above its share. 48 bytes of the line stay free. | 8 flags in the tail word: a cancel behind 8 orders was shed. |
+| The slack is a floating-point field of 16 bits | Its scale was in the word that the checksum now fills. It is exact to 1 in 2,048. | |
+| Rings of 256 slots at a bound of 5 µs | 8.08 against 7.95M/s, and 9.08 against 8.52M/s. It lowers a documented limit, so wider bounds keep 1,024. | A narrow ring with a wide one for overflow would keep the limit, but doubles the rings of each seat. |
+
+A new responder replaces a lane directory of an earlier format as it does after a reboot, unless a sequencer still holds a seat there.
+
+## Each change
+
+| Change | Before | After | 0.5.0 in the same run |
+|---|---|---|---|
+| Format 3 and the prototype's planner, on the old book without handles | | 4.99M/s | 7.67M/s |
+| Vector selection and checks, on that book | 4.99 | 6.13 | 7.67 |
+| The same, on the generational book | 6.38 | 7.95 | 8.41 |
+| Stamps count only up to the first expired one | 35% of the listed requests had expired | 10% | |
+| List positions computed with the counts | 11.08 | 11.11 | 9.94 |
+| Cost samples weighted by their round's size | 8.56, with 5.7% of the rounds lost | 8.78, 5.8% | 8.67, 1.2% |
+| A margin that rises with each lost round, steady at 1 loss in 32 | 8.78, 5.8% | 9.12, 3.1% | 8.67 |
+| The same, steady at 1 in 100 (not kept) | 8.78, 5.8% | 8.51, 1.6% | 8.67 |
+
+The reference ran with the JVM options of the new code. In the first three rows it lacked its own book's inlining directives, so it is too low there.
+These had no effect beyond the noise: a reserve of 150 or 600 ns, a list of twice the capacity, a fixed cost of 8 to 28 steps, a tighter budget for takers, a visibility of 200 ns, and a
+limit on each lane's demand of 2 to 100. Limits of 8, 20 and 64 also took turns of 10 ms in one `bench` run, and each applied 9.0M/s.
+
+A quiet lane's older stamps have wrapped, and half of them look open. Counting all open stamps, as format 2 did behind a separate test of the newest, therefore listed expired requests.
+The planner's flaw showed on a manual clock in `FloodTest`: the empty rounds after a loss lowered the cost estimate, and every third round was lost.
+
+## Vectors through the public API
+
+The prototype called the JDK's internal intrinsics, because the public API allocated. **The cause is `-XX:-UseTypeSpeculation`.** These are the bytes that 4,000 warm-up rounds allocate once compilation has ended:
+
+| JVM options | Allocated |
+|---|---|
+| Those of 0.5.0 | 93 MB |
+| Without the trap limits of 0, which were the first guess | 13 MB |
+| With type speculation | 0 |
+| With it, and `-XX:PerMethodSpecTrapLimit=0` | 108 MB |
+| Without it, and each loaded vector cast to its exact class | 112 MB |
+
+So speculation is on again. It was off for [four deoptimizations in a takeover](failover.md), which had no measurable effect on a whole failover. That was not measured again.
+An incubating module also makes the JVM print a warning, and keeps the module graph out of the ahead-of-time cache.
+
+Vector code that is not compiled loses every round, and a sequencer can take over before its warm-up has ended. So the scalar code is complete, and the warm-up turns the vector code on only after a pass that allocated
+nothing. Each vector method runs in every round and is never inlined, so no rare path or deoptimized caller can leave it interpreted. `RoundVectorsTest` compares both forms on damaged and malformed requests.
+
+## Where the time goes
+
+A round of 29 steps, in ns, without the timers' own clock reads:
+
+| Tails | Count, select | Slots | Check, copy | The book's batch | Responses | Compare-and-set | After the commit |
+|---|---|---|---|---|---|---|---|
+| 320 | 240 | 305 | 150 | 1,420 | 100 | 105 | about 400 |
+
+The batch is 236 to decode, 173 to probe, 70 to scan, 326 of cache misses, 197 to unlink, 188 to link and 231 to apply. The prototype's took 1,120 for 41 steps: 27 against 49 ns a step.
+With an arrival rate λ, a deadline C, a fixed time F and s for each step, a round has λ(C - F) / (1 + λs) steps. For C = 3,900, F = 1,650 and s = 42 that is 34 steps and 9.7M/s, and s = 25 would give 14M/s.
+So the gap is mostly the features that the prototype's book lacked, and no setting of the planner closes it. The old book was bound by latency and did half its work after the commit. The new one is bound by
+instructions, and these virtual CPUs share their cores. Whole cores on one die would shorten both those passes and the three rounds of misses.
+
+## Wrong guesses
+
+- Staging in the step queue gains 2% in the prototype, so the records stay in the book.
+- The step queue seemed to take 500-880 ns in a whole cluster, and four ways of writing it changed nothing. Two timers sat in the dry run, and reported its times.
+- **Dry runs did not fix races.** They now have four requests, and run the code of the queue and the commit. `workloads/race.toml` still had 45% BUSY, against 38% for 0.5.0, in one `bench` run each.
+  The generator is cold too: with 0.5.0 it saw half of its responses after more than 22 µs. The shares of the two sides were not separated.
