@@ -51,4 +51,4 @@ the leader, which then handed over for nothing. Faster retries would allocate on
 
 ## The simulator
 
-The first 20 network seeds passed at once, which proved little until five planted bugs failed them. The sixth, an old challenge, needs a scripted scenario.
+The first 20 network seeds passed at once, which proved little until planted bugs failed them. Seeds find five of six, but two of those only slowly, so they and the sixth, an old challenge, have scripted scenarios.

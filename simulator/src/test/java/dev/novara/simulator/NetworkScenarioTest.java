@@ -183,6 +183,31 @@ class NetworkScenarioTest {
   }
 
   @Test
+  void firmGetsTheFillsThatPrecedeTheFinalityOfItsFence() {
+    cluster.clients.forEach(Service::enable);
+    cluster.replicas.forEach(replica -> replica.setExtraFlushNanos(MILLISECOND));
+    for (int count = 0; count < 20; count++) {
+      firm.restart();
+      cluster.waitUntil("the firm is bound", firm::isBound);
+      cluster.runFor(5 * MILLISECOND);
+      remote.checkLog();
+    }
+  }
+
+  @Test
+  void firmThatReturnsJustAfterItsCancelGetsNoOrderInBeforeItsNextBind() {
+    for (int count = 0; count < 6; count++) {
+      int cancelCount = remote.checkLog();
+      firm.setPolling(false);
+      cluster.waitUntil("the orders are canceled", () -> remote.checkLog() > cancelCount);
+      firm.setPolling(true);
+      remote.waitForNewFinalResults();
+      cluster.waitUntil("the firm is bound", firm::isBound);
+    }
+    remote.checkLog();
+  }
+
+  @Test
   void anotherClientIsRefusedWhileTheFirstIsConnected() {
     Connection connection = remote.gateways.getLast().connect(FIRM);
 

@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,8 +69,6 @@ class PlantedBugTest {
   @CsvSource({
     "REQUEST_WITH_OLD_TOKEN, BUSY_APPLIED",
     "BOUND_BEFORE_FENCE_IS_FINAL, FINAL_CHANGED",
-    "NO_EVENTS_OF_THE_BIND, DIVERGENCE: the final events",
-    "ORDERS_WITHOUT_REGISTRATION, DISCONNECT: the registration of its session",
     "EARLY_CANCEL_ON_DISCONNECT, DISCONNECT: the orders of a remote firm"
   })
   @SuppressWarnings("unchecked")
@@ -81,16 +78,19 @@ class PlantedBugTest {
     assertThat(search.test(pattern)).isTrue();
   }
 
-  @Test
-  void networkScenarioFindsABindWithAnOldChallenge() throws Exception {
-    PlantedBugLoader.enableBug(PlantedBug.BIND_WITH_OLD_CHALLENGE);
+  /** Random seeds find these rarely. */
+  @ParameterizedTest
+  @CsvSource({
+    "BIND_WITH_OLD_CHALLENGE, DISCONNECT, bindInAPausedGatewayDoesNotReplaceALaterClient",
+    "NO_EVENTS_OF_THE_BIND, DIVERGENCE, firmGetsTheFillsThatPrecedeTheFinalityOfItsFence",
+    "ORDERS_WITHOUT_REGISTRATION, DISCONNECT, firmThatReturnsJustAfterItsCancelGetsNoOrderInBeforeItsNextBind"
+  })
+  void networkScenarioFindsTheBug(PlantedBug bug, Kind kind, String methodName) throws Exception {
+    PlantedBugLoader.enableBug(bug);
     Object test = createInLoader(NetworkScenarioTest.class.getName());
-    var method =
-        test.getClass().getDeclaredMethod("bindInAPausedGatewayDoesNotReplaceALaterClient");
+    var method = test.getClass().getDeclaredMethod(methodName);
     method.setAccessible(true);
-    assertThatThrownBy(() -> method.invoke(test))
-        .cause()
-        .hasMessageStartingWith(Kind.DISCONNECT + ": ");
+    assertThatThrownBy(() -> method.invoke(test)).cause().hasMessageStartingWith(kind + ": ");
   }
 
   @ParameterizedTest
