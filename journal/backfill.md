@@ -37,6 +37,9 @@ The replication messages are unchanged, so that a rolling upgrade works. The two
 It found one bug before any real process ran. The final rename waited until the log had no file left to remove, because a crashed attempt leaves files with the same names. After a full disk, that cleanup pauses for a minute, and so did the backfill.
 It now waits only for files in its own range of sequences.
 
+The fault test first ran six trials in one cluster, and once exceeded its timeout of 2 s. The trace showed no stall: the log had grown to 9,968 blocks, whose backfill took 1.56 s, and a full disk then made it wait 1 s
+and begin again. Each trial now has a new cluster, and another test runs two in a row. In 900 random seeds, 223 backfills completed without a violation.
+
 ## Cost
 
 A backfilled replica has no snapshots among the old blocks. A replay of those steps starts at its first block, and `trades` reads them on one thread.

@@ -100,39 +100,54 @@ class BackfillScenarioTest {
   @MethodSource("listTrials")
   void backfillSurvivesAKillAPowerLossOrAFullDisk(int trial) {
     try (Scenario scenario = createLongLog(trial + 1)) {
-      Cluster cluster = scenario.cluster;
-      ReplicaService replica = scenario.getReplica(0);
-      replica.wipeDisk();
-      assertThat(cluster.environment.scheduler().runUntil(replica::isBackfilling, TIMEOUT_NANOS))
-          .isTrue();
-      if (trial % 6 < 3) {
-        cluster.runFor(cluster.environment.drawNanos(30 * Profile.MILLISECOND));
-      } else {
-        // The faults then hit the renames that add the segments to the log.
-        assertThat(
-                cluster.environment.scheduler().runUntil(() -> hasLinkFile(replica), TIMEOUT_NANOS))
-            .isTrue();
-        cluster.runFor(cluster.environment.drawNanos(Profile.MILLISECOND));
-      }
-      switch (trial % 3) {
-        case 0 -> replica.kill();
-        case 1 -> cluster.cutPower(replica.getHost());
-        default -> replica.fillDisk(0);
-      }
-      scenario.runMillis(2);
-      cluster.restorePower(replica.getHost());
-      replica.repairDisk();
-      assertThat(
-              cluster
-                  .environment
-                  .scheduler()
-                  .runUntil(
-                      () -> replica.hasState(ReplicaState.SYNCED) && !replica.hasKnownDamage(),
-                      TIMEOUT_NANOS))
-          .isTrue();
-      assertThat(replica.getLog().getFirstBlockIndex()).isOne();
+      runFaultTrial(scenario, trial);
       checkWholeLogs(scenario);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4})
+  void wipeAfterAnInterruptedBackfillLosesNoOldBlock(int firstTrial) {
+    try (Scenario scenario = createLongLog(1)) {
+      runFaultTrial(scenario, firstTrial);
+      runFaultTrial(scenario, firstTrial + 1);
+      checkWholeLogs(scenario);
+    }
+  }
+
+  /** Wipes replica 0, interrupts its backfill, and waits until its log starts at block 1. */
+  private static void runFaultTrial(Scenario scenario, int trial) {
+    Cluster cluster = scenario.cluster;
+    ReplicaService replica = scenario.getReplica(0);
+    replica.wipeDisk();
+    assertThat(cluster.environment.scheduler().runUntil(replica::isBackfilling, TIMEOUT_NANOS))
+        .isTrue();
+    if (trial % 6 < 3) {
+      cluster.runFor(cluster.environment.drawNanos(30 * Profile.MILLISECOND));
+    } else {
+      // The faults then hit the renames that add the segments to the log.
+      assertThat(
+              cluster.environment.scheduler().runUntil(() -> hasLinkFile(replica), TIMEOUT_NANOS))
+          .isTrue();
+      cluster.runFor(cluster.environment.drawNanos(Profile.MILLISECOND));
+    }
+    switch (trial % 3) {
+      case 0 -> replica.kill();
+      case 1 -> cluster.cutPower(replica.getHost());
+      default -> replica.fillDisk(0);
+    }
+    scenario.runMillis(2);
+    cluster.restorePower(replica.getHost());
+    replica.repairDisk();
+    assertThat(
+            cluster
+                .environment
+                .scheduler()
+                .runUntil(
+                    () -> replica.hasState(ReplicaState.SYNCED) && !replica.hasKnownDamage(),
+                    TIMEOUT_NANOS))
+        .isTrue();
+    assertThat(replica.getLog().getFirstBlockIndex()).isOne();
   }
 
   static IntStream listTrials() {
