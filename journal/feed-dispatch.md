@@ -35,7 +35,7 @@ The goal of 50 ms at 10M/s is not shown. The generator could not offer that rate
 
 - **The applier.** `ApplierBenchmark` on the log of the third run gave 14-17 ns a step for decoding, 51-64 ns with the book, and 76-93 ns with the records. Beside a busy server thread it took 90 ns or more.
 - **Messages.** At 2M/s, most of the server's time went into the writes and tags of small messages, not into records. A longer interval between two passes took its share from 52% to 32%, and added 4 ms to the median.
-- **The ring holds 75 ms at 10M/s.** A busy firm that stalls for longer than that and its socket buffers needs a replay from the last snapshot. Replays now run at nice 19, below the applier's 10, so that they cannot make the other subscribers lag. That gain was not measured.
+- **The ring holds 75 ms at 10M/s.** A busy firm that stalls for longer than that and its socket buffers needs a replay from the last snapshot. That replay competes with the applier on equal terms. 81f50a77 ran replays at nice 19, with no measured gain. I took that back when an independent model tester's replay of 21M steps, still at nice 10, did not end within 250 s on an overloaded host.
 
 Building records only for the subscribed firms was not done. It could save at most the 25-29 ns above, and a replica with a fifth of the firms would save less. The applier would also have to keep the
 deferred blocks beside the ring, for the next subscriber of another firm, which took 9-15 ns when that was [last measured](feed.md#deferred-records). Its better argument is a ring that lasts five times as long.

@@ -22,10 +22,7 @@ import picocli.CommandLine.Option;
 public abstract class ServeCommand implements Callable<Integer> {
   /** The threads that can stay busy for long, on the CPUs on which replicas flush and vote. */
   private static final Pattern BACKGROUND_THREAD_NAMES =
-      Pattern.compile("C[12] Compiler|applier|feed-que|feed-arc");
-
-  /** A replay for one subscriber must not take the applier's CPU from all others. */
-  private static final Pattern REPLAYER_THREAD_NAMES = Pattern.compile("feed-rep");
+      Pattern.compile("C[12] Compiler|applier|feed-que|feed-rep|feed-arc");
 
   private final Role role;
 
@@ -59,7 +56,6 @@ public abstract class ServeCommand implements Callable<Integer> {
     ShutdownSignal.startUntilSignal(this::startMember, this::warmUpProcess, role == Role.SEQUENCER);
     if (isSpinning) {
       ThreadPriority.BACKGROUND.applyToThreads(BACKGROUND_THREAD_NAMES);
-      ThreadPriority.LOWEST.applyToThreads(REPLAYER_THREAD_NAMES);
     }
     logEvent("started");
     ShutdownSignal.waitForExit();

@@ -29,10 +29,7 @@ public enum ThreadPriority {
    * wakes, instead of waiting up to 3 ms. It gets no larger share of the CPU.
    */
   URGENT(Integer.MIN_VALUE, 100_000),
-  BACKGROUND(10, 0),
-
-  /** An eighth of the share of {@link #BACKGROUND}. */
-  LOWEST(19, 0);
+  BACKGROUND(10, 0);
 
   /**
    * The numbers of {@code sched_setattr}, which glibc wraps only from version 2.41 on. {@code
