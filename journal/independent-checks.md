@@ -24,7 +24,7 @@ a result for a request that is not logged. A third came only from reusing a lane
 
 The project's two reference books leave open which orders are long, but a stored log must replay exactly as it did. So I compared the new book with the jar of release 0.5.0.
 The flow had phases with spreads of 1 to 2^30 ticks, id strides up to 2^30, capacities of 1 to 400,000 and 1 to 4,096 firms. The new book got random batch sizes and work budgets, rolled-back batches of other steps,
-and reloads from snapshots. Result codes, details, events and the state hash were equal in all 104M steps.
+and reloads from snapshots. Result codes, details, events and the state hash were equal in all 104M steps, and in 6M more after the book's last change.
 
 A smaller form is `ReleasedResultsTest`, whose digests the old jar computed. A planted bug, which gave old logs the band's new rule for the reference price, changes 19 of its 24 digests.
 
@@ -39,7 +39,7 @@ A smaller form is `ReleasedResultsTest`, whose digests the old jar computed. A p
 
 A lane client's polls prove that it was heard, but a remote client's do not, because a partition holds them. Its results do: each request arrived between its offer and its response.
 
-My first band check saw no move at all, because the operator reverts a control within 400 ms. With `--moving-band` a run has three or four moves, which is still few.
+My first band check saw no move at all, because the operator reverts a control within 400 ms. With `--moving-band` a run has 3 to 20 moves.
 
 ## What the checks found
 
@@ -67,11 +67,14 @@ Most runs are of intermediate builds, which merged the branches that were about 
 | Audit, `--remote`, seed 6 | Two hosts; partitions, pauses and gateway kills, in 26 epochs | 88 | 0.9M | Passed |
 | Audit, seed 10 | The 512-bit round, forced on; garbage in a lane | 54 | 0.2M | Passed |
 | Audit, `--upgrade-from` 0.5.0, `--fix`, seeds 101 and 102 | Data and client state of the old release | 22 | 2.3M | Seed 101 found the audit's own race; 102 passed after its fix |
+| Audit, `--remote --grants --moving-band --prune`, seed 15 | Two hosts; 20 moves of the band | 22 | 1.1M | Passed |
+| Audit, seed 20 | The 256-bit sweep, forced on; garbage in a lane | 16 | 0.2M | Passed |
+| Audit, `--remote --fix`, seed 18 | Two hosts; the book's early promotion | 17 | 1.3M | Passed |
 | [History checker](history-checker.md), pauses | Two lane directories | 4,000 | 0.1M | Passed |
 | History checker, pauses, spinning | 14 epochs, and 1,245 revoked results | 3,600 | 1.7M | Passed |
 | All five disks replaced in turn, with a kill during one backfill | `backup` refused the backfilling replica | 6 | 21M | Five equal trade records |
 
 Two runs ended at their timeouts and show nothing: the history checker's mixed faults at a load of 160, and `trades` through the feed after the backfills. The latter had 250 s at a load over 100.
-A backfilled replica replays from block 1 on a thread of low priority, which may explain it, but I did not isolate the cause.
+A backfilled replica replays from block 1, and that thread then had a low priority. It has been raised since, but I did not isolate the cause or repeat the run.
 
-Not checked: remote clients on a spinning cluster, separate machines, real power loss, and the Python client.
+Not checked: the vector code and remote clients on a spinning cluster, separate machines, real power loss, and the Python client.
