@@ -171,8 +171,24 @@ public final class GatewayCluster implements AutoCloseable {
   }
 
   public void waitForMarkerAsLastStep() {
+    waitForMarkerAmongLastSteps(1);
+  }
+
+  /**
+   * Waits for the marker of an order without a fill, which is the last request. One commit can
+   * release both, and the marker then precedes an order that gets BUSY first.
+   */
+  public void waitForMarkerOfLastOrder() {
+    waitForMarkerAmongLastSteps(2);
+  }
+
+  private void waitForMarkerAmongLastSteps(int stepCount) {
     var leaders = new LeaderLocation(config, config.gateways().getFirst());
-    waitUntil(() -> runCommand("tail", "--from", leaders.queryFinalStep(1)).contains(",cancel,"));
+    waitUntil(
+        () -> {
+          long firstStep = Math.max(1, leaders.queryFinalStep(1) - stepCount + 1);
+          return runCommand("tail", "--from", firstStep).contains(",cancel,");
+        });
   }
 
   public int countRestingOrders(int firm) {

@@ -511,7 +511,7 @@ final class GatewayRestartTest {
       venue.runCommand("halt");
       venue.pruneWithoutArchive();
       sendUntilAccepted(client.logOn(""), "35=D 11=a 54=2 44=100 38=5");
-      venue.waitForMarkerAsLastStep();
+      venue.waitForMarkerOfLastOrder();
 
       restoreGatewayDirectory(venue);
       venue.cluster.restart(GATEWAY);

@@ -40,7 +40,7 @@ final class UnheldLanesTest {
 
       client.logOn("").exchange(ORDER, "150=0");
       assertThat(venue.readGatewayLog()).contains("cannot check lane 1");
-      venue.waitForMarkerAsLastStep();
+      venue.waitForMarkerOfLastOrder();
     }
   }
 
@@ -49,7 +49,7 @@ final class UnheldLanesTest {
     try (var venue = new GatewayCluster();
         var client = venue.createClient(1).logOn("")) {
       client.exchange(ORDER, "150=0");
-      venue.waitForMarkerAsLastStep();
+      venue.waitForMarkerOfLastOrder();
       venue.cluster.kill(GATEWAY);
       IoUtil.delete(venue.config.gateways().getFirst().directory().toFile(), false);
       rebootGateway(venue);
