@@ -5,7 +5,7 @@
 Release 0.5.0 applied 7-10M/s of 40M/s. A prototype of a new round with the [generational book](generational-book.md) applied 1.5-1.7 times as much. It had no epochs, seats, slack, permits
 or fairness, an 8-bit checksum, and a timestamp that wrapped after 137 s. The aim was to keep its gain with all of these.
 
-**That failed.** The product's round applies about as much as 0.5.0, and the figures are below. What the change did give is a format without handles, with stronger checksums, and a header-only C library.
+**That failed.** Alone, the product's round applies about as much as 0.5.0 with AVX-512. It applies a tenth less without AVX-512, and did so in a whole cluster too. What the change did give is a format without handles, with stronger checksums, and a header-only C library.
 
 All figures are from a shared 32-vCPU AMD EPYC virtual machine with AVX-512, while builds loaded 12 of its CPUs. Unless they name `bench`, they are of `scripts/compare-rounds` at 40M/s offered, with
 25-30 turns of 40 ms for each variant and no replication. Equal variants differ by up to 4%, so compare only within a row, and take smaller differences for noise.
@@ -56,7 +56,7 @@ The prototype called the JDK's internal intrinsics, because the public API alloc
 | With it, and `-XX:PerMethodSpecTrapLimit=0` | 108 MB |
 | Without it, and each loaded vector cast to its exact class | 112 MB |
 
-So speculation is on again. It was off for [four deoptimizations in a takeover](failover.md), which had no measurable effect on a whole failover. That was not measured again.
+So speculation is on again. It was off for [four deoptimizations in a takeover](failover.md), which had no measurable effect on a whole failover. With it, one `bench` run at 5M/s had an outage of 6.7 ms after a kill of the sequencer.
 An incubating module also makes the JVM print a warning, and keeps the module graph out of the ahead-of-time cache.
 
 Vector code that is not compiled loses every round, and a sequencer can take over before its warm-up has ended. So the scalar code is complete, and the warm-up turns the vector code on only after a pass that allocated
@@ -74,6 +74,26 @@ The batch is 236 to decode, 173 to probe, 70 to scan, 326 of cache misses, 197 t
 With an arrival rate λ, a deadline C, a fixed time F and s for each step, a round has λ(C - F) / (1 + λs) steps. For C = 3,900, F = 1,650 and s = 42 that is 34 steps and 9.7M/s, and s = 25 would give 14M/s.
 So the gap is mostly the features that the prototype's book lacked, and no setting of the planner closes it. The old book was bound by latency and did half its work after the commit. The new one is bound by
 instructions, and these virtual CPUs share their cores. Whole cores on one die would shorten both those passes and the three rounds of misses.
+
+## Whole runs
+
+One run each of `bench --workload workloads/open.toml` on 20 CPUs, where the generators offered only 29-33M/s: 0.5.0 had a goodput of 11.1M/s, and the final code, with all limits on, 9.9M/s.
+`workloads/race.toml` had 58% BUSY with the final code, which is worse than the 38% of 0.5.0.
+
+## Without AVX-512
+
+An idle 32-CPU host with Zen 3 has only AVX2, 32 KB of first-level and 512 KB of second-level cache. The prototype applies nothing there. One run of `scripts/compare-rounds`:
+
+| Variant | Applied at 40M/s | BUSY at 5M/s |
+|---|---|---|
+| 0.5.0 | 6.29M/s | 16% |
+| Scalar round | 5.05M/s | 21% |
+| With a sweep in 256-bit vectors | 5.42M/s | 16% |
+| With that, and rings of 256 slots | 5.70M/s | 14% |
+| With that, and rings of 128 slots | 5.58M/s | |
+
+A demand limit of 16 and a reserve of 600 ns lost 7% there. A round of 20 steps took these ns, each with a clock read: tails 400, count 205, select 195, slots and checks 560, the book's batch 1,200, responses 135,
+compare-and-set 105, notification 100, queue 300, the book's commit 460, and the rest 285.
 
 ## Wrong guesses
 
