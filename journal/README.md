@@ -66,6 +66,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [Slow flushes in a local cluster](flush-latency.md)
 - [Segment compaction and the trade record](segment-compaction.md)
 - [Priority of the voter and flush threads](replica-scheduling.md)
+- [Real-time priority for replicas](real-time-replicas.md)
 - [Growth of a replica's resident memory](replica-memory.md)
 - [Bug notes](bugs/README.md#storage-archives-and-backups)
 

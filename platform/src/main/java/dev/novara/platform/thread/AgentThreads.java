@@ -8,6 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.IdleStrategy;
+import org.agrona.concurrent.SleepingIdleStrategy;
+import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads of one process, one for each agent. An exception on any of them halts the process,
@@ -20,6 +23,7 @@ public final class AgentThreads implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final List<Thread> threads = new ArrayList<>();
+  private @Nullable RealTimePriority realTimePriority;
   private volatile boolean isRunning = true;
 
   /**
@@ -34,6 +38,21 @@ public final class AgentThreads implements AutoCloseable {
   /** Runs an unpinned agent that sleeps often and must not wait for a CPU when it wakes. */
   public void startWithShortSlice(Agent agent, IdleStrategy idleStrategy) {
     startThread(agent, idleStrategy, ThreadPriority.URGENT::applyToCurrentThread);
+  }
+
+  /** As {@link #startWithShortSlice}, with {@link RealTimePriority} if the process may use it. */
+  public void startWithRealTimePriority(Agent agent, IdleStrategy idleStrategy) {
+    RealTimePriority priority = realTimePriority;
+    if (priority == null) {
+      priority = new RealTimePriority(SystemNanoClock.INSTANCE);
+      realTimePriority = priority;
+      // A thread with the normal policy could wait behind the one that it must limit.
+      startThread(
+          priority,
+          new SleepingIdleStrategy(RealTimePriority.INTERVAL_NANOS),
+          priority::applyToCurrentThread);
+    }
+    startThread(agent, idleStrategy, priority::applyToCurrentThread);
   }
 
   private void startThread(Agent agent, IdleStrategy idleStrategy, Runnable schedulingSetUp) {
