@@ -61,7 +61,6 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 
 - [Block codec](block-codec.md)
 - [Log layout and recovery](log-recovery.md)
-- [A wiped replica votes first, and fetches its history afterwards](backfill.md)
 - [Direct writes into growing files](disk-writes.md)
 - [Slow flushes in a local cluster](flush-latency.md)
 - [Segment compaction and the trade record](segment-compaction.md)

@@ -77,7 +77,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [Two rolled-back disks and a late host lost final steps](two-rollbacks-lose-final-step.md)
 - [Two replicas that returned to their old hosts lost final steps](two-stale-host-records.md)
 - [A waiting sequencer named a disk of another restore only after its back-off](wait-cause-logged-late.md)
-- [A remote client reported a restore that had not happened](abandoned-bind-discards-epochs.md)
 
 ## Storage, archives and backups
 
@@ -161,7 +160,6 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`snapshot` blamed the disks of healthy replicas](snapshot-blames-healthy-disks.md)
 - [One wrong bit in one read of a snapshot gave a wrong book](snapshot-read-unverified.md)
 - [`snapshot` on an idle venue reported a damaged snapshot as its result](snapshot-succeeds-with-damaged-file.md)
-- [A restarted sequencer waited for a snapshot that never came](standby-waits-for-snapshot.md)
 - [`trades --directory` omitted final trades of a backup](trades-of-backup-omits-final-steps.md)
 - [An archive that could not be read counted as empty](unreadable-archive-reads-as-empty.md)
 - [A restore of a just upgraded 0.1.0 directory omitted its steps](upgraded-replica-backup-restores-nothing.md)
@@ -397,6 +395,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [The first sequence reset after an upgrade lost an unreceived fill](upgrade-confirms-sent-reports.md)
 - [A replacement of an order of release 0.2.0 did not decide its expiry](upgraded-day-order-survives-close.md)
 - [A FIX day order of release 0.2.0 traded after the close](upgraded-day-order-trades-next-day.md)
+- [A remote client reported a restore that had not happened](abandoned-bind-discards-epochs.md)
 
 ## Keys and grants
 
