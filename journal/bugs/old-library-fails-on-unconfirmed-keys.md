@@ -8,4 +8,4 @@
 - **Second attempt:** That library gives up only after five such refusals in a row, so one replica that stays silent is enough. With a paused replica 0, on real processes, it waited. But the 0.4.0 library then named
   "no response within the timeout" in 8% of its polls, and after its first round, which is when a gateway logs the cause. So every answer that keeps the old library waiting hides the cause from the later ones.
 - **Remedy:** Run `key confirm` before such programs start, or link them with a later library.
-- **Test:** `FeedReaderTest.libraryOfRelease3KnowsTheErrorForUnconfirmedKeys`, expected to fail.
+- **Test:** None. The one that was expected to fail loaded no old library, and was deleted.

@@ -42,6 +42,10 @@ class PriceBandTest {
             .isEqualTo(price == 900 || price == 1100 ? FILLED : PRICE_BAND);
       }
     }
+    // Only a move of the band leaves a maker beyond it.
+    assertThat(driver.applyLimit(0, BUY, 1100, 1).code()).isEqualTo(ResultCode.RESTING);
+    driver.applyStep(Step.createControl(ControlKind.MOVE_PRICE_BAND, 0, 0, 1));
+    assertThat(driver.applyOrder(1, type, SELL, 900, 1).code()).isEqualTo(PRICE_BAND);
   }
 
   @ParameterizedTest

@@ -107,7 +107,10 @@ class ChangedSlotTest {
     try (var venue = new Venue()) {
       long slot = venue.sendBuyOrder();
       for (int offset = startOffset; offset < LaneLayout.SLOT_BYTES; offset += Long.BYTES) {
-        MEMORY.putLong(slot + offset, value);
+        // The cutoff would reject an overwritten timestamp before the checksum is compared.
+        if (offset != LaneLayout.TIMESTAMP_OFFSET || offset == startOffset) {
+          MEMORY.putLong(slot + offset, value);
+        }
       }
       venue.runRound();
 

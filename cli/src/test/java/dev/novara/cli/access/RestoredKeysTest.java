@@ -87,6 +87,7 @@ class RestoredKeysTest {
 
   @Test
   void secondRestoreThatAdoptsTheFirstOnesEpochNeedsItsOwnConfirmation() throws IOException {
+    configFile = StoredCluster.VERSION_2.unpackFiles(directory);
     adoptEpochOfFirstRestore();
 
     assertKeyIsUnconfirmed();
@@ -94,6 +95,7 @@ class RestoredKeysTest {
 
   @Test
   void returnedConfirmationOfAnAdoptedEpochIsRefused() throws IOException {
+    unpackUpgradedBackup();
     Path confirmedFile = adoptEpochOfFirstRestore();
     Files.copy(confirmedFile, directory.resolve("data/keys/public.keys"), REPLACE_EXISTING);
 
@@ -144,7 +146,6 @@ class RestoredKeysTest {
    * are four, so that every election adopts it. Returns a copy of that restore's public file.
    */
   private Path adoptEpochOfFirstRestore() throws IOException {
-    unpackUpgradedBackup();
     restoreBackup();
     try (var cluster = LocalCluster.start(configFile, directory)) {
       runCommand("key confirm").assertSuccess();

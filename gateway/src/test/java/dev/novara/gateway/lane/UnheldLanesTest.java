@@ -48,8 +48,11 @@ final class UnheldLanesTest {
   void theMarkersOfALostStoreDoNotStopItsSuccessor() throws Exception {
     try (var venue = new GatewayCluster();
         var client = venue.createClient(1).logOn("")) {
+      venue.waitForMarkerAsLastStep();
+      var leaders = new LeaderLocation(venue.config, venue.config.gateways().getFirst());
+      long startStep = leaders.queryFinalStep(1);
       client.exchange(ORDER, "150=0");
-      venue.waitForMarkerOfLastOrder();
+      waitUntil(() -> venue.runCommand("tail", "--from", startStep + 1).contains(",cancel,"));
       venue.cluster.kill(GATEWAY);
       IoUtil.delete(venue.config.gateways().getFirst().directory().toFile(), false);
       rebootGateway(venue);
