@@ -125,8 +125,8 @@ def main() -> int:
     if not shards:
         parser.error(f"no module or test class matches {arguments.patterns}")
     shutil.rmtree(REPORT_DIRECTORY, ignore_errors=True)
-    # A cluster test starts about ten JVMs.
-    worker_count = int(os.environ.get("NOVARA_TEST_JOBS", max(1, len(os.sched_getaffinity(0)) * 3 // 8)))
+    # A cluster test starts about ten JVMs, so more workers only wait for the CPUs.
+    worker_count = int(os.environ.get("NOVARA_TEST_JOBS", max(1, len(os.sched_getaffinity(0)) // 4)))
     with ThreadPoolExecutor(worker_count) as pool:
         results = list(pool.map(run_shard, [shard for shard in shards if shard.module.name != EXCLUSIVE_MODULE]))
     results += [run_shard(shard) for shard in shards if shard.module.name == EXCLUSIVE_MODULE]
