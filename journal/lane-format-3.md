@@ -80,6 +80,10 @@ instructions, and these virtual CPUs share their cores. Whole cores on one die w
 One run each of `bench --workload workloads/open.toml` on 20 CPUs, where the generators offered only 29-33M/s: 0.5.0 had a goodput of 11.1M/s, and the final code, with all limits on, 9.9M/s.
 `workloads/race.toml` had 58% BUSY with the final code, which is worse than the 38% of 0.5.0.
 
+On the idle Zen 3 host of the next section, whole runs lose more than the rig does. Five alternating pairs of `29db8688` gave 5.93, 5.86, 6.24, 4.38 and 5.58M/s, against 6.21, 8.14, 8.62, 8.08 and 6.65M/s for 0.5.0.
+That is 0.72 in the medians, where the rig gives 0.91. Three pairs before the 256-bit sweep and the smaller rings gave 4.4, 4.7 and 7.4M/s against 6.6, 6.1 and 8.3M/s. Four pairs of `c9a6b3f2`, with 3-23% steal time, gave 5.9, 0.02, 3.2 and 3.5M/s against
+6.5, 0.004, 6.8 and 6.2M/s. The cause of the difference from the rig is not isolated. Only whole runs have the limits on, an encoder and a standby, and a warm-up that competes with the replicas for CPUs.
+
 ## Without AVX-512
 
 An idle 32-CPU host with Zen 3 has only AVX2, 32 KB of first-level and 512 KB of second-level cache. The prototype applies nothing there. One run of `scripts/compare-rounds`:
@@ -91,6 +95,9 @@ An idle 32-CPU host with Zen 3 has only AVX2, 32 KB of first-level and 512 KB of
 | With a sweep in 256-bit vectors | 5.42M/s | 16% |
 | With that, and rings of 256 slots | 5.70M/s | 14% |
 | With that, and rings of 128 slots | 5.58M/s | |
+
+An earlier run there, of the scalar round, found no gain from a nursery of 8,192 orders, from losing 1 round in 12 instead of 32, or from a book without firm lists. Losing 1 in 128 cost 10%, and 1 in 512 cost 60%.
+The sweep's code serves both vector widths. The checks of the slots stay scalar with AVX2, which has no 64-bit multiplication; that was not measured.
 
 A demand limit of 16 and a reserve of 600 ns lost 7% there. A round of 20 steps took these ns, each with a clock read: tails 400, count 205, select 195, slots and checks 560, the book's batch 1,200, responses 135,
 compare-and-set 105, notification 100, queue 300, the book's commit 460, and the rest 285.
