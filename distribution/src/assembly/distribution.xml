@@ -63,6 +63,7 @@
         <include>conf/**</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>client/src/main/sbe/*.xml</include>
         <include>consensus/src/main/sbe/*.xml</include>
         <include>workloads/**</include>
         <include>examples/**</include>

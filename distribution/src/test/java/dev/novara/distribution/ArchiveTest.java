@@ -85,7 +85,14 @@ class ArchiveTest {
   @Test
   void serversHaveNoFaultSwitch() {
     for (String command : SERVER_COMMANDS) {
-      runNovara(command, "--index=0", "--fault-switch=file").assertUserError("--fault-switch");
+      CommandResult result = runNovara(command, "--index=0", "--fault-switch=file");
+      // A sequencer's JVM prints this line before any code of the product runs.
+      String errorOutput =
+          result
+              .errorOutput()
+              .replace("WARNING: Using incubator modules: jdk.incubator.vector\n", "");
+      new CommandResult(result.exitCode(), result.output(), errorOutput)
+          .assertUserError("--fault-switch");
     }
     runNovara("bench-replica", "--index=0", "--fault-switch=file").assertUserError("bench-replica");
   }
@@ -98,7 +105,7 @@ class ArchiveTest {
   }
 
   @Test
-  void theDemoRunsProductionServers() throws InterruptedException {
+  void theDemoRunsProductionServers() throws InterruptedException, IOException {
     List<Integer> cpus =
         CpuAffinity.getAllowedCpus().stream().limit(CpuLayout.MIN_LOCAL_CLUSTER_CPUS / 2).toList();
     ProcessBuilder builder = createBuilder("demo");
@@ -118,7 +125,11 @@ class ArchiveTest {
     }
 
     assertThat(demo.join().assertSuccess()).contains("History ok");
-    assertThat(serverClassPaths).containsExactly(installationDirectory + "/lib/*");
+    try (Stream<Path> files = Files.list(installationDirectory.resolve("lib"))) {
+      List<String> jars =
+          files.map(Path::toString).filter(name -> name.endsWith(".jar")).sorted().toList();
+      assertThat(serverClassPaths).containsExactly(String.join(":", jars));
+    }
   }
 
   @Test
