@@ -13,7 +13,7 @@ import java.util.Objects;
  * word 3  bits 0-31 price, 32-63 quantity
  * </pre>
  */
-public final class StepBatch {
+public final class StepBatch implements StepConsumer {
   public static final int WORDS_PER_STEP = 4;
 
   // The indexes within a step of the words that follow its header.
@@ -71,6 +71,17 @@ public final class StepBatch {
     words[offset + CLIENT_ORDER_ID_WORD] = clientOrderId;
     words[offset + TARGET_ORDER_ID_WORD] = targetId;
     words[offset + PRICE_QUANTITY_WORD] = packPriceQuantity(price, quantity);
+  }
+
+  @Override
+  public void appendSteps(long[] source, int fromIndex, int stepCount) {
+    System.arraycopy(
+        source,
+        fromIndex * WORDS_PER_STEP,
+        words,
+        count * WORDS_PER_STEP,
+        stepCount * WORDS_PER_STEP);
+    count += stepCount;
   }
 
   /** Returns the backing array, for bulk readers and writers. */

@@ -128,9 +128,14 @@ public final class ReplicaNode implements AutoCloseable {
   }
 
   /** Starts one unpinned thread per agent. None of them spins. */
-  public void startThreads(AgentThreads threads) {
-    threads.startWithShortSlice(voterAgent, NoOpIdleStrategy.INSTANCE);
-    threads.startWithShortSlice(flushAgent, flushSignal);
+  public void startThreads(AgentThreads threads, boolean isRealTime) {
+    if (isRealTime) {
+      threads.startWithRealTimePriority(voterAgent, NoOpIdleStrategy.INSTANCE);
+      threads.startWithRealTimePriority(flushAgent, flushSignal);
+    } else {
+      threads.startWithShortSlice(voterAgent, NoOpIdleStrategy.INSTANCE);
+      threads.startWithShortSlice(flushAgent, flushSignal);
+    }
     threads.start(readAgent, readSignal, CpuAffinity.UNPINNED);
     Agent cleanupAgent = directory.detachCleanupAgent();
     threads.start(cleanupAgent, new SleepingIdleStrategy(idleNanos), CpuAffinity.UNPINNED);

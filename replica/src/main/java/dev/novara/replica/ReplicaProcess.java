@@ -6,6 +6,8 @@ import dev.novara.consensus.warmup.ElectionWarmUp;
 import dev.novara.platform.file.BlockDevices;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.thread.AgentThreads;
+import dev.novara.platform.thread.IdleSpinners;
+import dev.novara.platform.thread.RealTimePriority;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
@@ -30,6 +32,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemEpochMicroClock;
@@ -103,11 +106,46 @@ public final class ReplicaProcess implements AutoCloseable {
         ConsensusSettings.from(config).getMaxReplaySteps(),
         () -> networkDecorator.apply(new TcpNetwork(credentials, TcpSettings.BACKFILL)));
     AgentThreads threads = resources.add(new AgentThreads());
-    node.startThreads(threads);
+    node.startThreads(threads, enableRealTime(config, index, counters));
     feed.startThreads(threads);
     // The name gives it the applier's low priority.
     Thread.ofPlatform().name("applier-warm-up").daemon().start(() -> warmUp(config));
     counters.markReady();
+  }
+
+  /** Returns whether the voter and flush threads get real-time priority. */
+  private boolean enableRealTime(ClusterConfig config, int index, Counters counters) {
+    if (config.idleMode() != IdleMode.SPIN) {
+      return false;
+    }
+    boolean isPermitted = RealTimePriority.isPermitted();
+    counters.getCounter("real_time").set(isPermitted ? 1 : 0);
+    if (!isPermitted) {
+      System.getLogger(ReplicaProcess.class.getName())
+          .log(
+              Level.WARNING,
+              "real-time priority is not permitted, so more finality notices are late: raise RLIMIT_RTPRIO to 1");
+    } else {
+      // Without the priority, spinners would only compete with the voter and flush threads.
+      resources.add(new IdleSpinners(selectSpinnerCpus(config.replicas(), index)));
+    }
+    return isPermitted;
+  }
+
+  /** Divides each configured CPU among the replicas that share it, so that it has one spinner. */
+  static List<Integer> selectSpinnerCpus(List<ClusterConfig.Replica> replicas, int index) {
+    ClusterConfig.Replica own = replicas.get(index);
+    return own.cpus().stream()
+        .filter(
+            cpu -> {
+              List<ClusterConfig.Replica> users =
+                  replicas.stream()
+                      .filter(
+                          other -> other.host().equals(own.host()) && other.cpus().contains(cpu))
+                      .toList();
+              return users.get(cpu % users.size()).equals(own);
+            })
+        .toList();
   }
 
   private static StorageSettings selectStorageSettings(ClusterConfig.Replica replica) {

@@ -151,7 +151,7 @@ final class ReplicationBenchmark {
       network = new ThrottledNetwork(network, UPLINK_MEGABYTES * 1e6, UPLINK_DELAY_NANOS);
     }
     AgentThreads threads = resources.add(new AgentThreads());
-    replicas.forEach(replica -> replica.startThreads(threads));
+    replicas.forEach(replica -> replica.startThreads(threads, true));
     for (Agent agent : createSequencerAgents(network)) {
       threads.start(agent, IdleMode.SPIN.createIdleStrategy(), CpuAffinity.UNPINNED);
     }

@@ -2,6 +2,7 @@ package dev.novara.sequencer.round;
 
 import dev.novara.book.OrderBook;
 import dev.novara.book.StepRecords;
+import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.VenueSettings;
 
 /** Writes to a step queue in place of the round engine. */
@@ -21,5 +22,16 @@ public final class StepQueueWriter {
       queue.writeSteps(RECORDS, count);
     }
     return true;
+  }
+
+  /** Also writes {@code events}, and leaves them in the batch. */
+  public static boolean tryWrite(StepQueue queue, long[] words, int stepCount, EventBatch events) {
+    if (queue.getFreeStepCount(stepCount) < stepCount) {
+      return false;
+    }
+    int eventCount = events.getCount();
+    queue.writeEvents(events);
+    events.setCount(eventCount);
+    return tryWrite(queue, words, stepCount);
   }
 }

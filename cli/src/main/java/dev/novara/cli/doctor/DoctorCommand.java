@@ -6,6 +6,7 @@ import dev.novara.cluster.launch.InterruptCpus;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.platform.thread.CpuList;
 import dev.novara.platform.thread.HostCpus;
+import dev.novara.platform.thread.RealTimePriority;
 import dev.novara.protocol.Ranges;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -86,7 +88,10 @@ public final class DoctorCommand implements Callable<Integer> {
             flush,
             CpuLayout.chooseForLocalCluster(allowedCpus),
             hostLayout,
-            HOST_SETTINGS.checkAll(pinnedCpus));
+            Stream.concat(
+                    HOST_SETTINGS.checkAll(pinnedCpus).stream(),
+                    Stream.of(HostSettings.checkRealTime(RealTimePriority.isPermitted())))
+                .toList());
     if (printsJson) {
       JsonOutput.print(report);
     } else {

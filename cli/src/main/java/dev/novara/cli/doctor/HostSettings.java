@@ -76,6 +76,15 @@ public final class HostSettings {
         checkQuota());
   }
 
+  /** Replicas need the privilege for their voter and flush threads. */
+  static Check checkRealTime(boolean isPermitted) {
+    return new Check(
+        "real-time priority",
+        isPermitted,
+        isPermitted ? "permitted" : "not permitted",
+        "on a replica's host, set LimitRTPRIO=1 in its systemd unit, or rtprio 1 in limits.conf");
+  }
+
   private Check checkCpuList(
       String name, String fileName, List<Integer> pinnedCpus, String remedy) {
     List<Integer> cpus = new HostCpus(root).readCpuList(fileName);

@@ -1,4 +1,7 @@
 package dev.novara.platform.thread;
+import org.agrona.concurrent.SleepingIdleStrategy;
+import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 
 import dev.novara.platform.log.StandardError;
 import dev.novara.protocol.NovaraException;
@@ -20,7 +23,8 @@ public final class AgentThreads implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final List<Thread> threads = new ArrayList<>();
-  private volatile boolean isRunning = true;
+  private @Nullable RealTimePriority realTimePriority;
+private volatile boolean isRunning = true;
 
   /**
    * Runs {@code agent} on a new thread that is named after its role.
@@ -34,6 +38,18 @@ public final class AgentThreads implements AutoCloseable {
   /** Runs an unpinned agent that sleeps often and must not wait for a CPU when it wakes. */
   public void startWithShortSlice(Agent agent, IdleStrategy idleStrategy) {
     startThread(agent, idleStrategy, ThreadPriority.URGENT::applyToCurrentThread);
+  }
+
+  /** As {@link #startWithShortSlice}, with {@link RealTimePriority} if the process may use it. */
+  public void startWithRealTimePriority(Agent agent, IdleStrategy idleStrategy) {
+    RealTimePriority priority = realTimePriority;
+if (priority == null) {
+ priority = new RealTimePriority(SystemNanoClock.INSTANCE);
+ realTimePriority = priority;
+ // A thread with the normal policy could wait behind the one that it must limit.
+ startThread(priority, new SleepingIdleStrategy(RealTimePriority.INTERVAL_NANOS), priority::applyToCurrentThread);
+}
+startThread(agent, idleStrategy, priority::applyToCurrentThread);
   }
 
   private void startThread(Agent agent, IdleStrategy idleStrategy, Runnable schedulingSetUp) {

@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import org.agrona.concurrent.NanoClock;
 
-/** The CPU time of the calling thread. It is not thread-safe, and a read is a system call. */
+/** The CPU time of a thread. It is not thread-safe, and a read is a system call. */
 final class ThreadCpuClock implements NanoClock {
   private static final int CLOCK_THREAD_CPUTIME_ID = 3;
   private static final MethodHandle CLOCK_GETTIME =
@@ -19,10 +19,22 @@ final class ThreadCpuClock implements NanoClock {
 
   private final MemorySegment timespec = Arena.ofAuto().allocate(JAVA_LONG, 2);
 
-  @Override
-  public long nanoTime() {
+  private final int clockId;
+
+/** Measures the calling thread. */
+ThreadCpuClock() {
+clockId = CLOCK_THREAD_CPUTIME_ID;
+}
+
+/** Measures a thread of this process, with the id that pthread_getcpuclockid(3) computes. */
+ThreadCpuClock(int threadId) {
+clockId = ~threadId << 3 | 6;
+}
+
+@Override
+public long nanoTime() {
     try {
-      CLOCK_GETTIME.invokeExact(CLOCK_THREAD_CPUTIME_ID, timespec);
+      CLOCK_GETTIME.invokeExact(clockId, timespec);
     } catch (Throwable throwable) {
       throw new IllegalStateException("the downcall of clock_gettime failed", throwable);
     }

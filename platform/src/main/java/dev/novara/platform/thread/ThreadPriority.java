@@ -1,21 +1,10 @@
 package dev.novara.platform.thread;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import dev.novara.protocol.runtime.Libc;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -31,28 +20,6 @@ public enum ThreadPriority {
   URGENT(Integer.MIN_VALUE, 100_000),
   BACKGROUND(10, 0);
 
-  /**
-   * The numbers of {@code sched_setattr}, which glibc wraps only from version 2.41 on. {@code
-   * sched_getattr} has the next number.
-   */
-  private static final Map<String, Long> SET_ATTRIBUTES_NUMBERS =
-      Map.of("amd64", 314L, "aarch64", 274L);
-
-  // The first version of struct sched_attr.
-  private static final int ATTRIBUTES_BYTES = 48;
-  private static final int POLICY_OFFSET = 4;
-  private static final int NICE_OFFSET = 16;
-  private static final int RUNTIME_OFFSET = 24;
-
-  private static final int SCHED_OTHER = 0;
-  private static final long CURRENT_THREAD = 0;
-
-  private static final MethodHandle SYSCALL =
-      Libc.findFunction(
-          "syscall",
-          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
-          Linker.Option.firstVariadicArg(1));
-
   private final int minNiceValue;
   private final long sliceNanos;
 
@@ -62,7 +29,7 @@ public enum ThreadPriority {
   }
 
   public void applyToCurrentThread() {
-    applyToThread(CURRENT_THREAD);
+    applyToThread(SchedulingAttributes.CURRENT_THREAD);
   }
 
   /**
@@ -91,29 +58,12 @@ public enum ThreadPriority {
   }
 
   private void applyToThread(long threadId) {
-    Long setNumber = SET_ATTRIBUTES_NUMBERS.get(System.getProperty("os.arch"));
-    if (setNumber == null) {
-      return;
-    }
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (invokeSystemCall(setNumber + 1, threadId, attributes, ATTRIBUTES_BYTES)
-          && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
-        int niceValue = Math.max(attributes.get(JAVA_INT, NICE_OFFSET), minNiceValue);
-        attributes.set(JAVA_INT, NICE_OFFSET, niceValue);
-        attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
-        invokeSystemCall(setNumber, threadId, attributes, 0);
-      }
-    }
-  }
-
-  private static boolean invokeSystemCall(
-      long number, long threadId, MemorySegment attributes, long sizeOrFlags) {
-    try {
-      return (long) SYSCALL.invokeExact(number, threadId, attributes, sizeOrFlags, 0L) == 0;
-    } catch (Throwable throwable) {
-      throw new IllegalStateException(
-          "the downcall of system call " + number + " failed", throwable);
+    var attributes = new SchedulingAttributes();
+    if (attributes.readFromThread(threadId)
+        && attributes.getPolicy() == SchedulingAttributes.SCHED_OTHER) {
+      attributes.raiseNiceValue(minNiceValue);
+      attributes.setSliceNanos(sliceNanos);
+      attributes.applyToThread(threadId);
     }
   }
 }

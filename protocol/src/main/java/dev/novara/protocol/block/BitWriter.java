@@ -57,16 +57,18 @@ final class BitWriter {
   }
 
   /**
-   * Writes each value plus its symbol's addend. An entry of {@code codes} is the addend, then the
-   * bit count in eight bits. A shift uses only the low six bits of its count, so it needs no mask.
+   * Writes each value plus its symbol's addend. The values' indexes are {@code offset} higher. An
+   * entry of {@code codes} is the addend, then the bit count in eight bits. A shift uses only the
+   * low six bits of its count, so it needs no mask.
    */
-  void writeValues(int[] symbols, long[] values, long[] codes, int fromIndex, int toIndex) {
+  void writeValues(
+      int[] symbols, long[] values, long offset, long[] codes, int fromIndex, int toIndex) {
     byte[] target = bytes;
     long bits = accumulator;
     long bitPosition = position;
     for (int index = fromIndex; index < toIndex; index++) {
       long code = getLong(codes, getInt(symbols, index));
-      bits = bits << code | (getLong(values, index) + (code >> 8));
+      bits = bits << code | (getLong(values, offset + index) + (code >> 8));
       bitPosition = storeBits(target, bitPosition, bits, code & 0xFF);
     }
     accumulator = bits;
@@ -74,7 +76,8 @@ final class BitWriter {
   }
 
   /** As {@link #writeValues}, where any two entries fit in one store. */
-  void writeValuePairs(int[] symbols, long[] values, long[] codes, int fromIndex, int toIndex) {
+  void writeValuePairs(
+      int[] symbols, long[] values, long offset, long[] codes, int fromIndex, int toIndex) {
     byte[] target = bytes;
     long bits = accumulator;
     long bitPosition = position;
@@ -82,13 +85,13 @@ final class BitWriter {
     for (; index < toIndex - 1; index += 2) {
       long first = getLong(codes, getInt(symbols, index));
       long second = getLong(codes, getInt(symbols, index + 1L));
-      bits = bits << first | (getLong(values, index) + (first >> 8));
-      bits = bits << second | (getLong(values, index + 1L) + (second >> 8));
+      bits = bits << first | (getLong(values, offset + index) + (first >> 8));
+      bits = bits << second | (getLong(values, offset + index + 1L) + (second >> 8));
       bitPosition = storeBits(target, bitPosition, bits, (first + second) & 0xFF);
     }
     accumulator = bits;
     position = bitPosition;
-    writeValues(symbols, values, codes, index, toIndex);
+    writeValues(symbols, values, offset, codes, index, toIndex);
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.StepConsumer;
 import dev.novara.protocol.VenueSettings;
 import java.security.SecureRandom;
 import java.util.function.LongUnaryOperator;
@@ -16,7 +17,7 @@ import org.agrona.MutableDirectBuffer;
  * {@link BlockHeader#getMaxBlockBytes} bytes. A target, price or quantity that a step's type does
  * not use is dropped.
  */
-public final class BlockEncoder {
+public final class BlockEncoder implements StepConsumer {
   static final int VENUE_SETTINGS_BYTES = 12;
   private static final int SALT_KEY_BYTES = 32;
 
@@ -106,23 +107,50 @@ public final class BlockEncoder {
       LongUnaryOperator timestampToMicros,
       MutableDirectBuffer buffer,
       int offset) {
+    appendSteps(steps.getWords(), fromIndex, stepCount);
+    return encodeAppendedSteps(timestampToMicros, buffer, offset);
+  }
+
+  /**
+   * Adds steps in the layout of {@link StepBatch} to the next block. It does not keep {@code
+   * words}.
+   */
+  @Override
+  public void appendSteps(long[] words, int fromIndex, int stepCount) {
     if (cursor.getEpoch() == 0) {
       throw new IllegalStateException("the first block must be an epoch-start block");
     }
-    if (stepCount < 0 || stepCount > maxStepCount) {
+    if (stepCount < 0 || stepCount > getFreeStepCount()) {
       throw new IllegalArgumentException(
-          "stepCount must be from 0 to " + maxStepCount + ", but is " + stepCount);
+          "stepCount must be from 0 to " + getFreeStepCount() + ", but is " + stepCount);
     }
+    stepEncoder.appendSteps(words, fromIndex, stepCount);
+  }
+
+  public int getAppendedStepCount() {
+    return stepEncoder.getStepCount();
+  }
+
+  public int getFreeStepCount() {
+    return maxStepCount - stepEncoder.getStepCount();
+  }
+
+  /** Returns the timestamp of the first appended step, which must exist. */
+  public long getFirstTimestamp() {
+    return stepEncoder.getFirstTimestamp();
+  }
+
+  /** Encodes the steps of {@link #appendSteps}, as {@code encodeSteps} does. */
+  public int encodeAppendedSteps(
+      LongUnaryOperator timestampToMicros, MutableDirectBuffer buffer, int offset) {
+    int stepCount = stepEncoder.getStepCount();
     writeHeaderFields(BlockHeader.KIND_STEPS, cursor.getEpoch(), stepCount, buffer, offset);
     if (stepCount == 0) {
       return sealBlock(BlockHeader.CONTENT_OFFSET, cursor.getLastTimeMicros(), buffer, offset);
     }
     digests.computeSalt(saltKey, buffer, offset, hash);
     buffer.putBytes(offset + BlockHeader.CONTENT_OFFSET, hash, 0, BlockHeader.SALT_BYTES);
-    stepEncoder.encodeSteps(steps.getWords(), fromIndex, stepCount);
-    long lastTimeMicros =
-        stepEncoder.encodeTimes(
-            steps.getWords(), fromIndex, stepCount, timestampToMicros, cursor.getLastTimeMicros());
+    long lastTimeMicros = stepEncoder.encodeSteps(timestampToMicros, cursor.getLastTimeMicros());
     int bodyOffset = BlockHeader.CONTENT_OFFSET + BlockHeader.SALT_BYTES;
     int bodyBytes = stepEncoder.copyColumns(buffer, offset + bodyOffset);
     return sealBlock(bodyOffset + bodyBytes, lastTimeMicros, buffer, offset);

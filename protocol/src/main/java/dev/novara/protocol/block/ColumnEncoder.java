@@ -45,11 +45,11 @@ final class ColumnEncoder {
       putInt(counts, symbol, getInt(counts, symbol) + 1);
     }
     writeCodeTable(count, symbolLimit);
-    writeQuarters(count, symbols, null, ColumnFormat.MAX_CODE_BITS);
+    writeQuarters(count, symbols, null, 0, ColumnFormat.MAX_CODE_BITS);
   }
 
-  void writeValueColumn(long[] values, int count) {
-    countValueSymbols(values, valueSymbols, frequencies, count);
+  void writeValueColumn(long[] values, int offset, int count) {
+    countValueSymbols(values, offset, valueSymbols, frequencies, count);
     int usedCount = writeCodeTable(count, ColumnFormat.VALUE_SYMBOL_COUNT);
     int maxEntryBits = 0;
     for (int index = 0; index < usedCount; index++) {
@@ -66,12 +66,13 @@ final class ColumnEncoder {
       long addend = (codes[symbol] >>> 8 << lowBitCount) - ColumnFormat.getRangeStart(symbol);
       codes[symbol] = addend << 8 | (codeLengths[symbol] + lowBitCount);
     }
-    writeQuarters(count, valueSymbols, values, maxEntryBits);
+    writeQuarters(count, valueSymbols, values, offset, maxEntryBits);
   }
 
-  private static void countValueSymbols(long[] values, int[] symbols, int[] counts, int count) {
+  private static void countValueSymbols(
+      long[] values, long offset, int[] symbols, int[] counts, int count) {
     for (int index = 0; index < count; index++) {
-      long value = getLong(values, index);
+      long value = getLong(values, offset + index);
       int symbol = getInt(SYMBOLS_BY_DOUBLE, getDoubleIndex(value));
       if (symbol < 0) {
         symbol = ColumnFormat.getValueSymbol(value);
@@ -130,7 +131,8 @@ final class ColumnEncoder {
   }
 
   /** A symbol column has no {@code values}. */
-  private void writeQuarters(int count, int[] symbols, long @Nullable [] values, int maxEntryBits) {
+  private void writeQuarters(
+      int count, int[] symbols, long @Nullable [] values, int offset, int maxEntryBits) {
     int quarterCount = ColumnFormat.getQuarterCount(count);
     int lengthsPosition = writer.getPosition();
     if (quarterCount > 0) {
@@ -143,11 +145,11 @@ final class ColumnEncoder {
       if (values == null) {
         writer.writeSymbols(symbols, codes, fromIndex, toIndex);
       } else if (2 * maxEntryBits <= BitWriter.MAX_STORE_BITS) {
-        writer.writeValuePairs(symbols, values, codes, fromIndex, toIndex);
+        writer.writeValuePairs(symbols, values, offset, codes, fromIndex, toIndex);
       } else if (maxEntryBits <= ColumnFormat.MAX_NARROW_BITS) {
-        writer.writeValues(symbols, values, codes, fromIndex, toIndex);
+        writer.writeValues(symbols, values, offset, codes, fromIndex, toIndex);
       } else {
-        writeWideValues(values, fromIndex, toIndex);
+        writeWideValues(values, offset, fromIndex, toIndex);
       }
       if (quarter < 3) {
         writer.patchBits(
@@ -158,11 +160,11 @@ final class ColumnEncoder {
     }
   }
 
-  private void writeWideValues(long[] values, int fromIndex, int toIndex) {
+  private void writeWideValues(long[] values, int offset, int fromIndex, int toIndex) {
     for (int index = fromIndex; index < toIndex; index++) {
       int symbol = valueSymbols[index];
       writer.writeBits(codes[symbol] >>> 8, codeLengths[symbol]);
-      writer.writeBits(values[index], ColumnFormat.getLowBitCount(symbol));
+      writer.writeBits(values[offset + index], ColumnFormat.getLowBitCount(symbol));
     }
   }
 }

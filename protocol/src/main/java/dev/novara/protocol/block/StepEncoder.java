@@ -14,8 +14,9 @@ import java.util.function.LongUnaryOperator;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * Splits steps into the columns of {@link StepFormat}. The loops over steps have no data-dependent
- * branch. Their unchecked indexes are masked, or at most the step index, which {@link #encodeSteps}
+ * Splits steps into the columns of {@link StepFormat} as they are appended, so it reads each step
+ * once and keeps no copy. The loops over steps have no data-dependent branch. Their unchecked
+ * indexes are masked, or advance by at most one for each step, whose count {@link #appendSteps}
  * checks.
  */
 final class StepEncoder {
@@ -30,22 +31,38 @@ final class StepEncoder {
   private static final int MAX_TABLE_BYTES =
       4 * (StepFormat.FIRM_SYMBOL_COUNT + 8 * ColumnFormat.VALUE_SYMBOL_COUNT);
 
+  // One array holds these parts, so that the loop over steps keeps its cursors in registers. The
+  // first three are 1 for each type that has the field. The four value columns follow the ids.
+  private static final int TYPE_COUNT = 16;
+  private static final int HAS_TARGET = 0;
+  private static final int HAS_PRICE = TYPE_COUNT;
+  private static final int HAS_QUANTITY = 2 * TYPE_COUNT;
+  private static final int LAST_ID_STARTS = 3 * TYPE_COUNT;
+  private static final int LAST_IDS = 4 * TYPE_COUNT;
+  private static final int ID_GAPS = LAST_IDS + StepFormat.ID_INDEX_COUNT;
+
+  private static final int OPERATION_SHIFT = 16;
+
   private final BitWriter writer;
   private final ColumnEncoder columnEncoder;
   private final TimeEncoder timeEncoder;
+
+  /** Until the block is encoded, each entry also has its operation in the high 16 bits. */
   private final int[] firmSymbols;
+
   private final int[] operations;
-  private final long[] idGaps;
-  private final long[] targetDistances;
-  private final long[] priceDistances;
-  private final long[] quantities;
-  private final long[] lastIds = new long[StepFormat.ID_INDEX_COUNT];
+  private final long[] memory;
   private final int[] lanesByFirm = new int[Limits.MAX_FIRMS];
   private final int[] priceSamples = new int[SAMPLE_COUNT];
   private final int laneCount;
-  private int targetCount;
-  private int priceCount;
-  private int quantityCount;
+  private final int targetStart;
+  private final int priceStart;
+  private final int quantityStart;
+  private int stepCount;
+  private int idGapEnd;
+  private int targetEnd;
+  private int priceEnd;
+  private int quantityEnd;
 
   StepEncoder(int capacity, int laneCount) {
     writer = new BitWriter(capacity * MAX_STEP_BYTES + MAX_TABLE_BYTES);
@@ -53,52 +70,67 @@ final class StepEncoder {
     timeEncoder = new TimeEncoder(capacity);
     firmSymbols = new int[capacity];
     operations = new int[capacity];
-    idGaps = new long[capacity];
-    targetDistances = new long[capacity];
-    priceDistances = new long[capacity];
-    quantities = new long[capacity];
-
+    targetStart = ID_GAPS + capacity;
+    priceStart = targetStart + capacity;
+    quantityStart = priceStart + capacity;
+    memory = new long[quantityStart + capacity];
+    for (int type = 0; type < TYPE_COUNT; type++) {
+      memory[HAS_TARGET + type] = StepFormat.hasTarget(type) ? 1 : 0;
+      memory[HAS_PRICE + type] = StepFormat.hasPrice(type) ? 1 : 0;
+      memory[HAS_QUANTITY + type] = StepFormat.hasQuantity(type) ? 1 : 0;
+      memory[LAST_ID_STARTS + type] = (long) LAST_IDS + StepFormat.getIdIndex(0, type);
+    }
     this.laneCount = laneCount;
     for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
       lanesByFirm[firm] = firm % laneCount;
     }
+    clearColumns();
   }
 
-  /** Starts a bit string with the columns of at least one step. */
-  void encodeSteps(long[] words, int fromIndex, int stepCount) {
-    Objects.checkFromIndexSize(fromIndex, stepCount, words.length / WORDS);
-    Objects.checkIndex(stepCount - 1, operations.length);
-    int firstWord = fromIndex * WORDS;
-    int idGapCount = splitIds(words, firstWord, stepCount);
-    boolean isGrouped = isGroupedByLane(stepCount);
-    if (isGrouped) {
-      replaceLanesByDistances(stepCount);
+  int getStepCount() {
+    return stepCount;
+  }
+
+  long getFirstTimestamp() {
+    return timeEncoder.getFirstTimestamp();
+  }
+
+  void appendSteps(long[] words, int fromIndex, int count) {
+    Objects.checkFromIndexSize(fromIndex, count, words.length / WORDS);
+    Objects.checkFromIndexSize(stepCount, count, operations.length);
+    splitSteps(words, fromIndex * WORDS, stepCount, stepCount + count);
+    timeEncoder.appendSteps(words, (long) fromIndex * WORDS, count, stepCount);
+    stepCount += count;
+  }
+
+  /**
+   * Writes the bit string of the appended steps, at least one, and returns the last one's time.
+   * They are discarded even if one is invalid.
+   */
+  long encodeSteps(LongUnaryOperator timestampToMicros, long previousTimeMicros) {
+    try {
+      separateOperations();
+      boolean isGrouped = isGroupedByLane(stepCount);
+      if (isGrouped) {
+        replaceLanesByDistances(stepCount);
+      }
+      int referencePrice = estimateMedianPrice();
+      replacePricesByDistances(referencePrice);
+      writer.reset();
+      writer.writeGamma(isGrouped ? laneCount : 1);
+      writer.writeBits(referencePrice, Integer.SIZE);
+      columnEncoder.writeSymbolColumn(firmSymbols, stepCount, StepFormat.FIRM_SYMBOL_COUNT);
+      columnEncoder.writeSymbolColumn(operations, stepCount, StepFormat.OPERATION_SYMBOL_COUNT);
+      writeValues(ID_GAPS, idGapEnd);
+      writeValues(targetStart, targetEnd);
+      writeValues(priceStart, priceEnd);
+      writeValues(quantityStart, quantityEnd);
+      long lastTimeMicros = timeEncoder.splitTimes(timestampToMicros, previousTimeMicros);
+      timeEncoder.writeColumns(writer, columnEncoder);
+      return lastTimeMicros;
+    } finally {
+      clearColumns();
     }
-    int referencePrice = estimateMedianPrice(words, firstWord, stepCount);
-    splitValues(words, firstWord, stepCount, referencePrice);
-    writer.reset();
-    writer.writeGamma(isGrouped ? laneCount : 1);
-    writer.writeBits(referencePrice, Integer.SIZE);
-    columnEncoder.writeSymbolColumn(firmSymbols, stepCount, StepFormat.FIRM_SYMBOL_COUNT);
-    columnEncoder.writeSymbolColumn(operations, stepCount, StepFormat.OPERATION_SYMBOL_COUNT);
-    writeValues(idGaps, idGapCount);
-    writeValues(targetDistances, targetCount);
-    writeValues(priceDistances, priceCount);
-    writeValues(quantities, quantityCount);
-  }
-
-  /** Appends the times of those steps, and returns the last one. */
-  long encodeTimes(
-      long[] words,
-      int fromIndex,
-      int stepCount,
-      LongUnaryOperator timestampToMicros,
-      long previousTimeMicros) {
-    long lastTimeMicros =
-        timeEncoder.splitTimes(
-            words, (long) fromIndex * WORDS, stepCount, timestampToMicros, previousTimeMicros);
-    timeEncoder.writeColumns(writer, columnEncoder);
-    return lastTimeMicros;
   }
 
   /** Copies the bit string, and returns its length in bytes. */
@@ -108,92 +140,92 @@ final class StepEncoder {
     return length;
   }
 
-  private void writeValues(long[] values, int count) {
-    writer.writeGamma(count + 1);
-    if (count > 0) {
-      columnEncoder.writeValueColumn(values, count);
+  private void clearColumns() {
+    stepCount = 0;
+    idGapEnd = ID_GAPS;
+    targetEnd = targetStart;
+    priceEnd = priceStart;
+    quantityEnd = quantityStart;
+    timeEncoder.clear();
+  }
+
+  private void writeValues(int startIndex, int endIndex) {
+    writer.writeGamma(endIndex - startIndex + 1);
+    if (endIndex > startIndex) {
+      columnEncoder.writeValueColumn(memory, startIndex, endIndex - startIndex);
     }
   }
 
-  private int splitIds(long[] words, long firstWord, int stepCount) {
-    long[] ids = lastIds;
-    long[] gaps = idGaps;
+  /** Each field is stored, and its column's cursor advances only if the step has that field. */
+  private void splitSteps(long[] words, long firstWord, int startIndex, int endIndex) {
+    long[] data = memory;
+    int[] headers = firmSymbols;
+    long gapIndex = idGapEnd;
+    long targetIndex = targetEnd;
+    long priceIndex = priceEnd;
+    long quantityIndex = quantityEnd;
+    long word = firstWord;
+    for (int index = startIndex; index < endIndex; index++, word += WORDS) {
+      long header = getLong(words, word);
+      long id = getLong(words, word + StepBatch.CLIENT_ORDER_ID_WORD);
+      long type = header >>> OPERATION_SHIFT & (TYPE_COUNT - 1);
+      long idIndex = getLong(data, LAST_ID_STARTS + type) + (header & FIRM_MASK);
+      long gap = id - getLong(data, idIndex);
+      long hasGap = ((long) Long.numberOfTrailingZeros(gap - 1) >>> 6) ^ 1;
+      putLong(data, idIndex, id);
+      putLong(data, gapIndex, gap);
+      gapIndex += hasGap;
+      putInt(
+          headers,
+          index,
+          ((int) header & HEADER_BITS) | (int) hasGap << (OPERATION_SHIFT + StepFormat.ID_GAP_BIT));
+      putLong(data, targetIndex, id - getLong(words, word + StepBatch.TARGET_ORDER_ID_WORD));
+      targetIndex += getLong(data, HAS_TARGET + type);
+      long priceQuantity = getLong(words, word + StepBatch.PRICE_QUANTITY_WORD);
+      putLong(data, priceIndex, priceQuantity << Integer.SIZE | (header & HEADER_BITS));
+      priceIndex += getLong(data, HAS_PRICE + type);
+      putLong(data, quantityIndex, priceQuantity >> Integer.SIZE);
+      quantityIndex += getLong(data, HAS_QUANTITY + type);
+    }
+    idGapEnd = (int) gapIndex;
+    targetEnd = (int) targetIndex;
+    priceEnd = (int) priceIndex;
+    quantityEnd = (int) quantityIndex;
+  }
+
+  /** Also clears the firms' last ids. The compiler vectorizes these loops. */
+  private void separateOperations() {
     int[] firms = firmSymbols;
     int[] symbols = operations;
+    int count = stepCount;
     int headerBits = 0;
-    long gapCount = 0;
-    for (int index = 0; index < stepCount; index++) {
-      int header = (int) getLong(words, firstWord + (long) index * WORDS);
-      long id = getLong(words, firstWord + (long) index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD);
-      long firm = header & FIRM_MASK;
-      long gap = id - getLong(ids, firm);
-      long hasGap = ((long) Long.numberOfTrailingZeros(gap - 1) >>> 6) ^ 1;
-      putLong(ids, firm, id);
-      putLong(gaps, gapCount, gap);
-      gapCount += hasGap;
-      putInt(firms, index, (int) firm);
-      putInt(symbols, index, (header >>> 16 & 0xFF) | (int) hasGap << StepFormat.ID_GAP_BIT);
-      headerBits |= header;
-    }
-    Arrays.fill(ids, 0, (headerBits & FIRM_MASK) + 1, 0);
     int maxType = 0;
-    for (int index = 0; index < stepCount; index++) {
-      maxType = Math.max(maxType, getInt(symbols, index) & 0xF);
+    for (int index = 0; index < count; index++) {
+      headerBits |= firms[index];
+      maxType = Math.max(maxType, firms[index] >>> OPERATION_SHIFT & (TYPE_COUNT - 1));
     }
+    for (int index = 0; index < count; index++) {
+      symbols[index] = firms[index] >>> OPERATION_SHIFT;
+    }
+    for (int index = 0; index < count; index++) {
+      firms[index] &= FIRM_MASK;
+    }
+    int idCount =
+        maxType < OrderType.CONTROL ? (headerBits & FIRM_MASK) + 1 : StepFormat.ID_INDEX_COUNT;
+    Arrays.fill(memory, LAST_IDS, LAST_IDS + idCount, 0);
     if ((headerBits & HEADER_BITS & ~VALID_HEADER_BITS) != 0 || maxType > StepFormat.MAX_TYPE) {
       throw new IllegalArgumentException("a step has an undefined firm or type");
     }
-    return maxType == OrderType.CONTROL
-        ? separateControlIds(words, firstWord, stepCount)
-        : (int) gapCount;
   }
 
-  /** Computes the id gaps again. Control steps are too rare for a test in the fast loop. */
-  private int separateControlIds(long[] words, long firstWord, int stepCount) {
-    int gapCount = 0;
-    for (int index = 0; index < stepCount; index++) {
-      long id = getLong(words, firstWord + (long) index * WORDS + StepBatch.CLIENT_ORDER_ID_WORD);
-      int idIndex = StepFormat.getIdIndex(firmSymbols[index], operations[index] & 0xF);
-      operations[index] &= ~(1 << StepFormat.ID_GAP_BIT);
-      if (id != lastIds[idIndex] + 1) {
-        operations[index] |= 1 << StepFormat.ID_GAP_BIT;
-        idGaps[gapCount++] = id - lastIds[idIndex];
-      }
-      lastIds[idIndex] = id;
+  /** Before, an entry has the price in its high half and the step's header in its low half. */
+  private void replacePricesByDistances(int referencePrice) {
+    long[] data = memory;
+    long reference = (long) referencePrice << Integer.SIZE;
+    for (int index = priceStart, endIndex = priceEnd; index < endIndex; index++) {
+      long sellMask = data[index] << (63 - OPERATION_SHIFT - StepFormat.SELL_BIT) >> 63;
+      data[index] = ((data[index] - reference) >> Integer.SIZE) ^ sellMask;
     }
-    Arrays.fill(lastIds, 0);
-    return gapCount;
-  }
-
-  private void splitValues(long[] words, long firstWord, int stepCount, int referencePrice) {
-    int[] symbols = operations;
-    long[] targets = targetDistances;
-    long[] prices = priceDistances;
-    long[] sizes = quantities;
-    long targetIndex = 0;
-    long priceIndex = 0;
-    long quantityIndex = 0;
-    for (int index = 0; index < stepCount; index++) {
-      long word = firstWord + (long) index * WORDS;
-      int operation = getInt(symbols, index);
-      long priceQuantity = getLong(words, word + StepBatch.PRICE_QUANTITY_WORD);
-      putLong(
-          targets,
-          targetIndex,
-          getLong(words, word + StepBatch.CLIENT_ORDER_ID_WORD)
-              - getLong(words, word + StepBatch.TARGET_ORDER_ID_WORD));
-      putLong(
-          prices,
-          priceIndex,
-          StepFormat.orientBySide((int) priceQuantity - referencePrice, operation));
-      putLong(sizes, quantityIndex, priceQuantity >> 32);
-      targetIndex += StepFormat.TARGET_OPERATIONS >>> operation & 1;
-      priceIndex += StepFormat.PRICE_OPERATIONS >>> operation & 1;
-      quantityIndex += StepFormat.QUANTITY_OPERATIONS >>> operation & 1;
-    }
-    targetCount = (int) targetIndex;
-    priceCount = (int) priceIndex;
-    quantityCount = (int) quantityIndex;
   }
 
   /**
@@ -223,12 +255,11 @@ final class StepEncoder {
   }
 
   // A median, because one invalid price must not make all the others distant.
-  private int estimateMedianPrice(long[] words, int firstWord, int stepCount) {
+  private int estimateMedianPrice() {
     int count = 0;
-    int stride = stepCount / (2 * SAMPLE_COUNT) + 1;
-    for (int index = 0; index < stepCount && count < SAMPLE_COUNT; index += stride) {
-      priceSamples[count] = (int) words[firstWord + index * WORDS + StepBatch.PRICE_QUANTITY_WORD];
-      count += (int) (StepFormat.PRICE_OPERATIONS >>> operations[index] & 1);
+    int stride = (priceEnd - priceStart) / SAMPLE_COUNT + 1;
+    for (int index = priceStart; index < priceEnd; index += stride) {
+      priceSamples[count++] = (int) (memory[index] >> Integer.SIZE);
     }
     for (int sorted = 1; sorted < count; sorted++) {
       int price = priceSamples[sorted];

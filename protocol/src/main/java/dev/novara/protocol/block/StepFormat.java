@@ -24,6 +24,7 @@ import dev.novara.protocol.OrderType;
 public final class StepFormat {
   static final int FIRM_SYMBOL_COUNT = Limits.MAX_FIRMS + Limits.MAX_LANES;
   static final int OPERATION_SYMBOL_COUNT = 512;
+  static final int SELL_BIT = 4;
   static final int ID_GAP_BIT = 8;
   static final int VERSION_1_ID_GAP_BIT = 6;
 
@@ -69,7 +70,7 @@ public final class StepFormat {
 
   /** Complements {@code distance} if the operation's side is SELL. */
   static int orientBySide(int distance, int operation) {
-    return distance ^ (operation << 27 >> 31);
+    return distance ^ (operation << (31 - SELL_BIT) >> 31);
   }
 
   private static long selectOperations(int... types) {

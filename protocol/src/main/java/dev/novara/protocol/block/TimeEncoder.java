@@ -19,8 +19,10 @@ final class TimeEncoder {
   /** Rounds are consecutive, so the steps between two with one timestamp have it too. */
   private static final int SEARCH_STRIDE = 8;
 
+  // Before splitTimes, these hold the first step index and the timestamp of each round.
   private final long[] runLengths;
   private final long[] timeIncrements;
+  private int roundCount;
   private int changeCount;
 
   TimeEncoder(int capacity) {
@@ -28,27 +30,40 @@ final class TimeEncoder {
     timeIncrements = new long[capacity];
   }
 
+  void clear() {
+    roundCount = 0;
+  }
+
+  long getFirstTimestamp() {
+    return timeIncrements[0];
+  }
+
   /**
-   * Converts the timestamps to times that never decrease, and returns the last time. The caller has
-   * checked that {@code words} holds the steps.
+   * Records the rounds of steps that follow {@code previousCount} others. The caller has checked
+   * that {@code words} holds the steps.
    */
-  long splitTimes(
-      long[] words,
-      long firstWord,
-      int stepCount,
-      LongUnaryOperator timestampToMicros,
-      long minMicros) {
-    long runMicros = minMicros;
-    int runStart = 0;
-    changeCount = 0;
+  void appendSteps(long[] words, long firstWord, int stepCount, int previousCount) {
     for (int index = 0;
         index < stepCount;
         index = findRoundEnd(words, firstWord, index, stepCount)) {
-      long timestamp = getTimestamp(words, firstWord, index);
-      long micros = Math.min(timestampToMicros.applyAsLong(timestamp), BlockHeader.MAX_TIME_MICROS);
+      runLengths[roundCount] = (long) previousCount + index;
+      timeIncrements[roundCount++] = getTimestamp(words, firstWord, index);
+    }
+  }
+
+  /** Converts the timestamps to times that never decrease, and returns the last time. */
+  long splitTimes(LongUnaryOperator timestampToMicros, long minMicros) {
+    long runMicros = minMicros;
+    long runStart = 0;
+    changeCount = 0;
+    for (int round = 0; round < roundCount; round++) {
+      long index = runLengths[round];
+      long micros =
+          Math.min(
+              timestampToMicros.applyAsLong(timeIncrements[round]), BlockHeader.MAX_TIME_MICROS);
       if (micros > runMicros) {
         if (index > 0) {
-          runLengths[changeCount] = (long) index - runStart;
+          runLengths[changeCount] = index - runStart;
           timeIncrements[changeCount++] = micros - runMicros;
         }
         runStart = index;
@@ -61,8 +76,8 @@ final class TimeEncoder {
   void writeColumns(BitWriter writer, ColumnEncoder columnEncoder) {
     writer.writeGamma(changeCount + 1);
     if (changeCount > 0) {
-      columnEncoder.writeValueColumn(runLengths, changeCount);
-      columnEncoder.writeValueColumn(timeIncrements, changeCount);
+      columnEncoder.writeValueColumn(runLengths, 0, changeCount);
+      columnEncoder.writeValueColumn(timeIncrements, 0, changeCount);
     }
   }
 

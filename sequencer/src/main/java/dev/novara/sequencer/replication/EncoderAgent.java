@@ -5,7 +5,6 @@ import dev.novara.consensus.proposer.QuorumClock;
 import dev.novara.platform.process.Counters;
 import dev.novara.platform.process.StageTimer;
 import dev.novara.protocol.EventBatch;
-import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
@@ -37,7 +36,7 @@ public final class EncoderAgent implements Agent {
   private final StepClock stepClock;
   private final LogDecoder logDecoder;
   private final BlockEncoder encoder;
-  private final StepBatch steps;
+
   private final EventBatch events;
   private final UnsafeBuffer block;
   private final StageTimer sealTimer;
@@ -74,7 +73,7 @@ public final class EncoderAgent implements Agent {
     logDecoder = new LogDecoder(queues, this::startEpoch);
     sealNanos = settings.sealNanos();
     encoder = new BlockEncoder(settings.maxBlockSteps(), settings.venue().laneCount(), saltSource);
-    steps = new StepBatch(settings.maxBlockSteps());
+
     events = new EventBatch(settings.maxBlockSteps());
     block = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(settings.maxBlockSteps())]);
   }
@@ -128,8 +127,8 @@ public final class EncoderAgent implements Agent {
 
   private int drainStepQueue(long nowNanos) {
     eventPublisher.restartRepairedRings();
-    int drainedCount = stepQueue.drain(steps, events);
-    if (steps.getCount() < steps.getCapacity() && events.getCount() < events.getCapacity()) {
+    int drainedCount = stepQueue.drain(encoder, encoder.getFreeStepCount(), events);
+    if (encoder.getFreeStepCount() > 0 && events.getCount() < events.getCapacity()) {
       nextDrainNanos = nowNanos + sealNanos / DRAINS_PER_SEAL_INTERVAL;
     }
     if (events.getCount() > 0) {
@@ -140,22 +139,23 @@ public final class EncoderAgent implements Agent {
   }
 
   private boolean isSealDue(long nowNanos, boolean isStopped) {
-    if (steps.getCount() == 0) {
+    if (encoder.getAppendedStepCount() == 0) {
       return queues.getWord(Word.BLOCK_REQUEST_COUNT) != servedRequestCount;
     }
-    return isStopped || steps.getCount() == steps.getCapacity() || nowNanos - nextSealNanos >= 0;
+    return isStopped || encoder.getFreeStepCount() == 0 || nowNanos - nextSealNanos >= 0;
   }
 
   private int sealBlock(long nowNanos) {
     servedRequestCount = queues.getWord(Word.BLOCK_REQUEST_COUNT);
     stepClock.update();
-    unsentBytes = encoder.encodeSteps(steps, 0, steps.getCount(), stepClock, block, 0);
-    if (steps.getCount() > 0) {
-      sealTimer.recordDuration(
-          stepClock.computeAgeNanos(steps.getWords()[0] >>> StepBatch.TIMESTAMP_SHIFT));
+    boolean hasSteps = encoder.getAppendedStepCount() > 0;
+    long firstTimestamp = hasSteps ? encoder.getFirstTimestamp() : 0;
+    unsentBytes = encoder.encodeAppendedSteps(stepClock, block, 0);
+    if (hasSteps) {
+      sealTimer.recordDuration(stepClock.computeAgeNanos(firstTimestamp));
       encodeTimer.recordDuration(clock.nanoTime() - nowNanos);
     }
-    steps.setCount(0);
+
     nextSealNanos = nowNanos + sealNanos;
     return sendBlock();
   }

@@ -1,5 +1,6 @@
 package dev.novara.sequencer.round;
 
+import dev.novara.protocol.StepConsumer;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A single-producer, single-consumer ring of records of equal size, copied in bulk. */
@@ -61,6 +62,21 @@ final class RecordRing {
   /** Consumer: returns the count of unread records. */
   int getReadableCount() {
     return (int) (cursors.getAcquire(TAIL_INDEX) - cursors.getAcquire(HEAD_INDEX));
+  }
+
+  /** Consumer: shows {@code count} records to {@code consumer} in place, and then frees them. */
+  void read(StepConsumer consumer, int count) {
+    if (count == 0) {
+      return;
+    }
+    long head = cursors.getPlain(HEAD_INDEX);
+    int index = (int) head & (capacity - 1);
+    int firstCount = Math.min(count, capacity - index);
+    consumer.appendSteps(words, index, firstCount);
+    if (firstCount < count) {
+      consumer.appendSteps(words, 0, count - firstCount);
+    }
+    cursors.setRelease(HEAD_INDEX, head + count);
   }
 
   /** Consumer: moves {@code count} records to {@code target}, from record {@code targetIndex}. */

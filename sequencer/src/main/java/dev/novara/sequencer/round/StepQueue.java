@@ -4,6 +4,7 @@ import dev.novara.book.OrderBook;
 import dev.novara.book.StepRecords;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
+import dev.novara.protocol.StepConsumer;
 
 /**
  * Carries committed steps and their events from the round thread to the encoder thread. No step is
@@ -35,6 +36,14 @@ public final class StepQueue {
    * the events before the steps leave the process.
    */
   public int drain(StepBatch stepBatch, EventBatch eventBatch) {
+    return drain(stepBatch, stepBatch.getCapacity() - stepBatch.getCount(), eventBatch);
+  }
+
+  /**
+   * As the other form, but shows at most {@code maxStepCount} steps to {@code consumer} without a
+   * copy.
+   */
+  public int drain(StepConsumer consumer, int maxStepCount, EventBatch eventBatch) {
     int readableStepCount = steps.getReadableCount();
     int readableEventCount = events.getReadableCount();
     int eventCount = Math.min(readableEventCount, eventBatch.getCapacity() - eventBatch.getCount());
@@ -43,9 +52,8 @@ public final class StepQueue {
     if (eventCount < readableEventCount) {
       return eventCount;
     }
-    int stepCount = Math.min(readableStepCount, stepBatch.getCapacity() - stepBatch.getCount());
-    steps.read(stepBatch.getWords(), stepBatch.getCount(), stepCount);
-    stepBatch.setCount(stepBatch.getCount() + stepCount);
+    int stepCount = Math.min(readableStepCount, maxStepCount);
+    steps.read(consumer, stepCount);
     return eventCount + stepCount;
   }
 
