@@ -30,6 +30,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 
 ## Book and controls
 
+- [The generational book](generational-book.md)
 - [Book layout](book-layout.md)
 - [The book's loop for passive steps](book-loop.md)
 - [Prefetching in the book](book-prefetch.md)

@@ -10,99 +10,30 @@ import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
- * The one allocation that holds a whole book. Its records refer to each other by 32-bit byte
- * offsets from the base address. Offset 0 is the null reference, and reads as a record of zeros.
- *
- * <pre>
- *   0  null record
- *  64  header: the scalar fields below
- * 192  PageCache, and the top page of the PriceTree
- *      StepRecords, FirmTable, and the lists of RoundChanges
- *      regions that {@link Layout} assigns, ending with the orders
- * </pre>
- *
- * <p>The structures are static functions of the base address, not objects. The compiled code then
- * needs one register for all of them, and no null or bounds checks. See journal/book-layout.md.
+ * The one off-heap allocation that holds a whole book, and unchecked accessors for the offsets of
+ * its {@link Layout}. The passes are static functions of the base address, so that the compiled
+ * code needs one register for all structures, and no null or bounds checks.
  */
 final class BookMemory implements AutoCloseable {
-  static final long NULL = 0;
-
-  // Fields of BookState.
-  static final int RANK_BOUNDS = 64;
-  static final int COMMITTED_RANK_BOUNDS = 72;
-  static final int BEST_ORDERS = 80;
-  static final int ORDER_CAPACITY = 88;
-
-  // Fields of OrderStore.
-  static final int ORDER_COUNT = 92;
-  static final int FREE_ORDER = 96;
-  static final int FIRST_ORDER = 100;
-  static final int LAST_ORDER = 104;
-
-  // Fields of RoundChanges.
-  static final int ADDITION_END = 108;
-  static final int INDEXED_END = 112;
-  static final int REMOVAL_END = 116;
-  static final int RESHAPE_END = 120;
-
-  // Fields of PassiveLimits.
-  static final int MIN_PASSIVE_PRICE = 124;
-  static final int MAX_PASSIVE_PRICE = 128;
-
-  // Fields of OrderIndex and its BucketTable.
-  static final int FIRST_LINK = 132;
-  static final int HASH_MULTIPLIER = 136;
-  static final int HASH_SHIFT = 144;
-  static final int BUCKETS = 148;
-
-  /** A bit for each used entry of the PageCache. */
-  static final int CACHED_PAGES = 152;
-
-  static final int PAGE_CACHE = 192;
-  static final int TOP_PAGE = PAGE_CACHE + PageCache.ENTRY_COUNT * PageCache.ENTRY_BYTES;
-  static final int STEP_RECORDS = TOP_PAGE + PriceTree.TOP_ENTRY_COUNT * PriceTree.ENTRY_BYTES;
-  static final int FIRM_RECORDS = STEP_RECORDS + StepRecords.REGION_BYTES;
-  static final int PREFETCH_LIST = FIRM_RECORDS + FirmTable.REGION_BYTES;
-  static final int ADDITIONS = PREFETCH_LIST + Prefetcher.LIST_BYTES;
-  static final int RESHAPES = ADDITIONS + RoundChanges.INT_LIST_BYTES;
-
-  /** The gap keeps this list's stores from aliasing with those of the additions. */
-  static final int REMOVALS = RESHAPES + RoundChanges.INT_LIST_BYTES + 1024;
-
-  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PAGE_BYTES = 4096;
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
 
-  /** Assigns offsets to regions before the memory is allocated. */
-  static final class Layout {
-    private int sizeBytes = REMOVALS;
-
-    Layout(int maxRemovalCount) {
-      reserveRegion(maxRemovalCount, Long.BYTES);
-    }
-
-    /** Returns the offset of a new region, which starts on a cache line. */
-    int reserveRegion(int recordCount, int recordBytes) {
-      int offset = sizeBytes;
-      long end = offset + (long) recordCount * recordBytes;
-      sizeBytes = Math.toIntExact(BitUtil.align(end, CACHE_LINE_BYTES));
-      return offset;
-    }
-
-    int getSizeBytes() {
-      return sizeBytes;
-    }
-  }
+  /**
+   * No safepoint can start during one call of setMemory or copyMemory, so each takes under a
+   * millisecond.
+   */
+  private static final int CHUNK_BYTES = 1 << 20;
 
   private final long baseAddress;
-  private final long sizeBytes;
   private long allocationAddress;
 
   /** The content is undefined until {@link #clear}. */
-  BookMemory(int minSizeBytes) {
-    boolean usesHugePages = minSizeBytes >= HUGE_PAGE_BYTES;
-    long alignment = usesHugePages ? HUGE_PAGE_BYTES : CACHE_LINE_BYTES;
-    sizeBytes = BitUtil.align(minSizeBytes, alignment);
+  BookMemory(long minSizeBytes) {
+    // Two huge pages would be a third more than a small book needs.
+    boolean usesHugePages = minSizeBytes >= 2 * HUGE_PAGE_BYTES;
+    long alignment = usesHugePages ? HUGE_PAGE_BYTES : PAGE_BYTES;
+    long sizeBytes = BitUtil.align(minSizeBytes, alignment);
     allocationAddress = UnsafeApi.allocateMemory(sizeBytes + alignment);
     baseAddress = BitUtil.align(allocationAddress, alignment);
     if (usesHugePages) {
@@ -110,21 +41,63 @@ final class BookMemory implements AutoCloseable {
     }
   }
 
-  /** Returns the reference that is stored at {@code offset}. */
-  static long getReference(long base, long offset) {
+  static long getUnsignedByte(long base, long offset) {
+    return UnsafeApi.getByte(base + offset) & 0xFFL;
+  }
+
+  static long getUnsignedShort(long base, long offset) {
+    return UnsafeApi.getChar(base + offset);
+  }
+
+  static long getUnsignedInt(long base, long offset) {
+    return UnsafeApi.getInt(base + offset) & 0xFFFF_FFFFL;
+  }
+
+  static int getInt(long base, long offset) {
     return UnsafeApi.getInt(base + offset);
   }
 
-  static void putReference(long base, long offset, long reference) {
-    UnsafeApi.putInt(base + offset, (int) reference);
+  static long getLong(long base, long offset) {
+    return UnsafeApi.getLong(base + offset);
+  }
+
+  static void putShort(long base, long offset, long value) {
+    UnsafeApi.putChar(base + offset, (char) value);
+  }
+
+  static void putInt(long base, long offset, long value) {
+    UnsafeApi.putInt(base + offset, (int) value);
+  }
+
+  static void putLong(long base, long offset, long value) {
+    UnsafeApi.putLong(base + offset, value);
+  }
+
+  static void addToInt(long base, long offset, int delta) {
+    putInt(base, offset, getInt(base, offset) + delta);
+  }
+
+  /** Returns 1 if {@code value} is 0, and otherwise 0, without a branch. */
+  static long countZero(long value) {
+    return (long) Long.numberOfLeadingZeros(value) >>> 6;
   }
 
   long getBaseAddress() {
     return baseAddress;
   }
 
-  void clear() {
-    UnsafeApi.setMemory(baseAddress, sizeBytes, (byte) 0);
+  void clear(long startOffset, long endOffset) {
+    for (long offset = startOffset; offset < endOffset; offset += CHUNK_BYTES) {
+      long sizeBytes = Math.min(CHUNK_BYTES, endOffset - offset);
+      UnsafeApi.setMemory(baseAddress + offset, sizeBytes, (byte) 0);
+    }
+  }
+
+  void copyRange(BookMemory source, long startOffset, long endOffset) {
+    for (long offset = startOffset; offset < endOffset; offset += CHUNK_BYTES) {
+      long sizeBytes = Math.min(CHUNK_BYTES, endOffset - offset);
+      UnsafeApi.copyMemory(source.baseAddress + offset, baseAddress + offset, sizeBytes);
+    }
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.NULL;
+import static dev.novara.book.Layout.NULL;
 import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -12,61 +12,52 @@ import java.util.List;
 final class BookQueries {
   private BookQueries() {}
 
-  static List<PriceLevel> getDepth(long base, int side, int afterPrice, int maxLevelCount) {
+  static List<PriceLevel> getDepth(
+      OrderSearch search, int side, int afterPrice, int maxLevelCount) {
     List<PriceLevel> levels = new ArrayList<>();
-    long[] totals = new long[PriceTree.DIGIT_MASK + 1];
-    long order = BookState.findBestOrder(base, side);
-    if (order != NULL
-        && afterPrice > 0
-        && BookState.getRank(side, afterPrice)
-            <= BookState.getRank(side, OrderStore.getPrice(base, order))) {
-      order = BookState.findOrderBehind(base, side, afterPrice);
-    }
+    long order =
+        afterPrice > 0
+            ? search.findOrderBehind(PriceTrie.toRank(afterPrice, side))
+            : search.findBestOrder(side);
     while (order != NULL && levels.size() < maxLevelCount) {
-      int price = OrderStore.getPrice(base, order);
-      PriceTree.copyTotals(base, 0, price, price, totals);
-      levels.add(new PriceLevel(price, totals[price & PriceTree.DIGIT_MASK]));
-      order = BookState.findOrderBehind(base, side, price);
+      levels.add(new PriceLevel(search.getPrice(order), search.sumLevel(order)));
+      order = search.findOrderBehind(search.getRank(order));
     }
     return levels;
   }
 
-  static List<RestingOrder> getOpenOrders(long base, int firm, long afterOrderId, int maxCount) {
+  static List<RestingOrder> getOpenOrders(
+      OrderSearch search, int firm, long afterOrderId, int maxCount) {
     List<RestingOrder> openOrders = new ArrayList<>();
-    long first = OrderIndex.findFirstOfFirm(base, firm);
-    long start = OrderIndex.findOrder(base, firm, afterOrderId);
-    long order = start == NULL ? first : OrderIndex.findNextOfFirm(base, start);
+    long start = search.findOrder(firm, afterOrderId);
+    long order = start == NULL ? search.findFirstOfFirm(firm) : search.findNextOfFirm(start);
     while (order != NULL && openOrders.size() < maxCount) {
-      long id = OrderStore.getId(base, order);
+      long id = search.getId(order);
       if (id > afterOrderId) {
-        int side = OrderStore.getSide(base, order);
-        int price = OrderStore.getPrice(base, order);
-        openOrders.add(
-            new RestingOrder(firm, id, side, price, OrderStore.getQuantity(base, order)));
+        int side = search.getSide(order);
+        int price = search.getPrice(order);
+        openOrders.add(new RestingOrder(firm, id, side, price, search.getQuantity(order)));
       }
-      order = OrderIndex.findNextOfFirm(base, order);
+      order = search.findNextOfFirm(order);
     }
     return openOrders;
   }
 
-  static long computeStateHash(long base, VenueControls controls, long lastStep) {
+  static long computeStateHash(
+      long base, OrderSearch search, VenueControls controls, long lastStep) {
     long hash = mixHash(0, lastStep);
     for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
       if (controls.hasFirm(firm)) {
-        hash = mixHash(hash, FirmTable.getLastId(FirmTable.getRecord(base, firm)));
+        hash = mixHash(hash, FirmTable.getLastId(base, FirmTable.getRecord(firm)));
       }
     }
     for (int side = BUY; side <= SELL; side++) {
-      long order = BookState.findBestOrder(base, side);
-      for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
-        long dayBits = (long) OrderStore.getDayFlag(base, order) << Integer.SIZE;
-        hash = mixHash(hash, dayBits + OrderStore.getFirm(base, order) * 2L + side);
-        hash = mixHash(hash, OrderStore.getId(base, order));
-        hash =
-            mixHash(
-                hash,
-                (long) OrderStore.getPrice(base, order) << 32
-                    | OrderStore.getQuantity(base, order));
+      long order = search.findBestOrder(side);
+      for (; order != NULL; order = search.findNextOrder(order)) {
+        long dayBits = (long) search.getDayFlag(order) << Integer.SIZE;
+        hash = mixHash(hash, dayBits + search.getFirm(order) * 2L + side);
+        hash = mixHash(hash, search.getId(order));
+        hash = mixHash(hash, (long) search.getPrice(order) << 32 | search.getQuantity(order));
       }
     }
     return hash;

@@ -1,7 +1,6 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.NULL;
-import static dev.novara.protocol.OrderFlags.BUY;
+import static dev.novara.book.Layout.NULL;
 import static dev.novara.protocol.OrderFlags.DAY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -16,6 +15,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
 /**
@@ -34,14 +34,44 @@ import java.util.stream.IntStream;
 final class BookSnapshot {
   static final int VERSION = 4;
 
+  static final int ENCODED_ORDER_BYTES = 19;
+
   private static final int MAGIC = 0x4E56424B;
   private static final int BUFFER_BYTES = 1 << 14;
 
-  private BookSnapshot() {}
+  /** The buckets of this many orders are loaded in one round of cache misses. */
+  private static final int BATCH_ORDERS = 64;
 
-  static void write(
-      long base, VenueSettings settings, VenueControls controls, long lastStep, OutputStream stream)
-      throws IOException {
+  private final long base;
+  private final VenueSettings settings;
+  private final VenueControls controls;
+  private final OrderSearch search;
+  private final OrderStore store;
+  private final OrderTable table;
+  private final ByteBuffer encodedOrders = ByteBuffer.allocate(BATCH_ORDERS * ENCODED_ORDER_BYTES);
+  private final long[] ids = new long[BATCH_ORDERS];
+
+  /** Keeps the compiler from removing the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchChecksum;
+
+  BookSnapshot(
+      long base,
+      VenueSettings settings,
+      VenueControls controls,
+      OrderSearch search,
+      OrderStore store,
+      OrderTable table) {
+    this.base = base;
+    this.settings = settings;
+    this.controls = controls;
+    this.search = search;
+    this.store = store;
+    this.table = table;
+  }
+
+  /** Writes what precedes the orders, and returns the firms for a {@link SnapshotEncoder}. */
+  int[] writeHeader(long lastStep, OutputStream stream) throws IOException {
     var output = new DataOutputStream(new BufferedOutputStream(stream, BUFFER_BYTES));
     output.writeInt(MAGIC);
     output.writeInt(VERSION);
@@ -49,34 +79,14 @@ final class BookSnapshot {
     output.writeInt(settings.firmCount());
     output.writeInt(settings.bookCapacity());
     output.writeLong(lastStep);
-    output.writeInt(OrderStore.getOrderCount(base));
+    output.writeInt(store.getOrderCount());
     ControlsSnapshot.write(controls, output);
-    for (int side = BUY; side <= SELL; side++) {
-      long order = BookState.findBestOrder(base, side);
-      for (; order != NULL; order = BookState.findNextOrder(base, side, order)) {
-        output.writeShort(OrderStore.getFirm(base, order));
-        output.writeByte(side | OrderStore.getDayFlag(base, order));
-        output.writeLong(OrderStore.getId(base, order));
-        output.writeInt(OrderStore.getPrice(base, order));
-        output.writeInt(OrderStore.getQuantity(base, order));
-      }
-    }
-    for (int firm : listFirms(controls)) {
-      output.writeLong(FirmTable.getLastId(FirmTable.getRecord(base, firm)));
-      long order = OrderIndex.findFirstOfFirm(base, firm);
-      for (; order != NULL; order = OrderIndex.findNextOfFirm(base, order)) {
-        output.writeLong(OrderStore.getId(base, order));
-      }
-      output.writeLong(0);
-    }
     output.flush();
+    return listFirms(controls);
   }
 
-  /** Loads the snapshot into the empty {@code state}, and returns its last step. */
-  static long read(
-      BookState state, VenueSettings settings, VenueControls controls, InputStream stream)
-      throws IOException {
-    long base = state.getBaseAddress();
+  /** Loads the snapshot into the empty book, and returns its last step. */
+  long read(InputStream stream) throws IOException {
     var input = new DataInputStream(new BufferedInputStream(stream, BUFFER_BYTES));
     try {
       int version = readFormat(input, settings);
@@ -87,14 +97,14 @@ final class BookSnapshot {
       if (version > 1) {
         ControlsSnapshot.read(controls, settings.laneCount(), version, input);
       }
-      for (int index = 0; index < orderCount; index++) {
-        readOrder(input, base, controls);
-        state.commit();
+      for (int index = 0; index < orderCount; index += BATCH_ORDERS) {
+        readOrders(input, Math.min(BATCH_ORDERS, orderCount - index));
+        store.commit();
       }
       long listedCount = 0;
       for (int firm : listFirms(controls)) {
-        listedCount += readFirm(input, base, firm);
-        if (version == 2 && FirmTable.getLastId(FirmTable.getRecord(base, firm)) == 0) {
+        listedCount += readFirm(input, firm);
+        if (version == 2 && FirmTable.getLastId(base, FirmTable.getRecord(firm)) == 0) {
           controls.assumeIdsWereReset(firm);
         }
       }
@@ -143,35 +153,64 @@ final class BookSnapshot {
     return version;
   }
 
-  private static void readOrder(DataInputStream input, long base, VenueControls controls)
-      throws IOException {
-    int firm = input.readUnsignedShort();
-    int flags = input.readUnsignedByte();
-    long id = input.readLong();
-    int price = input.readInt();
-    int quantity = input.readInt();
+  private void readOrders(DataInputStream input, int count) throws IOException {
+    input.readFully(encodedOrders.clear().array(), 0, count * ENCODED_ORDER_BYTES);
+    long prefetchBytes = 0;
+    for (int offset = 0; offset < count * ENCODED_ORDER_BYTES; offset += ENCODED_ORDER_BYTES) {
+      prefetchBytes =
+          listBucket(
+              encodedOrders.getChar(offset), encodedOrders.getLong(offset + 3), prefetchBytes);
+    }
+    prefetchChecksum += BatchPasses.runPrefetchPass(base, prefetchBytes);
+    for (int index = 0; index < count; index++) {
+      loadOrder(encodedOrders);
+    }
+  }
+
+  private long listBucket(int firm, long id, long prefetchBytes) {
+    long bucket = table.getHomeBucket(OrderTable.computeKey(base, firm, id));
+    return OrderTable.listBucketLines(base, bucket, prefetchBytes);
+  }
+
+  private void loadOrder(ByteBuffer input) {
+    int firm = input.getChar();
+    int flags = Byte.toUnsignedInt(input.get());
+    long id = input.getLong();
+    int price = input.getInt();
+    int quantity = input.getInt();
     require(
         controls.hasFirm(firm) && (flags & ~DAY) <= SELL && id > 0 && price > 0 && quantity > 0,
         "an order has a field out of range");
-    require(BookState.tryAddOrder(base, firm, id, flags, price, quantity), "a bid crosses an ask");
+    long rank = PriceTrie.toRank(price, flags & SELL);
+    require(
+        !search.mayCross(rank) || search.findBestOrder(~flags & SELL) == NULL,
+        "a bid crosses an ask");
+    store.loadOrder(OrderTable.computeKey(base, firm, id), firm, flags & DAY, rank, quantity);
   }
 
   /**
-   * Sorts the firm's list by id, and returns its length. Of two orders with the same id only one
-   * can be listed, so the caller's count detects duplicates.
+   * Builds the firm's list, and returns its length. Of two orders with the same id only one can be
+   * listed, so the caller's count detects duplicates.
    */
-  private static int readFirm(DataInputStream input, long base, int firm) throws IOException {
+  private int readFirm(DataInputStream input, int firm) throws IOException {
     long lastId = input.readLong();
     require(lastId >= 0, "a firm's last id is negative");
-    FirmTable.setLastId(FirmTable.getRecord(base, firm), lastId);
+    FirmTable.setLastId(base, FirmTable.getRecord(firm), lastId);
     int listedCount = 0;
     long previousId = 0;
-    for (long id = input.readLong(); id != 0; id = input.readLong()) {
-      long order = OrderIndex.findOrder(base, firm, id);
-      require(order != NULL && id > previousId && id <= lastId, "a firm lists an invalid id");
-      OrderIndex.moveToEndOfFirm(base, order);
-      previousId = id;
-      listedCount++;
+    for (int count = BATCH_ORDERS; count == BATCH_ORDERS; listedCount += count) {
+      long prefetchBytes = 0;
+      for (count = 0; count < BATCH_ORDERS && (ids[count] = input.readLong()) != 0; count++) {
+        prefetchBytes = listBucket(firm, ids[count], prefetchBytes);
+      }
+      prefetchChecksum += BatchPasses.runPrefetchPass(base, prefetchBytes);
+      for (int index = 0; index < count; index++) {
+        long id = ids[index];
+        long order = table.findOrder(firm, OrderTable.computeKey(base, firm, id));
+        require(order != NULL && id > previousId && id <= lastId, "a firm lists an invalid id");
+        FirmTable.appendLinks(base, FirmTable.getLinks(base, order), FirmTable.getRecord(firm));
+        previousId = id;
+      }
     }
     return listedCount;
   }

@@ -1,16 +1,15 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.NULL;
-import static dev.novara.book.PriceTree.DIGIT_BITS;
-import static dev.novara.book.PriceTree.DIGIT_MASK;
+import static dev.novara.book.Layout.NULL;
 
 /**
  * Decides in bounded increments whether a fill-or-kill order can trade in full. It changes nothing.
  *
- * <p>It adds up the {@link PriceTree}'s totals over the price range, which visits at most ten
- * pages. With self-trade prevention the firm's own orders do not count, and the tree has no totals
- * by firm. Two scans then alternate until either decides: one subtracts the firm's orders from the
- * total, and one adds up the other firms' orders in priority order.
+ * <p>It adds up totals over the price range in at most ten pages of 64 aligned ranges each. Those
+ * pages define the units of work, and so which steps are PENDING, whatever the trie's shape is.
+ * With self-trade prevention the firm's own orders do not count, and there are no totals by firm.
+ * Two scans then alternate until either decides: one subtracts the firm's orders from the total,
+ * and one adds up the other firms' orders in priority order.
  */
 final class FillCheck {
   enum Verdict {
@@ -22,14 +21,16 @@ final class FillCheck {
   /** Reading this many totals costs about as much as one fill. */
   private static final int TOTALS_PER_WORK_UNIT = 6;
 
-  private static final int TOP_HEIGHT = PriceTree.TOP_SHIFT / DIGIT_BITS;
+  private static final int DIGIT_BITS = 6;
+  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+  private static final int TOP_HEIGHT = 4;
 
-  private final long base;
+  private final OrderSearch search;
   private final long[] totals = new long[DIGIT_MASK + 1];
 
   private int firm;
   private int makerSide;
-  private int minRank;
+  private long maxRank;
   private int requiredQuantity;
   private boolean excludesOwnOrders;
 
@@ -47,24 +48,24 @@ final class FillCheck {
   private long otherFirmsQuantity;
   private Verdict verdict = Verdict.KILL;
 
-  FillCheck(long base) {
-    this.base = base;
+  FillCheck(OrderSearch search) {
+    this.search = search;
   }
 
-  /** Starts the check of an order on {@code side} that crosses {@code bestOrder}. */
-  void start(
-      int firm, int side, int price, int quantity, boolean excludesOwnOrders, long bestOrder) {
+  /** Starts the check of an order that crosses {@code bestOrder} and all up to {@code maxRank}. */
+  void start(int firm, long maxRank, int quantity, boolean excludesOwnOrders, long bestOrder) {
     this.firm = firm;
     this.excludesOwnOrders = excludesOwnOrders;
-    makerSide = side ^ 1;
-    minRank = BookState.getRank(makerSide, price);
+    this.maxRank = maxRank;
+    makerSide = search.getSide(bestOrder);
+    int price = PriceTrie.toPrice((int) maxRank);
     requiredQuantity = quantity;
-    int bestPrice = OrderStore.getPrice(base, bestOrder);
+    int bestPrice = search.getPrice(bestOrder);
     startKey = Math.min(price, bestPrice);
     endKey = Math.max(price, bestPrice) + 1L;
     height = 0;
     rangeQuantity = 0;
-    firmCursor = excludesOwnOrders ? OrderIndex.findFirstOfFirm(base, firm) : NULL;
+    firmCursor = excludesOwnOrders ? search.findFirstOfFirm(firm) : NULL;
     queueCursor = bestOrder;
     otherFirmsQuantity = 0;
     verdict = Verdict.UNDECIDED;
@@ -110,10 +111,7 @@ final class FillCheck {
       firstKey = lastKey & ~DIGIT_MASK;
       endKey = firstKey;
     }
-    if (height > 0) {
-      PageCache.evictPages(base, -1);
-    }
-    PriceTree.copyTotals(base, height * DIGIT_BITS, (int) firstKey, (int) lastKey, totals);
+    search.copyTotals(makerSide, height * DIGIT_BITS, firstKey, lastKey, totals);
     long sufficientQuantity = excludesOwnOrders ? Long.MAX_VALUE : requiredQuantity;
     int readCount = 0;
     for (long key = firstKey; key <= lastKey && rangeQuantity < sufficientQuantity; key++) {
@@ -130,12 +128,12 @@ final class FillCheck {
       return;
     }
     if (isInRange(firmCursor)) {
-      rangeQuantity -= OrderStore.getQuantity(base, firmCursor);
+      rangeQuantity -= search.getQuantity(firmCursor);
     }
     if (rangeQuantity < requiredQuantity) {
       verdict = Verdict.KILL;
     }
-    firmCursor = OrderIndex.findNextOfFirm(base, firmCursor);
+    firmCursor = search.findNextOfFirm(firmCursor);
   }
 
   private void scanQueuedOrder() {
@@ -143,17 +141,16 @@ final class FillCheck {
       verdict = Verdict.KILL;
       return;
     }
-    if (OrderStore.getFirm(base, queueCursor) != firm) {
-      otherFirmsQuantity += OrderStore.getQuantity(base, queueCursor);
+    if (search.getFirm(queueCursor) != firm) {
+      otherFirmsQuantity += search.getQuantity(queueCursor);
     }
     if (otherFirmsQuantity >= requiredQuantity) {
       verdict = Verdict.FILL;
     }
-    queueCursor = BookState.findNextOrder(base, makerSide, queueCursor);
+    queueCursor = search.findNextOrder(queueCursor);
   }
 
   private boolean isInRange(long order) {
-    return OrderStore.getSide(base, order) == makerSide
-        && BookState.getRank(makerSide, OrderStore.getPrice(base, order)) >= minRank;
+    return search.getSide(order) == makerSide && search.getRank(order) <= maxRank;
   }
 }

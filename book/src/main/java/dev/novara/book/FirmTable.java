@@ -1,84 +1,135 @@
 package dev.novara.book;
 
-import static org.agrona.UnsafeApi.getInt;
-import static org.agrona.UnsafeApi.getLong;
-import static org.agrona.UnsafeApi.putInt;
-import static org.agrona.UnsafeApi.putLong;
+import static dev.novara.book.BookMemory.addToInt;
+import static dev.novara.book.BookMemory.getInt;
+import static dev.novara.book.BookMemory.getLong;
+import static dev.novara.book.BookMemory.getUnsignedInt;
+import static dev.novara.book.BookMemory.putInt;
+import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.Layout.FIRMS;
+import static dev.novara.book.Layout.FIRM_LINKS;
+import static dev.novara.book.Layout.NEXT;
+import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.NURSERY;
+import static dev.novara.book.Layout.PREVIOUS;
 
 import dev.novara.protocol.Limits;
 
 /**
- * What a passive step reads and changes of its firm, in half a cache line. A record is named by its
- * absolute address. The limits are copies from {@link VenueControls}, and 0 admits no order.
+ * What a passive step reads and changes of its firm, in half a cache line. The limits are copies
+ * from {@link VenueControls}. A firm's orders are in a circular list by id, whose <i>links</i> are
+ * in an array parallel to the order records.
  *
  * <pre>
- *  0  last applied id                      16  greatest quantity
+ *  0  last applied id                      16  greatest quantity; 0 admits no order
  *  8  greatest price times quantity        20  how many more orders may rest
- *                                          24  the links of its list in {@link OrderIndex}
+ *                                          24  the sentinel links of its list
  * </pre>
  */
 final class FirmTable {
+  /** The last id of a firm that does not exist, so that the check of the id rejects its steps. */
+  private static final long ABSENT_FIRM_ID = Long.MAX_VALUE;
+
+  /** An order's links take a quarter of the size of its record. */
+  static final int LINKS_SHIFT = 2;
+
   private static final int MAX_NOTIONAL = 8;
   private static final int MAX_QUANTITY = 16;
   private static final int ORDER_ALLOWANCE = 20;
-  private static final int LINKS = 24;
+  private static final int SENTINEL = 24;
   private static final int RECORD_BYTES = 32;
 
-  /** The records, and then for each firm the limit from which its allowance counts down. */
-  static final int REGION_BYTES = Limits.MAX_FIRMS * (RECORD_BYTES + Integer.BYTES);
+  /** The record, and in a separate array the limit from which the allowance counts down. */
+  static final int BYTES_PER_FIRM = RECORD_BYTES + Integer.BYTES;
 
-  private static final int ORDER_LIMITS = BookMemory.FIRM_RECORDS + Limits.MAX_FIRMS * RECORD_BYTES;
+  private static final int ORDER_LIMITS = FIRMS + Limits.MAX_FIRMS * RECORD_BYTES;
 
   private FirmTable() {}
 
-  /** {@code header} is a firm's number, a step's header or an order's owner. */
-  static long getRecord(long base, long header) {
-    return base + getOffset(header);
+  /** Gives every firm an empty list. Those from {@code firmCount} on are absent. */
+  static void initialize(long base, int firmCount) {
+    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+      long sentinel = getSentinel(getRecord(firm));
+      putLong(base, sentinel, sentinel | sentinel << 32);
+      setLastId(base, getRecord(firm), firm < firmCount ? 0 : ABSENT_FIRM_ID);
+    }
   }
 
-  /** Returns the offset of the firm's two links. */
-  static long getLinks(long header) {
-    return getOffset(header) + LINKS;
+  /** {@code owner} is a firm's number, a step's header or an order's owner. */
+  static long getRecord(long owner) {
+    return (owner & (Limits.MAX_FIRMS - 1)) * RECORD_BYTES + FIRMS;
   }
 
-  static long getLastId(long record) {
-    return getLong(record);
+  static long getLastId(long base, long record) {
+    return getLong(base, record);
   }
 
-  static void setLastId(long record, long id) {
-    putLong(record, id);
+  static void setLastId(long base, long record, long id) {
+    putLong(base, record, id);
   }
 
-  /** Returns whether no limit of the firm rejects an order. {@code price} is positive. */
-  static boolean admitsOrder(long record, int price, int quantity) {
-    return Integer.compareUnsigned(quantity - 1, getInt(record + MAX_QUANTITY)) < 0
-        && getInt(record + ORDER_ALLOWANCE) > 0
-        && (long) price * quantity <= getLong(record + MAX_NOTIONAL);
+  /** Returns whether {@code quantity} is positive and within both limits of the firm. */
+  static boolean admitsQuantity(long base, long record, int price, int quantity) {
+    return Integer.compareUnsigned(quantity - 1, getInt(base, record + MAX_QUANTITY)) < 0
+        && (long) price * quantity <= getLong(base, record + MAX_NOTIONAL);
   }
 
-  static void addToOrderCount(long record, int delta) {
-    putInt(record + ORDER_ALLOWANCE, getInt(record + ORDER_ALLOWANCE) - delta);
+  static boolean hasOrderAllowance(long base, long record) {
+    return getInt(base, record + ORDER_ALLOWANCE) > 0;
+  }
+
+  static void addToOrderCount(long base, long record, int delta) {
+    addToInt(base, record + ORDER_ALLOWANCE, -delta);
   }
 
   static int getOrderCount(long base, int firm) {
-    return getInt(getOrderLimitAddress(base, firm))
-        - getInt(getRecord(base, firm) + ORDER_ALLOWANCE);
+    return getInt(base, getOrderLimit(firm)) - getInt(base, getRecord(firm) + ORDER_ALLOWANCE);
   }
 
   static void copyLimits(long base, int firm, VenueControls controls) {
-    long record = getRecord(base, firm);
+    long record = getRecord(firm);
     int orderLimit = controls.getMaxRestingOrders(firm);
-    putInt(record + ORDER_ALLOWANCE, orderLimit - getOrderCount(base, firm));
-    putInt(getOrderLimitAddress(base, firm), orderLimit);
-    putInt(record + MAX_QUANTITY, controls.isSuspended(firm) ? 0 : controls.getMaxQuantity(firm));
-    putLong(record + MAX_NOTIONAL, controls.getMaxNotional(firm));
+    int maxQuantity = controls.isSuspended(firm) ? 0 : controls.getMaxQuantity(firm);
+    putInt(base, record + ORDER_ALLOWANCE, orderLimit - getOrderCount(base, firm));
+    putInt(base, getOrderLimit(firm), orderLimit);
+    putInt(base, record + MAX_QUANTITY, maxQuantity);
+    putLong(base, record + MAX_NOTIONAL, controls.getMaxNotional(firm));
   }
 
-  private static long getOrderLimitAddress(long base, int firm) {
-    return base + ORDER_LIMITS + (long) firm * Integer.BYTES;
+  static long getSentinel(long record) {
+    return record + SENTINEL;
   }
 
-  private static long getOffset(long header) {
-    return (header & (Limits.MAX_FIRMS - 1)) * RECORD_BYTES + BookMemory.FIRM_RECORDS;
+  static long getLinks(long base, long order) {
+    return getUnsignedInt(base, FIRM_LINKS) + (order >>> LINKS_SHIFT);
+  }
+
+  /** Returns the order of {@code links}, or NULL for a sentinel. */
+  static long getOrder(long base, long links) {
+    return links < NURSERY ? NULL : (links - getUnsignedInt(base, FIRM_LINKS)) << LINKS_SHIFT;
+  }
+
+  static void appendLinks(long base, long links, long record) {
+    long sentinel = getSentinel(record);
+    insertLinks(base, links, getUnsignedInt(base, sentinel + PREVIOUS), sentinel);
+  }
+
+  static void insertLinks(long base, long links, long previous, long next) {
+    putInt(base, links + PREVIOUS, previous);
+    putInt(base, links + NEXT, next);
+    putInt(base, previous + NEXT, links);
+    putInt(base, next + PREVIOUS, links);
+  }
+
+  /** Leaves {@code links} unchanged, so that a traversal or a rollback can continue from them. */
+  static void removeLinks(long base, long links) {
+    long previous = getUnsignedInt(base, links + PREVIOUS);
+    long next = getUnsignedInt(base, links + NEXT);
+    putInt(base, previous + NEXT, next);
+    putInt(base, next + PREVIOUS, previous);
+  }
+
+  private static long getOrderLimit(int firm) {
+    return ORDER_LIMITS + (long) firm * Integer.BYTES;
   }
 }

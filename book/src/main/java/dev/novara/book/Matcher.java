@@ -1,6 +1,6 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.NULL;
+import static dev.novara.book.Layout.NULL;
 
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
@@ -26,7 +26,9 @@ final class Matcher {
     EXPIRING
   }
 
-  private final long base;
+  private final OrderSearch search;
+  private final OrderStore store;
+  private final int capacity;
   private final FillCheck fillCheck;
   private final EventBatch events;
   private final VenueControls controls;
@@ -37,9 +39,14 @@ final class Matcher {
   private long orderId;
   private int side;
   private int dayFlag;
-  private int limitPrice;
+
+  /** The greatest rank of a maker that the order crosses. */
+  private long maxMakerRank;
+
+  /** The nursery record in which the remainder rests, or NULL if it expires. */
+  private long restingOrder;
+
   private boolean preventsSelfTrade;
-  private boolean restsRemainder;
   private int remainingQuantity;
   private int tradedQuantity;
   private int workUnits;
@@ -47,11 +54,18 @@ final class Matcher {
   /** In a close: the next order of {@link #firm} to visit, or NULL after its last. */
   private long closeCursor;
 
-  Matcher(long base, EventBatch events, VenueControls controls) {
-    this.controls = controls;
-    this.base = base;
+  Matcher(
+      OrderSearch search,
+      OrderStore store,
+      int capacity,
+      EventBatch events,
+      VenueControls controls) {
+    this.search = search;
+    this.store = store;
+    this.capacity = capacity;
     this.events = events;
-    fillCheck = new FillCheck(base);
+    this.controls = controls;
+    fillCheck = new FillCheck(search);
   }
 
   boolean isPending() {
@@ -67,19 +81,30 @@ final class Matcher {
     return tradedQuantity;
   }
 
-  /** Executes an order with a valid price and quantity, and returns its result code. */
-  int startOrder(long step, int firm, long orderId, int type, int flags, int price, int quantity) {
-    setRequest(step, firm, orderId);
+  void setRequest(long step, int firm, long orderId) {
+    this.step = step;
+    this.firm = firm;
+    this.orderId = orderId;
+    tradedQuantity = 0;
+  }
+
+  /**
+   * Executes the order of {@link #setRequest}, and returns its result code.
+   *
+   * @param order the nursery record of an order that can rest
+   * @param bestOrder the best order of the other side, or NULL
+   */
+  int startOrder(int type, int flags, int price, int quantity, long order, long bestOrder) {
     side = flags & OrderFlags.SELL;
     dayFlag = flags & OrderFlags.DAY;
     preventsSelfTrade = (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0;
-    restsRemainder = type == OrderType.LIMIT || type == OrderType.POST_ONLY;
-    limitPrice = price;
+    restingOrder = type == OrderType.LIMIT || type == OrderType.POST_ONLY ? order : NULL;
+    maxMakerRank = PriceTrie.toRank(price, side ^ OrderFlags.SELL);
     remainingQuantity = quantity;
-    long maker = BookState.findCrossedOrder(base, side, limitPrice);
+    long maker = selectIfCrossed(bestOrder);
     if (maker == NULL) {
       // An order that crosses needs no such check: it has a remainder only after removing a maker.
-      return restsRemainder && BookState.getFreeOrderCount(base) == 0
+      return restingOrder != NULL && store.getOrderCount() >= capacity
           ? ResultCode.BOOK_FULL
           : finishOrder();
     }
@@ -87,7 +112,7 @@ final class Matcher {
       return ResultCode.WOULD_CROSS;
     }
     if (type == OrderType.FOK) {
-      fillCheck.start(firm, side, limitPrice, quantity, preventsSelfTrade, maker);
+      fillCheck.start(firm, maxMakerRank, quantity, preventsSelfTrade, maker);
       return checkFill();
     }
     return trade(maker, WORK_BUDGET);
@@ -102,7 +127,7 @@ final class Matcher {
   /** Cancels all day orders, each as a mass cancel of its firm would, and returns the code. */
   int startClose(long step) {
     setRequest(step, 0, 0);
-    closeCursor = OrderIndex.findFirstOfFirm(base, firm);
+    closeCursor = search.findFirstOfFirm(firm);
     return expireDayOrders();
   }
 
@@ -113,7 +138,7 @@ final class Matcher {
     int resultCode =
         switch (resumedPhase) {
           case CHECKING_FILL -> checkFill();
-          case TRADING -> trade(BookState.findCrossedOrder(base, side, limitPrice), WORK_BUDGET);
+          case TRADING -> trade(findMaker(), WORK_BUDGET);
           case CANCELING -> cancelFirmOrders();
           case EXPIRING -> expireDayOrders();
           case IDLE -> throw new IllegalStateException("resume requires a pending step");
@@ -131,11 +156,12 @@ final class Matcher {
     phase = Phase.IDLE;
   }
 
-  private void setRequest(long step, int firm, long orderId) {
-    this.step = step;
-    this.firm = firm;
-    this.orderId = orderId;
-    tradedQuantity = 0;
+  private long selectIfCrossed(long order) {
+    return search.getRank(order) <= maxMakerRank ? order : NULL;
+  }
+
+  private long findMaker() {
+    return selectIfCrossed(search.findBestOrder(side ^ OrderFlags.SELL));
   }
 
   private int checkFill() {
@@ -149,53 +175,51 @@ final class Matcher {
       workUnits += units;
     }
     return fillCheck.getVerdict() == FillCheck.Verdict.FILL
-        ? trade(BookState.findCrossedOrder(base, side, limitPrice), budget)
+        ? trade(findMaker(), budget)
         : ResultCode.ACCEPTED;
   }
 
   /** Trades from the crossed order {@code firstMaker} onward. */
   private int trade(long firstMaker, int budget) {
-    for (long maker = firstMaker;
-        maker != NULL;
-        maker = BookState.findCrossedOrder(base, side, limitPrice)) {
+    for (long maker = firstMaker; maker != NULL; ) {
       if (budget-- <= 0) {
         return suspend(Phase.TRADING);
       }
-      if (preventsSelfTrade && OrderStore.getFirm(base, maker) == firm) {
+      long leaf = search.getLeaf(maker);
+      if (preventsSelfTrade && search.getFirm(maker) == firm) {
         cancelMaker(maker);
       } else {
-        int quantity = OrderStore.takeQuantity(base, maker, remainingQuantity);
-        addMakerEvent(EventBatch.TRADE, maker, quantity);
-        controls.getBand().recordTrade(OrderStore.getPrice(base, maker));
+        int quantity = Math.min(search.getQuantity(maker), remainingQuantity);
+        takeQuantity(EventBatch.TRADE, maker, quantity);
+        controls.getBand().recordTrade(search.getPrice(maker));
         tradedQuantity += quantity;
         remainingQuantity -= quantity;
         if (remainingQuantity == 0) {
           return ResultCode.FILLED;
         }
       }
+      maker = selectIfCrossed(search.findOrderInLeaves(leaf, 0));
     }
     return finishOrder();
   }
 
   private int finishOrder() {
-    if (!restsRemainder) {
+    if (restingOrder == NULL) {
       return ResultCode.ACCEPTED;
     }
-    if (!BookState.tryAddOrder(
-        base, firm, orderId, side | dayFlag, limitPrice, remainingQuantity)) {
-      throw new IllegalStateException("the remainder of step " + step + " crosses the book");
-    }
+    long rank = PriceTrie.invertRank(maxMakerRank);
+    store.restOrder(restingOrder, firm, dayFlag, rank, remainingQuantity);
     return ResultCode.RESTING;
   }
 
   private int cancelFirmOrders() {
-    long order = OrderIndex.findFirstOfFirm(base, firm);
+    long order = search.findFirstOfFirm(firm);
     for (int budget = WORK_BUDGET; order != NULL; budget--) {
       if (budget == 0) {
         return suspend(Phase.CANCELING);
       }
       cancelMaker(order);
-      order = OrderIndex.findNextOfFirm(base, order);
+      order = search.findNextOfFirm(order);
     }
     return ResultCode.ACCEPTED;
   }
@@ -204,12 +228,12 @@ final class Matcher {
     for (int budget = WORK_BUDGET; budget > 0; budget--) {
       long order = closeCursor;
       if (order != NULL) {
-        if (OrderStore.getDayFlag(base, order) != 0) {
+        if (search.getDayFlag(order) != 0) {
           cancelMaker(order);
         }
-        closeCursor = OrderIndex.findNextOfFirm(base, order);
+        closeCursor = search.findNextOfFirm(order);
       } else if (++firm < Limits.MAX_FIRMS) {
-        closeCursor = OrderIndex.findFirstOfFirm(base, firm);
+        closeCursor = search.findFirstOfFirm(firm);
       } else {
         firm = EventBatch.NO_FIRM;
         return ResultCode.ACCEPTED;
@@ -219,21 +243,22 @@ final class Matcher {
   }
 
   private void cancelMaker(long maker) {
-    addMakerEvent(EventBatch.CANCEL, maker, OrderStore.removeOrder(base, maker));
+    takeQuantity(EventBatch.CANCEL, maker, search.getQuantity(maker));
   }
 
-  private void addMakerEvent(int kind, long maker, int quantity) {
+  private void takeQuantity(int kind, long maker, int quantity) {
     workUnits++;
     events.add(
         kind,
         step,
         firm,
         orderId,
-        OrderStore.getFirm(base, maker),
-        OrderStore.getId(base, maker),
-        OrderStore.getSide(base, maker),
-        OrderStore.getPrice(base, maker),
+        search.getFirm(maker),
+        search.getId(maker),
+        search.getSide(maker),
+        search.getPrice(maker),
         quantity);
+    store.takeQuantity(maker, quantity);
   }
 
   private int suspend(Phase nextPhase) {

@@ -4,83 +4,97 @@ import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.ResultCode;
-import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A price-time order book with undo. One thread uses it at a time, and none after {@link #close}.
  *
- * <p>Every result depends only on the logical state and the input: not on round boundaries,
+ * <p>Every result depends only on the logical state and the input: not on batch boundaries,
  * rollbacks or a restore from a snapshot. The rules are in {@code docs/matching.md}. Applying,
  * resuming, committing and rolling back do bounded work and allocate nothing.
  */
 public final class OrderBook implements AutoCloseable {
-  /** The most steps between two commits. */
+  /** The most steps in a batch. */
   public static final int MAX_STEPS_PER_ROUND = 1024;
 
   /** The most events that one step or one call of {@link #resume} adds. */
   public static final int MAX_EVENTS_PER_CALL = Matcher.WORK_BUDGET + 1;
 
-  /** Above this many pages, the leaves of the price tree no longer stay in the cache. */
-  private static final int WIDE_PAGE_COUNT = 128;
+  /** The steps of a batch in {@link #applyAll}. A longer one exceeds the first-level cache. */
+  private static final int BULK_BATCH_STEPS = 256;
 
-  /** Steps between commits in {@link #applyAll}. Short rounds reuse records while still cached. */
-  private static final int BULK_ROUND_STEPS = 64;
+  /** Copying the memory for this many orders of capacity takes as long as encoding one order. */
+  private static final int COPIED_ORDERS_PER_ENCODED_ORDER = 16;
+
+  /** Encoding this many orders takes about a millisecond. */
+  private static final int MAX_DIRECTLY_ENCODED_ORDERS = 10_000;
+
+  private static final SecureRandom SEED_SOURCE = new SecureRandom();
 
   private static final StepListener NO_LISTENER = (index, resultCode, resultDetail) -> {};
 
   private final VenueSettings settings;
   private final VenueControls controls;
-  private final BookState state;
+  private final Layout layout;
+  private final BookMemory memory;
   private final long base;
   private final StepRecords records;
-  private final EventBatch events;
-  private final Matcher matcher;
-  private final StepRules rules;
-  private final Prefetcher prefetcher;
+  private final PricePages pages;
+  private final OrderSearch search;
+  private final OrderStore store;
   private final PassiveLimits passiveLimits;
+  private final Matcher matcher;
+  private final Batch batch;
+  private final BookSnapshot snapshot;
+  private final EventBatch batchEvents;
 
+  /** The events of the step that a {@link StepListener} is told of. */
+  private final EventBatch stepEvents = new EventBatch(MAX_EVENTS_PER_CALL);
+
+  private boolean isReportingSteps;
   private long committedStep;
-
-  // Counts of the current round's records.
   private int appliedCount;
-  private int stagedCount;
-
-  private boolean areTargetsFound;
 
   /** The record whose step the result getters describe. */
   private long resultRecord;
 
   /**
-   * Allocates 120 to 140 bytes for each order of capacity. The hash seed is random so that a firm
-   * cannot choose colliding ids. It affects only the memory layout.
+   * Allocates 142 to 190 bytes off the heap for each order of capacity, and 2 MB. The hash seed is
+   * random so that a firm cannot choose colliding ids. It affects only the memory layout.
    */
   public OrderBook(VenueSettings settings) {
-    this(settings, ThreadLocalRandom.current().nextLong());
+    this(settings, SEED_SOURCE.nextLong());
   }
 
   OrderBook(VenueSettings settings, long hashSeed) {
     this.settings = settings;
+    int capacity = settings.bookCapacity();
     controls = new VenueControls(settings);
-    state = new BookState(settings.bookCapacity(), hashSeed);
-    base = state.getBaseAddress();
+    layout = new Layout(capacity);
+    memory = new BookMemory(layout.sizeBytes);
+    base = memory.getBaseAddress();
     records = new StepRecords(base);
-    events = new EventBatch(getMaxEventsPerRound(settings));
-    matcher = new Matcher(base, events, controls);
+    batchEvents = new EventBatch(getMaxEventsPerRound(settings));
+    var table = new OrderTable(base, capacity);
+    pages = new PricePages(base, layout);
+    search = new OrderSearch(base, table, hashSeed);
+    store = new OrderStore(base, table, search, pages);
     passiveLimits = new PassiveLimits(base, controls);
-    rules = new StepRules(base, matcher, controls, passiveLimits);
-    prefetcher =
-        new Prefetcher(
-            base, BucketTable.getBucketCount(OrderStore.getRecordCount(settings.bookCapacity())));
+    matcher = new Matcher(search, store, capacity, batchEvents, controls);
+    var rules = new StepRules(base, search, store, matcher, controls, passiveLimits);
+    batch = new Batch(base, table, search, store, passiveLimits, rules, matcher);
+    snapshot = new BookSnapshot(base, settings, controls, search, store, table);
+    memory.clear(Layout.OPERATIONS, Layout.NURSERY);
+    BatchDecoder.initializeTable(base);
     reset();
-    resultRecord = StepRecords.getRecord(base, 0);
+    resultRecord = records.getRecord(0);
   }
 
   /** An event removes an order that rested or that a step added, or else it is a step's last. */
@@ -99,22 +113,18 @@ public final class OrderBook implements AutoCloseable {
   }
 
   /**
-   * Applies step {@code getLastStep() + 1} and returns its {@link ResultCode}. The arguments are
-   * the four words of a {@link StepBatch} entry with a valid type, flags and firm. A round that may
-   * be rolled back has at most one control step.
-   *
-   * <p>After PENDING the caller either rolls back, or commits and calls {@link #resume} until it
-   * returns true.
+   * Commits the earlier steps, applies step {@code getLastStep() + 1} as a batch of one, and
+   * returns its {@link ResultCode}. The arguments are the four words of a {@link StepBatch} entry.
    */
   public int apply(long header, long clientOrderId, long targetOrderId, long priceQuantity) {
-    checkCapacity(1);
-    long record = StepRecords.getRecord(base, appliedCount);
-    StepRecords.setInput(record, header, clientOrderId, targetOrderId, priceQuantity);
-    StepRecords.setTarget(record, BookMemory.NULL);
-    stage(1);
-    applyStaged();
-    resultRecord = record;
-    return StepRecords.getResultCode(record);
+    if (appliedCount > 0 && !isPending()) {
+      commit();
+    }
+    checkBatch(1);
+    resultRecord = records.getRecord(0);
+    StepRecords.setInput(resultRecord, header, clientOrderId, targetOrderId, priceQuantity);
+    applyBatch(1, Integer.MAX_VALUE);
+    return StepRecords.getResultCode(resultRecord);
   }
 
   public StepRecords getRecords() {
@@ -122,56 +132,21 @@ public final class OrderBook implements AutoCloseable {
   }
 
   /**
-   * Takes the inputs of the {@code count} records after the round's applied ones as its next steps,
-   * finds their targets by id, and loads the memory that their results need. A commit or a rollback
-   * discards those that are not applied, and leaves the inputs of all records as they are.
+   * Applies a prefix of the first {@code count} {@link #getRecords records}, and returns its
+   * length, which is positive if {@code count} is. The prefix ends after a PENDING step and after
+   * the trade that sets the price band, and a control step is alone in it. Its records must stay
+   * unchanged until {@link #commit} or {@link #rollback}. After PENDING the caller either rolls
+   * back, or commits and calls {@link #resume} until it returns true.
+   *
+   * @param workBudget ends the prefix before a step that is no passive order, cancel or replace,
+   *     once such steps and their fills and cancellations have reached this count
    */
-  public void stage(int count) {
-    stageRecords(count, true);
-  }
-
-  /** Stages the first records of a round. Their targets are looked up only if a handle is wrong. */
-  public void stageWithHandles(int count) {
-    if (appliedCount != 0) {
-      throw new IllegalStateException(appliedCount + " steps are not committed or rolled back");
-    }
-    stageRecords(count, false);
-  }
-
-  /** Applies the staged steps until one is PENDING, and returns the round's step count. */
-  public int applyStaged() {
-    while (applyPassiveSteps(stagedCount) < stagedCount) {
-      applyNextStep();
-    }
-    return appliedCount;
-  }
-
-  /**
-   * Applies the staged steps below {@code endIndex} until one needs {@link #applyNextStep}, and
-   * returns the round's step count. All such steps take about the same time.
-   */
-  public int applyPassiveSteps(int endIndex) {
-    int count =
-        Math.min(Math.min(endIndex, stagedCount) - appliedCount, passiveLimits.getMaxStepCount());
+  public int applyBatch(int count, int workBudget) {
+    checkBatch(count);
     if (count > 0) {
-      long first = StepRecords.getRecord(base, appliedCount);
-      long end = StepRecords.getRecord(base, appliedCount + count);
-      appliedCount = StepRecords.getIndex(base, PassiveSteps.applySteps(base, first, end));
+      appliedCount = batch.applySteps(count, workBudget, committedStep + 1);
     }
     return appliedCount;
-  }
-
-  /** Applies the next staged step, of any type. If it is PENDING, the later ones are discarded. */
-  public void applyNextStep() {
-    Objects.checkIndex(appliedCount, stagedCount);
-    long record = StepRecords.getRecord(base, appliedCount++);
-    if (!areTargetsFound && Prefetcher.countMissingTarget(base, record) != 0) {
-      areTargetsFound = true;
-      prefetcher.findTargets(record, StepRecords.getRecord(base, stagedCount));
-    }
-    if (rules.applyStep(record, getLastStep()) == ResultCode.PENDING) {
-      stagedCount = appliedCount;
-    }
   }
 
   /** Returns the units of matching work of all steps so far, modulo 2^32. */
@@ -194,29 +169,29 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns the target's price, directly after an {@link #apply} that removed from it, or 0. */
   public int getRemovedPrice() {
-    // A branch would be mispredicted for every other step. The null record has the price 0.
+    // A branch would be mispredicted for every other step.
     int acceptedSign = StepRecords.getResultCode(resultRecord) - ResultCode.DUPLICATE_ID;
     int removalMask = (acceptedSign & -getRemovedQuantity()) >> 31;
-    return OrderStore.getPrice(base, StepRecords.getTarget(resultRecord) & removalMask);
+    long target = batch.getTarget(resultRecord) & removalMask;
+    return PriceTrie.toPrice((int) search.getRank(target)) & removalMask;
   }
 
   /** Returns the target's side, if {@link #getRemovedPrice} is not 0. */
   public int getRemovedSide() {
-    return OrderStore.getSide(base, StepRecords.getTarget(resultRecord));
+    return search.getSide(batch.getTarget(resultRecord));
   }
 
   /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
   public long getResultDetail() {
-    return ResultDetail.removeHandle(
-        StepRecords.getResultCode(resultRecord), StepRecords.getDetail(resultRecord));
+    return StepRecords.getDetail(resultRecord);
   }
 
   /**
-   * Returns the accumulated events. The batch has room for one round or one {@link #resume}, and
-   * the caller resets its count after each.
+   * Returns the accumulated events. The batch has room for one batch of steps or one {@link
+   * #resume}, and the caller resets its count after each.
    */
   public EventBatch getEvents() {
-    return events;
+    return isReportingSteps ? stepEvents : batchEvents;
   }
 
   /** Returns whether a long order is unfinished. */
@@ -239,24 +214,26 @@ public final class OrderBook implements AutoCloseable {
 
   /** Makes the steps since the last commit permanent. */
   public void commit() {
-    prefetcher.prepareCommit();
-    commitChanges();
+    batch.commit();
+    controls.commit();
+    passiveLimits.refresh();
+    committedStep += appliedCount;
+    appliedCount = 0;
   }
 
   /** Reverts the steps since the last commit, and removes their events. */
   public void rollback() {
-    stagedCount = 0;
     if (appliedCount == 0) {
       return;
     }
-    int eventCount = events.getCount();
-    while (eventCount > 0 && events.getStep(eventCount - 1) > committedStep) {
+    int eventCount = batchEvents.getCount();
+    while (eventCount > 0 && batchEvents.getStep(eventCount - 1) > committedStep) {
       eventCount--;
     }
-    events.setCount(eventCount);
+    batchEvents.setCount(eventCount);
     matcher.abort();
     controls.rollback();
-    state.rollback(appliedCount);
+    batch.rollBack();
     passiveLimits.refresh();
     appliedCount = 0;
   }
@@ -268,19 +245,27 @@ public final class OrderBook implements AutoCloseable {
 
   /** Applies and commits every step, long orders included. It leaves no events behind. */
   public void applyAll(StepBatch steps, StepListener listener) {
-    events.setCount(0);
-    for (int start = 0; start < steps.getCount(); ) {
-      // The lookups have loaded the removed orders' buckets, so a pass for the rest does not pay.
-      commitChanges();
-      int count = Math.min(BULK_ROUND_STEPS, steps.getCount() - start);
-      records.copyFromWords(steps.getWords(), start, count);
-      stage(count);
-      start += applyBulkRound(start, listener);
-      if (isPending()) {
-        completeLongOrder(start - 1, listener);
-      }
-    }
+    batchEvents.setCount(0);
     commit();
+    int maxCount = BULK_BATCH_STEPS;
+    for (int start = 0; start < steps.getCount(); ) {
+      int count = Math.min(maxCount, steps.getCount() - start);
+      records.copyFromWords(steps.getWords(), start, count);
+      int stepCount = applyBatch(count, Integer.MAX_VALUE);
+      if (listener != NO_LISTENER) {
+        reportSteps(start, listener);
+      }
+      start += stepCount;
+      batchEvents.setCount(0);
+      commit();
+      while (isPending()) {
+        resume();
+        listener.onResume(start - 1);
+        batchEvents.setCount(0);
+      }
+      // The steps after a long order are prepared again, so frequent ones need short batches.
+      maxCount = Math.min(BULK_BATCH_STEPS, 2 * stepCount + 8);
+    }
   }
 
   public long getLastStep() {
@@ -288,29 +273,23 @@ public final class OrderBook implements AutoCloseable {
   }
 
   public int getRestingOrderCount() {
-    return OrderStore.getOrderCount(base);
+    return store.getOrderCount();
   }
 
   /** Returns the firm's last applied client order id, or 0. */
   public long getLastOrderId(int firm) {
-    return controls.hasFirm(firm) ? FirmTable.getLastId(FirmTable.getRecord(base, firm)) : 0;
+    return controls.hasFirm(firm) ? FirmTable.getLastId(base, FirmTable.getRecord(firm)) : 0;
   }
 
-  /** Returns the handle of the firm's newest committed order, or 0 if it has none. */
-  public int getNewestHandle(int firm) {
-    return (int) OrderIndex.getLastOfFirm(base, firm);
-  }
-
-  /**
-   * Returns the id of the order with {@code handle}. The result for another number is undefined.
-   */
-  public long getOrderId(int handle) {
-    return OrderStore.getId(base, OrderStore.resolveHandle(base, handle));
+  /** Returns the greatest id of the firm's resting orders, or 0 if it has none. */
+  public long getNewestOrderId(int firm) {
+    long order = search.findLastOfFirm(Objects.checkIndex(firm, Limits.MAX_FIRMS));
+    return order == Layout.NULL ? 0 : search.getId(order);
   }
 
   /** Returns the best price of {@code side}, or 0 if it has no order. */
   public int getBestPrice(int side) {
-    return OrderStore.getPrice(base, BookState.findBestOrder(base, side));
+    return search.getPrice(search.findBestOrder(side));
   }
 
   /** Returns the center of the price band, or 0 if no trade has followed its setting. */
@@ -330,7 +309,7 @@ public final class OrderBook implements AutoCloseable {
 
   /** Returns the next levels with a worse price than {@code afterPrice}, or the best if it is 0. */
   public List<PriceLevel> getDepth(int side, int afterPrice, int maxLevelCount) {
-    return BookQueries.getDepth(base, side, afterPrice, maxLevelCount);
+    return BookQueries.getDepth(search, side, afterPrice, maxLevelCount);
   }
 
   /** Returns the firm's resting orders by ascending id. */
@@ -344,21 +323,40 @@ public final class OrderBook implements AutoCloseable {
    */
   public List<RestingOrder> getOpenOrders(int firm, long afterOrderId, int maxCount) {
     return BookQueries.getOpenOrders(
-        base, Objects.checkIndex(firm, Limits.MAX_FIRMS), afterOrderId, maxCount);
+        search, Objects.checkIndex(firm, Limits.MAX_FIRMS), afterOrderId, maxCount);
   }
 
   /** Returns a non-cryptographic hash of the last step, ids, controls and orders by priority. */
   public long computeStateHash() {
-    return BookQueries.computeStateHash(base, controls, getLastStep()) ^ controls.computeHash();
+    return BookQueries.computeStateHash(base, search, controls, getLastStep())
+        ^ controls.computeHash();
   }
 
   /** Writes the state, which must have no unfinished long order. It leaves the stream open. */
   public void writeSnapshot(OutputStream output) throws IOException {
-    if (isPending()) {
-      throw new IllegalStateException(
-          "cannot write a snapshot while step " + getLastStep() + " is pending");
+    new SnapshotEncoder(base, search, writeSnapshotHeader(output), output, null).writeAllParts();
+  }
+
+  /**
+   * Starts to write the present state, as {@link #writeSnapshot} does. The book may change while
+   * the result writes the rest. A deep book is copied for that, which takes about 80 bytes for each
+   * order of capacity until the result is closed, and a twentieth of the time of encoding it.
+   */
+  public SnapshotEncoder beginSnapshot(OutputStream output) throws IOException {
+    int[] firms = writeSnapshotHeader(output);
+    int capacity = settings.bookCapacity();
+    if (getRestingOrderCount()
+        <= Math.max(MAX_DIRECTLY_ENCODED_ORDERS, capacity / COPIED_ORDERS_PER_ENCODED_ORDER)) {
+      var encoder = new SnapshotEncoder(base, search, firms, output, null);
+      encoder.writeAllParts();
+      return encoder;
     }
-    BookSnapshot.write(base, settings, controls, getLastStep(), output);
+    var copy = new BookMemory(layout.sizeBytes);
+    copy.copyRange(memory, 0, pages.getTouchedEnd());
+    copy.copyRange(memory, layout.pagesEnd, layout.sizeBytes);
+    long copyBase = copy.getBaseAddress();
+    OrderSearch copySearch = search.createCopy(copyBase, new OrderTable(copyBase, capacity));
+    return new SnapshotEncoder(copyBase, copySearch, firms, output, copy);
   }
 
   /**
@@ -368,7 +366,7 @@ public final class OrderBook implements AutoCloseable {
   public void readSnapshot(InputStream input) throws IOException {
     reset();
     try {
-      committedStep = BookSnapshot.read(state, settings, controls, input);
+      committedStep = snapshot.read(input);
     } catch (IOException | RuntimeException exception) {
       reset();
       throw exception;
@@ -384,10 +382,17 @@ public final class OrderBook implements AutoCloseable {
 
   /** Empties the book and sets the last step to 0. */
   public void reset() {
-    state.reset();
+    memory.clear(0, Layout.OPERATIONS);
+    memory.clear(Layout.NURSERY, layout.sizeBytes);
+    BookMemory.putInt(base, Layout.FIRM_LINKS, layout.firmLinks);
+    FirmTable.initialize(base, settings.firmCount());
+    pages.initialize();
+    search.initialize();
+    store.initialize();
+    batch.initialize();
     controls.reset();
     matcher.abort();
-    events.setCount(0);
+    batchEvents.setCount(0);
     committedStep = 0;
     appliedCount = 0;
     passiveLimits.invalidateAll();
@@ -396,87 +401,74 @@ public final class OrderBook implements AutoCloseable {
 
   @Override
   public void close() {
-    state.close();
+    memory.close();
   }
 
-  long getBaseAddress() {
-    return base;
+  OrderSearch getSearch() {
+    return search;
   }
 
   int getPageCount() {
-    return state.getPageCount();
+    return pages.getUsedCount();
   }
 
-  private void commitChanges() {
-    state.commit();
-    controls.commit();
-    passiveLimits.refresh();
-    committedStep += appliedCount;
-    appliedCount = 0;
-    stagedCount = 0;
-  }
-
-  private void stageRecords(int count, boolean findsTargets) {
-    checkCapacity(count);
-    stagedCount = appliedCount + count;
-    long first = StepRecords.getRecord(base, appliedCount);
-    long end = StepRecords.getRecord(base, stagedCount);
-    areTargetsFound = findsTargets;
-    if (findsTargets) {
-      prefetcher.findTargets(first, end);
-    } else {
-      prefetcher.prepareTargets(first, end);
+  private int[] writeSnapshotHeader(OutputStream output) throws IOException {
+    if (isPending()) {
+      throw new IllegalStateException(
+          "cannot write a snapshot while step " + getLastStep() + " is pending");
     }
-    if (state.getPageCount() > WIDE_PAGE_COUNT) {
-      prefetcher.prepareLeaves(first, end);
-    }
+    return snapshot.writeHeader(getLastStep(), output);
   }
 
-  private void checkCapacity(int stepCount) {
+  private void checkBatch(int stepCount) {
     if (isPending()) {
       throw new IllegalStateException(
           "cannot apply a step while step " + getLastStep() + " is pending");
     }
-    if (stepCount < 0 || stepCount > MAX_STEPS_PER_ROUND - appliedCount) {
-      throw new IllegalStateException("a round exceeds " + MAX_STEPS_PER_ROUND + " steps");
+    if (appliedCount != 0) {
+      throw new IllegalStateException(appliedCount + " steps are not committed or rolled back");
+    }
+    if (stepCount < 0 || stepCount > MAX_STEPS_PER_ROUND) {
+      throw new IllegalStateException(
+          "a round has " + stepCount + " steps, but the maximum is " + MAX_STEPS_PER_ROUND);
     }
   }
 
-  /** Applies the staged steps, whose first has {@code firstIndex} in its batch. */
-  private int applyBulkRound(int firstIndex, StepListener listener) {
-    while (appliedCount < stagedCount) {
-      int reportedCount = appliedCount;
-      boolean hasNextStep = applyPassiveSteps(stagedCount) < stagedCount;
-      reportSteps(firstIndex, reportedCount, listener);
-      if (hasNextStep) {
-        applyNextStep();
-        reportSteps(firstIndex, appliedCount - 1, listener);
-        events.setCount(0);
+  /** Reports the applied steps, whose first has {@code firstIndex} in the listener's batch. */
+  private void reportSteps(int firstIndex, StepListener listener) {
+    int stepCount = appliedCount;
+    int eventIndex = 0;
+    isReportingSteps = true;
+    try {
+      // The count is wound back, so that the listener finds its step in getLastStep.
+      for (int index = 0; index < stepCount; index++) {
+        appliedCount = index + 1;
+        eventIndex = copyStepEvents(eventIndex);
+        resultRecord = records.getRecord(index);
+        listener.onStep(
+            firstIndex + index, StepRecords.getResultCode(resultRecord), getResultDetail());
       }
-    }
-    return appliedCount;
-  }
-
-  private void reportSteps(int firstIndex, int reportedCount, StepListener listener) {
-    if (listener == NO_LISTENER) {
-      return;
-    }
-    int endCount = appliedCount;
-    // The count is wound back, so that the listener finds its step in getLastStep.
-    for (appliedCount = reportedCount; appliedCount < endCount; ) {
-      int index = appliedCount++;
-      resultRecord = StepRecords.getRecord(base, index);
-      listener.onStep(
-          firstIndex + index, StepRecords.getResultCode(resultRecord), getResultDetail());
+    } finally {
+      appliedCount = stepCount;
+      isReportingSteps = false;
     }
   }
 
-  private void completeLongOrder(int index, StepListener listener) {
-    commit();
-    while (isPending()) {
-      resume();
-      listener.onResume(index);
-      events.setCount(0);
+  /** Copies the last step's events, which start at {@code firstIndex}, and returns their end. */
+  private int copyStepEvents(int firstIndex) {
+    int endIndex = firstIndex;
+    while (endIndex < batchEvents.getCount() && batchEvents.getStep(endIndex) == getLastStep()) {
+      endIndex++;
     }
+    stepEvents.setCount(endIndex - firstIndex);
+    if (endIndex != firstIndex) {
+      System.arraycopy(
+          batchEvents.getWords(),
+          firstIndex * EventBatch.WORDS_PER_EVENT,
+          stepEvents.getWords(),
+          0,
+          (endIndex - firstIndex) * EventBatch.WORDS_PER_EVENT);
+    }
+    return endIndex;
   }
 }

@@ -1,234 +1,296 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.FIRST_ORDER;
-import static dev.novara.book.BookMemory.FREE_ORDER;
-import static dev.novara.book.BookMemory.LAST_ORDER;
-import static dev.novara.book.BookMemory.NULL;
-import static dev.novara.book.BookMemory.ORDER_COUNT;
-import static dev.novara.book.BookMemory.getReference;
-import static dev.novara.book.BookMemory.putReference;
-import static dev.novara.book.PriceTree.NEXT;
-import static dev.novara.book.PriceTree.ONE_ORDER;
-import static dev.novara.book.PriceTree.PREVIOUS;
-import static org.agrona.UnsafeApi.getInt;
-import static org.agrona.UnsafeApi.getLong;
-import static org.agrona.UnsafeApi.putInt;
-import static org.agrona.UnsafeApi.putLong;
+import static dev.novara.book.BookMemory.addToInt;
+import static dev.novara.book.BookMemory.getInt;
+import static dev.novara.book.BookMemory.getLong;
+import static dev.novara.book.BookMemory.getUnsignedInt;
+import static dev.novara.book.BookMemory.getUnsignedShort;
+import static dev.novara.book.BookMemory.putInt;
+import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.BookMemory.putShort;
+import static dev.novara.book.Layout.ADD_LIST;
+import static dev.novara.book.Layout.CHAIN;
+import static dev.novara.book.Layout.DAY_BIT;
+import static dev.novara.book.Layout.ITEM_BYTES;
+import static dev.novara.book.Layout.KEY;
+import static dev.novara.book.Layout.NEXT;
+import static dev.novara.book.Layout.NO_FIRM;
+import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.ORDER_BYTES;
+import static dev.novara.book.Layout.OWNER;
+import static dev.novara.book.Layout.PREVIOUS;
+import static dev.novara.book.Layout.QUANTITY;
+import static dev.novara.book.Layout.RANK;
+import static dev.novara.book.Layout.SPLIT_LIST;
+import static dev.novara.book.Layout.TOMBSTONES;
+import static dev.novara.book.Layout.UNDO_ENTRY_BYTES;
+import static dev.novara.book.Layout.UNDO_LOG;
 
 import dev.novara.protocol.OrderFlags;
-import dev.novara.protocol.StepBatch;
 
 /**
- * The resting orders. An order is in its leaf's circular queue (by time), and from the next commit
- * on in the {@link OrderIndex}. Its offset is also its <i>handle</i>.
+ * Changes single orders, and reverts those changes.
  *
- * <pre>
- *  0  previous order of the leaf    20  quantity
- *  4  next order of the leaf        24  chain: next order of the hash bucket or of the free list
- *  8  client order id               28  owner: bits 0-15 firm, bit 20 side, bit 22 day
- * 16  price
- * </pre>
- *
- * <p>A removed order stays linked as a <i>tombstone</i>, with the quantity 0, until the commit. A
- * free record has the quantity 0 too.
+ * <p>A new order of the batch is <i>passive</i> if the link pass has linked it, and otherwise
+ * <i>deferred</i> to its step. A deferred order is <i>counted</i> if no limit on the count of
+ * orders can reject it. The counts of the book and of its firm then include it until its step. Once
+ * an order is not counted, no later order under the same limit is, so that count is exact at its
+ * step.
  */
 final class OrderStore {
-  /** An owner has the firm and the side in the bits where a step's header has them. */
-  static final int FIRM_MASK = (int) StepBatch.packHeader(0xFFFF, 0, 0);
+  /** The NEXT field of a counted deferred order. A reference is even. */
+  private static final int COUNTED = 1;
 
-  static final int OWNER_MASK = (int) StepBatch.packHeader(0xFFFF, 0, OrderFlags.SELL);
-  static final int CHAIN = 24;
+  // An entry of the undo log.
+  private static final int UNDO_ORDER = UNDO_LOG;
+  private static final int UNDO_QUANTITY = UNDO_LOG + 4;
 
-  private static final int ID = 8;
-  private static final int PRICE = 16;
-  private static final int QUANTITY = 20;
-  private static final int OWNER = 28;
-  private static final int ORDER_BYTES = 32;
+  /** The order's word at CHAIN, which has its owner and its leaf. */
+  private static final int UNDO_PLACEMENT = UNDO_LOG + 8;
 
-  private final int recordCount;
-  private final int orderRegion;
+  private final long base;
+  private final OrderTable table;
+  private final OrderSearch search;
+  private final PricePages pages;
 
-  /** The orders must be the last region, so that an offset tells an order from a sentinel. */
-  OrderStore(BookMemory.Layout layout, int recordCount) {
-    this.recordCount = recordCount;
-    orderRegion = layout.reserveRegion(recordCount, ORDER_BYTES);
+  private int orderCount;
+  private long undoBytes;
+  private long splitBytes;
+
+  /** The first nursery record of the batch. */
+  private long firstOrder;
+
+  OrderStore(long base, OrderTable table, OrderSearch search, PricePages pages) {
+    this.base = base;
+    this.table = table;
+    this.search = search;
+    this.pages = pages;
   }
 
-  /** The first record stays free, for the handles that are too low. */
-  static int getRecordCount(int orderCapacity) {
-    return 1 + orderCapacity + OrderBook.MAX_STEPS_PER_ROUND;
+  void initialize() {
+    orderCount = 0;
+    undoBytes = 0;
+    splitBytes = 0;
   }
 
-  /** Builds an empty store in zeroed memory. */
-  void initialize(long base) {
-    long last = orderRegion + (recordCount - 1L) * ORDER_BYTES;
-    putReference(base, FIRST_ORDER, orderRegion);
-    putReference(base, LAST_ORDER, last);
-    for (long order = last; order != orderRegion; order -= ORDER_BYTES) {
-      freeRecord(base, order);
+  void setFirstOrder(long order) {
+    firstOrder = order;
+  }
+
+  int getOrderCount() {
+    return orderCount;
+  }
+
+  /** For orders that a pass has linked or removed, and counted for their firms. */
+  void addToOrderCount(int delta) {
+    orderCount += delta;
+  }
+
+  /** Removes up to {@code maxQuantity} from a live order, and returns that quantity. */
+  int takeQuantity(long order, int maxQuantity) {
+    int restingQuantity = getInt(base, order + QUANTITY);
+    int quantity = Math.min(restingQuantity, maxQuantity);
+    recordUndo(order, quantity);
+    if (quantity == restingQuantity) {
+      removeOrder(order);
+    } else {
+      putInt(base, order + QUANTITY, restingQuantity - quantity);
+      PriceTotals.addToTotal(base, search.getLeaf(order), -PriceTotals.packQuantity(quantity));
+    }
+    return quantity;
+  }
+
+  /** The firm's later replaces have copied the earlier flag, so this defers its later orders. */
+  void setDayFlag(long order, int dayFlag) {
+    int firm = search.getFirm(order);
+    recordUndo(order, 0);
+    putShort(base, order + OWNER, packOwner(firm, dayFlag));
+    long sentinel = FirmTable.getSentinel(FirmTable.getRecord(firm));
+    while (search.isLater(getPreviousOfFirm(sentinel))) {
+      deferPassiveOrder(getPreviousOfFirm(sentinel));
     }
   }
 
-  static int getOrderCount(long base) {
-    return getInt(base + ORDER_COUNT);
+  /** Links the deferred {@code order} before the later ones, and defers those that it crosses. */
+  void restOrder(long order, int firm, int dayFlag, long rank, int quantity) {
+    putLong(base, order + RANK, rank | (long) quantity << 32);
+    putShort(base, order + OWNER, packOwner(firm, dayFlag));
+    addToCounts(order, 1);
+    long nextLinks = FirmTable.getSentinel(FirmTable.getRecord(firm));
+    while (search.isLater(getPreviousOfFirm(nextLinks))) {
+      nextLinks = getUnsignedInt(base, nextLinks + PREVIOUS);
+    }
+    long previousLinks = getUnsignedInt(base, nextLinks + PREVIOUS);
+    FirmTable.insertLinks(base, FirmTable.getLinks(base, order), previousLinks, nextLinks);
+    long leaf = PriceTrie.findLeaf(base, rank);
+    long next = leaf;
+    while (search.isLater(getUnsignedInt(base, next + PREVIOUS))) {
+      next = getUnsignedInt(base, next + PREVIOUS);
+    }
+    queueOrder(order, leaf, next);
+    search.extendBound(rank);
+    if (search.mayCross(rank)) {
+      deferCrossedOrders(PriceTrie.invertRank(rank));
+    }
   }
 
-  /** Returns a whole record for any {@code handle}, so that no client can forge an order. */
-  static long resolveHandle(long base, int handle) {
-    return Math.min(
-        Math.max(handle & -ORDER_BYTES, getInt(base + FIRST_ORDER)), getInt(base + LAST_ORDER));
+  /** Adds {@code order} to the queue and the total of {@code leaf}, before {@code next}. */
+  void queueOrder(long order, long leaf, long next) {
+    PriceTrie.insertOrder(base, order, leaf, getUnsignedInt(base, next + PREVIOUS), next);
+    PriceTotals.addToTotal(base, leaf, PriceTotals.packOrder(getInt(base, order + QUANTITY)));
+    long rank = getUnsignedInt(base, order + RANK);
+    if (PriceTotals.hasSinglePrice(base, leaf)) {
+      putLong(base, PriceTrie.getCacheEntry(rank), rank | leaf << 32);
+    } else if (PriceTotals.getOrderCount(base, leaf) > pages.getMaxLeafOrders()) {
+      putLong(base, SPLIT_LIST + splitBytes, rank);
+      splitBytes += ITEM_BYTES;
+    }
   }
 
-  /** Returns the record that the next {@link #addOrder} will use. */
-  static long getFreeOrder(long base) {
-    return getReference(base, FREE_ORDER);
+  /** Defers a new order that is neither linked nor counted yet. */
+  void deferOrder(long order, boolean isCounted) {
+    putInt(base, order + QUANTITY, 0);
+    putInt(base, order + NEXT, isCounted ? COUNTED : 0);
+    if (isCounted) {
+      addToCounts(order, 1);
+    }
+    long item = (order - firstOrder) / (ORDER_BYTES / ITEM_BYTES);
+    Batch.markGeneralStep(base, getUnsignedShort(base, item + ADD_LIST));
   }
 
-  static boolean isOrder(long base, long order, int firm, long id) {
-    return getId(base, order) == id && getFirm(base, order) == firm && isLive(base, order);
+  /** Hides a deferred order and ends its count. Returns whether it was counted. */
+  boolean withdrawDeferredOrder(long order) {
+    boolean isCounted = getInt(base, order + NEXT) == COUNTED;
+    if (isCounted) {
+      addToCounts(order, -1);
+      putInt(base, order + NEXT, 0);
+    }
+    putShort(base, order + OWNER, NO_FIRM);
+    return isCounted;
   }
 
-  static long getId(long base, long order) {
-    return getLong(base + order + ID);
+  /** Removes a new order in any state, without undo. */
+  void discardOrder(long order) {
+    if (search.getLeaf(order) == NULL) {
+      withdrawDeferredOrder(order);
+    } else if (getInt(base, order + QUANTITY) == 0) {
+      BatchPasses.freeOrder(base, order);
+    } else {
+      removeOrder(order);
+    }
   }
 
-  static int getPrice(long base, long order) {
-    return getInt(base + order + PRICE);
+  /** Adds an order of a snapshot to the table and its queue, but not to its firm's list. */
+  void loadOrder(long key, int firm, int dayFlag, long rank, int quantity) {
+    long order = table.claimSlot(table.getHomeBucket(key));
+    putLong(base, order + RANK, rank | (long) quantity << 32);
+    putLong(base, order + KEY, key);
+    putShort(base, order + OWNER, packOwner(firm, dayFlag));
+    addToCounts(order, 1);
+    long leaf = PriceTrie.findLeaf(base, rank);
+    queueOrder(order, leaf, leaf);
+    search.extendBound(rank);
   }
 
-  static int getQuantity(long base, long order) {
-    return getInt(base + order + QUANTITY);
+  void commit() {
+    undoBytes = 0;
+    pages.reclaimPages();
+    for (long item = 0; item != splitBytes; item += ITEM_BYTES) {
+      pages.splitLeaves(getLong(base, SPLIT_LIST + item));
+    }
+    splitBytes = 0;
+    search.commitBounds();
   }
 
-  static boolean isLive(long base, long order) {
-    return getQuantity(base, order) != 0;
-  }
-
-  static int getOwner(long base, long order) {
-    return getInt(base + order + OWNER);
-  }
-
-  static int unpackSide(int owner) {
-    return StepBatch.unpackFlags(owner) & OrderFlags.SELL;
-  }
-
-  static int getFirm(long base, long order) {
-    return StepBatch.unpackFirm(getOwner(base, order));
-  }
-
-  static int getSide(long base, long order) {
-    return unpackSide(getOwner(base, order));
-  }
-
-  /** Returns {@link OrderFlags#DAY} or 0. A replace copies it with the owner. */
-  static int getDayFlag(long base, long order) {
-    return StepBatch.unpackFlags(getOwner(base, order)) & OrderFlags.DAY;
-  }
-
-  static void invertDayFlag(long base, long order) {
-    putInt(
-        base + order + OWNER,
-        getOwner(base, order) ^ (int) StepBatch.packHeader(0, 0, OrderFlags.DAY));
-  }
-
-  static long getNextInChain(long base, long order) {
-    return getReference(base, order + CHAIN);
-  }
-
-  /** Returns the first live order at {@code price} in a queue from {@code start} on, or NULL. */
-  static long findAtPrice(long base, long start, int price) {
-    long firstOrder = getReference(base, FIRST_ORDER);
-    for (long order = start; order >= firstOrder; order = getReference(base, order + NEXT)) {
-      if (isLive(base, order) && getPrice(base, order) == price) {
-        return order;
+  /** Restores the orders of earlier batches. The new orders must have been discarded. */
+  void rollBack(long tombstoneBytes, long endOrder) {
+    for (long item = 0; item != tombstoneBytes; item += ITEM_BYTES) {
+      long order = getUnsignedInt(base, item + TOMBSTONES);
+      if (order < firstOrder || order >= endOrder) {
+        restoreQuantity(order, getInt(base, item + TOMBSTONES + 4));
       }
     }
-    return NULL;
-  }
-
-  /** Appends an order to the queue of its price, and returns it. */
-  static long addOrder(long base, long firmRecord, int owner, long id, long priceQuantity) {
-    long order = getFreeOrder(base);
-    putReference(base, FREE_ORDER, getNextInChain(base, order));
-    putLong(base + order + ID, id);
-    putLong(base + order + PRICE, priceQuantity);
-    putInt(base + order + OWNER, owner);
-    addToOrderCounts(base, firmRecord, 1);
-    RoundChanges.recordAddition(base, order);
-    appendToList(
-        base, order, PriceTree.addOrder(base, (int) priceQuantity, priceQuantity >>> Integer.SIZE));
-    return order;
-  }
-
-  /** Removes a live order, and returns its quantity. */
-  static int removeOrder(long base, long order) {
-    return removeOrder(base, order, getFirmRecord(base, order));
-  }
-
-  static int removeOrder(long base, long order, long firmRecord) {
-    int quantity = getQuantity(base, order);
-    RoundChanges.recordRemoval(base, order, quantity);
-    makeTombstone(base, order, firmRecord, quantity);
-    return quantity;
-  }
-
-  /** Removes up to {@code quantity} from a live order, and returns the quantity removed. */
-  static int takeQuantity(long base, long order, int quantity) {
-    int available = getQuantity(base, order);
-    if (quantity >= available) {
-      return removeOrder(base, order);
+    for (long entry = undoBytes - UNDO_ENTRY_BYTES; entry >= 0; entry -= UNDO_ENTRY_BYTES) {
+      long order = getUnsignedInt(base, entry + UNDO_ORDER);
+      if (order < firstOrder || order >= endOrder) {
+        putShort(base, order + OWNER, getUnsignedShort(base, entry + UNDO_PLACEMENT + 2));
+        if (search.getLeaf(order) == NULL) {
+          relinkOrder(order, getUnsignedInt(base, entry + UNDO_PLACEMENT + 4));
+        }
+        restoreQuantity(order, getInt(base, entry + UNDO_QUANTITY));
+      }
     }
-    RoundChanges.recordRemoval(base, order | RoundChanges.ORDER_STAYS, quantity);
-    putInt(base + order + QUANTITY, available - quantity);
-    PriceTree.addToTotals(base, getPrice(base, order), -quantity);
-    return quantity;
+    splitBytes = 0;
+    search.rollBackBounds();
+    commit();
   }
 
-  static void restoreQuantity(long base, long order, int quantity) {
-    int revivedCount = isLive(base, order) ? 0 : 1;
-    addToOrderCounts(base, getFirmRecord(base, order), revivedCount);
-    putInt(base + order + QUANTITY, getQuantity(base, order) + quantity);
-    PriceTree.addToTotals(base, getPrice(base, order), revivedCount * ONE_ORDER + quantity);
+  private void recordUndo(long order, long quantity) {
+    putLong(base, undoBytes + UNDO_ORDER, order | quantity << 32);
+    putLong(base, undoBytes + UNDO_PLACEMENT, getLong(base, order + CHAIN));
+    undoBytes += UNDO_ENTRY_BYTES;
   }
 
-  static void makeTombstone(long base, long order) {
-    makeTombstone(base, order, getFirmRecord(base, order), getQuantity(base, order));
+  private void removeOrder(long order) {
+    long delta = -PriceTotals.packOrder(getInt(base, order + QUANTITY));
+    PriceTotals.addToTotal(base, search.getLeaf(order), delta);
+    putInt(base, order + QUANTITY, 0);
+    addToCounts(order, -1);
+    BatchPasses.freeOrder(base, order);
+    if (OrderTable.isDisplaced(base, order)) {
+      table.updateDisplacement(order, -1);
+    }
   }
 
-  /** The record that was freed last is reused first, while it is cached. */
-  static void freeRecord(long base, long order) {
-    putReference(base, order + CHAIN, getFreeOrder(base));
-    putReference(base, FREE_ORDER, order);
+  /** Its predecessors are older orders or sentinels, and are restored by now. */
+  private void relinkOrder(long order, long leaf) {
+    long previous = getUnsignedInt(base, order + PREVIOUS);
+    PriceTrie.insertOrder(base, order, leaf, previous, getUnsignedInt(base, previous + NEXT));
+    long links = FirmTable.getLinks(base, order);
+    long previousLinks = getUnsignedInt(base, links + PREVIOUS);
+    FirmTable.insertLinks(base, links, previousLinks, getUnsignedInt(base, previousLinks + NEXT));
+    table.updateDisplacement(order, 1);
   }
 
-  /** {@code node} and {@code sentinel} start with the two links of a circular list. */
-  static void appendToList(long base, long node, long sentinel) {
-    long last = getReference(base, sentinel + PREVIOUS);
-    putReference(base, node + PREVIOUS, last);
-    putReference(base, node + NEXT, sentinel);
-    putReference(base, last + NEXT, node);
-    putReference(base, sentinel + PREVIOUS, node);
+  private void restoreQuantity(long order, int quantity) {
+    long delta = PriceTotals.packQuantity(quantity);
+    if (getInt(base, order + QUANTITY) == 0) {
+      addToCounts(order, 1);
+      delta += PriceTotals.ONE_ORDER;
+    }
+    addToInt(base, order + QUANTITY, quantity);
+    PriceTotals.addToTotal(base, search.getLeaf(order), delta);
   }
 
-  static void unlinkFromList(long base, long node) {
-    long previous = getReference(base, node + PREVIOUS);
-    long next = getReference(base, node + NEXT);
-    putReference(base, previous + NEXT, next);
-    putReference(base, next + PREVIOUS, previous);
+  /** Defers the later orders up to {@code maxRank}. No earlier order is left in that range. */
+  private void deferCrossedOrders(long maxRank) {
+    while (true) {
+      long order = search.findBestOrderWithLater((int) (maxRank >>> 31));
+      if (order == NULL || search.getRank(order) > maxRank) {
+        return;
+      }
+      deferPassiveOrder(order);
+    }
   }
 
-  private static void makeTombstone(long base, long order, long firmRecord, long quantity) {
-    addToOrderCounts(base, firmRecord, -1);
-    putInt(base + order + QUANTITY, 0);
-    PriceTree.addToTotals(base, getPrice(base, order), -ONE_ORDER - quantity);
+  private void deferPassiveOrder(long order) {
+    long owner = getUnsignedShort(base, order + OWNER);
+    removeOrder(order);
+    putShort(base, order + OWNER, owner);
+    deferOrder(order, true);
   }
 
-  private static long getFirmRecord(long base, long order) {
-    return FirmTable.getRecord(base, getOwner(base, order));
+  private void addToCounts(long order, int delta) {
+    orderCount += delta;
+    FirmTable.addToOrderCount(
+        base, FirmTable.getRecord(getUnsignedShort(base, order + OWNER)), delta);
   }
 
-  private static void addToOrderCounts(long base, long firmRecord, int delta) {
-    putInt(base + ORDER_COUNT, getOrderCount(base) + delta);
-    FirmTable.addToOrderCount(firmRecord, delta);
+  private long getPreviousOfFirm(long links) {
+    return FirmTable.getOrder(base, getUnsignedInt(base, links + PREVIOUS));
+  }
+
+  private static int packOwner(int firm, int dayFlag) {
+    return firm | dayFlag * (DAY_BIT / OrderFlags.DAY);
   }
 }

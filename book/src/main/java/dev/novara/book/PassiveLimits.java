@@ -1,17 +1,17 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.MAX_PASSIVE_PRICE;
-import static dev.novara.book.BookMemory.MIN_PASSIVE_PRICE;
-import static org.agrona.UnsafeApi.putInt;
+import static dev.novara.book.BookMemory.getInt;
+import static dev.novara.book.BookMemory.putInt;
+import static dev.novara.book.Layout.MIN_PASSIVE_PRICE;
+import static dev.novara.book.Layout.PASSIVE_PRICE_COUNT;
 
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderFlags;
 
 /**
- * Keeps the copies of the {@link VenueControls} that {@link PassiveSteps} checks. A control step
- * turns that loop off until the end of its round, when the copies are made again. The price band
- * has no copy, because it rejects only orders that would trade.
+ * Keeps the copies of the {@link VenueControls} that the link pass checks. A control step is alone
+ * in its batch, whose commit or rollback makes the copies again.
  */
 final class PassiveLimits {
   private final long base;
@@ -22,17 +22,38 @@ final class PassiveLimits {
 
   private int staleEnd;
 
-  /** No order is rejected below this count of orders. It is 0 while a copy is stale. */
+  /** No order is rejected below this count of orders. */
   private int unreservedCapacity;
+
+  // The least ranks that the price band admits, and the reference price from which they follow.
+  private long minBuyRank;
+  private long minSellRank;
+  private int referencePrice;
 
   PassiveLimits(long base, VenueControls controls) {
     this.base = base;
     this.controls = controls;
   }
 
-  /** Returns how many steps {@link PassiveSteps} may apply. It can be negative. */
-  int getMaxStepCount() {
-    return unreservedCapacity - OrderStore.getOrderCount(base);
+  /** Returns whether an order is valid, and within all limits on its price and quantity. */
+  static boolean admitsOrder(long base, long firmRecord, int rank, int quantity) {
+    int price = PriceTrie.toPrice(rank);
+    int priceIndex = price - getInt(base, MIN_PASSIVE_PRICE);
+    return Integer.compareUnsigned(priceIndex, getInt(base, PASSIVE_PRICE_COUNT)) < 0
+        && FirmTable.admitsQuantity(base, firmRecord, price, quantity);
+  }
+
+  int getUnreservedCapacity() {
+    return unreservedCapacity;
+  }
+
+  long getMinRank(int side) {
+    return side == OrderFlags.BUY ? minBuyRank : minSellRank;
+  }
+
+  /** Returns whether a trade of this batch has given the band the reference that it keeps. */
+  boolean isBandStale() {
+    return referencePrice != controls.getBand().getReferencePrice() && controls.hasBandInterval();
   }
 
   void invalidate(ControlKind kind, int firm) {
@@ -49,7 +70,7 @@ final class PassiveLimits {
   }
 
   void refresh() {
-    if (staleEnd != 0) {
+    if (staleEnd != 0 || isBandStale()) {
       copyLimits();
     }
   }
@@ -57,19 +78,22 @@ final class PassiveLimits {
   private void invalidateFirms(int start, int end) {
     staleStart = Math.min(staleStart, start);
     staleEnd = Math.max(staleEnd, end);
-    unreservedCapacity = 0;
   }
 
-  /** A firm that does not exist keeps its limits of 0, because only a commit creates one. */
   private void copyLimits() {
     for (int firm = staleStart; firm < staleEnd; firm++) {
       if (controls.hasFirm(firm)) {
         FirmTable.copyLimits(base, firm, controls);
       }
     }
-    putInt(base + MIN_PASSIVE_PRICE, controls.getPriceLimit(OrderFlags.SELL));
-    putInt(
-        base + MAX_PASSIVE_PRICE, controls.isHalted() ? 0 : controls.getPriceLimit(OrderFlags.BUY));
+    int minPrice = controls.getPriceLimit(OrderFlags.SELL);
+    int priceCount = Math.max(0, controls.getPriceLimit(OrderFlags.BUY) - minPrice + 1);
+    putInt(base, MIN_PASSIVE_PRICE, minPrice);
+    putInt(base, PASSIVE_PRICE_COUNT, controls.isHalted() ? 0 : priceCount);
+    PriceBand band = controls.getBand();
+    referencePrice = band.getReferencePrice();
+    minBuyRank = PriceTrie.toRank(band.getRestingEdge(OrderFlags.BUY), OrderFlags.BUY);
+    minSellRank = PriceTrie.toRank(band.getRestingEdge(OrderFlags.SELL), OrderFlags.SELL);
     unreservedCapacity = controls.getUnreservedCapacity();
     staleStart = Limits.MAX_FIRMS;
     staleEnd = 0;

@@ -66,6 +66,9 @@ final class PriceBand {
 
   /** Returns whether it rejects an order with the limit {@code price}. */
   boolean rejectsOrder(int side, int price, int oppositePrice) {
+    if (isBeyond(side, price, getRestingEdge(side))) {
+      return true;
+    }
     if (oppositePrice == 0 || isBeyond(side, oppositePrice, price)) {
       return false;
     }
@@ -75,6 +78,14 @@ final class PriceBand {
     }
     int makerSide = side ^ SELL;
     return exceedsEdge || isBeyond(makerSide, oppositePrice, getEdge(makerSide, referencePrice));
+  }
+
+  /**
+   * Returns the most aggressive price of an order that would not trade. A quote beyond the band
+   * would make it reject every order of the other side.
+   */
+  int getRestingEdge(int side) {
+    return getEdge(side, controls.hasBandInterval() ? referencePrice : 0);
   }
 
   /** Returns the most aggressive price of {@code side} within the band. */

@@ -1,181 +1,246 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.NULL;
-import static dev.novara.book.BookMemory.TOP_PAGE;
-import static dev.novara.book.BookMemory.getReference;
-import static dev.novara.book.BookMemory.putReference;
-import static dev.novara.book.PriceTree.DIGIT_BITS;
-import static dev.novara.book.PriceTree.ENTRY_BYTES;
-import static dev.novara.book.PriceTree.MAX_LEAF_ORDERS;
-import static dev.novara.book.PriceTree.NEXT;
-import static dev.novara.book.PriceTree.PREVIOUS;
-import static dev.novara.book.PriceTree.TOP_SHIFT;
-import static dev.novara.book.PriceTree.TOTAL;
-import static org.agrona.UnsafeApi.getLong;
-import static org.agrona.UnsafeApi.putLong;
+import static dev.novara.book.BookMemory.getInt;
+import static dev.novara.book.BookMemory.getUnsignedInt;
+import static dev.novara.book.BookMemory.putInt;
+import static dev.novara.book.BookMemory.putLong;
+import static dev.novara.book.Layout.DIRECTORY;
+import static dev.novara.book.Layout.LEAF;
+import static dev.novara.book.Layout.LEAF_CACHE;
+import static dev.novara.book.Layout.LEAF_CACHE_ENTRIES;
+import static dev.novara.book.Layout.MERGE_CANDIDATE_COUNT;
+import static dev.novara.book.Layout.NEXT;
+import static dev.novara.book.Layout.NULL;
+import static dev.novara.book.Layout.PAGE_HEADERS;
+import static dev.novara.book.Layout.PREVIOUS;
+import static dev.novara.book.Layout.QUANTITY;
+import static dev.novara.book.Layout.RANK;
+import static dev.novara.book.PriceTrie.DIGIT_BITS;
+import static dev.novara.book.PriceTrie.DIRECTORY_SHIFT;
+import static dev.novara.book.PriceTrie.ENTRY_BYTES;
+import static dev.novara.book.PriceTrie.PAGE_BYTES;
 
 /**
- * Splits the full leaves of the {@link PriceTree} into pages, and merges pages with few orders back
- * into leaves. Neither changes a result. Both run at a commit, when no tombstone is queued.
+ * Splits the full leaves of the {@link PriceTrie} into pages, and merges pages with few orders back
+ * into leaves. Neither changes a result, and both run between batches.
+ *
+ * <p>{@link PriceTotals} lists each page that has few orders. While most of the pool is free they
+ * stay, because prices return. From a quarter of the pool on the list is drained faster than pages
+ * are taken. Each page then has more than {@link #MAX_MERGED_ORDERS} or is above a dirty entry, so
+ * the pool cannot run out.
  */
 final class PricePages {
-  private static final int PAGE_ENTRY_COUNT = 1 << DIGIT_BITS;
-  private static final int PAGE_BYTES = PAGE_ENTRY_COUNT * ENTRY_BYTES;
+  /** A leaf with several prices is split when it has more orders. It bounds a search's work. */
+  static final int MAX_LEAF_ORDERS = 16;
 
-  /** More than one, so that merging outpaces splitting while the prices drift. */
-  private static final int INSPECTIONS_PER_SPLIT = 2;
+  /** Replaces {@link #MAX_LEAF_ORDERS} while most of the pool is free. */
+  private static final int PREFERRED_LEAF_ORDERS = 8;
 
-  private final int pageCapacity;
-  private final int pageRegion;
+  static final int MAX_MERGED_ORDERS = 12;
 
-  /** For each page, the entry that refers to it, or NULL if it is free. */
-  private final int parentRegion;
+  /** The merge candidates that are inspected for each page beyond {@link #spareCount}. */
+  private static final int INSPECTIONS_PER_PAGE = 8;
 
-  private long base;
+  /** The directory, the level above it, and the two roots. */
+  static final int PERMANENT_PAGE_COUNT = 256 + 16 + 2;
+
+  /** The count of rank bits that an entry of a root spans. */
+  static final int ROOT_SHIFT = 28;
+
+  private static final long ROOTS = DIRECTORY + (256 + 16) * PAGE_BYTES;
+
+  private final long base;
+  private final Layout layout;
+
+  /** No page is merged while fewer are in use. */
+  private final int spareCount;
+
+  private long unusedPage;
   private long freePage;
-  private int initializedCount;
   private int usedCount;
-  private int inspectionIndex;
 
-  /** Reserves room for the worst case, in which every page has just enough orders to stay. */
-  PricePages(BookMemory.Layout layout, int orderCapacity) {
-    int pageCount = 1;
-    for (int shift = TOP_SHIFT; shift > 0; shift -= DIGIT_BITS) {
-      pageCount += Math.min(orderCapacity / (MAX_LEAF_ORDERS + 1), 1 << (31 - shift));
-    }
-    pageCapacity = pageCount;
-    parentRegion = layout.reserveRegion(pageCapacity, Integer.BYTES);
-    pageRegion = layout.reserveRegion(pageCapacity, PAGE_BYTES);
+  PricePages(long base, Layout layout) {
+    this.base = base;
+    this.layout = layout;
+    spareCount = (int) ((layout.pagesEnd - layout.firstDynamicPage) / PAGE_BYTES / 4);
   }
 
-  /** Builds an empty tree in zeroed memory. */
-  void initialize(long newBase) {
-    base = newBase;
+  /** Returns the size of the pool for the worst spread of prices. */
+  static long getMaxPageCount(int capacity) {
+    long pageCount = 0;
+    for (int shift = DIRECTORY_SHIFT;
+        shift > 0 && capacity > PREFERRED_LEAF_ORDERS;
+        shift -= DIGIT_BITS) {
+      long levelCount = (long) capacity / (MAX_MERGED_ORDERS + 1) + PriceTotals.MAX_DIRTY_COUNT;
+      pageCount += Math.min(levelCount, 1L << (Integer.SIZE - shift));
+    }
+    return pageCount;
+  }
+
+  static long getRoot(int side) {
+    return ROOTS + (long) side * PAGE_BYTES;
+  }
+
+  /** Builds an empty trie in zeroed memory. */
+  void initialize() {
+    putInt(base, PAGE_HEADERS, layout.pagesEnd);
+    unusedPage = layout.firstDynamicPage;
     freePage = NULL;
-    initializedCount = 0;
     usedCount = 0;
-    inspectionIndex = 0;
-    clearEntries(TOP_PAGE, PriceTree.TOP_ENTRY_COUNT);
+    long middleLevel = DIRECTORY + 256 * PAGE_BYTES;
+    for (long leaf = DIRECTORY; leaf != middleLevel; leaf += ENTRY_BYTES) {
+      PriceTotals.initializeLeaf(base, leaf, false);
+    }
+    for (long index = 0; index < 256; index++) {
+      long parent = middleLevel + index * ENTRY_BYTES;
+      PriceTrie.attachPage(base, parent, ROOT_SHIFT - DIGIT_BITS, DIRECTORY + index * PAGE_BYTES);
+    }
+    for (int index = 0; index < 16; index++) {
+      long parent = getRoot(index / 8) + (long) index * ENTRY_BYTES;
+      PriceTrie.attachPage(base, parent, ROOT_SHIFT, middleLevel + (long) index * PAGE_BYTES);
+    }
+    for (long index = 0; index < LEAF_CACHE_ENTRIES; index++) {
+      putLong(base, LEAF_CACHE + index * Long.BYTES, PriceTrie.NO_RANK);
+    }
+  }
+
+  /** Returns the end of the pages that have ever been in use. */
+  long getTouchedEnd() {
+    return unusedPage;
   }
 
   int getUsedCount() {
     return usedCount;
   }
 
-  /**
-   * Splits the leaf of {@code price} until its orders are few or have one price, or else caches its
-   * page.
-   */
-  void reshapeLeaf(int price) {
-    long entry = PriceTree.getTopEntry(price);
-    for (int shift = TOP_SHIFT - DIGIT_BITS; shift >= 0; shift -= DIGIT_BITS) {
-      if (PriceTree.isLeaf(base, entry)) {
-        splitIfFull(entry, shift);
-        return;
-      }
-      entry = PriceTree.getChild(base, entry, price, shift);
-    }
-    PageCache.tryAddPage(base, price, entry - (long) (price & PriceTree.DIGIT_MASK) * ENTRY_BYTES);
+  /** Returns the count of orders above which a leaf with several prices is split. */
+  int getMaxLeafOrders() {
+    return usedCount < spareCount ? PREFERRED_LEAF_ORDERS : MAX_LEAF_ORDERS;
   }
 
-  private void splitIfFull(long leaf, int childShift) {
-    if (countOrders(leaf, MAX_LEAF_ORDERS) <= MAX_LEAF_ORDERS) {
+  /** Bounds the dirty entries and the merge candidates. */
+  void reclaimPages() {
+    PriceTotals.runFlushPass(base, PriceTotals.MAX_DIRTY_COUNT);
+    while (getInt(base, MERGE_CANDIDATE_COUNT)
+        > Math.max(0, spareCount + INSPECTIONS_PER_PAGE * (spareCount - usedCount))) {
+      long entry = PriceTotals.pollMergeCandidate(base);
+      if (canMergePage(PriceTrie.getPage(base, entry))) {
+        mergePage(entry);
+        PriceTotals.offerMergeCandidate(base, PriceTrie.getParent(base, entry));
+      }
+    }
+  }
+
+  /** Splits the leaf of {@code rank} until each part has few orders or one price. */
+  void splitLeaves(long rank) {
+    long entry = PriceTrie.getDirectoryEntry(rank);
+    int shift = DIRECTORY_SHIFT;
+    for (; !PriceTrie.isLeaf(base, entry); shift -= DIGIT_BITS) {
+      entry = PriceTrie.descendOnce(base, entry, rank);
+    }
+    splitIfFull(entry, shift);
+  }
+
+  private void splitIfFull(long leaf, int shift) {
+    int maxCount = getMaxLeafOrders();
+    if (shift == 0 || countOrders(leaf, maxCount) <= maxCount) {
       return;
     }
-    long page = allocatePage(leaf);
-    long order = PriceTree.getFirst(base, leaf);
-    putReference(base, leaf + PREVIOUS, NULL);
-    putReference(base, leaf + NEXT, -page);
+    long page = allocatePage();
+    for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
+      PriceTotals.initializeLeaf(base, child, shift == DIGIT_BITS);
+    }
+    long order = getUnsignedInt(base, leaf + NEXT);
     while (order != leaf) {
-      long next = PriceTree.getFirst(base, order);
-      long child = PriceTree.getChild(base, leaf, OrderStore.getPrice(base, order), childShift);
-      OrderStore.appendToList(base, order, child);
-      long total = getLong(base + child + TOTAL) + OrderStore.getQuantity(base, order);
-      putLong(base + child + TOTAL, total + PriceTree.ONE_ORDER);
+      long next = getUnsignedInt(base, order + NEXT);
+      long digit = (getUnsignedInt(base, order + RANK) >>> (shift - DIGIT_BITS)) & 15;
+      long child = page + digit * ENTRY_BYTES;
+      PriceTrie.appendOrder(base, order, child);
+      if (getInt(base, order + QUANTITY) != 0) {
+        PriceTotals.addMovedOrder(base, child, getInt(base, order + QUANTITY));
+      }
       order = next;
     }
-    for (long child = page; childShift > 0 && child != page + PAGE_BYTES; child += ENTRY_BYTES) {
-      splitIfFull(child, childShift - DIGIT_BITS);
+    // The parent is set last, so that the appends leave the ancestors' masks unchanged.
+    PriceTrie.attachPage(base, leaf, shift, page);
+    PriceTotals.offerMergeCandidate(base, leaf);
+    for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
+      splitIfFull(child, shift - DIGIT_BITS);
     }
   }
 
-  private long allocatePage(long parent) {
-    PageCache.evictPages(base, -1);
-    for (int count = 0; count < INSPECTIONS_PER_SPLIT && usedCount > 0; count++) {
-      mergeNextPage(MAX_LEAF_ORDERS / 2);
-    }
-    while (usedCount == pageCapacity) {
-      mergeNextPage(MAX_LEAF_ORDERS);
-    }
+  private long allocatePage() {
     long page = freePage;
-    if (page == NULL) {
-      page = pageRegion + (long) initializedCount++ * PAGE_BYTES;
+    if (page != NULL) {
+      freePage = getUnsignedInt(base, page);
+    } else if (unusedPage != layout.pagesEnd) {
+      page = unusedPage;
+      unusedPage += PAGE_BYTES;
     } else {
-      freePage = getReference(base, page);
+      throw new IllegalStateException("all " + usedCount + " price pages are in use");
     }
     usedCount++;
-    putReference(base, parentRegion + (page - pageRegion) / PAGE_BYTES * Integer.BYTES, parent);
-    clearEntries(page, PAGE_ENTRY_COUNT);
     return page;
   }
 
-  /** Frees the next page in rotation if it has only leaves, with at most {@code maxOrderCount}. */
-  private void mergeNextPage(int maxOrderCount) {
-    inspectionIndex = (inspectionIndex + 1) % initializedCount;
-    long parentField = parentRegion + (long) inspectionIndex * Integer.BYTES;
-    long parent = getReference(base, parentField);
-    long page = pageRegion + (long) inspectionIndex * PAGE_BYTES;
-    if (parent == NULL
-        || PriceTree.getOrderCount(base, parent) > maxOrderCount
-        || !hasFewOrders(page, maxOrderCount)) {
-      return;
-    }
-    putReference(base, parent + PREVIOUS, parent);
-    putReference(base, parent + NEXT, parent);
-    for (long leaf = page; leaf != page + PAGE_BYTES; leaf += ENTRY_BYTES) {
-      for (long order = PriceTree.getFirst(base, leaf); order != leaf; ) {
-        long next = PriceTree.getFirst(base, order);
-        OrderStore.appendToList(base, order, parent);
-        order = next;
+  /** A dirty child or one with a page offers the parent again, when it is flushed or merged. */
+  private boolean canMergePage(long page) {
+    for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
+      if (PriceTotals.isDirty(base, child) || !PriceTrie.isLeaf(base, child)) {
+        return false;
       }
     }
-    putReference(base, parentField, NULL);
-    putReference(base, page, freePage);
+    // The count in a total can have wrapped, so this walks the queues.
+    int remainingCount = MAX_MERGED_ORDERS;
+    int mask = getInt(base, PriceTrie.getHeader(base, page));
+    for (; mask != 0 && remainingCount >= 0; mask &= mask - 1) {
+      long child = page + (long) Integer.numberOfTrailingZeros(mask) * ENTRY_BYTES;
+      remainingCount -= countOrders(child, remainingCount);
+    }
+    return remainingCount >= 0;
+  }
+
+  private void mergePage(long parent) {
+    long page = PriceTrie.getPage(base, parent);
+    if (PriceTrie.getShift(base, parent) == DIGIT_BITS) {
+      long firstRank = computeFirstRank(parent);
+      for (long rank = firstRank; rank < firstRank + 16; rank++) {
+        putLong(base, PriceTrie.getCacheEntry(rank), PriceTrie.NO_RANK);
+      }
+    }
+    long last = parent;
+    for (long child = page; child != page + PAGE_BYTES; child += ENTRY_BYTES) {
+      for (long order = getUnsignedInt(base, child + NEXT); order != child; ) {
+        putInt(base, last + NEXT, order);
+        putInt(base, order + PREVIOUS, last);
+        putInt(base, order + LEAF, parent);
+        last = order;
+        order = getUnsignedInt(base, order + NEXT);
+      }
+    }
+    putInt(base, last + NEXT, parent);
+    putInt(base, parent + PREVIOUS, last);
+    putLong(base, PriceTrie.getHeader(base, page), 0);
+    putInt(base, page, freePage);
     freePage = page;
     usedCount--;
   }
 
-  /** The count in an entry can have wrapped, so this walks the queues. */
-  private boolean hasFewOrders(long page, int maxOrderCount) {
-    int remainingCount = maxOrderCount;
-    for (long entry = page; entry != page + PAGE_BYTES; entry += ENTRY_BYTES) {
-      if (!PriceTree.isLeaf(base, entry)) {
-        return false;
-      }
-      remainingCount -= countOrders(entry, remainingCount);
-      if (remainingCount < 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Returns the length of the leaf's queue, but at most {@code limit + 1}. */
+  /** Returns the count of the leaf's live orders, but at most {@code limit + 1}. */
   private int countOrders(long leaf, int limit) {
     int count = 0;
-    for (long order = PriceTree.getFirst(base, leaf);
-        order != leaf && count <= limit;
-        order = PriceTree.getFirst(base, order)) {
-      count++;
+    long order = getUnsignedInt(base, leaf + NEXT);
+    for (; order != leaf && count <= limit; order = getUnsignedInt(base, order + NEXT)) {
+      count += Integer.signum(getInt(base, order + QUANTITY));
     }
     return count;
   }
 
-  private void clearEntries(long first, int count) {
-    for (long entry = first; entry != first + (long) count * ENTRY_BYTES; entry += ENTRY_BYTES) {
-      putReference(base, entry + PREVIOUS, entry);
-      putReference(base, entry + NEXT, entry);
-      putLong(base + entry + TOTAL, 0);
+  private long computeFirstRank(long entry) {
+    long rank = 0;
+    for (; entry >= layout.firstDynamicPage; entry = PriceTrie.getParent(base, entry)) {
+      rank |= (long) PriceTrie.getDigit(entry) << PriceTrie.getShift(base, entry);
     }
+    return rank | ((entry - DIRECTORY) / ENTRY_BYTES) << DIRECTORY_SHIFT;
   }
 }

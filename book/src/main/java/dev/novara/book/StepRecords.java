@@ -1,59 +1,60 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.STEP_RECORDS;
+import static org.agrona.UnsafeApi.getChar;
 import static org.agrona.UnsafeApi.getInt;
 import static org.agrona.UnsafeApi.getLong;
+import static org.agrona.UnsafeApi.putChar;
 import static org.agrona.UnsafeApi.putInt;
 import static org.agrona.UnsafeApi.putLong;
 
-import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * The steps of the current round. The caller sets their inputs, has the {@link OrderBook} stage and
- * apply them, and reads their results. A record is named by its address, and has two parts at a
- * constant distance, so that a loop over the records needs one register.
+ * The steps of the current batch. The caller sets their inputs, has the {@link OrderBook} apply
+ * them, and reads their results. A record is named by its address, and has two parts at a constant
+ * distance, so that a loop over the records needs one register.
  *
  * <pre>
- * input   0  the four words of a StepBatch entry
- *
- * output  0  result detail               20  probable target
- *         8  the firm's earlier last id  24  attachment, which the book does not use
- *        16  result code
+ * input       0  the four words of a StepBatch entry
+ * output      0  result detail                16  the firm's earlier last id
+ *            14  result code, 16 bits         24  sizes of the add and the remove list before it
  * </pre>
  */
 public final class StepRecords {
   public static final int RECORD_SHIFT = 5;
   public static final int RECORD_BYTES = 1 << RECORD_SHIFT;
 
-  /** The extra half page keeps stores to outputs from aliasing with loads of the next inputs. */
-  private static final int OUTPUT = OrderBook.MAX_STEPS_PER_ROUND * RECORD_BYTES + 2048;
+  /** The padding takes vector stores, and keeps stores from aliasing with the next inputs. */
+  private static final int PART_BYTES = OrderBook.MAX_STEPS_PER_ROUND * RECORD_BYTES + 2048;
 
-  static final int REGION_BYTES = OUTPUT + OrderBook.MAX_STEPS_PER_ROUND * RECORD_BYTES;
+  static final int REGION_BYTES = 2 * PART_BYTES;
 
-  private static final int ORDER_ID = 8;
-  private static final int TARGET_ID = 16;
-  private static final int PRICE = 24;
-  private static final int QUANTITY = 28;
-  private static final int DETAIL = OUTPUT;
-  private static final int EARLIER_ID = OUTPUT + 8;
-  private static final int RESULT_CODE = OUTPUT + 16;
-  private static final int TARGET = OUTPUT + 20;
-  private static final int ATTACHMENT = OUTPUT + 24;
+  static final int ORDER_ID = 8;
+  static final int TARGET_ID = 16;
+  static final int PRICE = 24;
+  static final int QUANTITY = 28;
+  static final int DETAIL = PART_BYTES;
+
+  /** The word whose top 16 bits are the result code. */
+  static final int CODE_WORD = PART_BYTES + 8;
+
+  static final int EARLIER_ID = PART_BYTES + 16;
+  static final int LIST_SIZES = PART_BYTES + 24;
+  private static final int RESULT_CODE = CODE_WORD + 6;
 
   private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
-  private final long base;
+  private final long firstRecord;
 
   StepRecords(long base) {
-    this.base = base;
+    firstRecord = getRecordOfStep(base, 0);
   }
 
-  /** Returns a record of the round. They lie at intervals of {@link #RECORD_BYTES}. */
+  /** Returns a record of the batch. They lie at intervals of {@link #RECORD_BYTES}. */
   public long getRecord(int index) {
-    return getRecord(base, index);
+    return firstRecord + (long) index * RECORD_BYTES;
   }
 
   public static void setInput(
@@ -64,36 +65,14 @@ public final class StepRecords {
     putLong(record + PRICE, priceQuantity);
   }
 
-  /** Names the step's target. {@code handle} may be any number: only a correct one is used. */
-  public static void setHandle(long firstRecord, long record, int handle) {
-    setTarget(record, OrderStore.resolveHandle(firstRecord - STEP_RECORDS, handle));
-  }
-
-  public static long getAttachment(long record) {
-    return getLong(record + ATTACHMENT);
-  }
-
-  public static void setAttachment(long record, long attachment) {
-    putLong(record + ATTACHMENT, attachment);
-  }
-
-  /** Gives the first {@code count} steps the timestamp of a round at {@code nanos}. */
-  public void replaceTimestamps(int count, long nanos) {
-    for (int index = 0; index < count; index++) {
-      long record = getRecord(index);
-      long requestBits = getHeader(record) & ((1L << StepBatch.TIMESTAMP_SHIFT) - 1);
-      putLong(record, requestBits | StepBatch.packTimestamp(nanos));
-    }
-  }
-
   /** Sets the inputs of the first {@code count} steps from {@link StepBatch} {@code words}. */
   public void copyFromWords(long[] words, int fromStep, int count) {
-    long first = getRecordRange(0, count);
-    long sizeBytes = (long) count * RECORD_BYTES;
-    UnsafeApi.copyMemory(words, getArrayOffset(words, fromStep, count), null, first, sizeBytes);
-    for (long record = first, end = first + sizeBytes; record != end; record += RECORD_BYTES) {
-      setTarget(record, BookMemory.NULL);
-    }
+    UnsafeApi.copyMemory(
+        words,
+        getArrayOffset(words, fromStep, count),
+        null,
+        getRecordRange(0, count),
+        (long) count * RECORD_BYTES);
   }
 
   /** Copies the inputs of {@code count} steps to {@link StepBatch} {@code words}. */
@@ -110,33 +89,33 @@ public final class StepRecords {
     return getLong(record);
   }
 
+  public static int getResultCode(long record) {
+    return getChar(record + RESULT_CODE);
+  }
+
+  /** Returns {@code traded | removed << 32}, or the firm's last applied id after DUPLICATE_ID. */
+  public static long getDetail(long record) {
+    return getLong(record + DETAIL);
+  }
+
+  static long getRecordOfStep(long base, long step) {
+    return base + step + Layout.STEP_RECORDS;
+  }
+
+  static int getFirm(long record) {
+    return getChar(record);
+  }
+
+  static int getType(long record) {
+    return StepBatch.unpackType(getHeader(record));
+  }
+
   static long getOrderId(long record) {
     return getLong(record + ORDER_ID);
   }
 
   static long getTargetId(long record) {
     return getLong(record + TARGET_ID);
-  }
-
-  static long getPriceQuantity(long record) {
-    return getLong(record + PRICE);
-  }
-
-  public static int getResultCode(long record) {
-    return getInt(record + RESULT_CODE);
-  }
-
-  /** Returns the {@link ResultDetail}, which can hold a handle. */
-  public static long getDetail(long record) {
-    return getLong(record + DETAIL);
-  }
-
-  static long getRecord(long base, long index) {
-    return base + STEP_RECORDS + index * RECORD_BYTES;
-  }
-
-  static int getIndex(long base, long record) {
-    return (int) ((record - base - STEP_RECORDS) >>> RECORD_SHIFT);
   }
 
   static int getPrice(long record) {
@@ -147,40 +126,38 @@ public final class StepRecords {
     return getInt(record + QUANTITY);
   }
 
-  static void setDetail(long record, long detail) {
-    putLong(record + DETAIL, detail);
-  }
-
   static long getEarlierId(long record) {
     return getLong(record + EARLIER_ID);
   }
 
-  static void setEarlierId(long record, long id) {
-    putLong(record + EARLIER_ID, id);
+  /** Returns the first item of the add list that belongs to this step or a later one. */
+  static long getAddItem(long record) {
+    return getChar(record + LIST_SIZES);
+  }
+
+  /** Returns the first item of the remove list that belongs to this step or a later one. */
+  static long getRemoveItem(long record) {
+    return getChar(record + LIST_SIZES + 2);
   }
 
   static void setResultCode(long record, int resultCode) {
-    putInt(record + RESULT_CODE, resultCode);
+    putChar(record + RESULT_CODE, (char) resultCode);
   }
 
-  /** Returns the probable target of a staged record. */
-  static long getTarget(long record) {
-    return getInt(record + TARGET);
+  static void setDetail(long record, long detail) {
+    putLong(record + DETAIL, detail);
   }
 
-  static void setTarget(long record, long target) {
-    putInt(record + TARGET, (int) target);
+  static void setTradedQuantity(long record, int quantity) {
+    putInt(record + DETAIL, quantity);
   }
 
-  /** Records that the step removed {@code quantity} from the order {@code target}. */
-  static void setRemoved(long record, long target, long quantity) {
-    setTarget(record, target);
-    setDetail(record, quantity << Integer.SIZE);
+  static void setRemovedQuantity(long record, int quantity) {
+    putInt(record + DETAIL + 4, quantity);
   }
 
   private long getRecordRange(int firstIndex, int count) {
-    return getRecord(
-        base, Objects.checkFromIndexSize(firstIndex, count, OrderBook.MAX_STEPS_PER_ROUND));
+    return getRecord(Objects.checkFromIndexSize(firstIndex, count, OrderBook.MAX_STEPS_PER_ROUND));
   }
 
   private static long getArrayOffset(long[] words, int stepIndex, int count) {

@@ -1,6 +1,6 @@
 package dev.novara.book;
 
-import static dev.novara.book.BookMemory.NULL;
+import static dev.novara.book.Layout.NULL;
 import static dev.novara.protocol.OrderFlags.SELF_TRADE_PREVENTION;
 import static dev.novara.protocol.OrderFlags.SELL;
 
@@ -8,37 +8,45 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
-import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 
 /** Checks and applies a step of any type, by the rules of {@code docs/matching.md}. */
 final class StepRules {
   private final long base;
+  private final OrderSearch search;
+  private final OrderStore store;
   private final Matcher matcher;
   private final VenueControls controls;
   private final PassiveLimits passiveLimits;
 
-  StepRules(long base, Matcher matcher, VenueControls controls, PassiveLimits passiveLimits) {
+  StepRules(
+      long base,
+      OrderSearch search,
+      OrderStore store,
+      Matcher matcher,
+      VenueControls controls,
+      PassiveLimits passiveLimits) {
+    this.base = base;
+    this.search = search;
+    this.store = store;
+    this.matcher = matcher;
     this.controls = controls;
     this.passiveLimits = passiveLimits;
-    this.base = base;
-    this.matcher = matcher;
   }
 
-  /** Applies {@code record} as step number {@code step}, and returns its result code. */
-  int applyStep(long record, long step) {
-    if (StepBatch.unpackType(StepRecords.getHeader(record)) == OrderType.AMEND) {
-      resolveAmend(record);
+  /**
+   * Applies {@code record}, whose id the decoder has used if it is valid, and sets its result.
+   *
+   * @param target the live order that the step names, or NULL
+   * @param order the nursery record in which the step's order may rest
+   * @param isCounted whether no limit on the count of orders can reject that order
+   */
+  void applyStep(long record, long step, long target, long order, boolean isCounted) {
+    if (StepRecords.getType(record) == OrderType.AMEND) {
+      resolveAmend(record, target);
     }
-    long header = StepRecords.getHeader(record);
-    int firm = StepBatch.unpackFirm(header);
-    long firmRecord = FirmTable.getRecord(base, firm);
-    long lastId = FirmTable.getLastId(firmRecord);
-    long orderId = StepRecords.getOrderId(record);
-    int type = StepBatch.unpackType(header);
-    StepRecords.setEarlierId(record, lastId);
-    StepRecords.setDetail(record, 0);
-
+    int firm = StepRecords.getFirm(record);
+    int type = StepRecords.getType(record);
     int resultCode;
     if (type == OrderType.CONTROL) {
       resultCode = applyControl(record, step, firm);
@@ -50,26 +58,21 @@ final class StepRules {
       resultCode = StepRecords.getQuantity(record);
     } else if (type > OrderType.MASS_CANCEL) {
       resultCode = ResultCode.INVALID_TYPE;
-    } else if (orderId <= lastId) {
-      StepRecords.setDetail(record, lastId);
+    } else if (StepRecords.getOrderId(record) <= StepRecords.getEarlierId(record)) {
+      StepRecords.setDetail(record, StepRecords.getEarlierId(record));
       resultCode = ResultCode.DUPLICATE_ID;
     } else {
-      FirmTable.setLastId(firmRecord, orderId);
-      resultCode = applyRequest(record, step, firm, type, StepBatch.unpackFlags(header));
+      resultCode = applyRequest(record, step, target, order, isCounted);
     }
     StepRecords.setResultCode(record, resultCode);
-    return resultCode;
   }
 
   /** Overwrites the input with the replace or cancel that is applied and logged in its stead. */
-  private void resolveAmend(long record) {
+  private void resolveAmend(long record, long target) {
     long header = StepRecords.getHeader(record);
-    long target = findTarget(record, StepBatch.unpackFirm(header));
     // Without a target, any valid quantity leads to the replace's rejection.
     long quantity =
-        target == NULL
-            ? 1
-            : (long) OrderStore.getQuantity(base, target) + StepRecords.getQuantity(record);
+        target == NULL ? 1 : (long) search.getQuantity(target) + StepRecords.getQuantity(record);
     long firmAndTime = header & ~StepBatch.packHeader(0, 0xF, 0xF);
     boolean isReplace = quantity > 0;
     StepRecords.setInput(
@@ -96,7 +99,7 @@ final class StepRules {
     }
     passiveLimits.invalidate(kind, firm);
     if (kind == ControlKind.RESET_IDS || (kind == ControlKind.ADD_FIRM && !existed)) {
-      FirmTable.setLastId(FirmTable.getRecord(base, firm), 0);
+      FirmTable.setLastId(base, FirmTable.getRecord(firm), 0);
     }
     if (kind == ControlKind.CLOSE) {
       return matcher.startClose(step);
@@ -104,43 +107,51 @@ final class StepRules {
     return kind.cancelsOrders() ? matcher.startMassCancel(step, firm, 0) : resultCode;
   }
 
-  private int applyRequest(long record, long step, int firm, int type, int flags) {
-    long orderId = StepRecords.getOrderId(record);
-    int price = StepRecords.getPrice(record);
+  private int applyRequest(long record, long step, long target, long order, boolean isCounted) {
+    int type = StepRecords.getType(record);
+    int flags = StepBatch.unpackFlags(StepRecords.getHeader(record));
     int quantity = StepRecords.getQuantity(record);
     if (type == OrderType.MASS_CANCEL) {
-      return matcher.startMassCancel(step, firm, orderId);
+      return matcher.startMassCancel(
+          step, StepRecords.getFirm(record), StepRecords.getOrderId(record));
     }
     if (type == OrderType.CANCEL) {
-      return reduceTarget(record, firm, Integer.MAX_VALUE);
+      return reduceTarget(record, target, Integer.MAX_VALUE);
     }
-    if (price <= 0 && type != OrderType.MARKET && type != OrderType.REDUCE) {
+    if (StepRecords.getPrice(record) <= 0 && type != OrderType.MARKET && type != OrderType.REDUCE) {
       return ResultCode.INVALID_PRICE;
     }
     if (OrderFlags.setsDayFlag(type, flags)) {
       return quantity == 0
-          ? setDayFlag(record, firm, flags & OrderFlags.DAY)
+          ? setDayFlag(target, flags & OrderFlags.DAY)
           : ResultCode.INVALID_QUANTITY;
     }
     if (quantity <= 0) {
       return ResultCode.INVALID_QUANTITY;
     }
     if (type == OrderType.REDUCE) {
-      return reduceTarget(record, firm, quantity);
+      return reduceTarget(record, target, quantity);
     }
+    if (type == OrderType.REPLACE && target == NULL) {
+      return ResultCode.UNKNOWN_ORDER;
+    }
+    return applyOrder(record, step, target, order, isCounted);
+  }
+
+  /** Applies a new order or a replace, whose price, quantity and target are valid. */
+  private int applyOrder(long record, long step, long target, long order, boolean isCounted) {
+    int firm = StepRecords.getFirm(record);
+    int type = StepRecords.getType(record);
+    int flags = StepBatch.unpackFlags(StepRecords.getHeader(record));
+    int price = StepRecords.getPrice(record);
+    int quantity = StepRecords.getQuantity(record);
     int side = flags & SELL;
-    int targetDayFlag = 0;
     if (type == OrderType.REPLACE) {
-      long target = findTarget(record, firm);
-      if (target == NULL) {
-        return ResultCode.UNKNOWN_ORDER;
-      }
-      side = OrderStore.getSide(base, target);
-      targetDayFlag = OrderStore.getDayFlag(base, target);
-      quantity = OrderFlags.getOrderQuantity(flags, quantity, OrderStore.getQuantity(base, target));
+      side = search.getSide(target);
+      quantity = OrderFlags.getOrderQuantity(flags, quantity, search.getQuantity(target));
     }
-    // The null record has the price 0.
-    int oppositePrice = OrderStore.getPrice(base, BookState.findBestOrder(base, side ^ SELL));
+    long bestOrder = search.findBestOrder(side ^ SELL);
+    int oppositePrice = search.getPrice(bestOrder);
     int rejection =
         controls.checkOrder(
             firm,
@@ -149,8 +160,8 @@ final class StepRules {
             price,
             quantity,
             oppositePrice,
-            FirmTable.getOrderCount(base, firm),
-            OrderStore.getOrderCount(base));
+            isCounted ? 0 : FirmTable.getOrderCount(base, firm),
+            isCounted ? 0 : store.getOrderCount());
     if (rejection != 0) {
       return rejection;
     }
@@ -158,50 +169,33 @@ final class StepRules {
       price = controls.getMarketLimitPrice(side, oppositePrice);
     } else if (type == OrderType.REPLACE) {
       if ((flags & OrderFlags.POST_ONLY) != 0
-          && BookState.findCrossedOrder(base, side, price) != NULL) {
+          && bestOrder != NULL
+          && !PriceBand.isBeyond(side, oppositePrice, price)) {
         return ResultCode.WOULD_CROSS;
       }
-      reduceTarget(record, firm, Integer.MAX_VALUE);
       type = OrderType.LIMIT;
-      flags = (flags & SELF_TRADE_PREVENTION) | side | targetDayFlag;
+      flags = (flags & SELF_TRADE_PREVENTION) | side | search.getDayFlag(target);
+      reduceTarget(record, target, Integer.MAX_VALUE);
     }
-
-    long handle = OrderStore.getFreeOrder(base);
-    int resultCode = matcher.startOrder(step, firm, orderId, type, flags, price, quantity);
-    if (resultCode == ResultCode.RESTING && matcher.getTradedQuantity() == 0) {
-      StepRecords.setDetail(
-          record, StepRecords.getDetail(record) | ResultDetail.packHandle(handle));
-    }
-    StepRecords.setDetail(record, StepRecords.getDetail(record) | matcher.getTradedQuantity());
+    matcher.setRequest(step, firm, StepRecords.getOrderId(record));
+    int resultCode = matcher.startOrder(type, flags, price, quantity, order, bestOrder);
+    StepRecords.setTradedQuantity(record, matcher.getTradedQuantity());
     return resultCode;
   }
 
-  private long findTarget(long record, int firm) {
-    long id = StepRecords.getTargetId(record);
-    long probableTarget = StepRecords.getTarget(record);
-    return OrderStore.isOrder(base, probableTarget, firm, id)
-        ? probableTarget
-        : OrderIndex.findOrder(base, firm, id);
-  }
-
-  private int setDayFlag(long record, int firm, int dayFlag) {
-    long target = findTarget(record, firm);
+  private int setDayFlag(long target, int dayFlag) {
     if (target == NULL) {
       return ResultCode.UNKNOWN_ORDER;
     }
-    if (OrderStore.getDayFlag(base, target) != dayFlag) {
-      RoundChanges.recordRemoval(base, target | RoundChanges.ORDER_STAYS, 0);
-      OrderStore.invertDayFlag(base, target);
-    }
+    store.setDayFlag(target, dayFlag);
     return ResultCode.ACCEPTED;
   }
 
-  private int reduceTarget(long record, int firm, int quantity) {
-    long target = findTarget(record, firm);
+  private int reduceTarget(long record, long target, int quantity) {
     if (target == NULL) {
       return ResultCode.UNKNOWN_ORDER;
     }
-    StepRecords.setRemoved(record, target, OrderStore.takeQuantity(base, target, quantity));
+    StepRecords.setRemovedQuantity(record, store.takeQuantity(target, quantity));
     return ResultCode.ACCEPTED;
   }
 }

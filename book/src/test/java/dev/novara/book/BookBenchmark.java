@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.Locale;
 
 /**
- * Times the book as the sequencer calls it: stage, 40 steps with undo, commit. Each argument is a
- * {@link FlowShape}. A book's cost depends on its history, so each run replays one long flow that
+ * Times the book as the sequencer calls it: a batch of 40 steps with undo, commit. Each argument is
+ * a {@link FlowShape}. A book's cost depends on its history, so each run replays one long flow that
  * was generated beforehand, and must end in the generator's state. The first run is a warm-up.
  */
 public final class BookBenchmark {
@@ -61,9 +61,7 @@ public final class BookBenchmark {
     while (startIndex < endIndex) {
       int count = endIndex - startIndex;
       book.getRecords().copyFromWords(words, startIndex, count);
-      book.stage(count);
-      startIndex += book.applyStaged();
-
+      startIndex += book.applyBatch(count, Integer.MAX_VALUE);
       book.commit();
       if (book.isPending()) {
         completeLongOrder(book);

@@ -13,6 +13,7 @@ import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -77,6 +78,24 @@ class BookSnapshotTest {
   @AfterEach
   void closeBook() {
     book.close();
+  }
+
+  @Test
+  void deepBookMayChangeWhileItsSnapshotIsEncoded() throws IOException {
+    try (var generator = new FlowGenerator(FlowShape.parse("resting=5e4,mid=1e9,spread=1e5"))) {
+      generator.generatePreload();
+      generator.generateRounds(1000);
+      byte[] expectedBytes = OrderBookPropertyTest.writeSnapshot(generator.getBook());
+      var output = new ByteArrayOutputStream();
+      int partCount = 1;
+      try (SnapshotEncoder encoder = generator.getBook().beginSnapshot(output)) {
+        for (; !encoder.writePart(); partCount++) {
+          generator.generateRounds(100);
+        }
+      }
+      assertThat(partCount).isGreaterThan(10);
+      assertThat(output.toByteArray()).isEqualTo(expectedBytes);
+    }
   }
 
   @Test

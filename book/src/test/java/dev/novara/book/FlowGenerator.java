@@ -76,7 +76,7 @@ final class FlowGenerator implements AutoCloseable {
     singleStep.setCount(0);
     step.addTo(singleStep);
     book.applyAll(singleStep);
-    if (findOrder(step.firm(), step.id()) != BookMemory.NULL) {
+    if (findOrder(step.firm(), step.id()) != Layout.NULL) {
       orderIds[step.firm()].addLong(step.id());
     }
   }
@@ -94,15 +94,14 @@ final class FlowGenerator implements AutoCloseable {
     double shortfall = 1 - (double) book.getRestingOrderCount() / shape.restingCount();
     boolean isReplace = draw < AGGRESSIVE_SHARE + shape.replaceShare();
     boolean isLimit = !isReplace && random.nextDouble() < 0.525 + 2 * shortfall;
-    long target = isLimit ? BookMemory.NULL : takeTarget(firm);
-    if (target == BookMemory.NULL) {
+    long target = isLimit ? Layout.NULL : takeTarget(firm);
+    if (target == Layout.NULL) {
       return createLimit(firm);
     }
-    long base = book.getBaseAddress();
     if (!isReplace) {
-      return Step.createCancel(firm, chooseId(firm), OrderStore.getId(base, target));
+      return Step.createCancel(firm, chooseId(firm), book.getSearch().getId(target));
     }
-    int price = choosePrice(OrderStore.getSide(base, target));
+    int price = choosePrice(book.getSearch().getSide(target));
     return new Step(
         firm,
         OrderType.REPLACE,
@@ -110,7 +109,7 @@ final class FlowGenerator implements AutoCloseable {
         chooseId(firm),
         price,
         chooseQuantity(),
-        OrderStore.getId(base, target));
+        book.getSearch().getId(target));
   }
 
   private Step createLimit(int firm) {
@@ -122,8 +121,8 @@ final class FlowGenerator implements AutoCloseable {
   private long takeTarget(int firm) {
     LongArrayList ids = orderIds[firm];
     boolean isRecent = random.nextDouble() < shape.recentShare();
-    long order = BookMemory.NULL;
-    while (order == BookMemory.NULL && !ids.isEmpty()) {
+    long order = Layout.NULL;
+    while (order == Layout.NULL && !ids.isEmpty()) {
       int recentStart = Math.max(0, ids.size() - RECENT_COUNT);
       int index = random.nextInt(isRecent ? recentStart : 0, ids.size());
       order = findOrder(firm, ids.getLong(index));
@@ -138,8 +137,7 @@ final class FlowGenerator implements AutoCloseable {
   }
 
   private long findOrder(int firm, long id) {
-    long base = book.getBaseAddress();
-    return OrderIndex.findOrder(base, firm, id);
+    return book.getSearch().findOrder(firm, id);
   }
 
   private int chooseFirm() {

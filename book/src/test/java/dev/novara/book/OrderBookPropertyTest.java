@@ -27,7 +27,7 @@ import net.jqwik.api.ShrinkingMode;
 
 class OrderBookPropertyTest {
   private static final int[] CAPACITIES = {1, 7, 60, 400, 400, 3000};
-  private static final int[] ROUND_LENGTHS = {2, 5, 20, 60, 1000};
+  private static final int[] CHECK_INTERVALS = {2, 5, 20, 60, 1000};
   private static final int STEP_COUNT = 1500;
 
   @Property(tries = 300, seed = "20270106", shrinking = ShrinkingMode.OFF)
@@ -101,34 +101,22 @@ class OrderBookPropertyTest {
     List<Step> steps = new ArrayList<>();
     List<StepResult> firstResponses = new ArrayList<>();
     try (var book = new OrderBook(settings, seed)) {
-      int roundLength = ROUND_LENGTHS[random.nextInt(ROUND_LENGTHS.length)];
+      int checkInterval = CHECK_INTERVALS[random.nextInt(CHECK_INTERVALS.length)];
       for (int index = 0; index < STEP_COUNT; index++) {
         Step step = generator.createStep();
-        boolean isControl = step.type() == OrderType.CONTROL;
-        if (isControl) {
-          book.commit();
-          reference.commit();
-        }
         StepResult expected = reference.apply(step);
         StepResult firstResponse = StepResult.startStep(book, step);
-        steps.add(step);
-        firstResponses.add(firstResponse);
-        boolean endsRound =
-            book.isPending()
-                || isControl
-                || random.nextInt(roundLength) == 0
-                || index % OrderBook.MAX_STEPS_PER_ROUND == 0;
-        if (endsRound && random.nextInt(3) == 0) {
+        if (random.nextInt(book.isPending() || step.type() == OrderType.CONTROL ? 3 : 10) == 0) {
           book.rollback();
           reference.rollback();
-          steps.subList((int) book.getLastStep(), steps.size()).clear();
-          firstResponses.subList(steps.size(), firstResponses.size()).clear();
         } else {
+          steps.add(step);
+          firstResponses.add(firstResponse);
           assertThat(firstResponse.completeStep(book, step)).as("%s", step).isEqualTo(expected);
         }
-        if (endsRound) {
-          book.commit();
-          reference.commit();
+        book.commit();
+        reference.commit();
+        if (random.nextInt(checkInterval) == 0) {
           if (random.nextInt(10) == 0) {
             assertSameState(book, reference);
           }

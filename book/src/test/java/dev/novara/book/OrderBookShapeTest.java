@@ -13,6 +13,7 @@ import dev.novara.protocol.StepBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongCounterMap;
@@ -92,8 +93,8 @@ class OrderBookShapeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 64, 4096, 1 << 18})
   void trendingPricesFreeTheirPages(int priceStride) {
-    int clusterSize = PriceTree.MAX_LEAF_ORDERS + 1;
-    try (var driver = new BookDriver(ORDER_COUNT)) {
+    int clusterSize = PricePages.MAX_LEAF_ORDERS + 1;
+    try (var driver = new BookDriver(100)) {
       for (int index = 0; index < 4000; index++) {
         for (int count = 0; count < clusterSize; count++) {
           driver.applyLimit(0, SELL, 1 + index * priceStride, 1);
@@ -101,20 +102,20 @@ class OrderBookShapeTest {
         driver.applyLimit(1, BUY, 1 + index * priceStride, clusterSize);
       }
       assertThat(driver.book.getRestingOrderCount()).isZero();
-      assertThat(driver.book.getPageCount()).isBetween(4, 40);
+      assertThat(driver.book.getPageCount()).isBetween(1, 2 * PriceTotals.MAX_DIRTY_COUNT);
     }
   }
 
-  /** Each cluster needs a page at every height, and leaves too many orders for an early merge. */
+  /** Each cluster needs a page at every height, and leaves too many orders for a merge. */
   @Test
-  void pagesAreReclaimedWhenClustersHaveUsedThemAll() {
-    int clusterSize = PriceTree.MAX_LEAF_ORDERS + 1;
-    int keptCount = PriceTree.MAX_LEAF_ORDERS / 2 + 1;
-    int clusterCount = 100;
+  void pagePoolHoldsTheWorstSpreadOfPrices() {
+    int clusterSize = PricePages.MAX_LEAF_ORDERS + 1;
+    int keptCount = PricePages.MAX_MERGED_ORDERS + 1;
+    int clusterCount = 2000;
     try (var driver = new BookDriver(clusterCount * keptCount + clusterSize)) {
       for (int cluster = 0; cluster < clusterCount; cluster++) {
         for (int index = 0; index < clusterSize; index++) {
-          driver.applyLimit(0, SELL, (cluster << 24) + 1 + index % 3, 1);
+          driver.applyLimit(0, SELL, (cluster << 20) + 1 + index % 3, 1);
         }
         long lastId = driver.book.getLastOrderId(0);
         for (int index = keptCount; index < clusterSize; index++) {
@@ -126,8 +127,7 @@ class OrderBookShapeTest {
       assertThat(byPriority).hasSize(clusterCount * keptCount);
       for (RestingOrder order : byPriority) {
         driver.applyOrder(1, OrderType.MARKET, BUY, 0, 1);
-        long base = driver.book.getBaseAddress();
-        assertThat(OrderIndex.findOrder(base, 0, order.clientOrderId())).isZero();
+        assertThat(driver.book.getSearch().findOrder(0, order.clientOrderId())).isZero();
       }
     }
   }
@@ -142,8 +142,7 @@ class OrderBookShapeTest {
       }
       long hash = driver.book.computeStateHash();
       driver.book.getRecords().copyFromWords(cancels.getWords(), 0, cancelCount);
-      driver.book.stage(cancelCount);
-      driver.book.applyStaged();
+      driver.book.applyBatch(cancelCount, Integer.MAX_VALUE);
       assertThat(driver.book.getRestingOrderCount()).isEqualTo(ORDER_COUNT - cancelCount);
       driver.book.rollback();
       assertThat(driver.book.computeStateHash()).isEqualTo(hash);
@@ -160,14 +159,20 @@ class OrderBookShapeTest {
         driver.applyLimit(0, SELL, 1 + index * priceStride, 1);
       }
       long hash = book.computeStateHash();
-      for (int index = 0; index < OrderBook.MAX_STEPS_PER_ROUND; index++) {
+      int count = OrderBook.MAX_STEPS_PER_ROUND;
+      var steps = new StepBatch(2 * count);
+      for (int index = 0; index < count; index++) {
         int price = 1 + (capacity + index) * priceStride;
-        new Step(0, OrderType.REPLACE, 0, capacity + index + 1, price, 1, index + 1).applyTo(book);
+        steps.add(0, OrderType.REPLACE, 0, capacity + index + 1, price, 1, index + 1);
       }
+      for (int index = 0; index < count; index++) {
+        steps.add(1, OrderType.MARKET, BUY, index + 1, 0, WORK_BUDGET, 0);
+      }
+      book.getRecords().copyFromWords(steps.getWords(), 0, count);
+      assertThat(book.applyBatch(count, Integer.MAX_VALUE)).isEqualTo(count);
       book.rollback();
-      for (int index = 0; index < OrderBook.MAX_STEPS_PER_ROUND; index++) {
-        driver.createStep(1, OrderType.MARKET, BUY, 0, WORK_BUDGET).applyTo(book);
-      }
+      book.getRecords().copyFromWords(steps.getWords(), count, count);
+      book.applyBatch(count, Integer.MAX_VALUE);
       assertThat(book.getEvents().getCount())
           .isEqualTo(OrderBook.MAX_STEPS_PER_ROUND * WORK_BUDGET);
       book.rollback();
@@ -178,18 +183,19 @@ class OrderBookShapeTest {
 
   @Test
   void stridedKeysKeepHashChainsShort() {
-    try (var driver = new BookDriver(ORDER_COUNT)) {
-      long base = driver.book.getBaseAddress();
-      LongStream.concat(
-              LongStream.range(0, 47).map(bitIndex -> 1L << bitIndex),
-              LongStream.of(3, 49, 300, 1000, 46_368, 1_000_000, 1_000_000_000, 4_807_526_976L))
-          .forEach(
-              stride ->
-                  assertThat(
-                          computeMeanProbes(
-                              index -> BucketTable.getBucket(base, 0, index * stride)))
-                      .as("id stride %d", stride)
-                      .isLessThan(10));
+    long multiplier = Nursery.chooseIdMultiplier(new SplittableRandom(1));
+    var table = new OrderTable(0, 2 * ORDER_COUNT);
+    for (long stride :
+        LongStream.concat(
+                LongStream.range(0, 47).map(bitIndex -> 1L << bitIndex),
+                LongStream.of(3, 49, 300, 1000, 46_368, 1_000_000, 1_000_000_000, 4_807_526_976L))
+            .toArray()) {
+      assertThat(computeMeanProbes(index -> Nursery.getIndexEntry(index * stride * multiplier)))
+          .as("nursery, id stride %d", stride)
+          .isLessThan(10);
+      assertThat(computeMeanProbes(index -> table.getHomeBucket(index * stride * multiplier)))
+          .as("table, id stride %d", stride)
+          .isLessThan(2);
     }
   }
 
@@ -200,13 +206,10 @@ class OrderBookShapeTest {
 
   @Test
   void largestBooksFitTheirMemoryLimits() {
-    assertThat(computeSizeBytes(10_000_000)).isLessThan(1300 << 20);
-    assertThat(computeSizeBytes(Limits.MAX_BOOK_CAPACITY)).isLessThan(1850 << 20);
-    assertThat(computeSizeBytes(100)).isLessThan(400 << 10);
-  }
-
-  private static int computeSizeBytes(int capacity) {
-    return new BookState.Regions(capacity).getSizeBytes();
+    for (int capacity : new int[] {1_000_000, 10_000_000, Limits.MAX_BOOK_CAPACITY}) {
+      assertThat(new Layout(capacity).sizeBytes).isLessThan(170L * capacity);
+    }
+    assertThat(new Layout(100).sizeBytes).isLessThan(3 << 20);
   }
 
   /** Returns the mean position of a key in its chain, given the bucket of each key's index. */

@@ -132,12 +132,42 @@ class OrderBookTest {
 
   @Test
   void overlongRoundIsRefused() {
-    for (int id = 1; id <= OrderBook.MAX_STEPS_PER_ROUND; id++) {
-      Step.createCancel(0, id, 1).applyTo(book);
-    }
     assertThatIllegalStateException()
-        .isThrownBy(() -> Step.createCancel(1, 1, 1).applyTo(book))
+        .isThrownBy(() -> book.applyBatch(OrderBook.MAX_STEPS_PER_ROUND + 1, MAX))
         .withMessageContaining("round");
+  }
+
+  @Test
+  void spentWorkBudgetEndsTheBatchBeforeTheNextTaker() {
+    addAsks(50);
+    var steps = new StepBatch(6);
+    for (int id = 1; id <= 6; id += 2) {
+      steps.add(1, OrderType.MARKET, BUY, id, 0, 10, 0);
+      steps.add(1, OrderType.LIMIT, BUY, id + 1, 1, 1, 0);
+    }
+    book.getRecords().copyFromWords(steps.getWords(), 0, 6);
+    assertThat(book.applyBatch(6, 0)).isEqualTo(2);
+    book.rollback();
+    assertThat(book.applyBatch(6, 12)).isEqualTo(4);
+    assertThat(book.getLastOrderId(1)).isEqualTo(4);
+    assertThat(book.getRestingOrderCount()).isEqualTo(50 - 20 + 2);
+  }
+
+  /** The work budget counts the steps that leave the fast passes. */
+  @Test
+  void rejectedRequestsLeaveOtherFirmsStepsPassive() {
+    driver.applyLimit(0, SELL, 10, 1);
+    var steps = new StepBatch(40);
+    steps.add(1, OrderType.POST_ONLY, BUY, 1, MAX, 1, 0);
+    steps.add(1, OrderType.LIMIT, BUY, 1, MAX, 1, 0);
+    steps.add(1, OrderType.LIMIT, BUY, 2, MAX, -1, 0);
+    steps.add(0, OrderType.MALFORMED, 0, 9, 0, ResultCode.RATE_LIMIT, 0);
+    for (int id = 1; steps.getCount() < 40; id += 2) {
+      steps.add(2, OrderType.LIMIT, SELL, id, 10 + id, 1, 0);
+      steps.add(2, OrderType.CANCEL, 0, id + 1, 0, 0, id);
+    }
+    book.getRecords().copyFromWords(steps.getWords(), 0, 40);
+    assertThat(book.applyBatch(40, 3)).isEqualTo(40);
   }
 
   @Test
@@ -151,7 +181,7 @@ class OrderBookTest {
   }
 
   @Test
-  void stageAcceptsAnyWordsAndChangesNothing() {
+  void batchOfAnyWordsRollsBack() {
     try (var generator = new FlowGenerator(FlowShape.parse("resting=1e4,mid=1e9,spread=1e7"))) {
       generator.generatePreload();
       OrderBook wideBook = generator.getBook();
@@ -159,7 +189,8 @@ class OrderBookTest {
       long[] words = new SplittableRandom(1).longs(400_000).toArray();
       for (int step = 0; step < 90_000; step += 1000) {
         wideBook.getRecords().copyFromWords(words, step, 1000);
-        wideBook.stage(1000);
+        wideBook.applyBatch(1000, MAX);
+        wideBook.rollback();
       }
       assertThat(wideBook.computeStateHash()).isEqualTo(hash);
     }
@@ -176,7 +207,9 @@ class OrderBookTest {
         reference.apply(step);
         step.addTo(steps);
       }
-      try (var servingBook = new OrderBook(new VenueSettings(1, RandomSteps.FIRM_COUNT, 400))) {
+      try (var servingBook =
+          new OrderBook(
+              new VenueSettings(ReferenceControls.LANE_COUNT, RandomSteps.FIRM_COUNT, 400))) {
         assertSteadyStateAllocatesNothing(
             servingBook::reset, () -> applyWithRollbacks(servingBook, steps));
         assertThat(servingBook.getRestingOrderCount()).isEqualTo(reference.getOrders().size());

@@ -12,6 +12,7 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
+import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -41,6 +42,30 @@ class PriceBandTest {
             .isEqualTo(price == 900 || price == 1100 ? FILLED : PRICE_BAND);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {BUY, SELL})
+  void quoteBeyondTheBandCannotBlockTheOtherSide(int side) {
+    setBand();
+    tryTrade(1000);
+    assertThat(driver.applyLimit(0, side, side == BUY ? 1101 : 899, 1).code())
+        .isEqualTo(PRICE_BAND);
+    assertThat(driver.applyLimit(1, side ^ SELL, 1000, 1).code()).isEqualTo(ResultCode.RESTING);
+    assertThat(driver.applyLimit(0, side, side == BUY ? 1 : 9000, 1).code())
+        .isEqualTo(ResultCode.RESTING);
+  }
+
+  @Test
+  void firstTradeSetsTheBandForTheLaterOrdersOfItsBatch() {
+    setBand();
+    driver.applyLimit(0, SELL, 1000, 1);
+    var steps = new StepBatch(2);
+    steps.add(1, OrderType.MARKET, BUY, 1, 0, 1, 0);
+    steps.add(1, OrderType.LIMIT, SELL, 2, 899, 1, 0);
+    int[] resultCodes = new int[2];
+    book.applyAll(steps, (index, code, _) -> resultCodes[index] = code);
+    assertThat(resultCodes).containsExactly(FILLED, PRICE_BAND);
   }
 
   @Test
@@ -95,10 +120,12 @@ class PriceBandTest {
     return tryTrade(OrderType.LIMIT, SELL, price);
   }
 
-  /** Returns the taker's result code, and leaves the book empty. */
+  /** Returns the maker's rejection or the taker's result code, and leaves the book empty. */
   private int tryTrade(int type, int takerSide, int price) {
-    assertThat(driver.applyLimit(0, takerSide ^ SELL, price, 1).code())
-        .isEqualTo(ResultCode.RESTING);
+    int makerCode = driver.applyLimit(0, takerSide ^ SELL, price, 1).code();
+    if (makerCode != ResultCode.RESTING) {
+      return makerCode;
+    }
     int resultCode = driver.applyOrder(1, type, takerSide, price, 1).code();
     driver.applyCancel(0, book.getLastOrderId(0));
     return resultCode;

@@ -145,6 +145,7 @@ final class ReferenceControls {
   private boolean isValidPrice(int side, long price, long bestPrice) {
     return price >= getValue(VENUE, VenueLimit.MIN_PRICE)
         && price <= getMaximum(VENUE, VenueLimit.MAX_PRICE)
+        && (!hasFixedReference() || isInBand(side, price, referencePrice))
         && (bestPrice == 0 || passesBand(side, price, bestPrice));
   }
 

@@ -127,6 +127,11 @@ final class ReferenceControls {
     boolean isMarket = order.request().type() == OrderType.MARKET;
     if (!isMarket && (price < getVenueLimit(VenueLimit.MIN_PRICE) || price > getMaxPrice())) {
       return true;
+    } else if (!isMarket
+        && hasBandInterval
+        && referencePrice != NO_PRICE
+        && isBeyond(side, price, getBandEdge(side, referencePrice))) {
+      return true;
     } else if (bestPrice == NO_PRICE || (!isMarket && isBeyond(side, bestPrice, price))) {
       return false;
     } else if (hasBandInterval

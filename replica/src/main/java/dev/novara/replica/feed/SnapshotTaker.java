@@ -1,5 +1,6 @@
 package dev.novara.replica.feed;
 
+import dev.novara.book.SnapshotEncoder;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.block.LogPosition;
@@ -21,9 +22,10 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the book to memory at a block boundary, then writes the copy in paced chunks while the
- * book moves on. The replicas take turns, so that a quorum never writes snapshots at the same time.
- * A snapshot by time or on request first closes the active segment, so that it covers that segment.
+ * Copies the book to memory at a block boundary, then encodes the copy and writes it in paced
+ * chunks while the book moves on. The replicas take turns, so that a quorum never writes snapshots
+ * at the same time. A snapshot by time or on request first closes the active segment, so that it
+ * covers that segment.
  *
  * <p>No snapshot ends with a cancel on disconnect, because it would not tell a sequencer that its
  * next step must end the registration.
@@ -37,6 +39,10 @@ final class SnapshotTaker implements AutoCloseable {
   private final NanoClock clock;
   private final long offsetSteps;
   private @Nullable SnapshotWriter writer;
+
+  /** Has parts left for {@link #writer}. */
+  private @Nullable SnapshotEncoder encoder;
+
   private LogPosition writerPosition = LogPosition.START;
   private long dueStep;
   private long dueNanos;
@@ -118,6 +124,9 @@ final class SnapshotTaker implements AutoCloseable {
   /** Does one bounded part of the work. {@code follower} must be at the end of a block. */
   int doWork(BookFollower follower) {
     try {
+      if (encoder != null) {
+        return encodePart(encoder);
+      }
       if (writer != null) {
         return writeChunk(writer);
       }
@@ -147,6 +156,8 @@ final class SnapshotTaker implements AutoCloseable {
   @Override
   public void close() {
     closeScratchFollower();
+    CloseHelper.close(encoder);
+    encoder = null;
     if (writer != null) {
       writer.close();
       writer = null;
@@ -169,8 +180,16 @@ final class SnapshotTaker implements AutoCloseable {
       return 0;
     }
     writer = directory.getSnapshots().beginSnapshot(new LogPrefix(writerPosition, history));
-    source.getBook().writeSnapshot(writer);
-    nextChunkNanos = clock.nanoTime();
+    encoder = source.getBook().beginSnapshot(writer);
+    return encodePart(encoder);
+  }
+
+  private int encodePart(SnapshotEncoder activeEncoder) throws IOException {
+    if (activeEncoder.writePart()) {
+      activeEncoder.close();
+      encoder = null;
+      nextChunkNanos = clock.nanoTime();
+    }
     return 1;
   }
 

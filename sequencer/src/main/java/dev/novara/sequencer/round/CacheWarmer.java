@@ -61,14 +61,13 @@ final class CacheWarmer {
     int side = (runCount / PRICE_RANGE) & OrderFlags.SELL;
     int price = book.getBestPrice(side) + (2 * side - 1) * (runCount % PRICE_RANGE);
     int type = TYPES[runCount % TYPES.length];
-    int handle = type >= OrderType.CANCEL ? book.getNewestHandle(firm) : 0;
     LaneLayout.writeRequest(
         SharedMemory.DIRECT,
         slot.address(),
         StepBatch.packHeader(firm, type, side),
         nowNanos,
         book.getLastOrderId(firm) + 1,
-        book.getOrderId(handle),
+        type >= OrderType.CANCEL ? book.getNewestOrderId(firm) : 0,
         StepBatch.packPriceQuantity(Math.max(price, 1), 1));
     // A permit is returned after the run, but taking new ones would raise the firm's burst.
     sweeper.warmLane(lane, firmGate.hasPermit(firm) ? 0 : RequestWord.NO_PERMIT);

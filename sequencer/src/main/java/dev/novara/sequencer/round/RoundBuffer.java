@@ -14,7 +14,6 @@ import dev.novara.book.StepRecords;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
-import dev.novara.protocol.ResultDetail;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
@@ -108,7 +107,7 @@ final class RoundBuffer {
       long request = UncheckedArrays.getLong(admitted, index);
       long slot = address + (int) request;
       int code = StepRecords.getResultCode(record);
-      long detail = ResultDetail.removeHandle(code, StepRecords.getDetail(record));
+      long detail = StepRecords.getDetail(record);
       long response = (request & TAG_BITS) | epochBits | code;
       long stepWord = SlotChecksum.convertStep(firstStep + index, response, detail);
       slots.putLong(slot + LaneLayout.DETAIL_OFFSET, detail);

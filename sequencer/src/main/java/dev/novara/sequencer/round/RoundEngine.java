@@ -280,8 +280,7 @@ public final class RoundEngine implements Agent {
   /** Applies and answers at most {@code capacity} staged requests, and returns their count. */
   private int applyRequests(int stagedCount, int capacity) {
     long firstStep = book.getLastStep() + 1;
-    book.stage(Math.min(stagedCount, capacity));
-    int count = book.applyStaged();
+    int count = book.applyBatch(Math.min(stagedCount, capacity), capacity);
     buffer.writeResponses(count, seatWriter.getEpoch(), firstStep);
     return count;
   }

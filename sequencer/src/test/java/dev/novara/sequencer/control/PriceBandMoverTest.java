@@ -58,8 +58,11 @@ class PriceBandMoverTest {
     applyLimit(BUY, 1);
     applyLimit(SELL, 2000);
     assertThat(collectMoves(60_000)).isEmpty();
+    assertThat(applyLimit(BUY, 1200)).isEqualTo(ResultCode.PRICE_BAND);
+    applyLimit(BUY, 1100);
+    assertThat(collectMoves(60_000)).containsExactly(1100);
     applyLimit(BUY, 1200);
-    assertThat(collectMoves(60_000)).containsExactly(1100, 1200);
+    assertThat(collectMoves(60_000)).containsExactly(1200);
   }
 
   @Test
