@@ -87,7 +87,7 @@ A `fok` over more than 48 trie entries flushes up to 1,024 waiting totals first.
 | No prefetch of neighbors in the commit of a short batch | 0.97-1.02 in the round | No |
 | All five levels of a descent in one pass | 0.89 on wide prices | No |
 | A nursery of 8,192 or 4,096 orders; a scan just ahead of the allocation | 0.95-1.02 | No |
-| Separate short passes for the index and the chain heads | 0.98-1.05 | No |
+| Separate short passes for the index and the chain heads (`6dbf011c`) | 0.98-1.05 | No |
 | Subtract removed quantities in the commit, without a branch | 0.96-1.03 | No |
 | A decoder with the public Vector API: the commit "Add a decoder with 512-bit vectors" | 0.91-1.00, and 1.00 in the round | No |
 

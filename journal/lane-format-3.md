@@ -82,7 +82,21 @@ One run each of `bench --workload workloads/open.toml` on 20 CPUs, where the gen
 
 On the idle Zen 3 host of the next section, whole runs lose more than the rig does. Five alternating pairs of `29db8688` gave 5.93, 5.86, 6.24, 4.38 and 5.58M/s, against 6.21, 8.14, 8.62, 8.08 and 6.65M/s for 0.5.0.
 That is 0.72 in the medians, where the rig gives 0.91. Three pairs before the 256-bit sweep and the smaller rings gave 4.4, 4.7 and 7.4M/s against 6.6, 6.1 and 8.3M/s. Four pairs of `c9a6b3f2`, with 3-23% steal time, gave 5.9, 0.02, 3.2 and 3.5M/s against
-6.5, 0.004, 6.8 and 6.2M/s. The cause of the difference from the rig is not isolated. Only whole runs have the limits on, an encoder and a standby, and a warm-up that competes with the replicas for CPUs.
+6.5, 0.004, 6.8 and 6.2M/s. The cause of the difference from the rig is not isolated.
+
+My first guess, the limits that `bench` now checks, was wrong: four pairs of `41ed81be` gave 5.5, 4.1, 5.7 and 8.5M/s without them, and 5.4, 5.3, 8.0 and 8.3M/s with them.
+Those runs' timelines show **two levels, about 4.4 and 9M/s,** which alternate within one burst. These are the means of eleven consecutive parts of three bursts:
+
+| Run | M/s |
+|---|---|
+| 1 | 7.8, 8.0, 8.1, 6.7, 4.4, 4.4, 4.5, 4.3, 4.3, 4.6, 4.4 |
+| 2 | 4.7, 3.9, 4.6, 5.7, 9.0, 6.9, 4.5, 4.2, 5.2, 5.7, 4.5 |
+| 6 | 4.2, 4.8, 9.3, 9.1, 8.3, 8.1, 7.6, 9.1, 9.1, 8.7, 9.2 |
+
+The likely cause is a busy second hardware thread on the round's core. That cost the previous round [a third](cpu-exchange.md), and would cost a round that is bound by instructions more. It is not verified, and
+neither is whether `CpuExchange` finds a free core in these runs. If it is right, choosing among more CPUs is the largest gain within reach.
+
+Three pairs with `--bound-us 20` met a contended host, with 17%, 14% and 2% steal time. They gave 0.05, 0.60 and 5.8M/s against 0.00006, 0.78 and 6.1M/s for 0.5.0, and show no gain.
 
 ## Without AVX-512
 

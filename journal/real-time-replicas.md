@@ -42,7 +42,7 @@ their order. Slow means over 2.5 ms, and the last two columns cover the whole ru
 | Final version | 6.3 | 0.04% | 1.8 | 3.3 | 0.6% | 16 |
 | Unprivileged | 9.0 | 0.47% | 2.7 | 6.3 | 39% | 15 |
 
-The targets of 0.01% and 3 ms are missed. The outage of the paused sequencer was 63 ms, of which the takeover took 5.5 ms; the rest is unexplained.
+The targets of 0.01% and 3 ms are missed. The outage of the paused sequencer was 63 ms, of which the takeover took 5.5 ms; the rest is unexplained. On an idle host, the default gave 21-29 ms, against 19-21 ms for 0.5.0 in turn with it.
 Replicas on two cores, and a tmpfs, were not measured.
 
 ## Spinners cost the round here
@@ -63,4 +63,4 @@ and 40 ns beside builds. So it carries 40M steps/s only just, and only on a quie
 | The same, after a copy of 512 steps | 1.02 |
 | The same, after one load from each cache line of 512 steps | 1.02 |
 
-I had expected 0.8. None was kept.
+I had expected 0.8. None was kept. Commit `fada8566` has the streaming encoder, and an unmeasured detection of a stopped sequencer after 3 ms.
