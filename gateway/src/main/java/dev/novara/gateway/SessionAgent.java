@@ -378,6 +378,13 @@ public final class SessionAgent implements Agent {
     tasks.add(() -> getFirm(firm).confirmRegistration(change));
   }
 
+  /** Calls {@link LaneLink#confirmSession} once {@code firm} has answered a new TestRequest. */
+  public void postSessionCheck(int firm, long stallNumber) {
+    Runnable confirmation =
+        () -> lanes.postToLane(getLane(firm), link -> link.confirmSession(firm, stallNumber));
+    tasks.add(() -> getFirm(firm).session.checkPeer(confirmation));
+  }
+
   /** Reports a close that follows the steps that {@code lane} has passed on. */
   public void postClose(int lane) {
     tasks.add(

@@ -957,7 +957,13 @@ final class GatewayRestartTest {
       takeOverFirm(venue, client.firm);
       long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
 
-      client.exchangeRaw(client.getLogonFields() + " 34=1 141=Y", "35=A");
+      client.exchangeRaw(client.getLogonFields() + " 34=1 141=Y");
+      // Each stall of the gateway without a sequencer causes a TestRequest.
+      String type = "1";
+      while (type.equals("1")) {
+        type = getValue(client.readMessage(), 35);
+      }
+      assertThat(type).isEqualTo("A");
       returnLead(venue);
 
       CloseHelper.close(client);
@@ -1070,9 +1076,56 @@ final class GatewayRestartTest {
     }
   }
 
+  /** The session thread never runs, as if a flush delayed it, so the session's end is unread. */
+  @Test
+  void aRenewalAfterATakeoverWaitsForTheSessionsConfirmation() throws Exception {
+    try (var venue = startTwoHosts();
+        var subject = new InProcessFirm(directory.resolve("firm"), InProcessFirm.INSTRUMENT)) {
+      venue.cluster.kill(GATEWAY);
+      int firm = InProcessFirm.NUMBER;
+      ClusterConfig.Gateway gateway = venue.config.gateways().getFirst();
+      var sessions =
+          new SessionAgent(
+              venue.config, gateway, subject.store, new LaneAgent(), Counters.createInMemory());
+      var clock = new CachedNanoClock();
+      try (var link = new LaneLink(venue.config, gateway, 1, null, 0, 0, sessions, clock);
+          var files = EventFiles.openLane(gateway.laneDirectory(), 1)) {
+        takeOverFirmDuringStall(venue, subject, link);
+        long changeCount = countLoggedSteps(venue, "set_cancel_on_disconnect");
+        SessionRecord record = files.getSessionRecord(1);
+
+        clock.advance(Duration.ofSeconds(10).toNanos());
+        for (int pollCount = 0; pollCount < 500; pollCount++) {
+          link.poll();
+          assertThat(record.getDisconnectTimeoutNanos(firm))
+              .as("the requested timeout after poll %d", pollCount)
+              .isZero();
+          clock.advance(Duration.ofMillis(100).toNanos());
+          Thread.sleep(10);
+        }
+        assertThat(countLoggedSteps(venue, "set_cancel_on_disconnect")).isEqualTo(changeCount);
+
+        link.confirmSession(firm, 1);
+        waitUntil(
+            () ->
+                link.poll() >= 0
+                    && countLoggedSteps(venue, "set_cancel_on_disconnect") == changeCount + 1);
+      }
+    }
+  }
+
   private static void takeOverFirmDuringStall(
       GatewayCluster venue, InProcessFirm subject, SessionAgent sessions, LaneLink link)
       throws Exception {
+    takeOverFirmDuringStall(venue, subject, link);
+    // A full backlog keeps the link's feed behind, as a change of its replica does.
+    while (!sessions.isBacklogFull(1)) {
+      sessions.postResult(InProcessFirm.NUMBER, _ -> true);
+    }
+  }
+
+  private static void takeOverFirmDuringStall(
+      GatewayCluster venue, InProcessFirm subject, LaneLink link) throws Exception {
     int firm = InProcessFirm.NUMBER;
     link.claimLane(0);
     link.setOptions(firm, new Firm.Options(new Change(Mode.REGISTERED, 1), false));
@@ -1088,9 +1141,25 @@ final class GatewayRestartTest {
     venue.cluster.kill(new Member(Role.SEQUENCER, 0));
     takeOverFirm(venue, firm);
     returnLead(venue);
-    // A full backlog keeps the link's feed behind, as a change of its replica does.
-    while (!sessions.isBacklogFull(1)) {
-      sessions.postResult(firm, _ -> true);
+  }
+
+  @Test
+  void aResumedGatewayRenewsTheRegistrationOfARunningSessionAfterATakeover() throws Exception {
+    try (var venue = startTwoHosts();
+        var client = venue.createClient(1).logOn(" 7001=Y")) {
+      sendUntilAccepted(client, "35=D 11=a 54=2 44=100 38=5");
+      venue.cluster.pause(GATEWAY);
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
+      venue.cluster.kill(new Member(Role.SEQUENCER, 0));
+      takeOverFirm(venue, client.firm);
+      returnLead(venue);
+
+      venue.cluster.resume(GATEWAY);
+
+      client.expect("150=4 11=a 58=cancel_on_disconnect");
+      sendUntilAccepted(client, "35=D 11=b 54=2 44=100 38=5");
+      CloseHelper.close(client);
+      waitUntil(() -> venue.countRestingOrders(client.firm) == 0);
     }
   }
 

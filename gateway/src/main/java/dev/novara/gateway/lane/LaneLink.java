@@ -113,6 +113,10 @@ public final class LaneLink implements LaneListener, AutoCloseable {
   /** The requests that may have been applied, and whose outcome has not been passed on. */
   private final Map<RequestName, LaneRequest> openRequests = new LinkedHashMap<>();
 
+  /** The firms whose session has been asked for a confirmation since the last stall. */
+  private final Set<Integer> checkedFirms = new HashSet<>();
+
+  private long stallCount;
   private final NanoClock stallClock;
   private final RegistrationTracker registrations;
   private final FeedFence fence;
@@ -316,6 +320,15 @@ public final class LaneLink implements LaneListener, AutoCloseable {
       if (client != null) {
         deferRegistration(client, firm, registrations.getLastPollNanos());
       }
+    }
+  }
+
+  /**
+   * Records that {@code firm} has answered a TestRequest that followed stall {@code stallNumber}.
+   */
+  public void confirmSession(int firm, long stallNumber) {
+    if (stallNumber == stallCount) {
+      registrations.clearUnverifiedRenewal(firm);
     }
   }
 
@@ -534,6 +547,8 @@ public final class LaneLink implements LaneListener, AutoCloseable {
   private void checkStall() {
     long heartbeatNanos = registrations.getLastPollNanos();
     if (registrations.recordPoll(stallClock.nanoTime()) && client != null) {
+      stallCount++;
+      checkedFirms.clear();
       for (int firm : optionsByFirm.keySet()) {
         if (isNamed(client, firm)) {
           // A waiting Logon is confirmed only after the stall, so its registration is no renewal.
@@ -948,12 +963,18 @@ public final class LaneLink implements LaneListener, AutoCloseable {
     long nowNanos = stallClock.nanoTime();
     Change change = getChange(firm);
     boolean hasRecentStall = registrations.hasRecentStall(nowNanos);
-    // After a takeover during a stall, the session thread must first read the end of the session.
     boolean mayHaveTakeover =
-        hasRecentStall
-            && deferral.epoch() != fence.getEpoch()
-            && registrations.isCancelObsolete(firm);
-    if (!isFeedCurrent() || (isRegistered(firm) && mayHaveTakeover)) {
+        deferral.epoch() != fence.getEpoch() && registrations.isCancelObsolete(firm);
+    // Only the firm's answer shows that the session has not ended during the stall. Without the
+    // current epoch, the fence can precede a takeover.
+    boolean needsConfirmation =
+        registrations.isRenewalUnverified(firm)
+            && (mayHaveTakeover || client.getCurrentEpoch() != fence.getEpoch());
+    if (isRegistered(firm) && needsConfirmation && checkedFirms.add(firm)) {
+      sessions.postSessionCheck(firm, stallCount);
+    }
+    if (!isFeedCurrent()
+        || (isRegistered(firm) && (needsConfirmation || (hasRecentStall && mayHaveTakeover)))) {
       if (deferral.isHeartbeatDue(nowNanos) && retainedFirms.add(firm)) {
         client.retainCancelOnDisconnect(firm);
       }

@@ -108,6 +108,10 @@ public final class RegistrationTracker {
     unverifiedRenewalFirms.add(firm);
   }
 
+  boolean isRenewalUnverified(int firm) {
+    return unverifiedRenewalFirms.contains(firm);
+  }
+
   void clearUnverifiedRenewal(int firm) {
     unverifiedRenewalFirms.remove(firm);
   }

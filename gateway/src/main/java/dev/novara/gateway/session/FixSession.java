@@ -150,11 +150,15 @@ public final class FixSession {
   /** The TestRequest for which orders wait, until the next answer to one is processed. */
   private @Nullable TestRequest clockRequest;
 
+  private @Nullable PeerCheck peerCheck;
   private int unreadRequestCount;
 
   // How many more received messages, and stored ones to send, the current transaction may take.
   private int receiveBudget = MESSAGES_PER_COMMIT;
   private int sendBudget = MESSAGES_PER_COMMIT;
+
+  /** The answer to a TestRequest from {@code startNanos} or later runs {@code confirmation}. */
+  private record PeerCheck(long startNanos, Runnable confirmation) {}
 
   private interface SessionCall {
     void run() throws Exception;
@@ -208,6 +212,7 @@ public final class FixSession {
     connection = newConnection;
     endOfInputReason = null;
     input.clear();
+    peerCheck = null;
     clearRecoveryState();
     log.resetErrorCount();
     session.setResponder(newConnection);
@@ -306,12 +311,23 @@ public final class FixSession {
           if (input.isEmpty() && gapBuffer.claimRepeatedResendRequest()) {
             sendResendRequest();
           }
-          if (firmClock.claimMeasurement() || timer.isTestRequestDue() || isConfirmationDue()) {
+          if (firmClock.claimMeasurement()
+              || timer.isTestRequestDue()
+              || isConfirmationDue()
+              || (peerCheck != null && testRequests.isEmpty())) {
             sendTestRequest();
           } else if (timer.isHeartbeatDue()) {
             session.generateHeartbeat();
           }
         });
+  }
+
+  /** Runs {@code confirmation} once the firm has answered a TestRequest that follows this call. */
+  public void checkPeer(Runnable confirmation) {
+    peerCheck = new PeerCheck(clock.nanoTime(), confirmation);
+    if (session.isLoggedOn() && heldLogon == null) {
+      sendTestRequest();
+    }
   }
 
   /** Sends a Logout if the firm is logged on, and refuses further logons. */
@@ -751,6 +767,10 @@ public final class FixSession {
           store.confirmReports(request.reportEndIndex());
           firmClock.measureOffset(message, request.sendNanos());
           clockRequest = null;
+          if (peerCheck != null && request.sendNanos() - peerCheck.startNanos >= 0) {
+            callbacks.add(peerCheck.confirmation);
+            peerCheck = null;
+          }
         }
       } else if (type.equals(MsgType.RESEND_REQUEST)) {
         if (!tryStartResend(message)) {
