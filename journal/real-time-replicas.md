@@ -8,7 +8,7 @@ from 4.2% to 0.12%, in turns of one run. `SCHED_FIFO` alone gave 3.3%, and spinn
 
 ## Design
 
-- Both threads get the lowest real-time priority, which needs only `RLIMIT_RTPRIO` = 1. Without it there are no spinners either.
+- Both threads get the lowest real-time priority, and the thread that limits them [the next higher one](bugs/real-time-limit-cannot-preempt.md). Without `RLIMIT_RTPRIO` = 2 there are no spinners either.
 - Each CPU in a replica's `cpus` gets one spinner. Unlike in the prototype, the CPU of the disk's interrupt gets none, unless it is among them.
 - A spinner waits in `pthread_spin_lock`. A loop in Java would make each safepoint wait for the thread with the lowest priority.
 - `SCHED_IDLE` yields only within a session, and each local process has its own. The spinners ask for a slice of 6 ms, so that other threads

@@ -131,7 +131,7 @@ public final class ReplicaProcess implements AutoCloseable {
       System.getLogger(ReplicaProcess.class.getName())
           .log(
               Level.WARNING,
-              "real-time priority is not permitted, so more finality notices are late: raise RLIMIT_RTPRIO to 1");
+              "real-time priority is not permitted, so more finality notices are late: raise RLIMIT_RTPRIO to 2");
     } else if (HAS_SPINNERS) {
       // Without the priority, spinners would only compete with the voter and flush threads.
       resources.add(new IdleSpinners(selectSpinnerCpus(config.replicas(), index)));

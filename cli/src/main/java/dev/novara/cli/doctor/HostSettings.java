@@ -82,7 +82,7 @@ public final class HostSettings {
         "real-time priority",
         isPermitted,
         isPermitted ? "permitted" : "not permitted",
-        "on a replica's host, set LimitRTPRIO=1 in its systemd unit, or rtprio 1 in limits.conf");
+        "on a replica's host, set LimitRTPRIO=2 in its systemd unit, or rtprio 2 in limits.conf");
   }
 
   private Check checkCpuList(

@@ -50,7 +50,7 @@ public final class AgentThreads implements AutoCloseable {
       startThread(
           priority,
           new SleepingIdleStrategy(RealTimePriority.INTERVAL_NANOS),
-          priority::applyToCurrentThread);
+          priority::applyToLimiterThread);
     }
     startThread(agent, idleStrategy, priority::applyToCurrentThread);
   }

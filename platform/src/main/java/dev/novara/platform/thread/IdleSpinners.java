@@ -63,7 +63,7 @@ public final class IdleSpinners implements AutoCloseable {
     // Only the normal policy takes a slice, and a later one keeps it.
     attributes.setSliceNanos(SLICE_NANOS);
     attributes.applyToThread(CURRENT_THREAD);
-    attributes.setPolicy(SCHED_IDLE);
+    attributes.setPolicy(SCHED_IDLE, 0);
     if (attributes.applyToThread(CURRENT_THREAD)) {
       invokeFunction(LOCK);
       invokeFunction(UNLOCK);

@@ -19,13 +19,21 @@ import org.agrona.concurrent.NanoClock;
 public final class RealTimePriority implements Agent {
   static final long INTERVAL_NANOS = 4_000_000;
 
+  /** The lowest real-time priority, which is below that of the kernel's own threads. */
+  private static final int AGENT_PRIORITY = 1;
+
+  /** With an equal priority, it could not preempt threads that spin on all of its CPUs. */
+  private static final int LIMITER_PRIORITY = 2;
+
   private static final class LimitedThread {
     final int threadId;
+    final int priority;
     final NanoClock cpuClock;
     final SchedulingAttributes attributes;
     long cpuNanos;
 
-    LimitedThread(int threadId, NanoClock cpuClock, SchedulingAttributes attributes) {
+    LimitedThread(int threadId, int priority, NanoClock cpuClock, SchedulingAttributes attributes) {
+      this.priority = priority;
       this.threadId = threadId;
       this.cpuClock = cpuClock;
       this.attributes = attributes;
@@ -42,12 +50,12 @@ public final class RealTimePriority implements Agent {
     checkNanos = clock.nanoTime();
   }
 
-  /** Returns whether this process has {@code CAP_SYS_NICE} or an {@code RLIMIT_RTPRIO} above 0. */
+  /** Returns whether this process has {@code CAP_SYS_NICE} or an {@code RLIMIT_RTPRIO} above 1. */
   public static boolean isPermitted() {
     return CompletableFuture.supplyAsync(
             () -> {
               var attributes = new SchedulingAttributes();
-              attributes.setPolicy(SCHED_FIFO);
+              attributes.setPolicy(SCHED_FIFO, LIMITER_PRIORITY);
               return attributes.applyToThread(CURRENT_THREAD);
             },
             task -> Thread.ofPlatform().daemon().start(task))
@@ -59,13 +67,23 @@ public final class RealTimePriority implements Agent {
     applyToCurrentThread(new ThreadCpuClock(CpuAffinity.getCurrentThreadId()));
   }
 
-  synchronized void applyToCurrentThread(NanoClock cpuClock) {
+  void applyToCurrentThread(NanoClock cpuClock) {
+    applyToCurrentThread(cpuClock, AGENT_PRIORITY);
+  }
+
+  /** Call it on the thread that runs this agent. */
+  void applyToLimiterThread() {
+    applyToCurrentThread(new ThreadCpuClock(CpuAffinity.getCurrentThreadId()), LIMITER_PRIORITY);
+  }
+
+  private synchronized void applyToCurrentThread(NanoClock cpuClock, int priority) {
     ThreadPriority.URGENT.applyToCurrentThread();
     var attributes = new SchedulingAttributes();
     if (attributes.readFromThread(CURRENT_THREAD) && attributes.getPolicy() == SCHED_OTHER) {
-      var thread = new LimitedThread(CpuAffinity.getCurrentThreadId(), cpuClock, attributes);
+      var thread =
+          new LimitedThread(CpuAffinity.getCurrentThreadId(), priority, cpuClock, attributes);
       attributes.setResetOnFork();
-      attributes.setPolicy(SCHED_FIFO);
+      attributes.setPolicy(SCHED_FIFO, priority);
       if (attributes.applyToThread(CURRENT_THREAD)) {
         LimitedThread[] extended = Arrays.copyOf(threads, threads.length + 1);
         extended[threads.length] = thread;
@@ -84,7 +102,7 @@ public final class RealTimePriority implements Agent {
       thread.cpuNanos = cpuNanos;
       int policy = isBusy ? SCHED_OTHER : SCHED_FIFO;
       if (policy != thread.attributes.getPolicy()) {
-        thread.attributes.setPolicy(policy);
+        thread.attributes.setPolicy(policy, isBusy ? 0 : thread.priority);
         thread.attributes.applyToThread(thread.threadId);
       }
     }

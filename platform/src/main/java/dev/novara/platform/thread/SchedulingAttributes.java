@@ -55,10 +55,10 @@ final class SchedulingAttributes {
     return memory.get(JAVA_INT, POLICY_OFFSET);
   }
 
-  /** {@code SCHED_FIFO} gets its lowest priority, which is below the kernel's own threads. */
-  void setPolicy(int policy) {
+  /** {@code priority} must be 0 unless {@code policy} is {@code SCHED_FIFO}. */
+  void setPolicy(int policy, int priority) {
     memory.set(JAVA_INT, POLICY_OFFSET, policy);
-    memory.set(JAVA_INT, PRIORITY_OFFSET, policy == SCHED_FIFO ? 1 : 0);
+    memory.set(JAVA_INT, PRIORITY_OFFSET, priority);
   }
 
   /** Threads that the thread starts then inherit no real-time policy. */

@@ -43,6 +43,23 @@ class RealTimePriorityTest {
     assertThat(policies).containsExactly(expectedPolicy, SCHED_OTHER, SCHED_OTHER, expectedPolicy);
   }
 
+  /** A thread does not preempt another of the same real-time priority. */
+  @Test
+  void theLimiterHasAHigherPriorityThanTheThreadsThatItLimits() throws Exception {
+    List<Integer> priorities = new ArrayList<>();
+    for (Runnable setUp :
+        List.<Runnable>of(priority::applyToCurrentThread, priority::applyToLimiterThread)) {
+      priorities.add(
+          callOnNewThread(
+              () -> {
+                setUp.run();
+                return readRealTimePriority();
+              }));
+    }
+
+    assertThat(priorities).isEqualTo(expectedPolicy == SCHED_FIFO ? List.of(1, 2) : List.of(0, 0));
+  }
+
   @Test
   void aThreadThatARealTimeThreadStartsHasTheNormalPolicy() throws Exception {
     int policy =
@@ -91,6 +108,12 @@ class RealTimePriorityTest {
           .filter(task -> ThreadPriority.readName(task).startsWith(IdleSpinners.THREAD_NAME))
           .toList();
     }
+  }
+
+  /** Returns field 40 of proc_pid_stat(5). Field 3 follows the thread's name. */
+  private static int readRealTimePriority() throws IOException {
+    String text = Files.readString(Path.of("/proc/thread-self/stat"));
+    return Integer.parseInt(text.substring(text.lastIndexOf(')') + 2).split(" ", -1)[40 - 3]);
   }
 
   private static int readPolicy(long threadId) {
