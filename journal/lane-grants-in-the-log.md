@@ -31,7 +31,7 @@ The order of the commands' parts keeps one invariant: the log names every host o
 
 ## Stored grants
 
-The file stays, because a start must open the lane without waiting for an election. At each start, a sequencer logs any grant of its host that the log lacks. That one mechanism covers 0.5.0's grants and a restore that lost the step.
+The file stays, because it holds the user's id and firms. A start [opens the lane only after the log has confirmed it](bugs/old-key-directory-opens-lane.md). At each start, a sequencer logs any grant of its host that the log lacks. That one mechanism covers 0.5.0's grants and a restore that lost the step.
 
 **A wrong first version** logged every file. A test's file of an unknown user, which no start applies, then blocked its lane for three later tests. Only a grant whose user has the stored id is logged now.
 
@@ -45,9 +45,8 @@ The replicas' reports were rejected as the source, because they omit a paused se
 
 ## Limits
 
-- An old copy's lane is open from the start until the replicas answer. Opening it only after their answer would close that window, but a lane would then stay closed on a host without `operator.key`, or with only a guard running.
 - A host that has not started since the upgrade has not logged its grants.
-- Two hosts of 0.5.0 could give one lane to two user names. Both keep their access, and the second host logs an error until one is revoked.
+- Two hosts of 0.5.0 could give one lane to two user names. The second host to start closes the lane and logs an error.
 
 ## Tests
 

@@ -409,6 +409,8 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [`firm add` on a host without the lane's grant gave the user a firm that it did not own](firm-add-on-host-without-grant.md) *(superseded)*
 - [`firm add` beside `lane grant` gave the user a firm that it did not own](firm-add-passes-lane-grant.md)
 - [`firm add` trusted a revoked grant](firm-add-trusts-revoked-grant.md)
+- [An old key directory opened a revoked lane until the replicas answered](old-key-directory-opens-lane.md)
+- [The disks of an earlier restore bring its `key confirm` back](returned-restore-keeps-key-confirm.md)
 - [A full tmpfs blocked `lane revoke`](full-tmpfs-blocks-lane-revoke.md)
 - [A grant opened its lane to whoever had the old user id](grant-follows-user-id.md)
 - [A new user with a deleted user's id got the lane with the old key](grant-to-reused-user-id.md)

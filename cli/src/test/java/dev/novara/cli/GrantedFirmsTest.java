@@ -14,6 +14,7 @@ import dev.novara.cluster.launch.LocalCluster;
 import dev.novara.cluster.launch.LocalClusterOptions;
 import dev.novara.platform.grant.LaneGrant;
 import dev.novara.platform.grant.LaneGrants;
+import dev.novara.platform.process.Counters;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.ResultCode;
@@ -88,6 +89,46 @@ class GrantedFirmsTest {
               .openQueries()) {
         assertThat(queries.getLaneOwners().getFirst().isGranted()).isFalse();
       }
+    }
+  }
+
+  @Test
+  void startOpensAStoredGrantOnlyAfterTheReplicasConfirmIt() throws IOException {
+    var options =
+        new LocalClusterOptions(new VenueSettings(2, 2, 1_000), CpuLayout.createSleeping());
+    try (var venue = LocalCluster.start(options)) {
+      Path file = venue.getConfigFile();
+      Path keyDirectory = venue.getConfig().keyDirectory();
+      for (int lane = 0; lane < 2; lane++) {
+        runNovara("lane", "grant", "--lane=" + lane, "--user=nobody", "--firms=" + lane, "-c", file)
+            .assertSuccess();
+      }
+      HostFiles.copyKeyDirectory(file, venue.getDirectory(), "backup");
+      runNovara("lane", "revoke", "--lane=0", "-c", file).assertSuccess();
+      List<Member> members = Members.listAll(venue.getConfig());
+      members.forEach(venue::kill);
+      IoUtil.delete(venue.getConfig().getLaneDirectories().getFirst().toFile(), false);
+      Files.move(keyDirectory, venue.getDirectory().resolve("replaced-keys"));
+      Files.move(venue.getDirectory().resolve("backup-keys"), keyDirectory);
+      Files.delete(keyDirectory.resolve("operator.key"));
+      var grants = new LaneGrants(keyDirectory, venue.getConfig().getLaneDirectories());
+
+      members.stream().filter(member -> member.role() != Role.REPLICA).forEach(venue::restart);
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () ->
+                  venue
+                      .readCounters(new Member(Role.SEQUENCER, 0))
+                      .filter(counters -> counters.getValue(Counters.READY) == 1)
+                      .isPresent());
+      assertThat(grants.listUserIds(0)).isEmpty();
+
+      members.stream().filter(member -> member.role() == Role.REPLICA).forEach(venue::restart);
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> !LaneGrant.isStored(keyDirectory, 0) && !grants.listUserIds(1).isEmpty());
+      assertThat(grants.listUserIds(0)).isEmpty();
     }
   }
 

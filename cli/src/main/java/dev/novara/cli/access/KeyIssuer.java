@@ -6,6 +6,7 @@ import static dev.novara.cluster.command.KeySteps.MIN_TIME_KEY_STEP;
 import dev.novara.cli.FeedAccess;
 import dev.novara.cli.control.ControlOptions;
 import dev.novara.client.feed.FeedQueries;
+import dev.novara.cluster.command.KeySteps;
 import dev.novara.platform.file.AccessControlLists;
 import dev.novara.platform.grant.LaneGrant;
 import dev.novara.protocol.ClusterConfig;
@@ -150,7 +151,7 @@ final class KeyIssuer {
   /** {@code keyStep} was current when the command began. */
   void replaceGrantedKey(long keyStep) {
     boolean isOtherHostsKey = keys.findKeyFileStep(holder).orElse(keyStep) < keyStep;
-    boolean isRevoked = isUngranted(keyStep) && isOtherHostsKey;
+    boolean isRevoked = KeySteps.isGrantEnd(keyStep) && isOtherHostsKey;
     OptionalLong firstRestoredStep = findFirstRestoredStep();
     if (firstRestoredStep.isPresent() && !isRevoked) {
       // The search for the bound can take minutes, or fail. Only a lost history's keys need it.
@@ -180,7 +181,7 @@ final class KeyIssuer {
   /** Makes this host's key file hold a current key that the end of the grant will revoke. */
   void prepareGrantedKey() {
     long keyStep = findCurrentKeyStep();
-    if (isUngranted(keyStep)) {
+    if (KeySteps.isGrantEnd(keyStep)) {
       revokeKey(keyStep, findBound(findFirstRestoredStep()), 0);
     }
     updateKeyFile();
@@ -284,10 +285,6 @@ final class KeyIssuer {
 
   private OptionalLong findFirstRestoredStep() {
     return IncarnationQuery.findFirstStep(access.withTimeout(CHECK_TIMEOUT), control.getTimeout());
-  }
-
-  private static boolean isUngranted(long keyStep) {
-    return keyStep >= MIN_TIME_KEY_STEP && (keyStep & GRANT_END_BIT) != 0;
   }
 
   /** The time exceeds the key steps of a lost history, of which no record may be left. */

@@ -113,9 +113,13 @@ class IsolationCommandsTest {
     runCommand("firm", "add", "--firm=7").assertUserError("lane 1", "nobody could act as it");
 
     rebootSequencerHost(laneDirectory);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () ->
+                AccessControlLists.getUserPermissions(laneDirectory, USER_ID)
+                    == AccessControlLists.SEARCH);
     assertThat(getPermissions(laneDirectory)).isEqualTo(expectedPermissions);
-    assertThat(AccessControlLists.getUserPermissions(laneDirectory, USER_ID))
-        .isEqualTo(AccessControlLists.SEARCH);
 
     FeedAccess grantedKey = loadKey(Principal.ofLane(1));
     runCommand("lane", "revoke", "--lane=1").assertSuccess();

@@ -18,6 +18,7 @@ import dev.novara.platform.file.AccessControlLists;
 import dev.novara.platform.grant.LaneGrant;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Principal;
 import java.io.IOException;
@@ -103,6 +104,32 @@ class RestoredKeysTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the files equal those of a cluster that was restored once and lost power",
+      failure = "the firm's exit code")
+  void returnedDisksAndConfirmationOfAnEarlierRestoreAreRefused() throws IOException {
+    unpackUpgradedBackup();
+    restoreBackup();
+    try (var cluster = LocalCluster.start(configFile, directory)) {
+      runCommand("halt").assertSuccess();
+      runCommand("key confirm").assertSuccess();
+      cluster.stopInOrder();
+    }
+    Path publicFile = directory.resolve("data/keys/public.keys");
+    Path confirmedFile = Files.copy(publicFile, directory.resolve("first.keys"));
+    restoreAndReturnDirectories(5);
+    Files.copy(confirmedFile, publicFile, REPLACE_EXISTING);
+
+    try (var _ = LocalCluster.start(configFile, directory)) {
+      // A final step establishes the epoch, so the replicas have decided about the confirmation.
+      runCommand("resume").assertSuccess();
+      assertThat(runCommand("book --key-of-firm 0").exitCode())
+          .as("the firm's exit code")
+          .isNotZero();
+    }
+  }
+
+  @Test
   void confirmationSurvivesARestartOnceTheIncarnationHasAStep() throws IOException {
     unpackUpgradedBackup();
     restoreBackup();
@@ -153,15 +180,19 @@ class RestoredKeysTest {
     }
     Path confirmedFile =
         Files.copy(directory.resolve("data/keys/public.keys"), directory.resolve("first.keys"));
-    for (int index = 0; index < 4; index++) {
+    restoreAndReturnDirectories(4);
+    return confirmedFile;
+  }
+
+  private void restoreAndReturnDirectories(int replicaCount) throws IOException {
+    for (int index = 0; index < replicaCount; index++) {
       Files.move(directory.resolve("data/replica" + index), directory.resolve("first" + index));
     }
     restoreBackup();
-    for (int index = 0; index < 4; index++) {
+    for (int index = 0; index < replicaCount; index++) {
       IoUtil.delete(directory.resolve("data/replica" + index).toFile(), false);
       Files.move(directory.resolve("first" + index), directory.resolve("data/replica" + index));
     }
-    return confirmedFile;
   }
 
   private void assertKeyIsUnconfirmed() {

@@ -11,4 +11,9 @@ public final class KeySteps {
   public static final long MIN_TIME_KEY_STEP = 1L << 50;
 
   private KeySteps() {}
+
+  /** Returns whether {@code lane revoke} issued that key. Older releases used any step number. */
+  public static boolean isGrantEnd(long keyStep) {
+    return keyStep >= MIN_TIME_KEY_STEP && (keyStep & GRANT_END_BIT) != 0;
+  }
 }

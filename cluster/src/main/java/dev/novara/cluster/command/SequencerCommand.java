@@ -46,7 +46,7 @@ public class SequencerCommand extends ServeCommand {
             this::decorateNetwork,
             acceptsDataLoss ? KeptStepSelector.createForOption(option) : null);
     ExposedKeyRevoker.startRevokers(config);
-    StoredGrantChecker.startChecker(config);
+    StoredGrantChecker.startChecker(config, index);
     return process;
   }
 

@@ -25,10 +25,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
@@ -54,73 +56,105 @@ public final class LaneGrants {
     this.laneDirectories = laneDirectories;
   }
 
-  /**
-   * Applies the stored grants to a prepared lane directory. A grant that fails is logged and leaves
-   * its lane closed, so that it cannot stop the venue. That of an unknown user is applied once the
-   * name is known, because an outage of the name service looks like a deleted user. One that a
-   * paused process delays is applied once that process continues or ends.
-   */
-  public static void restoreGrants(Path keyDirectory, Path laneDirectory, int laneCount) {
-    restoreGrants(keyDirectory, laneDirectory, laneCount, AccessControlLists::findUserId);
-  }
-
-  static void restoreGrants(
-      Path keyDirectory,
-      Path laneDirectory,
-      int laneCount,
-      Function<String, OptionalInt> userIdFinder) {
-    restoreGrants(keyDirectory, laneDirectory, laneCount, userIdFinder, START_TIMEOUT);
-  }
-
-  static void restoreGrants(
-      Path keyDirectory,
-      Path laneDirectory,
-      int laneCount,
-      Function<String, OptionalInt> userIdFinder,
-      Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+  /** Returns the stored grants. One that cannot be read is logged, and leaves its lane closed. */
+  public static List<LaneGrant> readGrants(Path keyDirectory, int laneCount) {
+    List<LaneGrant> grants = new ArrayList<>();
     for (int lane = 0; lane < laneCount; lane++) {
       try {
-        LaneGrant grant = LaneGrant.read(keyDirectory, lane);
-        if (grant != null
-            && !startRestoration(keyDirectory, laneDirectory, grant, userIdFinder)
-                .await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        Optional.ofNullable(LaneGrant.read(keyDirectory, lane)).ifPresent(grants::add);
+      } catch (NovaraException exception) {
+        logFailure(lane, exception);
+      }
+    }
+    return grants;
+  }
+
+  /**
+   * Removes the access of each stored grant whose user no longer has its id. It opens nothing,
+   * because only the log shows whether a stored grant has ended.
+   */
+  public static void closeInvalidGrants(Path keyDirectory, Path laneDirectory, int laneCount) {
+    runForEachGrant(
+        readGrants(keyDirectory, laneCount),
+        START_TIMEOUT,
+        (grant, firstAttempt) -> {
+          OptionalInt userId = AccessControlLists.findUserId(grant.userName());
+          if (!userId.equals(OptionalInt.of(grant.userId()))) {
+            tryRestoreGrant(keyDirectory, laneDirectory, grant, userId);
+          }
+          firstAttempt.countDown();
+        });
+  }
+
+  /**
+   * Applies {@code grants}, which the log has confirmed, to a prepared lane directory. A grant that
+   * fails is logged and leaves its lane closed, so that it cannot stop the venue. That of an
+   * unknown user is applied once the name is known, because an outage of the name service looks
+   * like a deleted user. One that a paused process delays is applied once that process continues or
+   * ends.
+   */
+  public static void restoreGrants(Path keyDirectory, Path laneDirectory, List<LaneGrant> grants) {
+    restoreGrants(keyDirectory, laneDirectory, grants, AccessControlLists::findUserId);
+  }
+
+  static void restoreGrants(
+      Path keyDirectory,
+      Path laneDirectory,
+      List<LaneGrant> grants,
+      Function<String, OptionalInt> userIdFinder) {
+    restoreGrants(keyDirectory, laneDirectory, grants, userIdFinder, START_TIMEOUT);
+  }
+
+  static void restoreGrants(
+      Path keyDirectory,
+      Path laneDirectory,
+      List<LaneGrant> grants,
+      Function<String, OptionalInt> userIdFinder,
+      Duration timeout) {
+    runForEachGrant(
+        grants,
+        timeout,
+        (grant, firstAttempt) -> {
+          OptionalInt userId = userIdFinder.apply(grant.userName());
+          tryRestoreGrant(keyDirectory, laneDirectory, grant, userId);
+          firstAttempt.countDown();
+          if (userId.isEmpty()) {
+            retryGrant(keyDirectory, laneDirectory, grant, userIdFinder);
+          }
+        });
+  }
+
+  /** Starts a thread for each grant, and waits until {@code task} releases its latch. */
+  private static void runForEachGrant(
+      List<LaneGrant> grants, Duration timeout, BiConsumer<LaneGrant, CountDownLatch> task) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (LaneGrant grant : grants) {
+      var firstAttempt = new CountDownLatch(1);
+      Thread.ofPlatform()
+          .name("grant-restorer")
+          .daemon()
+          .start(() -> task.accept(grant, firstAttempt));
+      try {
+        if (!firstAttempt.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
           LOGGER.log(
               Level.WARNING,
               "the grant of lane "
-                  + lane
+                  + grant.lane()
                   + " waits for another process's lock or the name service");
         }
-      } catch (NovaraException exception) {
-        logFailure(lane, exception);
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
     }
   }
 
-  /** Returns a latch that is released at the end of the first attempt. */
-  private static CountDownLatch startRestoration(
-      Path keyDirectory,
-      Path laneDirectory,
-      LaneGrant grant,
-      Function<String, OptionalInt> userIdFinder) {
-    var firstAttempt = new CountDownLatch(1);
-    Runnable restoration =
-        () -> {
-          OptionalInt userId = userIdFinder.apply(grant.userName());
-          try {
-            restoreIfCurrent(keyDirectory, laneDirectory, grant, userId);
-          } catch (IOException | NovaraException exception) {
-            logFailure(grant.lane(), exception);
-          }
-          firstAttempt.countDown();
-          if (userId.isEmpty()) {
-            retryGrant(keyDirectory, laneDirectory, grant, userIdFinder);
-          }
-        };
-    Thread.ofPlatform().name("grant-restorer").daemon().start(restoration);
-    return firstAttempt;
+  private static void tryRestoreGrant(
+      Path keyDirectory, Path laneDirectory, LaneGrant grant, OptionalInt userId) {
+    try {
+      restoreIfCurrent(keyDirectory, laneDirectory, grant, userId);
+    } catch (IOException | NovaraException exception) {
+      logFailure(grant.lane(), exception);
+    }
   }
 
   private static void retryGrant(

@@ -118,7 +118,7 @@ class LaneFileReplacementTest {
     grants.removeGrant(grant);
     copyKeyFiles(copy);
 
-    LaneGrants.restoreGrants(copy, directory, 2);
+    LaneGrants.restoreGrants(copy, directory, LaneGrants.readGrants(copy, 2));
     assertThatThrownBy(() -> new LaneGrants(copy, List.of(directory)).reapplyGrant(grant))
         .hasMessageContaining("both a grant and a revocation");
 
@@ -145,7 +145,7 @@ class LaneFileReplacementTest {
     grant.write(root.resolve("keys"));
     copyKeyFiles(copy);
 
-    LaneGrants.restoreGrants(copy, directory, 2);
+    LaneGrants.restoreGrants(copy, directory, LaneGrants.readGrants(copy, 2));
 
     assertThat(getUserPermissions(directory.resolve("lane-1.requests"), grant.userId()))
         .isEqualTo(AccessControlLists.READ_WRITE);
@@ -208,7 +208,7 @@ class LaneFileReplacementTest {
     LaneDirectory.prepare(
         newDirectory, new LaneSettings(new VenueSettings(2, 2, 100), 1, 5_000, 10_000_000));
 
-    LaneGrants.restoreGrants(keys, newDirectory, 2);
+    LaneGrants.restoreGrants(keys, newDirectory, LaneGrants.readGrants(keys, 2));
 
     assertThat(getUserPermissions(newDirectory.resolve("lane-0.requests"), 54_321)).isZero();
     assertThat(getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
@@ -223,7 +223,7 @@ class LaneFileReplacementTest {
     AccessControlLists.setUserPermissions(
         keys.resolve("lane1.key"), grant.userId(), AccessControlLists.NONE);
 
-    LaneGrants.restoreGrants(keys, directory, 2);
+    LaneGrants.restoreGrants(keys, directory, LaneGrants.readGrants(keys, 2));
 
     assertThat(getUserPermissions(directory.resolve("lane-0.requests"), 54_321)).isZero();
     assertThat(getUserPermissions(keys.resolve("lane0.key"), 54_321)).isZero();
@@ -252,7 +252,7 @@ class LaneFileReplacementTest {
     LaneGrants.restoreGrants(
         root.resolve("keys"),
         directory,
-        2,
+        LaneGrants.readGrants(root.resolve("keys"), 2),
         _ -> {
           grants.removeGrant(grant);
           return OptionalInt.of(grant.userId());
@@ -267,7 +267,9 @@ class LaneFileReplacementTest {
     Thread start;
     try (var _ = acquireGrantLock()) {
       setUserAccess(AccessControlLists.NONE);
-      start = runUntilBlocked(() -> LaneGrants.restoreGrants(keys, directory, 2));
+      start =
+          runUntilBlocked(
+              () -> LaneGrants.restoreGrants(keys, directory, LaneGrants.readGrants(keys, 2)));
       grant.markEnded(keys);
     }
     start.join();
@@ -298,7 +300,7 @@ class LaneFileReplacementTest {
       LaneDirectory.prepare(
           newDirectory, new LaneSettings(new VenueSettings(2, 2, 100), 1, 5_000, 10_000_000));
       replacement = new LaneFileReplacement(newDirectory, 1);
-      LaneGrants.restoreGrants(keys, newDirectory, 2);
+      LaneGrants.restoreGrants(keys, newDirectory, LaneGrants.readGrants(keys, 2));
     }
     revocation.join();
 
@@ -343,7 +345,11 @@ class LaneFileReplacementTest {
     Path path = root.resolve(name);
     AccessControlLists.setUserPermissions(path, grant.userId(), AccessControlLists.NONE);
 
-    runDuringEdit(path, () -> LaneGrants.restoreGrants(root.resolve("keys"), directory, 2));
+    runDuringEdit(
+        path,
+        () ->
+            LaneGrants.restoreGrants(
+                root.resolve("keys"), directory, LaneGrants.readGrants(root.resolve("keys"), 2)));
     assertThat(getUserPermissions(path, grant.userId())).as("after the start").isPositive();
 
     runDuringEdit(path, () -> grants.removeGrant(grant));
@@ -376,7 +382,7 @@ class LaneFileReplacementTest {
       LaneGrants.restoreGrants(
           root.resolve("keys"),
           directory,
-          2,
+          LaneGrants.readGrants(root.resolve("keys"), 2),
           _ -> {
             grantThread.complete(Thread.currentThread());
             return OptionalInt.of(grant.userId());
@@ -456,7 +462,7 @@ class LaneFileReplacementTest {
     LaneGrants.restoreGrants(
         root.resolve("keys"),
         directory,
-        2,
+        LaneGrants.readGrants(root.resolve("keys"), 2),
         _ -> {
           if (lookupCount.incrementAndGet() <= 2) {
             return OptionalInt.empty();

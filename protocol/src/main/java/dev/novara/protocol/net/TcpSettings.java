@@ -29,7 +29,7 @@ public record TcpSettings(
   /** For the feed port of a replica, which receives only short requests. */
   public static final TcpSettings FEED_SERVER =
       new TcpSettings(
-          Set.of(Role.LANE, Role.FIRM, Role.OPERATOR, Role.REPLICA, Role.GATEWAY),
+          Set.of(Role.LANE, Role.FIRM, Role.OPERATOR, Role.REPLICA, Role.GATEWAY, Role.SEQUENCER),
           64,
           256 << 10,
           0);

@@ -38,7 +38,7 @@ final class ControlStateReader {
   static byte[] encodeLaneOwners(OrderBook book, FirmAccess access) {
     byte[] bytes = new byte[Limits.MAX_LANES * Long.BYTES];
     ByteBuffer buffer = FeedMessages.wrapBytes(bytes);
-    long visibleBits = access.isOperator() ? -1 : LaneOwner.ALL_SEQUENCERS;
+    long visibleBits = access.administersLanes() ? -1 : LaneOwner.ALL_SEQUENCERS;
     for (int lane = 0; lane < Limits.MAX_LANES; lane++) {
       buffer.putLong(book.getControls().getLaneOwner(lane) & visibleBits);
     }

@@ -12,7 +12,6 @@ import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
-import dev.novara.protocol.net.Principal.Role;
 import dev.novara.replica.storage.log.BlockLog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -139,10 +138,7 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
 
   @Override
   public void onConnected(Connection connection) {
-    if (connection.getPeer().role() == Role.SEQUENCER) {
-      connection.close();
-      return;
-    }
+
     var session =
         new FeedSession(
             connection.getPeer(),
@@ -200,9 +196,7 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
   }
 
   private void startRequest(FeedSession session, FeedRequest request) {
-    refuseUnless(
-        session.client.role() != Role.REPLICA || request.type() == FeedRequest.STATUS,
-        FeedError.FORBIDDEN);
+    refuseUnless(session.access.permitsRequest(request.type()), FeedError.FORBIDDEN);
     if (request.type() == FeedRequest.SELECT_LANES) {
       session.selectedLaneMask = request.argument();
       return;
@@ -221,7 +215,7 @@ final class FeedServer implements Agent, Network.Handler, AutoCloseable {
     }
     refuseUnless(!session.hasQuery(), FeedError.OVERLOADED);
     if (request.type() == FeedRequest.KEY_STEP) {
-      refuseUnless(session.access.isOperator(), FeedError.FORBIDDEN);
+      refuseUnless(session.access.administersLanes(), FeedError.FORBIDDEN);
       refuseUnless(queries.isServing(), FeedError.NOT_SYNCED);
       session.setQuery(request, keyChecker.answerKeyStepRequest(request));
       return;

@@ -4,6 +4,7 @@ import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.net.Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,23 @@ final class FirmAccess {
 
   boolean isOperator() {
     return client.role() == Principal.Role.OPERATOR;
+  }
+
+  /** A sequencer checks the stored grants of its host before it opens their lanes. */
+  boolean administersLanes() {
+    return isOperator() || client.role() == Principal.Role.SEQUENCER;
+  }
+
+  /** Returns false for a request that the client's role never needs. */
+  boolean permitsRequest(int type) {
+    return switch (client.role()) {
+      case REPLICA -> type == FeedRequest.STATUS;
+      case SEQUENCER ->
+          type == FeedRequest.STATUS
+              || type == FeedRequest.LANE_OWNERS
+              || type == FeedRequest.KEY_STEP;
+      default -> true;
+    };
   }
 
   boolean isAnyLane() {

@@ -180,7 +180,7 @@ final class QueryService implements Agent, AutoCloseable {
         yield applier.getQueries().submitQuery(query);
       }
       case FeedRequest.LANE_OWNERS -> {
-        refuseUnless(access.isOperator() || access.isAnyLane(), FeedError.FORBIDDEN);
+        refuseUnless(access.administersLanes() || access.isAnyLane(), FeedError.FORBIDDEN);
         var query =
             new Query(
                 finalStep, () -> ControlStateReader.encodeLaneOwners(applier.getBook(), access));

@@ -22,7 +22,7 @@ public final class ResponderFiles {
             config.finalityBoundNanos(),
             LaneSettings.chooseRingCapacity(config.boundNanos()));
     LaneDirectory.prepare(directory, settings);
-    LaneGrants.restoreGrants(config.keyDirectory(), directory, config.venue().laneCount());
+    LaneGrants.closeInvalidGrants(config.keyDirectory(), directory, config.venue().laneCount());
     return LaneDirectory.openAsResponder(directory);
   }
 
