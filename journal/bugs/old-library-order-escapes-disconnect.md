@@ -9,3 +9,5 @@
   But `recordOfACrashedClientDoesNotBlockOneThatLeavesItAlone` failed: the successor's order was not applied. No rule on the lane's words can pass both tests.
 - **Remedy:** Link the program with the present library.
 - **Test:** `LaneClientTest.orderOfAStalledClientThatIgnoresItsTimeoutIsCanceled`, expected to fail. It has the stores of `recordOfACrashedClientDoesNotBlockOneThatLeavesItAlone`, and the opposite expectation.
+
+Lane format 3 refuses that library, so the case and its test are gone.

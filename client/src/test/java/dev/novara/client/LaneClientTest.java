@@ -9,7 +9,6 @@ import static dev.novara.client.Side.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.SessionRecord;
@@ -607,24 +606,6 @@ final class LaneClientTest extends MakerTakerFixture {
     runTicks(BOUND_TICKS);
 
     assertThat(venue.log.getRestingOrderCount()).isOne();
-  }
-
-  /** The library of release 0.4.0 writes nothing to the record when it offers after a stall. */
-  @Test
-  @ExpectedToFail(
-      value = "it writes the same words as a crashed client's successor",
-      failure = "resting orders")
-  void orderOfAStalledClientThatIgnoresItsTimeoutIsCanceled() {
-    SessionRecord record = venue.getEventFiles().getSessionRecord(0);
-    record.publishDisconnectTimeout(FINALITY_BOUND_NANOS);
-    record.setCancelOnDisconnect(0, true);
-    record.publishHeartbeat(1);
-    runTicks(5 * BOUND_TICKS);
-
-    maker.getClient().offer(createOrder(1, SELL));
-    runTicks(5 * BOUND_TICKS);
-
-    assertThat(venue.log.getRestingOrderCount()).as("resting orders").isZero();
   }
 
   @Test

@@ -103,10 +103,8 @@ final class AuditCluster implements AutoCloseable {
                 "init",
                 "--lanes=" + settings.laneCount(),
                 "--firms=" + settings.firmCount(),
-                "--book-capacity=" + settings.bookCapacity()));
-    if (!isFirstRelease()) {
-      options.add("--gateway-lanes=" + (settings.hasGateway() ? 1 : 0));
-    }
+                "--book-capacity=" + settings.bookCapacity(),
+                "--gateway-lanes=" + (settings.hasGateway() ? 1 : 0)));
     if (settings.hasNetworkLanes()) {
       options.addAll(
           List.of(
@@ -148,11 +146,6 @@ final class AuditCluster implements AutoCloseable {
   void setInstallation(Path installation) throws IOException {
     Files.deleteIfExists(installationLink);
     Files.createSymbolicLink(installationLink, installation.toAbsolutePath());
-  }
-
-  /** Returns whether the installation is of release 0.1.0, which has no gateway and no controls. */
-  boolean isFirstRelease() {
-    return !Files.exists(installationLink.resolve("lib/gateway"));
   }
 
   /** Returns the replicas, sequencers, guards and gateways. */

@@ -125,7 +125,7 @@ public record ProcessObservation(
     try (LaneDirectory lanes = LaneDirectory.openAsClient(laneDirectory)) {
       return directoryId == 0 || directoryId == lanes.getControl().getGeneration();
     } catch (NovaraException _) {
-      // A sequencer of an earlier release has another lane format.
+      // A file that this user cannot open is not deleted.
       return !Files.notExists(LaneDirectory.getControlPath(laneDirectory));
     }
   }

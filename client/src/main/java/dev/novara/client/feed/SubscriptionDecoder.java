@@ -225,13 +225,11 @@ final class SubscriptionDecoder {
       throw createDivergence(
           Math.min(entry.firstStep(), history.entries().get(index).firstStep()) - 1);
     }
-    // Only a new incarnation can replace steps. Within one, a replica before release 0.5.0 can send
-    // an epoch's records ahead of its entry.
     int previousEpoch = index == 0 ? 0 : receivedEpochs.getLast().epoch();
     boolean isNewIncarnation =
         Incarnations.getGeneration(entry.epoch()) != Incarnations.getGeneration(previousEpoch);
-    long knownStep = isNewIncarnation ? getKnownFinalStep() : highestFinalStep;
-    if (index >= history.entries().size() && entry.firstStep() <= knownStep) {
+
+    if (index >= history.entries().size() && entry.firstStep() <= getKnownFinalStep()) {
       throw createDivergence(entry.firstStep() - 1);
     }
     if (isNewIncarnation) {

@@ -78,10 +78,11 @@ final class FeedDivergenceTest {
   }
 
   @Test
-  void acceptsAFailoverWhoseEpochFollowsItsRecords() {
+  void refusesAnEpochThatStartsWithinTheDeliveredSteps() {
     serveProgress(100);
-    serveAfterProgress(200, FIRST_EPOCH, SECOND_EPOCH, new Entry(3, 96, 20, 33));
-    assertThat(client.isSubscribed()).isTrue();
+    assertThatThrownBy(
+            () -> serveAfterProgress(200, FIRST_EPOCH, SECOND_EPOCH, new Entry(3, 96, 20, 33)))
+        .isInstanceOf(HistoryDivergedException.class);
   }
 
   /** The program has the steps up to 99 from an earlier client, before the restore. */
