@@ -23,12 +23,12 @@ The only difference is the repair: this one keeps the log and the vote.
 
 ## How many replicas may skip
 
-An operator who waits only until each replica votes could replace all five disks within a minute. So a replica skips only if three peers offer a snapshot, and a peer that is empty, damaged or backfilling offers none.
+An operator who waits only until each replica votes could replace all five disks within a minute. So a replica skips only if three peers offer a snapshot, and a peer that is empty, damaged or backfilling does not count.
 The third replica in such a series copies the whole log before it votes, as before. The same count guards the end: a backfill gives blocks up only if three peers have pruned them.
 
-One case remains. If a wiped replica reaches only backfilling peers, the quorum needs it, and it installs their snapshot as if they had pruned. It then lacks the old blocks for good, while the two unreachable replicas still have them.
+A replica that reaches only such peers must still take their snapshot, because the quorum can need its vote. It first [took their gap for a prune](bugs/snapshot-of-an-incomplete-peer.md).
 
-The replication messages are unchanged, so that a rolling upgrade works. The two new requests are combinations of the existing flags that no replica used, and the status carries the state as a negative damaged block.
+The status carries the state as a negative damaged block.
 
 ## The simulator
 

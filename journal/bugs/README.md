@@ -30,6 +30,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 
 ## Replication and elections
 
+- [A replica took the gap in a peer's log for a prune](snapshot-of-an-incomplete-peer.md)
 - [Admission stayed open while the encoder or the replication thread stalled](admission-ignores-stalled-threads.md)
 - [A replica reported an earlier restore's epoch start as final](adopted-epoch-start-of-earlier-restore.md)
 - [A replica with a blocked flush prevented the election that two restarted ones need](blocked-flush-prevents-election.md)

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The messages on a replica's replication port. docs/protocol/replication.md describes them. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.novara.consensus.codec"
-                   id="1" version="7" byteOrder="littleEndian">
+                   id="1" version="8" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -187,6 +187,7 @@
   <sbe:message name="SnapshotChunk" id="23">
     <field name="requestId" id="1" type="int64"/>
     <field name="last" id="2" type="Flag"/>
+    <field name="logComplete" id="4" type="Flag"/>
     <data name="bytes" id="3" type="varBytes"/>
   </sbe:message>
 

@@ -31,7 +31,7 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the blocks that a replica has skipped by starting at a peer's newest snapshot. It has a
+ * Fetches the blocks that a replica has skipped by starting at a peer's snapshot. It has a
  * network of its own and writes on its own thread, so it delays no vote.
  */
 final class BackfillAgent implements Agent, AutoCloseable {
@@ -185,9 +185,9 @@ final class BackfillAgent implements Agent, AutoCloseable {
       return prepender.appendBlock(block);
     }
 
-    /** The peers have pruned the next block, so the log can start no earlier than the snapshot. */
+    /** The peers cannot supply the next block, so the log starts no earlier than the snapshot. */
     @Override
-    public boolean installSnapshot(BookSnapshot snapshot, Goal goal) {
+    public boolean installSnapshot(BookSnapshot snapshot, boolean needsBackfill) {
       LogPosition start = snapshot.position();
       long headIndex = head.base().blockIndex();
       if (start.blockIndex() >= headIndex) {

@@ -26,13 +26,14 @@ final class DiskTransfer implements AutoCloseable {
   private @Nullable SnapshotFile snapshot;
   private UnsafeBuffer prefix = new UnsafeBuffer(new byte[0]);
   private int prefixPosition;
+  private boolean isLogComplete;
   private UnsafeBuffer chunk = new UnsafeBuffer(new byte[0]);
 
   /**
    * Opens no file yet.
    *
    * @param isForReplica whether the requester stores the log. It then gets the oldest snapshot that
-   *     serves, because it never fetches the blocks that a snapshot replaces, unless it prefers a
+   *     serves, because it never fetches blocks that were pruned, unless it prefers a
    *     snapshot for an empty log.
    */
   DiskTransfer(ReplicaDirectory directory, int batchBytes, boolean isForReplica) {
@@ -54,6 +55,8 @@ final class DiskTransfer implements AutoCloseable {
   /** Opens a snapshot if one should replace the blocks from {@code firstBlockIndex} on. */
   boolean openSnapshot(long firstBlockIndex, boolean isPreferred) {
     closeSnapshot();
+    // Read before the log's start, which a backfill lowers when it ends.
+    isLogComplete = directory.isLogComplete();
     if (!isPreferred && firstBlockIndex >= directory.getLog().getFirstBlockIndex()) {
       return false;
     }
@@ -76,6 +79,7 @@ final class DiskTransfer implements AutoCloseable {
         new UnsafeBuffer(
             BookSnapshot.encodePrefix(snapshotPrefix.position(), snapshotPrefix.history()));
     prefixPosition = 0;
+    isLogComplete &= directory.isLogComplete();
     return true;
   }
 
@@ -86,7 +90,7 @@ final class DiskTransfer implements AutoCloseable {
     }
     if (prefixPosition < prefix.capacity()) {
       int byteCount = Math.min(batchBytes, prefix.capacity() - prefixPosition);
-      response.beginSnapshotChunk(requestId, false);
+      response.beginSnapshotChunk(requestId, false, isLogComplete);
       response.addBytes(prefix, prefixPosition, byteCount);
       prefixPosition += byteCount;
       return;
@@ -107,7 +111,7 @@ final class DiskTransfer implements AutoCloseable {
       return;
     }
     boolean isLast = snapshot.isAtEnd();
-    response.beginSnapshotChunk(requestId, isLast);
+    response.beginSnapshotChunk(requestId, isLast, isLogComplete);
     response.addBytes(chunk, 0, byteCount);
     if (isLast) {
       closeSnapshot();

@@ -134,16 +134,13 @@ final class FetchServer implements FetchHandler, AutoCloseable {
   }
 
   /**
-   * A replica asks for final blocks only when it starts at a snapshot or backfills. It then takes
-   * an offered snapshot as proof that this log is complete, or that it was pruned.
+   * A replica asks for final blocks only when it starts at a snapshot or backfills. It then counts
+   * the peers that offer a snapshot, and an empty one must not count.
    */
   private boolean isRefused(Client client, BlockRequest request) {
-    if (!request.isFinalOnly || client.connection.getPeer().role() != Principal.Role.REPLICA) {
-      return false;
-    }
-    return directory.getMetadata().isEmpty()
-        || directory.getSkippedBlockIndex() > 0
-        || (request.isSnapshotPreferred && directory.getDamagedBlockIndex() > 0);
+    return request.isFinalOnly
+        && client.connection.getPeer().role() == Principal.Role.REPLICA
+        && directory.getMetadata().isEmpty();
   }
 
   private void serveBlocks(Client client, BlockRequest request, long lastBlockIndex) {

@@ -1,4 +1,8 @@
 package dev.novara.replica;
+import dev.novara.consensus.catchup.BookSnapshot;
+import dev.novara.consensus.codec.Flag;
+import java.util.ArrayList;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +33,8 @@ final class FetchServerTest implements SnapshotSource, Network.Connection {
       new FetchServer(directory, tail, 4096, readAgent, new LogRewriteLock());
   private LogPosition snapshotPosition = LogPosition.START;
   private boolean isSnapshotRequested;
+  private final List<byte[]> chunks = new ArrayList<>();
+  private boolean isLastChunkSent;
   private int responseType;
 
   @Test
@@ -52,6 +58,28 @@ final class FetchServerTest implements SnapshotSource, Network.Connection {
     assertThat(isSnapshotRequested).isFalse();
   }
 
+  @Test
+  void aTransferOutlastsTheDeletionOfItsSnapshot() throws Exception {
+    chain.appendGroups(directory, 50);
+    long lastIndex = chain.getBlockCount();
+    tail.restartAfter(chain.getPrefix(lastIndex).position(), chain.getPrefix(lastIndex).history());
+    server.setRefresher(new SnapshotRefresher(COST_STEPS, this));
+    completeSnapshot(1);
+    completeSnapshot(2);
+    requestBlocks(1);
+
+    for (long blockIndex = 3; blockIndex <= lastIndex; blockIndex++) {
+      completeSnapshot(blockIndex);
+    }
+    assertThat(directory.getSnapshots().listSnapshots()).doesNotContain(2L);
+    while (!isLastChunkSent) {
+      server.onSnapshotRequest(this, 1);
+      assertThat(awaitResponse()).isEqualTo(SnapshotChunkDecoder.TEMPLATE_ID);
+    }
+
+    assertThat(BookSnapshot.decode(chunks).position()).isEqualTo(chain.getPrefix(2).position());
+  }
+
   private void completeSnapshot(long blockIndex) {
     BlockChain.writeSnapshot(directory.getSnapshots(), chain.getPrefix(blockIndex));
     snapshotPosition = chain.getPrefix(blockIndex).position();
@@ -60,8 +88,12 @@ final class FetchServerTest implements SnapshotSource, Network.Connection {
 
   /** Returns the template id of the response, or 0 if the server has delayed it. */
   private int requestBlocks(long firstBlockIndex) {
-    responseType = 0;
     server.onFetchRequest(this, 1, firstBlockIndex, true, true);
+    return awaitResponse();
+  }
+
+  private int awaitResponse() {
+    responseType = 0;
     server.doWork(chain.getBlockCount());
     readAgent.doWork();
     server.doWork(chain.getBlockCount());
@@ -90,7 +122,13 @@ final class FetchServerTest implements SnapshotSource, Network.Connection {
 
   @Override
   public boolean send(DirectBuffer buffer, int offset, int length) {
-    responseType = new MessageReader().wrap(buffer, offset, length);
+    var reader = new MessageReader();
+    responseType = reader.wrap(buffer, offset, length);
+    if (responseType == SnapshotChunkDecoder.TEMPLATE_ID) {
+      isLastChunkSent = reader.readFields(new SnapshotChunkDecoder()).last() == Flag.TRUE;
+      reader.beginData();
+      chunks.add(reader.readBytes());
+    }
     return true;
   }
 

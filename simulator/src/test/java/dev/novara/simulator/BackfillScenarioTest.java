@@ -72,6 +72,61 @@ class BackfillScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void replicaThatReachesOnlyABackfillingPeerFetchesTheOldBlocksLater(boolean isWiped) {
+    try (Scenario scenario = createLongLog(1)) {
+      catchUpFromBackfillingPeer(scenario, isWiped);
+
+      scenario.cluster.replicas.forEach(replica -> replica.setBackfillPaused(false));
+
+      checkWholeLogs(scenario);
+    }
+  }
+
+  @Test
+  void threeBackfillsEndIfTheOtherTwoReplicasHavePruned() {
+    try (Scenario scenario = createLongLog(1)) {
+      scenario.getReplica(1).setBackfillPaused(true);
+      wipeUntilSynced(scenario, scenario.getReplica(1));
+      catchUpFromBackfillingPeer(scenario, true);
+      assertThat(scenario.getReplicas(0, 1, 2)).allMatch(ReplicaService::isBackfilling);
+      for (ReplicaService peer : scenario.getReplicas(3, 4)) {
+        scenario.cluster.waitUntil("the log is pruned", () -> peer.tryPruneLog(Integer.MAX_VALUE));
+      }
+
+      scenario.cluster.replicas.forEach(replica -> replica.setBackfillPaused(false));
+      scenario.checkPromises();
+
+      assertThat(scenario.cluster.replicas).noneMatch(ReplicaService::isBackfilling);
+    }
+  }
+
+  /** Makes replica 2 install the snapshot of replica 0, whose backfill is paused. */
+  private static void catchUpFromBackfillingPeer(Scenario scenario, boolean isWiped) {
+    Cluster cluster = scenario.cluster;
+    ReplicaService replica = scenario.getReplica(2);
+    cluster.replicas.forEach(other -> other.setBackfillPaused(true));
+    if (!isWiped) {
+      replica.disable();
+      for (long lastStep = cluster.finalLog.getLastStep();
+          cluster.finalLog.getLastStep() < lastStep + 10 * SNAPSHOT_INTERVAL_STEPS; ) {
+        scenario.runMillis(10);
+      }
+    }
+    wipeUntilSynced(scenario, scenario.getReplica(0));
+    for (Host host : scenario.getReplicaHosts(1, 3, 4)) {
+      cluster.network.setBlocked(replica.getHost(), host, true);
+    }
+    if (isWiped) {
+      replica.wipeDisk();
+    }
+    replica.enable();
+    cluster.waitUntil("replica 2 is synced", () -> replica.hasState(ReplicaState.SYNCED));
+    assertThat(replica.getLog().getFirstBlockIndex()).isGreaterThan(1);
+    cluster.network.healLinks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void backfillStartsWhereThePeersHavePruned(boolean isPrunedBeyondTheSnapshot) {
     try (Scenario scenario = createLongLog(1)) {
       ReplicaService wiped = scenario.getReplica(0);

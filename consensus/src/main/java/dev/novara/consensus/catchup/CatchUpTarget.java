@@ -8,9 +8,9 @@ public interface CatchUpTarget {
   enum Goal {
     /** The blocks after the log, or else the oldest snapshot that a peer's log continues. */
     NEXT_BLOCKS,
-    /** The newest snapshot, for an empty log. Only a peer with a complete log offers one. */
+    /** The newest snapshot, for an empty log. A quorum of peers must have a complete log. */
     NEWEST_SNAPSHOT,
-    /** The blocks that such a snapshot has skipped, as far as the peers have not pruned them. */
+    /** The blocks that a snapshot has skipped, as far as the peers have not pruned them. */
     SKIPPED_BLOCKS
   }
 
@@ -27,6 +27,9 @@ public interface CatchUpTarget {
   /** Returns true if the target has the block afterwards. */
   boolean appendBlock(BlockHeader block);
 
-  /** Returns false if the snapshot, which a request for {@code goal} has brought, is unusable. */
-  boolean installSnapshot(BookSnapshot snapshot, Goal goal);
+  /**
+   * Returns false if the snapshot is unusable. With {@code needsBackfill}, the blocks that it
+   * replaces are not known to be pruned.
+   */
+  boolean installSnapshot(BookSnapshot snapshot, boolean needsBackfill);
 }

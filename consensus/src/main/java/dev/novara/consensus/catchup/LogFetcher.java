@@ -21,8 +21,11 @@ public final class LogFetcher {
     /** Returns false if the block is unusable, which discards the rest of the response. */
     boolean onFetchedBlock(BlockHeader block, long nowNanos);
 
-    /** Returns whether to download a snapshot through {@code blockIndex} in place of blocks. */
-    boolean onSnapshotOffered(long blockIndex);
+    /**
+     * Returns whether to download a snapshot through {@code blockIndex} in place of blocks. Without
+     * {@code isLogComplete}, its sender lacks blocks that it has not pruned.
+     */
+    boolean onSnapshotOffered(long blockIndex, boolean isLogComplete);
 
     /** Returns false if the snapshot is unusable. */
     boolean onFetchedSnapshot(BookSnapshot snapshot);
@@ -129,7 +132,7 @@ public final class LogFetcher {
     reader.beginData();
     byte[] chunk = reader.readBytes();
     if (!isReceivingSnapshot()
-        && !listener.onSnapshotOffered(BookSnapshot.decodeBlockIndex(chunk))) {
+        && !listener.onSnapshotOffered(BookSnapshot.decodeBlockIndex(chunk), snapshotChunk.logCompleteRaw() == Flag.TRUE.value())) {
       cancel();
       listener.onFetchEnded(0, nowNanos);
       return;

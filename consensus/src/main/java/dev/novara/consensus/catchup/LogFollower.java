@@ -326,7 +326,7 @@ public final class LogFollower implements LogFetcher.Listener {
   }
 
   @Override
-  public boolean onSnapshotOffered(long blockIndex) {
+  public boolean onSnapshotOffered(long blockIndex, boolean isLogComplete) {
     return true;
   }
 

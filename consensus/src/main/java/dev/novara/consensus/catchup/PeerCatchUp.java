@@ -41,6 +41,9 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   /** By peer, the last block of the snapshot that it offered on its last connection, or 0. */
   private final long[] offeredBlockIndexes = new long[Limits.REPLICA_COUNT];
 
+  /** By peer, whether it had every block that it has not pruned when it made its last offer. */
+  private final boolean[] hasCompleteLog = new boolean[Limits.REPLICA_COUNT];
+
   /** By peer, the transfers of a snapshot that began since the last usable response. */
   private final int[] transferCounts = new int[Limits.REPLICA_COUNT];
 
@@ -166,7 +169,7 @@ public final class PeerCatchUp implements LogFetcher.Listener {
     if (nextGoal == Goal.NEWEST_SNAPSHOT) {
       long timeoutNanos = SNAPSHOT_SEARCH_TIMEOUTS * settings.getProgressTimeoutNanos();
       // This peer's earlier offer was cleared when the connection opened.
-      int offerCount = countOffers() + (isOfferRepeated ? 1 : 0);
+      int offerCount = countOffers(true) + (isOfferRepeated && hasCompleteLog[peerIndex] ? 1 : 0);
       isSearchAbandoned |= nowNanos - startNanos > timeoutNanos && offerCount < Limits.QUORUM_SIZE;
       nextGoal = isSearchAbandoned ? Goal.NEXT_BLOCKS : nextGoal;
     }
@@ -186,7 +189,8 @@ public final class PeerCatchUp implements LogFetcher.Listener {
    * the oldest offer is taken. A search for the newest one also asks every peer.
    */
   @Override
-  public boolean onSnapshotOffered(long blockIndex) {
+  public boolean onSnapshotOffered(long blockIndex, boolean isLogComplete) {
+    hasCompleteLog[peerIndex] = isLogComplete;
     offeredBlockIndexes[peerIndex] = blockIndex;
     if (!isOfferRepeated
         || !hasEnoughOffers()
@@ -199,11 +203,13 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   }
 
   /**
-   * A replica skips blocks only while a quorum of others has them, so at most two vote without
-   * them. It gives skipped blocks up only if a quorum has pruned them.
+   * A replica chooses to skip blocks only while a quorum of others has them. It gives skipped blocks
+   * up only if a quorum has pruned them, or no peer has them.
    */
   private boolean hasEnoughOffers() {
-    return goal == Goal.NEXT_BLOCKS || countOffers() >= Limits.QUORUM_SIZE;
+    return goal == Goal.NEXT_BLOCKS
+        || countOffers(true) >= Limits.QUORUM_SIZE
+        || (goal == Goal.SKIPPED_BLOCKS && countOffers(false) == Limits.REPLICA_COUNT - 1);
   }
 
   /** The first requests make the peers replace their snapshots, if those are old. */
@@ -212,8 +218,14 @@ public final class PeerCatchUp implements LogFetcher.Listener {
         && activityNanos - startNanos < settings.getProgressTimeoutNanos() / 2;
   }
 
-  private int countOffers() {
-    return (int) Arrays.stream(offeredBlockIndexes).filter(index -> index > 0).count();
+  private int countOffers(boolean isCompleteLogRequired) {
+    int count = 0;
+    for (int index = 0; index < offeredBlockIndexes.length; index++) {
+      if (offeredBlockIndexes[index] > 0 && (hasCompleteLog[index] || !isCompleteLogRequired)) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private boolean hasBetterOffer(long blockIndex) {
@@ -238,7 +250,7 @@ public final class PeerCatchUp implements LogFetcher.Listener {
       transferCounts[peerIndex]--;
       return false;
     }
-    return target.installSnapshot(snapshot, goal);
+    return target.installSnapshot(snapshot, goal == Goal.NEWEST_SNAPSHOT || !hasCompleteLog[peerIndex]);
   }
 
   @Override

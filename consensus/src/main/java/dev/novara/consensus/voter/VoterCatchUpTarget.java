@@ -37,7 +37,7 @@ record VoterCatchUpTarget(ConsensusSettings settings, Voter voter, VoterStorage 
   }
 
   @Override
-  public boolean installSnapshot(BookSnapshot snapshot, Goal goal) {
-    return voter.installSnapshot(snapshot, goal == Goal.NEWEST_SNAPSHOT);
+  public boolean installSnapshot(BookSnapshot snapshot, boolean needsBackfill) {
+    return voter.installSnapshot(snapshot, needsBackfill);
   }
 }

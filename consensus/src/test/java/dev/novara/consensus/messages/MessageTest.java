@@ -21,9 +21,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class MessageTest {
-  // Frames of version 7. They never change.
+  // Frames of version 8. They never change.
   private static final String VOTE_FRAME =
-      "2500050001000700"
+      "2500050001000800"
           + "0700000000000000"
           + "6400000000000000"
           + "feffffffffffffff"
@@ -31,7 +31,7 @@ class MessageTest {
           + "03000000"
           + "02";
   private static final String HISTORY_FRAME =
-      "0500010001000700"
+      "0500010001000800"
           + "00000000"
           + "01"
           + "18000000"
@@ -120,7 +120,7 @@ class MessageTest {
   void anotherVersionIsRefusedByName() {
     assertThatThrownBy(() -> wrapFrame("04000c0001000100"))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll("version 7", "version 1");
+        .hasMessageContainingAll("version 8", "version 1");
   }
 
   private EpochHistory readHistory(String frame) {

@@ -257,6 +257,11 @@ public final class ReplicaDirectory implements AutoCloseable {
     return getMissingBlockIndex(true);
   }
 
+  /** Returns whether every block that was not pruned is stored, as far as is known. */
+  public boolean isLogComplete() {
+    return getSkippedBlockIndex() == 0 && getDamagedBlockIndex() == 0;
+  }
+
   /** Returns the block before the log if it is missing because it was skipped, or else lost. */
   private long getMissingBlockIndex(boolean isSkipped) {
     Segment first = log.getSegments().getFirst();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replica's identity, promise, empty flag and log bounds. The file has two slots of two pages,
- * with a gap between them. An update writes two copies into the older slot and flushes once. A torn
+ * with a gap before, between and after them. An update writes two copies into the older slot and flushes once. A torn
  * write leaves the other slot intact, and a flipped bit the other copy. Any thread may call any
  * method.
  */
@@ -38,9 +38,8 @@ public final class ReplicaMetadata {
 
   ReplicaMetadata(Disk disk, StoredCopies stored, int gapBytes) {
     buffer = new PageBuffer(disk, SLOT_BYTES);
-    // Margins keep other files out of the slots' units. The smallest unit keeps the layout of
-    // 0.5.0.
-    marginBytes = gapBytes > Disk.WRITE_GAP_BYTES ? gapBytes : 0;
+    // Margins keep other files out of the slots' units.
+    marginBytes = gapBytes;
     slotStrideBytes = SLOT_BYTES + Math.max(Disk.WRITE_GAP_BYTES, gapBytes);
     int fileBytes = 2 * marginBytes + slotStrideBytes + SLOT_BYTES;
     // An earlier release, or a start with another write unit, left another gap.

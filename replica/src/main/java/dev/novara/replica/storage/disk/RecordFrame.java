@@ -27,7 +27,7 @@ public final class RecordFrame {
 
   /** The code is the stored type. */
   public enum Type {
-    METADATA('M', "replica metadata", 3),
+    METADATA('M', "replica metadata", 4),
     GROUP('G', "log segment", GroupHeader.STORED_GAP_VERSION),
     SNAPSHOT('S', "snapshot", VERSION),
     MANIFEST('B', "backup manifest", 3);

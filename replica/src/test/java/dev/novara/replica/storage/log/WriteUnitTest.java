@@ -54,7 +54,7 @@ class WriteUnitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"64, 1", "64, 8", "64, 15", "1024, 100"})
+  @CsvSource({"16, 1", "16, 2", "16, 3", "64, 1", "64, 8", "64, 15", "1024, 100"})
   void anInterruptedWriteOfAnAdjacentFileKeepsTheLastPromise(int unitKib, int firstPageInUnit) {
     ReplicaDirectory directory = openDirectory(unitKib << 10);
     for (int epoch = 1; epoch <= 2; epoch++) {
