@@ -137,6 +137,7 @@ Each note has a bug's symptom, cause and fix, and any attempts that failed. The 
 - [One unreachable replica hid that the steps were in no archive](one-replica-down-hides-removed-archive.md)
 - [After an orderly stop under load, no replica knew that the last steps are final](orderly-stop-omits-final-steps.md)
 - [No bug: a plain copy of a running replica can read as damaged](plain-copy-of-running-replica.md)
+- [A full disk and then a power loss made a replica empty](rewritten-first-group.md)
 - [One power loss lost final steps on disks with a 16 KiB write unit](power-loss-with-16k-write-unit.md)
 - [A power loss lost flushed blocks on disks with a write unit above 16 KiB](power-loss-with-larger-write-unit.md)
 - [`prune` ended every replica whose archive was on another file system](prune-ends-all-replicas.md)

@@ -31,8 +31,8 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the blocks that a replica has skipped by starting at a peer's snapshot. It has a
- * network of its own and writes on its own thread, so it delays no vote.
+ * Fetches the blocks that a replica has skipped by starting at a peer's snapshot. It has a network
+ * of its own and writes on its own thread, so it delays no vote.
  */
 final class BackfillAgent implements Agent, AutoCloseable {
   private static final int BYTES_PER_SECOND = 48 << 20;

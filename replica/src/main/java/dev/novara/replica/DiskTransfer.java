@@ -33,8 +33,8 @@ final class DiskTransfer implements AutoCloseable {
    * Opens no file yet.
    *
    * @param isForReplica whether the requester stores the log. It then gets the oldest snapshot that
-   *     serves, because it never fetches blocks that were pruned, unless it prefers a
-   *     snapshot for an empty log.
+   *     serves, because it never fetches blocks that were pruned, unless it prefers a snapshot for
+   *     an empty log.
    */
   DiskTransfer(ReplicaDirectory directory, int batchBytes, boolean isForReplica) {
     this.isForReplica = isForReplica;

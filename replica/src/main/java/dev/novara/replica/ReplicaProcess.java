@@ -82,6 +82,9 @@ public final class ReplicaProcess implements AutoCloseable {
     ReplicaDirectory directory =
         resources.add(ReplicaDirectory.open(disk, identity, settings, clock));
     fileSystemDisk.createSpareArchive();
+    if (config.idleMode() == IdleMode.SPIN) {
+      directory.enableZeroedFiles(path.toFile()::getUsableSpace);
+    }
     // A hung archive must not delay the start.
     Thread.ofPlatform().name("archive-mode").daemon().start(() -> protectArchive(path));
     Counters counters = Counters.create(config.getCountersPath("replica" + index));

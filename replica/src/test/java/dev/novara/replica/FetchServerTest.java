@@ -1,12 +1,10 @@
 package dev.novara.replica;
-import dev.novara.consensus.catchup.BookSnapshot;
-import dev.novara.consensus.codec.Flag;
-import java.util.ArrayList;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.novara.consensus.catchup.BookSnapshot;
 import dev.novara.consensus.codec.FetchResponseDecoder;
+import dev.novara.consensus.codec.Flag;
 import dev.novara.consensus.codec.SnapshotChunkDecoder;
 import dev.novara.consensus.log.LogTail;
 import dev.novara.consensus.messages.MessageReader;
@@ -17,6 +15,8 @@ import dev.novara.protocol.net.Principal;
 import dev.novara.replica.feed.SnapshotSource;
 import dev.novara.replica.storage.BlockChain;
 import dev.novara.replica.storage.ReplicaDirectory;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 

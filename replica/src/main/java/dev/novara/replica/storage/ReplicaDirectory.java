@@ -21,6 +21,7 @@ import dev.novara.replica.storage.snapshot.SnapshotStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
@@ -237,6 +238,16 @@ public final class ReplicaDirectory implements AutoCloseable {
    */
   public Agent getMaintenanceAgent() {
     return log.getMaintenance();
+  }
+
+  /**
+   * Makes the maintenance agent write files of zeros under a light load, into which a burst is
+   * flushed faster. Call it before that agent runs.
+   *
+   * @param freeBytesSupplier returns the usable space of the directory's file system
+   */
+  public void enableZeroedFiles(LongSupplier freeBytesSupplier) {
+    log.getMaintenance().enableZeroedFiles(settings, freeBytesSupplier);
   }
 
   /**

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replica's identity, promise, empty flag and log bounds. The file has two slots of two pages,
- * with a gap before, between and after them. An update writes two copies into the older slot and flushes once. A torn
- * write leaves the other slot intact, and a flipped bit the other copy. Any thread may call any
- * method.
+ * with a gap before, between and after them. An update writes two copies into the older slot and
+ * flushes once. A torn write leaves the other slot intact, and a flipped bit the other copy. Any
+ * thread may call any method.
  */
 public final class ReplicaMetadata {
   private static final int SLOT_BYTES = 2 * PAGE_BYTES;

@@ -108,7 +108,7 @@ class FormatFixtureTest {
   @ValueSource(
       strings = {"metadata", "0000000000000000001.segment", "0000000000000000014.snapshot"})
   void refusesUnknownVersionBeforeAnyWrite(String name) {
-    int version = name.endsWith(".snapshot") ? 2 : name.endsWith(".segment") ? 4 : 3;
+    int version = name.endsWith(".snapshot") ? 2 : 4;
     files.get(name)[7] = (byte) (version + 1);
     StoredBytes.updateChecksums(files.get(name));
     SimulatedDisk disk = StoredBytes.createDisk(files);

@@ -61,7 +61,7 @@ public final class BlockLog {
     view = new LogView(new LogState(chain.segments(), recovery.end().position(), Long.MAX_VALUE));
     cache = new GroupCache(disk, settings.cacheBytes());
     var compactor = new SegmentCompactor(disk, view, cache, settings.maxGroupBytes());
-    maintenance = new SegmentMaintenance(disk, clock, chain.lastSequence(), compactor);
+    maintenance = new SegmentMaintenance(disk, clock, view, chain.lastSequence(), compactor);
     int gapBytes = settings.getWriteGapBytes();
     hasReserve = gapBytes > 0;
     SegmentReserve reserve =

@@ -1,6 +1,7 @@
 package dev.novara.replica.storage.log;
 
 import dev.novara.replica.storage.ReplicaDirectory;
+import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.StoredFile;
 import dev.novara.replica.storage.archive.ArchiveFailureException;
 import dev.novara.replica.storage.disk.Disk;
@@ -15,17 +16,18 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps file creation, compaction and removal off the flush path. The next segment file is created
- * empty: filling it with zeros delays the flushes that run meanwhile (journal/disk-writes.md).
+ * Keeps file creation, compaction and removal off the flush path. The next segment file is empty,
+ * or during a burst one of the {@link ZeroedFilePool}.
  */
 public final class SegmentMaintenance implements Agent {
-  /** An open, empty and durably linked file for a new segment. */
-  public record Spare(long sequence, Disk.File file) {}
+  /** An open and durably linked file for a new segment, with {@code zeroedBytes} durable zeros. */
+  public record Spare(long sequence, Disk.File file, long zeroedBytes) {}
 
   private record CleanupTask(long sequence, Consumer<String> fileAction) {}
 
@@ -38,6 +40,7 @@ public final class SegmentMaintenance implements Agent {
 
   private final Disk disk;
   private final NanoClock clock;
+  private final LogView view;
   private final SegmentCompactor compactor;
   private final AtomicLong lastSequence;
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
@@ -50,11 +53,18 @@ public final class SegmentMaintenance implements Agent {
   private final ReentrantLock compactionLock = new ReentrantLock();
 
   private final Map<Long, String> archivedNames = new ConcurrentHashMap<>();
+  private @Nullable ZeroedFilePool pool;
+
+  /** The sequence of the spare whose file is being replaced by one of the pool, or 0. */
+  private long replacedSequence;
+
   private long nextWorkNanos;
   private long nextArchivalNanos;
   private boolean isCleanupDetached;
 
-  SegmentMaintenance(Disk disk, NanoClock clock, long lastSequence, SegmentCompactor compactor) {
+  SegmentMaintenance(
+      Disk disk, NanoClock clock, LogView view, long lastSequence, SegmentCompactor compactor) {
+    this.view = view;
     this.disk = disk;
     this.compactor = compactor;
     this.clock = clock;
@@ -73,13 +83,35 @@ public final class SegmentMaintenance implements Agent {
     nextWorkNanos = nowNanos + INTERVAL_NANOS;
 
     try {
+      if (pool != null) {
+        pool.update(view.getState().flushed().lastStep(), nowNanos);
+      }
       boolean hasCleanedUp = !isCleanupDetached && tryDueCleanupTask(nowNanos);
-      return hasCleanedUp || prepareSpare() || tryCompactPart() ? 1 : 0;
+      return hasCleanedUp
+              || prepareSpare()
+              || tryCompactPart()
+              || (pool != null && pool.writeChunk())
+          ? 1
+          : 0;
     } catch (DiskFullException exception) {
       // The log reports a full disk when it needs the space itself.
       nextWorkNanos = nowNanos + DISK_FULL_INTERVAL_NANOS;
       return 0;
     }
+  }
+
+  /** See {@link ReplicaDirectory#enableZeroedFiles}. */
+  public void enableZeroedFiles(StorageSettings settings, LongSupplier freeBytesSupplier) {
+    // A segment exceeds its size by up to one group, and then needs its reserve.
+    int fileBytes = settings.segmentBytes() + 3 * settings.maxGroupBytes();
+    pool =
+        new ZeroedFilePool(
+            disk,
+            freeBytesSupplier,
+            fileBytes,
+            settings.maxGroupBytes(),
+            view.getState().flushed().lastStep(),
+            clock.nanoTime());
   }
 
   /** See {@link ReplicaDirectory#detachCleanupAgent}. */
@@ -119,6 +151,12 @@ public final class SegmentMaintenance implements Agent {
     return taken;
   }
 
+  /** Returns whether the prepared file has written zeros. Never waits. */
+  boolean hasZeroedSpare() {
+    Spare current = spare.get();
+    return current != null && current.zeroedBytes > 0;
+  }
+
   public Spare createSpare() {
     return createSpare(lastSequence.incrementAndGet());
   }
@@ -141,7 +179,7 @@ public final class SegmentMaintenance implements Agent {
     try {
       file = disk.open(FileNames.formatSegmentName(sequence), Disk.Mode.CREATE);
       disk.syncDirectory();
-      return new Spare(sequence, file);
+      return new Spare(sequence, file, 0);
     } catch (DiskFullException exception) {
       if (file != null) {
         file.close();
@@ -246,6 +284,9 @@ public final class SegmentMaintenance implements Agent {
 
   void closeFiles() {
     compactor.close();
+    if (pool != null) {
+      pool.closeFile();
+    }
     Spare taken = spare.getAndSet(null);
     if (taken != null) {
       taken.file.close();
@@ -287,11 +328,31 @@ public final class SegmentMaintenance implements Agent {
   }
 
   private boolean prepareSpare() {
-    if (spare.get() != null) {
+    Spare current = spare.get();
+    if (current == null) {
+      spare.set(replacedSequence == 0 ? createSpare() : openReplacedSpare());
+      return true;
+    }
+    if (pool == null
+        || !pool.isFileDue()
+        || current.zeroedBytes > 0
+        || !spare.compareAndSet(current, null)) {
       return false;
     }
-    spare.set(createSpare());
+    current.file.close();
+    replacedSequence = current.sequence;
+    pool.moveFileTo(FileNames.formatSegmentName(replacedSequence));
+    spare.set(openReplacedSpare());
     return true;
+  }
+
+  /** After a full disk, the name can have either the empty or the zeroed file. */
+  private Spare openReplacedSpare() {
+    disk.syncDirectory();
+    Disk.File file = disk.open(FileNames.formatSegmentName(replacedSequence), Disk.Mode.WRITE);
+    var opened = new Spare(replacedSequence, file, file.getSize());
+    replacedSequence = 0;
+    return opened;
   }
 
   private final class CleanupAgent implements Agent {

@@ -20,11 +20,13 @@ final class SegmentReserve {
     minReserveBytes = maxGroupBytes + gapBytes + (long) PAGE_BYTES;
   }
 
-  /** Prepares for a group. One whose {@code startPosition} is 0 is the first of a new file. */
-  void extendFile(Disk.File file, long startPosition, long endPosition) {
-    if (startPosition == 0) {
-      flushedSize = 0;
-    }
+  /** Continues in a new file, whose durable size is {@code sizeBytes}. */
+  void beginFile(long sizeBytes) {
+    flushedSize = sizeBytes;
+  }
+
+  /** Prepares for a group that ends at {@code endPosition}. */
+  void extendFile(Disk.File file, long endPosition) {
     writtenSize = flushedSize;
     if (flushedSize < endPosition + minReserveBytes) {
       writtenSize = endPosition + 2 * minReserveBytes;

@@ -33,6 +33,11 @@ final class SegmentWriter {
   private @Nullable Segment segment;
   private @Nullable Restart restart;
   private long position;
+  private long zeroedBytes;
+
+  /** The size of a durable group whose {@link #writeGroup} must be repeated, or 0. */
+  private int unpublishedBytes;
+
   private long recordedFinalBlockIndex;
   private boolean isRollDue;
   private boolean isReserveDue;
@@ -91,28 +96,17 @@ final class SegmentWriter {
 
   /** Makes {@code group} durable. Its blocks lead from {@code start} to {@code end}. */
   void writeGroup(FlushGroup group, LogPrefix start, LogPosition end) {
-    rollIfNeeded(start.position(), group.isEmpty() && isEndNewlyFinal(end.blockIndex()));
+    // A torn second write would damage a segment that the failed recorder may have named.
+    if (unpublishedBytes == 0) {
+      unpublishedBytes = flushGroup(group, start, end);
+    }
     Segment active = Objects.requireNonNull(segment);
-    Disk.File activeFile = Objects.requireNonNull(file);
-    if (reserve != null) {
-      int prefixBytes = position == 0 ? start.getEncodedLength() : 0;
-      reserve.extendFile(activeFile, position, position + group.computeLength(prefixBytes));
-    }
-    long finalBlockIndex = view.getFinalBlockIndex().get();
-    int length =
-        group.write(
-            activeFile, active, position, start.position(), start.history(), finalBlockIndex);
-    activeFile.flush();
-    if (reserve != null) {
-      reserve.onFlushed();
-    }
-    if (position > 0) {
-      recordedFinalBlockIndex = finalBlockIndex;
-    }
     if (recorder != null && start.position().equals(active.base()) && !group.isEmpty()) {
       // Until then, the file equals a spare if it is emptied, so its blocks must not get a vote.
       recorder.accept(active.sequence());
     }
+    int length = unpublishedBytes;
+    unpublishedBytes = 0;
     cache.add(group.getBytes(), length);
     boolean isFirstGroup = position == 0;
     position += length;
@@ -145,9 +139,34 @@ final class SegmentWriter {
     }
   }
 
+  /** Returns the group's padded size. */
+  private int flushGroup(FlushGroup group, LogPrefix start, LogPosition end) {
+    rollIfNeeded(start.position(), group.isEmpty() && isEndNewlyFinal(end.blockIndex()));
+    Segment active = Objects.requireNonNull(segment);
+    Disk.File activeFile = Objects.requireNonNull(file);
+    if (reserve != null) {
+      int prefixBytes = position == 0 ? start.getEncodedLength() : 0;
+      reserve.extendFile(activeFile, position + group.computeLength(prefixBytes));
+    }
+    long finalBlockIndex = view.getFinalBlockIndex().get();
+    int length =
+        group.write(
+            activeFile, active, position, start.position(), start.history(), finalBlockIndex);
+    activeFile.flush();
+    if (reserve != null) {
+      reserve.onFlushed();
+    }
+    if (position > 0) {
+      recordedFinalBlockIndex = finalBlockIndex;
+    }
+    return length;
+  }
+
   private void rollIfNeeded(LogPosition base, boolean mayExceedSize) {
     boolean isForced = restart != null || isRollDue;
-    boolean hasSpace = mayExceedSize || position < segmentBytes;
+    // A burst does not wait for the end of a segment whose flushes allocate space.
+    boolean isFasterFileReady = zeroedBytes == 0 && maintenance.hasZeroedSpare();
+    boolean hasSpace = mayExceedSize || (position < segmentBytes && !isFasterFileReady);
     if (segment != null && (position == 0 || (!isForced && hasSpace))) {
       isRollDue = false;
       return;
@@ -165,6 +184,10 @@ final class SegmentWriter {
     if (spare != null) {
       closeFile();
       file = spare.file();
+      zeroedBytes = spare.zeroedBytes();
+      if (reserve != null) {
+        reserve.beginFile(zeroedBytes);
+      }
       long salt = clock.nanoTime() ^ base.hash().word0();
       segment =
           new Segment(
