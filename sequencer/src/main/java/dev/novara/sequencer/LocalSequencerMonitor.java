@@ -21,7 +21,7 @@ final class LocalSequencerMonitor {
   private static final int UNITS_PER_TIMEOUT = 50;
 
   private static final int MAX_COUNTED_GAP_UNITS = 2;
-  private static final int STOPPED_UNITS = 10;
+  private static final int STOPPED_UNITS = 3;
   private static final int FROZEN_UNITS = 20;
   private static final int STARVED_UNITS = 25;
 

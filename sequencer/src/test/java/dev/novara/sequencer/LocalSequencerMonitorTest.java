@@ -42,8 +42,8 @@ final class LocalSequencerMonitorTest {
   void aStoppedProcessIsDownUntilItResumes() {
     runMillis(5, this::publishHeartbeat);
     state = 'T';
-    assertThat(runMillis(9, () -> {})).isFalse();
-    assertThat(runMillis(3, () -> {})).isTrue();
+    assertThat(runMillis(2, () -> {})).isFalse();
+    assertThat(runMillis(2, () -> {})).isTrue();
     assertThat(runMillis(2, this::publishHeartbeat)).isFalse();
   }
 

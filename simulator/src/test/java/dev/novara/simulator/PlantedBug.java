@@ -38,7 +38,8 @@ enum PlantedBug {
       replaceCall("isPromiseDurable", code -> code.pop().iconst_1())
           .andThen(replaceCall("isLogDurable", code -> code.pop().iconst_1()))),
   SKIP_BLOCKS_WITHOUT_QUORUM("consensus.catchup.PeerCatchUp", "hasEnoughOffers", replaceResult(1)),
-  INCOMPLETE_PEER_OFFERS_SNAPSHOT("replica.storage.ReplicaDirectory", "isLogComplete", replaceResult(1)),
+  INCOMPLETE_PEER_OFFERS_SNAPSHOT(
+      "replica.storage.ReplicaDirectory", "isLogComplete", replaceResult(1)),
   IGNORE_PROMISE("consensus.voter.Voter", "isFenced", replaceResult(0)),
   COUNT_EMPTY_GRANTS(
       "consensus.election.ElectionQuorum",

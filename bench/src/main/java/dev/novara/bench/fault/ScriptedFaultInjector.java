@@ -96,8 +96,12 @@ public final class ScriptedFaultInjector {
     if (fault.target() == Target.HOST) {
       return runHostFault(fault, phasesEndNanos);
     }
-    FaultTarget target = findTarget(fault);
-    int epoch = fault.target() == Target.SEQUENCER ? (int) readCounter(target, "epoch") : 0;
+    Member leader =
+        fault.target() == Target.SEQUENCER
+            ? new Member(Role.SEQUENCER, waitForActiveSequencer(fault))
+            : null;
+    FaultTarget target = leader == null ? findTarget(fault) : getTarget(leader);
+    int epoch = leader == null ? 0 : (int) readCounter(target, "epoch");
     long startNanos = System.nanoTime();
     switch (fault.action()) {
       case KILL -> target.killProcess(() -> {});
@@ -112,6 +116,10 @@ public final class ScriptedFaultInjector {
               () ->
                   ReplicaFiles.flipBitInFinalBlock(
                       getDirectory(fault), readCounter(target, "final_step")));
+    }
+    if (leader != null) {
+      // The sequencer serves until the signal, and this thread can lose its CPU before that.
+      startNanos = Math.max(startNanos, getCluster().getSignalNanos(leader));
     }
     waitForEnd(fault, target, startNanos, phasesEndNanos);
     switch (fault.action()) {
@@ -188,7 +196,8 @@ public final class ScriptedFaultInjector {
       case GUARD -> getTarget(new Member(Role.GUARD, index));
       case GATEWAY -> getTarget(new Member(Role.GATEWAY, index));
       case REPLICA -> getTarget(new Member(Role.REPLICA, index));
-      case SEQUENCER, HOST -> getTarget(new Member(Role.SEQUENCER, waitForActiveSequencer(fault)));
+      case SEQUENCER, HOST ->
+          throw new IllegalArgumentException("fault " + fault + " has no index");
     };
   }
 

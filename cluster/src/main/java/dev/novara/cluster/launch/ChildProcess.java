@@ -21,6 +21,8 @@ import java.util.concurrent.locks.LockSupport;
 /** A process of a {@link ProcessSupervisor}. Its standard output and error go to a log file. */
 public final class ChildProcess {
   private static final String ERROR_PREFIX = "novara: ";
+  private static final int NULL_SIGNAL = 0;
+  private static final int SIGKILL = 9;
   private static final int SIGCONT = 18;
   private static final int SIGSTOP = 19;
   private static final Duration PAUSE_TIMEOUT = Duration.ofMinutes(1);
@@ -32,12 +34,15 @@ public final class ChildProcess {
   private final Process process;
   private final Path logFile;
   private final int logStartOffset;
+  private volatile long signalNanos;
 
   ChildProcess(String name, Process process, Path logFile, int logStartOffset) {
     this.name = name;
     this.process = process;
     this.logFile = logFile;
     this.logStartOffset = logStartOffset;
+    // The first call links the function, which has taken over 100 ms on a busy CPU.
+    sendSignal(NULL_SIGNAL);
   }
 
   public Process getProcess() {
@@ -50,7 +55,13 @@ public final class ChildProcess {
 
   /** Sends SIGKILL, and waits until the process has exited. */
   public void kill() {
-    process.destroyForcibly().onExit().join();
+    sendSignal(SIGKILL);
+    process.onExit().join();
+  }
+
+  /** Returns {@link System#nanoTime} just before the last kill, pause or resumption. */
+  public long getSignalNanos() {
+    return signalNanos;
   }
 
   /** Sends SIGTERM, and waits up to {@code timeout} for the process to exit. */
@@ -119,7 +130,9 @@ public final class ChildProcess {
   }
 
   private void sendSignal(int signal) {
-    if (!process.isAlive()) {
+    boolean isAlive = process.isAlive();
+    signalNanos = System.nanoTime();
+    if (!isAlive) {
       return;
     }
     try {

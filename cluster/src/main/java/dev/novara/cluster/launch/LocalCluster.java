@@ -247,6 +247,11 @@ public final class LocalCluster implements AutoCloseable {
     getProcess(member).waitUntilPaused();
   }
 
+  /** See {@link ChildProcess#getSignalNanos}. */
+  public long getSignalNanos(Member member) {
+    return getProcess(member).getSignalNanos();
+  }
+
   public void resume(Member member) {
     getProcess(member).resume();
   }

@@ -132,7 +132,9 @@ public final class LogFetcher {
     reader.beginData();
     byte[] chunk = reader.readBytes();
     if (!isReceivingSnapshot()
-        && !listener.onSnapshotOffered(BookSnapshot.decodeBlockIndex(chunk), snapshotChunk.logCompleteRaw() == Flag.TRUE.value())) {
+        && !listener.onSnapshotOffered(
+            BookSnapshot.decodeBlockIndex(chunk),
+            snapshotChunk.logCompleteRaw() == Flag.TRUE.value())) {
       cancel();
       listener.onFetchEnded(0, nowNanos);
       return;

@@ -203,8 +203,8 @@ public final class PeerCatchUp implements LogFetcher.Listener {
   }
 
   /**
-   * A replica chooses to skip blocks only while a quorum of others has them. It gives skipped blocks
-   * up only if a quorum has pruned them, or no peer has them.
+   * A replica chooses to skip blocks only while a quorum of others has them. It gives skipped
+   * blocks up only if a quorum has pruned them, or no peer has them.
    */
   private boolean hasEnoughOffers() {
     return goal == Goal.NEXT_BLOCKS
@@ -250,7 +250,8 @@ public final class PeerCatchUp implements LogFetcher.Listener {
       transferCounts[peerIndex]--;
       return false;
     }
-    return target.installSnapshot(snapshot, goal == Goal.NEWEST_SNAPSHOT || !hasCompleteLog[peerIndex]);
+    return target.installSnapshot(
+        snapshot, goal == Goal.NEWEST_SNAPSHOT || !hasCompleteLog[peerIndex]);
   }
 
   @Override

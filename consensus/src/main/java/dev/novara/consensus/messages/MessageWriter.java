@@ -182,7 +182,10 @@ public final class MessageWriter {
    * Begins a message whose data is the bytes that are added next. See {@link BookSnapshot#decode}.
    */
   public void beginSnapshotChunk(long requestId, boolean isLast, boolean isLogComplete) {
-    begin(snapshotChunk).requestId(requestId).last(toFlag(isLast)).logComplete(toFlag(isLogComplete));
+    begin(snapshotChunk)
+        .requestId(requestId)
+        .last(toFlag(isLast))
+        .logComplete(toFlag(isLogComplete));
     beginData();
   }
 
