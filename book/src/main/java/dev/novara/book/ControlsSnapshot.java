@@ -82,6 +82,9 @@ final class ControlsSnapshot {
     if (value == 0) {
       return false;
     }
+    if (index >= VenueControls.FIRST_RECORD_STEPS) {
+      return index - VenueControls.FIRST_RECORD_STEPS < laneCount && value > 0;
+    }
     if (index >= VenueControls.LANE_OWNERS) {
       return index - VenueControls.LANE_OWNERS < laneCount && LaneOwnerRules.isValidOwner(value);
     }

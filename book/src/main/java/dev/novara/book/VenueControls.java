@@ -4,6 +4,7 @@ import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  *          + 7     step that revoked its key
  * 32848 + firm     twice the step that added it, plus 1 if its ids may have been reset
  * 36944 + lane     the encoded LaneOwner
+ * 37008 + lane     the first fence of a session that may write gateway records
  * </pre>
  */
 public final class VenueControls {
@@ -50,7 +52,8 @@ public final class VenueControls {
 
   private static final long RESET_FLAG = 1;
   static final int LANE_OWNERS = FIRM_ORIGINS + Limits.MAX_FIRMS;
-  static final int STORED_WORDS = LANE_OWNERS + Limits.MAX_LANES;
+  static final int FIRST_RECORD_STEPS = LANE_OWNERS + Limits.MAX_LANES;
+  static final int STORED_WORDS = FIRST_RECORD_STEPS + Limits.MAX_LANES;
 
   // These two follow from the stored words.
   private static final int ADDED_FIRM_COUNT = STORED_WORDS;
@@ -194,6 +197,13 @@ public final class VenueControls {
   /** Returns the lane's encoded {@code LaneOwner}, or 0 if the lane is not granted. */
   public long getLaneOwner(int lane) {
     return words.get(LANE_OWNERS + lane);
+  }
+
+  /**
+   * Returns a step that precedes all gateway records of the lane's firms, or 0 if there is none.
+   */
+  public long getFirstRecordStep(int lane) {
+    return words.get(FIRST_RECORD_STEPS + lane);
   }
 
   /** Returns the last step that revoked any key, or 0. */
@@ -356,13 +366,13 @@ public final class VenueControls {
       case ADD_FIRM -> addFirm(firm, step, value);
       case SUSPEND_FIRM -> setWord(firmIndex + SUSPENDED, 1);
       case RESUME_FIRM -> setWord(firmIndex + SUSPENDED, 0);
-      case CANCEL_ALL -> ResultCode.ACCEPTED;
+      case CANCEL_ALL, NO_OP -> ResultCode.ACCEPTED;
       case RESET_IDS -> setWord(FIRM_ORIGINS + firm, words.get(FIRM_ORIGINS + firm) | RESET_FLAG);
       case SET_FIRM_LIMIT -> setLimit(firmIndex, operand, value);
       case SET_VENUE_LIMIT -> setLimit(VENUE, operand, value);
       case SET_PRICE_BAND -> setBand(value, operand);
       case MOVE_PRICE_BAND -> moveBand(value);
-      case SET_CANCEL_ON_DISCONNECT -> setDisconnectTimeout(firm, value, step);
+      case SET_CANCEL_ON_DISCONNECT -> setDisconnectTimeout(firm, value, operand, step);
       case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, Math.max(step, value));
       case GRANT_LANE, END_LANE_GRANT -> changeLaneOwner(kind, operand, value);
       case REVOKE_LANE_KEY ->
@@ -398,9 +408,12 @@ public final class VenueControls {
         : ResultCode.INVALID_QUANTITY;
   }
 
-  private int setDisconnectTimeout(int firm, long timeoutNanos, long step) {
+  private int setDisconnectTimeout(int firm, long timeoutNanos, int operand, long step) {
     if (timeoutNanos < 0) {
       return ResultCode.INVALID_QUANTITY;
+    }
+    if (operand == ControlStep.WRITES_RECORDS && getFirstRecordStep(getLane(firm)) == 0) {
+      setWord(FIRST_RECORD_STEPS + getLane(firm), step);
     }
     if (timeoutNanos > 0) {
       setWord(REGISTRATION_STEPS + firm, step);

@@ -69,7 +69,7 @@ final class ReferenceControls {
       case ADD_FIRM -> firms.add(step.firm());
       case SUSPEND_FIRM -> suspendedFirms.add(step.firm());
       case RESUME_FIRM -> suspendedFirms.remove(step.firm());
-      case CANCEL_ALL, RESET_IDS -> {}
+      case CANCEL_ALL, RESET_IDS, NO_OP -> {}
       case SET_FIRM_LIMIT -> setLimit(step.firm(), step);
       case SET_VENUE_LIMIT -> setLimit(VENUE, step);
       case SET_PRICE_BAND -> setBand(step.targetId());

@@ -5,6 +5,7 @@ import dev.novara.protocol.Incarnations;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.GatewayRecords;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +74,17 @@ public record ConsensusSettings(
   /** Returns the bytes after which a message takes no further block. */
   public int getBatchBytes() {
     return Math.min(MAX_BATCH_BYTES, tailBytes / 16);
+  }
+
+  /** Returns the limit of one block's gateway records. Only a tail of under 4 MiB lowers it. */
+  public int getMaxRecordBytes() {
+    return Math.min(
+        GatewayRecords.MAX_SECTION_BYTES,
+        tailBytes / MIN_TAIL_BLOCKS - BlockHeader.getMaxBlockBytes(maxBlockSteps));
+  }
+
+  public int getMaxBlockBytes() {
+    return BlockHeader.getMaxBlockBytes(maxBlockSteps) + getMaxRecordBytes();
   }
 
   public int getMaxUnfinalizedSteps() {

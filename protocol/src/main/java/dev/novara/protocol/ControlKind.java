@@ -28,7 +28,10 @@ public enum ControlKind {
   SET_FIRM_LIMIT(8),
   /** Sets a {@link VenueLimit} of the venue, or its default for all firms, in the same way. */
   SET_VENUE_LIMIT(9),
-  /** Sets the firm's disconnect timeout to the target field, in ns. 0 ends the registration. */
+  /**
+   * Sets the firm's disconnect timeout to the target field, in ns. 0 ends the registration. The
+   * quantity field is 0 or {@link ControlStep#WRITES_RECORDS}.
+   */
   SET_CANCEL_ON_DISCONNECT(10),
   /**
    * Revokes the firm's key. The book only stores the key step of the next key: the highest of the
@@ -53,7 +56,9 @@ public enum ControlKind {
    */
   GRANT_LANE(16),
   /** Removes those hosts from that grant, unless it is another user's. */
-  END_LANE_GRANT(17);
+  END_LANE_GRANT(17),
+  /** Changes nothing. It carries gateway records to which no other step follows in time. */
+  NO_OP(18);
 
   private static final ControlKind[] VALUES = values();
 
@@ -74,7 +79,11 @@ public enum ControlKind {
 
   /** Returns whether the step's firm field names a firm. */
   public boolean hasFirm() {
-    return !isPublic() && this != REVOKE_LANE_KEY && this != GRANT_LANE && this != END_LANE_GRANT;
+    return !isPublic()
+        && this != REVOKE_LANE_KEY
+        && this != GRANT_LANE
+        && this != END_LANE_GRANT
+        && this != NO_OP;
   }
 
   /** Returns whether the step concerns all firms, so that each may see it. */

@@ -14,6 +14,9 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
   /** The interval that {@link #createVenueLimit} gives a price band. */
   public static final int BAND_INTERVAL_MILLIS = 5000;
 
+  /** The operand of the fence of a session that may write gateway records. */
+  public static final int WRITES_RECORDS = 1;
+
   public ControlStep {
     Ranges.checkRange("firm", firm, 0, Limits.MAX_FIRMS - 1);
   }

@@ -14,6 +14,7 @@ import dev.novara.sequencer.control.VenueController;
 import dev.novara.sequencer.ingress.IngressAgent;
 import dev.novara.sequencer.ingress.IngressExchange;
 import dev.novara.sequencer.ingress.IngressSetup;
+import dev.novara.sequencer.ingress.RecordExchange;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.ClientMonitor;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 /** The agents of a sequencer, wired to its lanes, its book and a network. */
 public final class SequencerNode {
   private static final int STEP_QUEUE_BLOCKS = 8;
+
+  /** A gateway record waits this part of the seal interval for a step, such as its request's. */
+  private static final int RECORD_WAITS_PER_SEAL = 8;
 
   private final RoundEngine engine;
   private final RoundAgent roundAgent;
@@ -104,10 +108,16 @@ public final class SequencerNode {
             book, engine, queues, controller.getInitialLimits(), controller.getBandMover());
 
     var eventPublisher = new EventPublisher(lanes.eventFiles(), lanes.seat(), lanes.ringDamage());
+    var records =
+        new RecordExchange(
+            ingress == null ? 0 : ingress.shards().shardCount(),
+            settings.getMaxRecordBytes(),
+            settings.sealNanos() / RECORD_WAITS_PER_SEAL);
     encoderAgent =
         new EncoderAgent(
             settings,
             stepQueue,
+            records,
             eventPublisher,
             queues,
             clock,
@@ -119,7 +129,7 @@ public final class SequencerNode {
     LongConsumer pollExchange =
         new PollExchange(endpoint, controller, lanes, clock.nanoTime())::poll;
     if (ingress != null) {
-      var exchange = new IngressExchange(ingress.shards());
+      var exchange = new IngressExchange(ingress.shards(), records);
       queues.setIngress(exchange);
       controller.setIngress(exchange, () -> proposer.getSyncedReplicaCount() >= Limits.QUORUM_SIZE);
       clientMonitor.setReachedLanes(exchange::getReachedLaneMask);

@@ -14,6 +14,7 @@ public final class Coverage {
     REVOKED_EVENTS,
     LONG_ORDERS,
     FINAL_CONTROLS,
+    FINAL_GATEWAY_RECORDS,
     LOST_ROUNDS,
 
     ELECTIONS,

@@ -96,6 +96,10 @@ final class FinalLog implements AutoCloseable {
     return List.copyOf(blocks);
   }
 
+  BlockHeader getBlock(long blockIndex) {
+    return blocks.get(Math.toIntExact(blockIndex - 1));
+  }
+
   private void checkTimes(BlockHeader block) {
     for (int index = 0; index < batch.getCount(); index++) {
       if (batch.getTimeMicros(index) < lastTimeMicros) {

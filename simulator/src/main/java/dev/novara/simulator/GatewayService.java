@@ -25,9 +25,16 @@ final class GatewayService extends Service {
   /** What a client sends. */
   sealed interface Command {}
 
-  record Bind(long clientId, long token, long timeoutNanos) implements Command {}
+  record Bind(long clientId, long token, long timeoutNanos, boolean writesRecords)
+      implements Command {
+    Bind(long clientId, long token, long timeoutNanos) {
+      this(clientId, token, timeoutNanos, false);
+    }
+  }
 
   record Request(long token, Input input, int slackNanos) implements Command {}
+
+  record SendRecord(long token, DirectBuffer bytes) implements Command {}
 
   record Heartbeat() implements Command {}
 
@@ -43,6 +50,8 @@ final class GatewayService extends Service {
   record Response(long result, long detail) implements Notice {}
 
   record Fill(FinalLog.Event event) implements Notice {}
+
+  record Credit(int byteCount) implements Notice {}
 
   record Finality(long finalStep) implements Notice {}
 
@@ -87,6 +96,11 @@ final class GatewayService extends Service {
     @Override
     public void onFinality(long finalStep) {
       notices.add(new Finality(finalStep));
+    }
+
+    @Override
+    public void onRecordCredit(int byteCount) {
+      notices.add(new Credit(byteCount));
     }
 
     private static long[] readWords(DirectBuffer buffer, int offset, int index, int recordBytes) {
@@ -174,8 +188,11 @@ final class GatewayService extends Service {
       case Bind bind -> {
         connection.timeoutNanos = bind.timeoutNanos;
         connection.session =
-            endpoint.bind(
-                connection.firm, bind.clientId, bind.token, bind.timeoutNanos, connection);
+            bind.writesRecords
+                ? endpoint.bindWriter(
+                    connection.firm, bind.clientId, bind.token, bind.timeoutNanos, connection)
+                : endpoint.bind(
+                    connection.firm, bind.clientId, bind.token, bind.timeoutNanos, connection);
       }
       case Request(long token, Input input, int slackNanos) when session != null -> {
         var record = new UnsafeBuffer(new byte[IngressMessages.REQUEST_BYTES]);
@@ -185,6 +202,8 @@ final class GatewayService extends Service {
         record.putLong(3 * Long.BYTES, input.priceQuantity());
         session.sendRequests(token, record, 0, 1);
       }
+      case SendRecord(long token, DirectBuffer bytes) when session != null ->
+          session.sendRecord(token, bytes, 0, bytes.capacity());
       case Close _ -> {
         if (session != null) {
           session.close();

@@ -40,13 +40,26 @@ final class NetworkSimulation {
    * @throws Violation if a promise is broken
    */
   static Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    return runSeed(seed, false, traceSink);
+  }
+
+  /** As the other form. With {@code hasRecords}, the remote firms also send gateway records. */
+  static Coverage runSeed(long seed, boolean hasRecords, @Nullable Consumer<String> traceSink) {
     var random = new SplittableRandom(~seed);
     var coverage = new Coverage();
     Profile profile = Profile.draw(random, 1 + random.nextInt(2));
+    // The smallest tails leave a block no room for records.
+    while (hasRecords && profile.skipsShortLogs() && profile.maxBlockSteps() > 4) {
+      profile = Profile.draw(random, profile.networkLaneCount());
+    }
     var environment = new Environment(new Scheduler(), random, profile, coverage, traceSink);
     environment.trace(profile.toString());
     try (var cluster = new Cluster(environment)) {
-      new NetworkSimulation(cluster).run();
+      var simulation = new NetworkSimulation(cluster);
+      if (hasRecords) {
+        simulation.remote.enableRecords();
+      }
+      simulation.run();
     } catch (RuntimeException exception) {
       throw new Violation(Violation.Kind.EXCEPTION, exception.toString(), exception);
     }
@@ -77,6 +90,9 @@ final class NetworkSimulation {
       remote.checkLog();
     }
     remote.firms.forEach(firm -> firm.getHistory().addCoverage(environment.coverage()));
+    remote.recordHistories.forEach(
+        records ->
+            environment.coverage().add(Coverage.Event.FINAL_GATEWAY_RECORDS, records.checkLog()));
   }
 
   private void failAtRandom() {

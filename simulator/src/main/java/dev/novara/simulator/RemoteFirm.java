@@ -1,6 +1,7 @@
 package dev.novara.simulator;
 
 import static dev.novara.simulator.Profile.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
@@ -24,6 +25,7 @@ import dev.novara.simulator.GatewayService.Unbound;
 import dev.novara.simulator.Violation.Kind;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ final class RemoteFirm {
   private final RemoteHistory history;
   private final long baseTimeoutNanos;
   private final int maxBurstSize;
+  private @Nullable RecordHistory records;
   private @Nullable Connection connection;
   private int gatewayIndex;
   private int clientId = 1;
@@ -66,8 +69,20 @@ final class RemoteFirm {
     environment.scheduler().scheduleAction(POLL_NANOS, this::poll);
   }
 
+  int getFirm() {
+    return firm;
+  }
+
   RemoteHistory getHistory() {
     return history;
+  }
+
+  /**
+   * Makes it send gateway records, as a gateway does for a FIX session. Call it before the first
+   * bind.
+   */
+  void setRecords(RecordHistory newRecords) {
+    records = newRecords;
   }
 
   /** Each run of the program has its own timeout, by which the log identifies it. */
@@ -112,7 +127,7 @@ final class RemoteFirm {
     if (connection == null) {
       connection = getGateway().connect(firm);
       noticeNanos = nowNanos;
-      connection.commands.add(new Bind(clientId, 0, getTimeoutNanos()));
+      connection.commands.add(new Bind(clientId, 0, getTimeoutNanos(), records != null));
     }
     Connection current = connection;
     for (Notice notice; (notice = current.notices.peek()) != null && tryHandle(current, notice); ) {
@@ -146,6 +161,9 @@ final class RemoteFirm {
           return false;
         }
         token = bound.token();
+        if (records != null) {
+          records.startSession(bound.fenceStep());
+        }
       }
       case Unbound(UnbindCause cause, long challenge) -> {
         if (cause.isPermanent()) {
@@ -159,7 +177,7 @@ final class RemoteFirm {
           closeConnection();
           gatewayIndex = (gatewayIndex + 1) % gateways.size();
         } else {
-          current.commands.add(new Bind(clientId, challenge, getTimeoutNanos()));
+          current.commands.add(new Bind(clientId, challenge, getTimeoutNanos(), records != null));
         }
       }
       case Response(long result, long detail) ->
@@ -171,6 +189,7 @@ final class RemoteFirm {
                       IngressMessages.unpackStep(result),
                       IngressMessages.unpackResultCode(result),
                       detail));
+      case GatewayService.Credit credit -> requireNonNull(records).addCredit(credit.byteCount());
       case Fill fill -> history.addEvent(fill.event());
       case Finality finality -> history.addFinality(finality.finalStep());
     }
@@ -182,6 +201,17 @@ final class RemoteFirm {
     for (int count = 1 + random.nextInt(maxBurstSize);
         count > 0 && history.getUnansweredCount() < 64;
         count--) {
+      if (records != null) {
+        if (!records.hasCapacity()) {
+          return;
+        }
+        boolean hasRequest = random.nextInt(3) > 0;
+        byte[] record = records.createRecord(hasRequest ? lastOrderId + 1 : 0, random);
+        current.commands.add(new GatewayService.SendRecord(token, new UnsafeBuffer(record)));
+        if (!hasRequest) {
+          continue;
+        }
+      }
       int side = random.nextInt(2);
       int direction = side == OrderFlags.BUY ? 1 : -1;
       int percentile = random.nextInt(100);

@@ -20,6 +20,7 @@ final class RemoteTrading {
 
   final List<GatewayService> gateways = new ArrayList<>();
   final List<RemoteFirm> firms = new ArrayList<>();
+  final List<RecordHistory> recordHistories = new ArrayList<>();
   private final Cluster cluster;
 
   /**
@@ -59,6 +60,14 @@ final class RemoteTrading {
     }
   }
 
+  /** Makes all firms send gateway records. Call it before the cluster runs. */
+  void enableRecords() {
+    for (RemoteFirm firm : firms) {
+      recordHistories.add(new RecordHistory(firm.getFirm(), cluster.finalLog));
+      firm.setRecords(recordHistories.getLast());
+    }
+  }
+
   /** Waits until each firm has another final result. */
   void waitForNewFinalResults() {
     firms.forEach(firm -> firm.setOffering(true));
@@ -75,11 +84,14 @@ final class RemoteTrading {
     firms.forEach(firm -> firm.setOffering(false));
     cluster.waitUntil(
         "the remote firms have all their results and events",
-        () -> firms.stream().allMatch(firm -> firm.isBound() && firm.getHistory().isDrained()));
+        () ->
+            firms.stream().allMatch(firm -> firm.isBound() && firm.getHistory().isDrained())
+                && recordHistories.stream().allMatch(RecordHistory::isDrained));
   }
 
   /** Checks each firm's history, and returns the count of cancels on disconnect. */
   int checkLog() {
+    recordHistories.forEach(RecordHistory::checkLog);
     return firms.stream().mapToInt(firm -> firm.getHistory().checkLog()).sum();
   }
 

@@ -49,6 +49,11 @@ public final class SimulateCommand implements ExtensionCommand {
       description = "Add network lanes, gateways, remote firms and their faults.")
   private boolean hasNetworkLanes;
 
+  @Option(
+      names = "--records",
+      description = "As --network, and the remote firms also send gateway records.")
+  private boolean hasRecords;
+
   @Override
   public Integer call() {
     Ranges.checkMinimum("--runs", runCount, 1);
@@ -92,13 +97,13 @@ public final class SimulateCommand implements ExtensionCommand {
         report.violations().size(),
         report.runCount(),
         report.violations().firstKey(),
-        hasNetworkLanes ? " --network" : "");
+        hasRecords ? " --records" : hasNetworkLanes ? " --network" : "");
     return 1;
   }
 
   private Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
-    return hasNetworkLanes
-        ? NetworkSimulation.runSeed(seed, traceSink)
+    return hasNetworkLanes || hasRecords
+        ? NetworkSimulation.runSeed(seed, hasRecords, traceSink)
         : Simulation.runSeed(seed, traceSink);
   }
 

@@ -8,6 +8,15 @@ import org.junit.jupiter.api.Test;
 
 class NetworkSimulationTest {
   @Test
+  void logHasAPrefixOfEachSessionsRecordsBeforeTheirSteps() {
+    Simulation.Report report =
+        Simulation.runSeeds(seed -> NetworkSimulation.runSeed(seed, true, null), 1, 30, 1, _ -> {});
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.coverage().getCount(Event.FINAL_GATEWAY_RECORDS)).isGreaterThan(10_000);
+  }
+
+  @Test
   void seedsKeepEveryPromiseToRemoteFirms() {
     Simulation.Report report =
         Simulation.runSeeds(seed -> NetworkSimulation.runSeed(seed, null), 1, 60, 1, _ -> {});

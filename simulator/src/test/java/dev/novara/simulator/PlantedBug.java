@@ -164,6 +164,18 @@ enum PlantedBug {
       "sequencer.ingress.EventForwarder",
       "resendEvents",
       replaceCall("tryForwardEntry", code -> code.pop().pop2().pop2().iconst_1())),
+  REQUEST_BEFORE_ITS_RECORD(
+      "sequencer.ingress.RequestQueue",
+      "tryStage",
+      replaceCall("getReadPosition", code -> code.pop().loadConstant(Long.MAX_VALUE))),
+  RECORDS_OF_AN_OLD_EPOCH(
+      "sequencer.replication.EncoderAgent",
+      "startEpoch",
+      replaceCall("drainRecords", code -> code.pop().iconst_0())),
+  NO_STEP_FOR_RECORDS(
+      "sequencer.control.FenceSubmitter",
+      "submitNoOp",
+      replaceCall("trySubmit", code -> code.pop2().pop().iconst_1())),
   FINAL_BY_STEP_ALONE(
       "client.events.FinalityView",
       "getOutcome",

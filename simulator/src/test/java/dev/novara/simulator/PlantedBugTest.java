@@ -7,7 +7,6 @@ import dev.novara.simulator.Violation.Kind;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,15 +48,17 @@ class PlantedBugTest {
   }
 
   /** As {@link SeedSearch} for clusters with network lanes, until a message matches a pattern. */
-  public static final class NetworkSeedSearch implements Predicate<String> {
+  public static final class NetworkSeedSearch implements BiPredicate<String, Boolean> {
     @Override
-    public boolean test(String pattern) {
-      return LongStream.rangeClosed(1, 400).parallel().anyMatch(seed -> isViolated(seed, pattern));
+    public boolean test(String pattern, Boolean hasRecords) {
+      return LongStream.rangeClosed(1, 400)
+          .parallel()
+          .anyMatch(seed -> isViolated(seed, hasRecords, pattern));
     }
 
-    private static boolean isViolated(long seed, String pattern) {
+    private static boolean isViolated(long seed, boolean hasRecords, String pattern) {
       try {
-        NetworkSimulation.runSeed(seed, null);
+        NetworkSimulation.runSeed(seed, hasRecords, null);
         return false;
       } catch (Violation violation) {
         return Pattern.compile(pattern).matcher(violation.getMessage()).lookingAt();
@@ -67,15 +68,18 @@ class PlantedBugTest {
 
   @ParameterizedTest
   @CsvSource({
-    "REQUEST_WITH_OLD_TOKEN, BUSY_APPLIED",
-    "BOUND_BEFORE_FENCE_IS_FINAL, FINAL_CHANGED",
-    "EARLY_CANCEL_ON_DISCONNECT, DISCONNECT: the orders of a remote firm"
+    "REQUEST_WITH_OLD_TOKEN, BUSY_APPLIED, false",
+    "BOUND_BEFORE_FENCE_IS_FINAL, FINAL_CHANGED, false",
+    "EARLY_CANCEL_ON_DISCONNECT, DISCONNECT: the orders of a remote firm, false",
+    "REQUEST_BEFORE_ITS_RECORD, DIVERGENCE: gateway record of step, true",
+    "RECORDS_OF_AN_OLD_EPOCH, DIVERGENCE: gateway record .* is out of order, true",
+    "NO_STEP_FOR_RECORDS, NO_PROGRESS, true"
   })
   @SuppressWarnings("unchecked")
-  void networkSeedsFindTheBug(PlantedBug bug, String pattern) throws Exception {
+  void networkSeedsFindTheBug(PlantedBug bug, String pattern, boolean hasRecords) throws Exception {
     PlantedBugLoader.enableBug(bug);
-    var search = (Predicate<String>) createInLoader(NetworkSeedSearch.class.getName());
-    assertThat(search.test(pattern)).isTrue();
+    var search = (BiPredicate<String, Boolean>) createInLoader(NetworkSeedSearch.class.getName());
+    assertThat(search.test(pattern, hasRecords)).isTrue();
   }
 
   /** Random seeds find these rarely. */

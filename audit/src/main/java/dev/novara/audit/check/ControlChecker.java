@@ -34,7 +34,7 @@ final class ControlChecker {
   }
 
   void checkControl(long step, ControlStep control) {
-    if (control.kind() == ControlKind.MOVE_PRICE_BAND) {
+    if (control.kind() == ControlKind.MOVE_PRICE_BAND || control.kind() == ControlKind.NO_OP) {
       return;
     }
     if (control.equals(missingBandUpgrade)) {

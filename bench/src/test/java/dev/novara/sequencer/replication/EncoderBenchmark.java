@@ -14,6 +14,7 @@ import dev.novara.protocol.lane.EventFiles;
 import dev.novara.protocol.lane.EventRing;
 import dev.novara.protocol.lane.EventSettings;
 import dev.novara.protocol.lane.EventWords;
+import dev.novara.sequencer.ingress.RecordExchange;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.round.StepQueue;
 import dev.novara.sequencer.round.StepQueueWriter;
@@ -51,6 +52,7 @@ public final class EncoderBenchmark implements DoubleSupplier {
       new EncoderAgent(
           settings,
           stepQueue,
+          new RecordExchange(0, 0, 0),
           new EventPublisher(files, 0),
           queues,
           SystemNanoClock.INSTANCE,

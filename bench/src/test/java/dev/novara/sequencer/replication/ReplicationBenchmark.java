@@ -31,6 +31,7 @@ import dev.novara.replica.storage.ReplicaIdentity;
 import dev.novara.replica.storage.StorageSettings;
 import dev.novara.replica.storage.disk.FileSystemDisk;
 import dev.novara.sequencer.control.VenueController;
+import dev.novara.sequencer.ingress.RecordExchange;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.publish.FinalityPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
@@ -174,6 +175,7 @@ final class ReplicationBenchmark {
         new EncoderAgent(
             settings,
             stepQueue,
+            new RecordExchange(0, 0, 0),
             new EventPublisher(files, 0),
             queues,
             CLOCK,

@@ -105,7 +105,8 @@ final class ExportRowParser {
               REVOKE_FIRM_KEY,
               REVOKE_LANE_KEY,
               GRANT_LANE,
-              END_LANE_GRANT ->
+              END_LANE_GRANT,
+              NO_OP ->
               false;
           case SET_FIRM_LIMIT, SET_VENUE_LIMIT ->
               operand != VenueLimit.MAX_REQUEST_RATE.getCode()

@@ -352,6 +352,11 @@ public final class FeedClient implements AutoCloseable {
     }
   }
 
+  /** Ends the wait of the running or the next poll. Any thread may call it. */
+  public void wakeUp() {
+    network.wakeUp();
+  }
+
   /** Takes the client back from the thread of {@link #waitForConnection}. */
   private void endConnectTask() {
     CompletableFuture<Void> task = connectTask;

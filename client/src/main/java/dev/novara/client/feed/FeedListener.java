@@ -3,6 +3,7 @@ package dev.novara.client.feed;
 import dev.novara.protocol.EpochHistory;
 import dev.novara.protocol.feed.FeedEvent;
 import dev.novara.protocol.feed.FeedStep;
+import org.agrona.DirectBuffer;
 
 /**
  * Receives a subscription's records once each, in order: a step, then its events. The flyweights
@@ -11,6 +12,12 @@ import dev.novara.protocol.feed.FeedStep;
  * #onFinality} possibly with a later step.
  */
 public interface FeedListener {
+  /**
+   * Precedes the records of {@code step}, whose time it has. It needs {@code FeedFilter.GATEWAY}.
+   */
+  default void onGatewayRecord(
+      long step, long timeMicros, int firm, DirectBuffer buffer, int offset, int length) {}
+
   default void onStep(FeedStep step) {}
 
   default void onEvent(FeedEvent event) {}

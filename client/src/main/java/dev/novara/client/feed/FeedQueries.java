@@ -157,6 +157,16 @@ public final class FeedQueries implements AutoCloseable {
         bytes -> FeedMessages.decodeFully("first order step", bytes, ByteBuffer::getLong));
   }
 
+  /**
+   * Returns a step that precedes all gateway records of the firms in {@code laneMask}, or 0 if they
+   * have none through {@code minStep}. It needs the key of a gateway or of the operator.
+   */
+  public long getFirstRecordStep(long laneMask, long minStep) {
+    return queryAny(
+        new FeedRequest(FeedRequest.FIRST_RECORD_STEP, 0, 0, minStep, laneMask),
+        bytes -> FeedMessages.decodeFully("first record step", bytes, ByteBuffer::getLong));
+  }
+
   /** Returns this client's firms that exist after {@code minStep} or a later step. */
   public List<Integer> getFirms(long minStep) {
     return getControlState(minStep).firms().stream().map(ControlState.Firm::firm).toList();

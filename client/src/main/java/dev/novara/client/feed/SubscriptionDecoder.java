@@ -13,6 +13,7 @@ import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedRequest;
 import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.feed.RecordChunks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -27,6 +28,7 @@ final class SubscriptionDecoder {
   private final FeedListener listener;
   private final FeedStep step = new FeedStep();
   private final FeedEvent event = new FeedEvent();
+  private final ChunkAssembler assembler = new ChunkAssembler();
   private final List<EpochHistory.Entry> receivedEpochs = new ArrayList<>();
   private EpochHistory history = EpochHistory.EMPTY;
   private long finalStep = -1;
@@ -79,6 +81,7 @@ final class SubscriptionDecoder {
     nextRecordIndex = 0;
     completeStep = fromStep - 1;
     lastRecordStep = 0;
+    assembler.reset();
     subscriptionId++;
     finalStep = -1;
     cancelRequest();
@@ -165,11 +168,13 @@ final class SubscriptionDecoder {
     for (int position = RECORDS_OFFSET; position < length; position += FeedRecord.BYTES) {
       step.wrap(buffer, offset + position);
       long recordStep = step.getStep();
-      long recordIndex = step.getRecordIndex();
+      long recordIndex = getPositionIndex();
       highestDeliveredStep = Math.max(highestDeliveredStep, recordStep);
       lastRecordStep = recordStep;
       if (step.getKind() == FeedRecord.KIND_STEP) {
         listener.onStep(step);
+      } else if (step.getKind() == RecordChunks.KIND) {
+        assembler.deliverChunk(buffer, offset + position, listener);
       } else {
         event.wrap(buffer, offset + position);
         listener.onEvent(event);
@@ -187,6 +192,13 @@ final class SubscriptionDecoder {
     if (progressStep > completeStep) {
       deliverProgress(progressStep);
     }
+  }
+
+  private long getPositionIndex() {
+    return RecordChunks.getPositionIndex(
+        step.getWord(FeedRecord.HEADER_WORD),
+        step.getWord(FeedRecord.DETAIL_WORD),
+        RecordChunks.getStepIndex(filter));
   }
 
   private void deliverProgress(long progressStep) {
@@ -253,11 +265,15 @@ final class SubscriptionDecoder {
   private void validateRecords(DirectBuffer buffer, int offset, int length) {
     FeedMessages.checkLength(
         length >= RECORDS_OFFSET && (length - RECORDS_OFFSET) % FeedRecord.BYTES == 0, length);
+    int stepIndex = RecordChunks.getStepIndex(filter);
+    if (filter == FeedFilter.GATEWAY) {
+      assembler.validateChunks(buffer, offset + RECORDS_OFFSET, offset + length);
+    }
     long expectedStep = nextStep;
     long expectedIndex = nextRecordIndex;
     for (int position = RECORDS_OFFSET; position < length; position += FeedRecord.BYTES) {
       step.wrap(buffer, offset + position);
-      long index = step.getRecordIndex();
+      long index = getPositionIndex();
       boolean isValid;
       if (step.getStep() == expectedStep) {
         isValid = filter == FeedFilter.ALL ? index == expectedIndex : index >= expectedIndex;
@@ -267,7 +283,11 @@ final class SubscriptionDecoder {
         isValid = step.getStep() > expectedStep && index >= 0;
       }
       boolean isStep = step.getKind() == FeedRecord.KIND_STEP;
-      if (!isValid || isStep != (index == 0) || index > Integer.MAX_VALUE) {
+      boolean isChunk = step.getKind() == RecordChunks.KIND;
+      if (!isValid
+          || isStep != (index == stepIndex)
+          || isChunk != (index < stepIndex)
+          || index > Integer.MAX_VALUE) {
         throw new MalformedDataException(
             "record %d of step %d cannot follow record %d of step %d"
                 .formatted(index, step.getStep(), expectedIndex - 1, expectedStep));

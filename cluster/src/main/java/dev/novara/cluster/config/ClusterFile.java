@@ -9,6 +9,7 @@ import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.Ranges;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.ingress.IngressShards;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.runtime.IdleMode;
 import java.math.BigDecimal;
@@ -298,7 +299,7 @@ public final class ClusterFile {
           "the length of " + prefix + "ingress_ports",
           gateway.ingressPorts().size(),
           1,
-          lanes.size());
+          Math.min(lanes.size(), IngressShards.MAX_SHARDS));
       claimResource(
           keysByResource, gateway.host() + ":" + gateway.binaryPort(), prefix + "binary_port");
       for (int port : gateway.ingressPorts()) {

@@ -82,9 +82,7 @@ public final class MessageWriter {
 
   /** Allocates the buffer for the largest batch of blocks at once. */
   public MessageWriter(ConsensusSettings settings) {
-    buffer =
-        new ExpandableArrayBuffer(
-            2 * settings.getBatchBytes() + BlockHeader.getMaxBlockBytes(settings.maxBlockSteps()));
+    buffer = new ExpandableArrayBuffer(2 * settings.getBatchBytes() + settings.getMaxBlockBytes());
   }
 
   public static Flag toFlag(boolean value) {

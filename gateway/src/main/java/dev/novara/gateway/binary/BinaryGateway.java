@@ -3,6 +3,9 @@ package dev.novara.gateway.binary;
 import dev.novara.client.feed.FeedClient;
 import dev.novara.client.feed.FeedQueries;
 import dev.novara.cluster.launch.CounterNames;
+import dev.novara.gateway.link.FirmLink;
+import dev.novara.gateway.link.RelayFirmLink;
+import dev.novara.gateway.link.ShardPort;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.ReplicaQueries;
 import dev.novara.gateway.transport.SharedFiles;
@@ -25,22 +28,44 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.NoOpIdleStrategy;
 import org.agrona.concurrent.SleepingIdleStrategy;
 import org.agrona.concurrent.SystemNanoClock;
 
 /** Starts the threads that serve the binary protocol. */
-public final class BinaryGateway {
+public final class BinaryGateway implements AutoCloseable {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
   private static final long FOLLOWER_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
   /** In a spinning cluster, a shard's thread sleeps only after this long without a request. */
   private static final long SPIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private BinaryGateway() {}
+  private final BinaryAcceptor acceptor;
+  private final IngressShards shards;
+  private final List<ShardPort> ports;
 
-  /** Returns the listening port, which the caller closes before {@code threads}. */
-  public static AutoCloseable start(
+  private BinaryGateway(BinaryAcceptor acceptor, IngressShards shards, List<ShardPort> ports) {
+    this.acceptor = acceptor;
+    this.shards = shards;
+    this.ports = ports;
+  }
+
+  /**
+   * Returns a link for one other thread. Any thread can call {@code wakeUp} when the link has work.
+   */
+  public FirmLink createFirmLink(Runnable wakeUp) {
+    return new RelayFirmLink(shards, ports, wakeUp);
+  }
+
+  /** Closes the listening port. */
+  @Override
+  public void close() {
+    CloseHelper.close(acceptor);
+  }
+
+  /** The caller closes the result before {@code threads}. */
+  public static BinaryGateway start(
       ClusterConfig config, int index, Counters counters, AgentThreads threads) throws IOException {
     ClusterConfig.Gateway gateway = config.gateways().get(index);
     KeyDirectory keys = KeyDirectory.open(config.keyDirectory());
@@ -87,6 +112,6 @@ public final class BinaryGateway {
     threads.start(follower, new SleepingIdleStrategy(FOLLOWER_SLEEP_NANOS), CpuAffinity.UNPINNED);
     agents.forEach(agent -> threads.start(agent, NoOpIdleStrategy.INSTANCE, CpuAffinity.UNPINNED));
     acceptor.start(login -> agents.get(shards.findShard(login.firm)).addLogin(login));
-    return acceptor;
+    return new BinaryGateway(acceptor, shards, agents.stream().map(ShardAgent::getPort).toList());
   }
 }

@@ -3,6 +3,7 @@ package dev.novara.gateway.binary;
 import static java.util.Objects.requireNonNull;
 
 import dev.novara.gateway.binary.BinaryAcceptor.Login;
+import dev.novara.gateway.link.ShardPort;
 import dev.novara.gateway.log.LogFollower;
 import dev.novara.gateway.log.Replay;
 import dev.novara.gateway.log.ReplicaQueries;
@@ -45,6 +46,7 @@ final class ShardAgent implements Agent, Venue {
   private final int shard;
   private final TcpNetwork network;
   private final IngressEndpoint endpoint;
+  private final ShardPort port;
   private final LogFollower follower;
   private final ReplicaQueries queries;
   private final long finalityBoundNanos;
@@ -84,6 +86,11 @@ final class ShardAgent implements Agent, Venue {
     finalityBoundNanos = timing.finalityBoundNanos();
     maxNoticeDelayNanos = finalityBoundNanos / 10;
     endpoint = new IngressEndpoint(network, SystemNanoClock.INSTANCE, timing);
+    port = new ShardPort(endpoint, network::wakeUp);
+  }
+
+  ShardPort getPort() {
+    return port;
   }
 
   /** Takes over a connection from another thread. */
@@ -100,7 +107,7 @@ final class ShardAgent implements Agent, Venue {
   @Override
   public int doWork() {
     cycleCount.incrementRelease();
-    int workCount = endpoint.poll(chooseWaitNanos());
+    int workCount = endpoint.poll(chooseWaitNanos()) + port.poll();
     long nowNanos = System.nanoTime();
     for (Login login = newLogins.poll(); login != null; login = newLogins.poll()) {
       openSession(login, nowNanos);

@@ -130,6 +130,11 @@ final class ModelSequencer {
     }
 
     @Override
+    public void sendRecord(long recordToken, DirectBuffer buffer, int offset, int length) {
+      throw new UnsupportedOperationException("a binary session has no gateway records");
+    }
+
+    @Override
     public void sendRequests(long requestToken, DirectBuffer buffer, int offset, int count) {
       for (int index = 0; index < count; index++) {
         int position = offset + index * IngressMessages.REQUEST_BYTES;

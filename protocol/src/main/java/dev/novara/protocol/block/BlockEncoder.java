@@ -4,20 +4,24 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.Ranges;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import java.security.SecureRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Encodes a chain of blocks without allocating. One thread uses an instance. The destination needs
- * {@link BlockHeader#getMaxBlockBytes} bytes. A target, price or quantity that a step's type does
- * not use is dropped.
+ * {@link BlockHeader#getMaxBlockBytes} bytes, and those of the gateway records. A target, price or
+ * quantity that a step's type does not use is dropped.
  */
 public final class BlockEncoder {
   static final int VENUE_SETTINGS_BYTES = 12;
+  private static final DirectBuffer NO_RECORDS = new UnsafeBuffer(new byte[0]);
   private static final int SALT_KEY_BYTES = 32;
 
   private final ChainCursor cursor = new ChainCursor();
@@ -106,6 +110,25 @@ public final class BlockEncoder {
       LongUnaryOperator timestampToMicros,
       MutableDirectBuffer buffer,
       int offset) {
+    return encodeSteps(
+        steps, fromIndex, stepCount, timestampToMicros, NO_RECORDS, 0, buffer, offset);
+  }
+
+  /**
+   * As the other form, with the {@link GatewayRecords} in the first {@code recordBytes} of {@code
+   * records}. They need at least one step.
+   */
+  public int encodeSteps(
+      StepBatch steps,
+      int fromIndex,
+      int stepCount,
+      LongUnaryOperator timestampToMicros,
+      DirectBuffer records,
+      int recordBytes,
+      MutableDirectBuffer buffer,
+      int offset) {
+    Ranges.checkRange(
+        "recordBytes", recordBytes, 0, stepCount == 0 ? 0 : GatewayRecords.MAX_SECTION_BYTES);
     if (cursor.getEpoch() == 0) {
       throw new IllegalStateException("the first block must be an epoch-start block");
     }
@@ -117,20 +140,25 @@ public final class BlockEncoder {
     if (stepCount == 0) {
       return sealBlock(BlockHeader.CONTENT_OFFSET, cursor.getLastTimeMicros(), buffer, offset);
     }
+    if (recordBytes > 0) {
+      buffer.putByte(offset + BlockHeader.VERSION_OFFSET, (byte) BlockHeader.VERSION);
+      buffer.putInt(offset + BlockHeader.RECORD_BYTES_OFFSET, recordBytes, LITTLE_ENDIAN);
+      buffer.putBytes(offset + BlockHeader.RECORDS_OFFSET, records, 0, recordBytes);
+    }
     digests.computeSalt(saltKey, buffer, offset, hash);
     buffer.putBytes(offset + BlockHeader.CONTENT_OFFSET, hash, 0, BlockHeader.SALT_BYTES);
     stepEncoder.encodeSteps(steps.getWords(), fromIndex, stepCount);
     long lastTimeMicros =
         stepEncoder.encodeTimes(
             steps.getWords(), fromIndex, stepCount, timestampToMicros, cursor.getLastTimeMicros());
-    int bodyOffset = BlockHeader.CONTENT_OFFSET + BlockHeader.SALT_BYTES;
+    int bodyOffset = header.wrap(buffer, offset).getBodyOffset();
     int bodyBytes = stepEncoder.copyColumns(buffer, offset + bodyOffset);
     return sealBlock(bodyOffset + bodyBytes, lastTimeMicros, buffer, offset);
   }
 
   private void writeHeaderFields(
       int kind, int epoch, int stepCount, MutableDirectBuffer buffer, int offset) {
-    buffer.putByte(offset + BlockHeader.VERSION_OFFSET, (byte) BlockHeader.VERSION);
+    buffer.putByte(offset + BlockHeader.VERSION_OFFSET, (byte) BlockHeader.VERSION_WITHOUT_RECORDS);
     buffer.putByte(offset + BlockHeader.KIND_OFFSET, (byte) kind);
     buffer.putShort(offset + BlockHeader.STEP_COUNT_OFFSET, (short) stepCount, LITTLE_ENDIAN);
     buffer.putInt(offset + BlockHeader.EPOCH_OFFSET, epoch, LITTLE_ENDIAN);

@@ -34,13 +34,23 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 136  16   in a block with steps: a secret salt, so that the hash reveals no step
  * 152       the steps in {@link StepFormat}, then their times in {@link TimeEncoder}'s format
  * </pre>
+ *
+ * <p>A block has version 3 only if it holds {@link GatewayRecords}, and then it also has a step.
+ * Its steps follow these fields:
+ *
+ * <pre>
+ * 152  i32  bytes of the records
+ * 156       the records
+ * </pre>
  */
 public final class BlockHeader {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
+  public static final int VERSION_WITHOUT_RECORDS = 2;
   public static final int OLDEST_VERSION = 1;
   public static final int BYTES = 128;
   public static final int MAX_STEPS = 8192;
-  public static final int MAX_BLOCK_BYTES = getMaxBlockBytes(MAX_STEPS);
+  public static final int MAX_BLOCK_BYTES =
+      getMaxBlockBytes(MAX_STEPS) + GatewayRecords.MAX_SECTION_BYTES;
 
   /** Holds zero or more steps of the previous block's epoch. */
   public static final int KIND_STEPS = 1;
@@ -66,11 +76,16 @@ public final class BlockHeader {
   static final int TIME_OFFSET = BYTES;
   static final int CONTENT_OFFSET = TIME_OFFSET + Long.BYTES;
   static final int SALT_BYTES = 16;
+  static final int RECORD_BYTES_OFFSET = CONTENT_OFFSET + SALT_BYTES;
+  static final int RECORDS_OFFSET = RECORD_BYTES_OFFSET + Integer.BYTES;
 
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
 
-  /** Returns an upper bound of the length of a block with {@code stepCount} steps. */
+  /**
+   * Returns an upper bound of the length of a block with {@code stepCount} steps, less its {@link
+   * #getRecordBytes}.
+   */
   public static int getMaxBlockBytes(int stepCount) {
     return BYTES + 256 + stepCount * 40;
   }
@@ -140,10 +155,22 @@ public final class BlockHeader {
     return getVersion() > OLDEST_VERSION;
   }
 
+  boolean hasRecords() {
+    return getVersion() > VERSION_WITHOUT_RECORDS;
+  }
+
+  /** Returns the size of the block's {@link GatewayRecords}, with their headers. */
+  public int getRecordBytes() {
+    return hasRecords() ? buffer.getInt(offset + RECORD_BYTES_OFFSET, LITTLE_ENDIAN) : 0;
+  }
+
   /** Returns the offset in the block of the venue settings or the step columns. */
   int getBodyOffset() {
     if (!hasTimes()) {
       return BYTES;
+    }
+    if (hasRecords()) {
+      return RECORDS_OFFSET + getRecordBytes();
     }
     return CONTENT_OFFSET + (getStepCount() > 0 ? SALT_BYTES : 0);
   }

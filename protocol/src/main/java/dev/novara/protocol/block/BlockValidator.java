@@ -11,6 +11,7 @@ public final class BlockValidator {
 
   private final BlockHeader header = new BlockHeader();
   private final BlockDigests digests = new BlockDigests();
+  private final GatewayRecords records = new GatewayRecords();
   private final byte[] hash = new byte[BlockHash.BYTES];
 
   /**
@@ -41,16 +42,33 @@ public final class BlockValidator {
     checkField("kind", header.getKind(), BlockHeader.KIND_STEPS, BlockHeader.KIND_EPOCH_START);
     checkField(
         "step count", header.getStepCount(), 0, header.isEpochStart() ? 0 : BlockHeader.MAX_STEPS);
+    if (header.hasRecords()) {
+      checkRecords(length);
+    }
     checkField(
         "length",
         length,
         header.getBodyOffset(),
-        BlockHeader.getMaxBlockBytes(header.getStepCount()));
+        BlockHeader.getMaxBlockBytes(header.getStepCount()) + header.getRecordBytes());
     checkField("epoch", header.getEpoch(), 1, Integer.MAX_VALUE);
     checkField("index", header.getBlockIndex(), 1, MAX_POSITION);
     checkField("first step", header.getFirstStep(), 1, MAX_POSITION);
     checkField("time", header.getLastTimeMicros(), 0, BlockHeader.MAX_TIME_MICROS);
     return header;
+  }
+
+  private void checkRecords(int length) {
+    checkField("step count", header.getStepCount(), 1, BlockHeader.MAX_STEPS);
+    checkField("length", length, BlockHeader.RECORDS_OFFSET, BlockHeader.MAX_BLOCK_BYTES);
+    checkField(
+        "record bytes",
+        header.getRecordBytes(),
+        1,
+        Math.min(length - BlockHeader.RECORDS_OFFSET, GatewayRecords.MAX_SECTION_BYTES));
+    records.wrap(header);
+    while (records.tryAdvance()) {
+      // The cursor checks each record's header.
+    }
   }
 
   /** Returns whether the hash matches the header. Reads only the header's bytes. */

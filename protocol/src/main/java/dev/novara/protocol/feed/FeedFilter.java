@@ -11,5 +11,10 @@ public enum FeedFilter {
   /** Those of {@link #OWN_LANE}, and the control steps that concern all firms, such as a close. */
   OWN_LANE_AND_VENUE,
   /** Those of {@link #OWN_LANE}, and for a lane's key its malformed and rate-limited requests. */
-  OWN_LANE_AND_REJECTIONS
+  OWN_LANE_AND_REJECTIONS,
+  /**
+   * Those of {@link #OWN_LANE_AND_VENUE}, and the firms' gateway records. Only for a gateway or the
+   * operator.
+   */
+  GATEWAY
 }

@@ -70,6 +70,12 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
    */
   public static final int SELECT_LANES = 13;
 
+  /**
+   * Returns, as i64, a step that precedes all gateway records of the lanes in the mask {@code
+   * argument}, or 0 if there is none.
+   */
+  public static final int FIRST_RECORD_STEP = 14;
+
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);
     FeedMessages.checkLength(length == BYTES, length);

@@ -6,6 +6,8 @@ import static dev.novara.protocol.ingress.IngressMessages.getWord;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.Ranges;
+import dev.novara.protocol.block.GatewayRecords;
 import dev.novara.protocol.lane.EventWords;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
@@ -90,6 +92,25 @@ public final class IngressEndpoint {
    */
   public IngressSession bind(
       int firm, long clientId, long token, long timeoutNanos, IngressSession.Listener listener) {
+    return sendBind(IngressMessages.BIND, firm, clientId, token, timeoutNanos, listener);
+  }
+
+  /**
+   * As {@link #bind}, for a session that may write gateway records. None of its requests overtakes
+   * another.
+   */
+  public IngressSession bindWriter(
+      int firm, long clientId, long token, long timeoutNanos, IngressSession.Listener listener) {
+    return sendBind(IngressMessages.BIND_WRITER, firm, clientId, token, timeoutNanos, listener);
+  }
+
+  private IngressSession sendBind(
+      int type,
+      int firm,
+      long clientId,
+      long token,
+      long timeoutNanos,
+      IngressSession.Listener listener) {
     if (firm < 0 || firm >= Limits.MAX_FIRMS) {
       throw new IllegalArgumentException("firm " + firm + " is not below " + Limits.MAX_FIRMS);
     }
@@ -101,7 +122,7 @@ public final class IngressEndpoint {
       leader.sessions.put(session.id, session);
       leader
           .writer
-          .beginMessage(IngressMessages.BIND, firm, session.id, 3 * Long.BYTES)
+          .beginMessage(type, firm, session.id, 3 * Long.BYTES)
           .putWord(token)
           .putWord(clientId)
           .putWord(timeoutNanos);
@@ -232,6 +253,8 @@ public final class IngressEndpoint {
       switch (type) {
         case IngressMessages.RESPONSES -> session.onResponses(buffer, offset, length);
         case IngressMessages.EVENTS -> session.onEvents(buffer, offset, length);
+        case IngressMessages.RECORD_CREDIT ->
+            session.listener.onRecordCredit((int) getWord(buffer, offset, 0));
         case IngressMessages.BOUND -> {
           session.fenceStep = getWord(buffer, offset, 1);
           session.listener.onBound(getWord(buffer, offset, 0), session.fenceStep);
@@ -301,6 +324,16 @@ public final class IngressEndpoint {
         int length = count * IngressMessages.REQUEST_BYTES;
         link.writer
             .beginRecords(IngressMessages.REQUESTS, firm, token, length)
+            .putBytes(buffer, offset, length);
+      }
+    }
+
+    @Override
+    public void sendRecord(long token, DirectBuffer buffer, int offset, int length) {
+      Ranges.checkRange("length", length, 1, GatewayRecords.MAX_RECORD_BYTES);
+      if (link != null && !isEnded) {
+        link.writer
+            .beginMessage(IngressMessages.RECORD, firm, token, length)
             .putBytes(buffer, offset, length);
       }
     }

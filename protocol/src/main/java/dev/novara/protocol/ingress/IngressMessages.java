@@ -4,12 +4,13 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.block.GatewayRecords;
 import dev.novara.protocol.lane.EventWords;
 import org.agrona.DirectBuffer;
 
 /**
  * The messages of the link. A frame holds whole messages. Each is a header of two little-endian
- * words, and a body of words.
+ * words, and a body.
  *
  * <pre>
  * word 0  bits 0-7 type, 16-31 firm, 32-63 bytes of the body
@@ -29,6 +30,15 @@ public final class IngressMessages {
   /** Body: one bit for each firm whose client has polled, up to the last word that is not 0. */
   public static final int LIVE_FIRMS = 4;
 
+  /**
+   * Key: token. Body: one gateway record, of any length up to {@link
+   * GatewayRecords#MAX_RECORD_BYTES}.
+   */
+  public static final int RECORD = 5;
+
+  /** As {@link #BIND}, for a session that may write gateway records. */
+  public static final int BIND_WRITER = 6;
+
   /** Key: the epoch that the sender serves, or 0. Body: its final step. */
   public static final int STATUS = 16;
 
@@ -43,6 +53,12 @@ public final class IngressMessages {
 
   /** Key: session id. Body: records of {@link EventWords}. */
   public static final int EVENTS = 20;
+
+  /** Key: session id. Body: the bytes of gateway records that have left the session's window. */
+  public static final int RECORD_CREDIT = 21;
+
+  /** The bytes of a session's gateway records, with their headers, that may await a credit. */
+  public static final int RECORD_WINDOW_BYTES = 16 << 10;
 
   public static final int HEADER_BYTES = 2 * Long.BYTES;
   public static final int MAX_FRAME_BYTES = 64 << 10;
@@ -127,11 +143,12 @@ public final class IngressMessages {
 
   private static boolean isValidLength(int type, int bodyBytes) {
     return switch (type) {
-      case BIND -> bodyBytes == 3 * Long.BYTES;
+      case BIND, BIND_WRITER -> bodyBytes == 3 * Long.BYTES;
       case REQUESTS -> bodyBytes > 0 && bodyBytes % REQUEST_BYTES == 0;
       case RELEASE -> bodyBytes == 0;
       case LIVE_FIRMS -> bodyBytes % Long.BYTES == 0 && bodyBytes <= FIRM_SET_WORDS * Long.BYTES;
-      case STATUS -> bodyBytes == Long.BYTES;
+      case RECORD -> bodyBytes > 0 && bodyBytes <= GatewayRecords.MAX_RECORD_BYTES;
+      case STATUS, RECORD_CREDIT -> bodyBytes == Long.BYTES;
       case BOUND, UNBOUND -> bodyBytes == 2 * Long.BYTES;
       case RESPONSES -> bodyBytes > 0 && bodyBytes % RESPONSE_BYTES == 0;
       case EVENTS -> bodyBytes > 0 && bodyBytes % EVENT_BYTES == 0;

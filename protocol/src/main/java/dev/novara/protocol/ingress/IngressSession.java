@@ -11,6 +11,14 @@ public interface IngressSession {
    */
   void sendRequests(long token, DirectBuffer buffer, int offset, int count);
 
+  /**
+   * Copies a gateway record to the link. The log gets a prefix of a session's records, each before
+   * the steps of all requests that were sent after it. The session must come from {@link
+   * IngressEndpoint#bindWriter}. The caller must keep within {@link
+   * IngressMessages#RECORD_WINDOW_BYTES}.
+   */
+  void sendRecord(long token, DirectBuffer buffer, int offset, int length);
+
   /** Returns a final step through which the listener has all responses and events, or 0. */
   long getFinalStep();
 
@@ -36,5 +44,10 @@ public interface IngressSession {
 
     /** Follows all responses and events through {@code finalStep}, if any of them was open. */
     void onFinality(long finalStep);
+
+    /**
+     * Frees {@code byteCount} of the record window. Less than a quarter of it may stay occupied.
+     */
+    default void onRecordCredit(int byteCount) {}
   }
 }

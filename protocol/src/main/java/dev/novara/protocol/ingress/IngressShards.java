@@ -2,6 +2,7 @@ package dev.novara.protocol.ingress;
 
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.block.GatewayRecords;
 
 /**
  * Divides the network lanes into shards, in turn. A shard has one thread in each sequencer and one
@@ -12,6 +13,11 @@ import dev.novara.protocol.Limits;
  */
 public record IngressShards(int laneCount, long laneMask, int shardCount) {
   public static final int NO_SHARD = -1;
+
+  /** Each shard's share of a block must hold the longest gateway record. */
+  public static final int MAX_SHARDS =
+      GatewayRecords.MAX_SECTION_BYTES
+          / (GatewayRecords.HEADER_BYTES + GatewayRecords.MAX_RECORD_BYTES);
 
   public static IngressShards from(ClusterConfig config) {
     long laneMask = config.getNetworkLaneMask();

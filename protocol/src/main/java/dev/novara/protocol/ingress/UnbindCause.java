@@ -19,7 +19,10 @@ public enum UnbindCause {
   TIMED_OUT(7),
   /** Events of the firm were overwritten before they were sent, so it must replay them. */
   EVENTS_LOST(8),
-  /** The session had over {@link IngressMessages#MAX_OPEN_REQUESTS} unanswered requests. */
+  /**
+   * The session had over {@link IngressMessages#MAX_OPEN_REQUESTS} unanswered requests, or exceeded
+   * its record window.
+   */
   TOO_MANY_REQUESTS(9),
   UNKNOWN_FIRM(10),
   /** The firm's lane is not a network lane of this shard. */

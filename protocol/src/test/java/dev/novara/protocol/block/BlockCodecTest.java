@@ -198,14 +198,14 @@ class BlockCodecTest {
   @Test
   void refusesUnknownVersionNamingBoth() {
     int length = encoder.encodeSteps(steps, 0, 0, buffer, 0);
-    buffer.putByte(BlockHeader.VERSION_OFFSET, (byte) 3);
+    buffer.putByte(BlockHeader.VERSION_OFFSET, (byte) 4);
     buffer.putInt(
         BlockHeader.CHECKSUM_OFFSET,
         new BlockDigests().computeChecksum(buffer, 0, length),
         LITTLE_ENDIAN);
     assertThatThrownBy(() -> validator.validate(buffer, 0, length))
         .isInstanceOf(UnsupportedVersionException.class)
-        .hasMessageContainingAll("version 3", "version 2");
+        .hasMessageContainingAll("version 4", "version 3");
   }
 
   @ParameterizedTest

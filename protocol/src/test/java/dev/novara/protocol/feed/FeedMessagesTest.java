@@ -109,7 +109,8 @@ class FeedMessagesTest {
   @Test
   void enumCodesAreStable() {
     assertThat(Arrays.toString(FeedFilter.values()))
-        .isEqualTo("[FINALITY_ONLY, ALL, OWN_LANE, OWN_LANE_AND_VENUE, OWN_LANE_AND_REJECTIONS]");
+        .isEqualTo(
+            "[FINALITY_ONLY, ALL, OWN_LANE, OWN_LANE_AND_VENUE, OWN_LANE_AND_REJECTIONS, GATEWAY]");
     assertThat(Arrays.toString(ReplicaState.values())).isEqualTo("[EMPTY, RESTARTED, SYNCED]");
     assertThat(Arrays.toString(FeedError.values()))
         .isEqualTo(

@@ -31,6 +31,7 @@ final class BookFollower implements AutoCloseable {
   private BlockHeader block = new BlockHeader();
   private StepBatch steps = new StepBatch(0);
   private int nextStepIndex;
+  private boolean hasTimes;
   private boolean isAtDisconnectCancel;
   private long blockTradeCount;
   private long blockTradedQuantity;
@@ -135,6 +136,7 @@ final class BookFollower implements AutoCloseable {
     }
     writer.beginBlock(block, steps);
     cursor.advanceTo(block);
+    hasTimes = false;
     nextStepIndex = 0;
   }
 
@@ -192,14 +194,18 @@ final class BookFollower implements AutoCloseable {
     return blockTradedQuantity;
   }
 
-  /** Applies one step, or one part of a long order, which adds at most 18 records. */
+  /** Adds at most 18 records: one chunk, one step, or one part of a long order. */
   void recordPart() {
     if (book.isPending()) {
       book.resume();
       recorder.onResume(nextStepIndex - 1);
     } else {
-      if (nextStepIndex == 0) {
+      if (!hasTimes) {
         decoder.decodeTimes(block, steps);
+        hasTimes = true;
+      }
+      if (nextStepIndex == 0 && writer.tryAppendChunk()) {
+        return;
       }
       long[] words = steps.getWords();
       int offset = nextStepIndex * StepBatch.WORDS_PER_STEP;

@@ -1,5 +1,7 @@
 package dev.novara.replica.feed;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import dev.novara.book.OrderBook;
 import dev.novara.book.VenueControls;
 import dev.novara.protocol.LaneOwner;
@@ -53,5 +55,16 @@ final class ControlStateReader {
       }
     }
     return values;
+  }
+
+  static byte[] encodeFirstRecordStep(OrderBook book, long laneMask) {
+    long firstStep =
+        IntStream.range(0, Limits.MAX_LANES)
+            .filter(lane -> (laneMask >>> lane & 1) != 0)
+            .mapToLong(book.getControls()::getFirstRecordStep)
+            .filter(step -> step > 0)
+            .min()
+            .orElse(0);
+    return ByteBuffer.allocate(Long.BYTES).order(LITTLE_ENDIAN).putLong(firstStep).array();
   }
 }

@@ -1,6 +1,5 @@
 package dev.novara.replica.feed;
 
-import static dev.novara.protocol.feed.FeedRecord.HEADER_WORD;
 import static dev.novara.protocol.feed.FeedRecord.STEP_WORD;
 
 import dev.novara.protocol.feed.FeedRecord;
@@ -141,10 +140,8 @@ final class FeedRecordRing implements AutoCloseable {
         high = middle;
       }
     }
-    boolean isStart =
-        getWord(low, STEP_WORD) == step
-            && FeedRecord.unpackKind(getWord(low, HEADER_WORD)) == FeedRecord.KIND_STEP;
-    return isStart && isIntact(low) ? low : NOT_FOUND;
+    // Only the record before it shows that no chunk or record of the step was overwritten.
+    return getWord(low, STEP_WORD) == step && isIntact(low - 1) ? low : NOT_FOUND;
   }
 
   /** Frees the memory. No thread may use the ring afterwards. */

@@ -56,6 +56,10 @@ final class FirmAccess {
     };
   }
 
+  boolean canReadGatewayRecords() {
+    return isOperator() || client.role() == Principal.Role.GATEWAY;
+  }
+
   boolean isAnyLane() {
     return client.role() == Principal.Role.LANE;
   }

@@ -173,6 +173,16 @@ final class QueryService implements Agent, AutoCloseable {
         var query = new Query(finalStep, () -> encodeFirstOrderStep(option));
         yield applier.getQueries().submitQuery(query);
       }
+      case FeedRequest.FIRST_RECORD_STEP -> {
+        refuseUnless(access.canReadGatewayRecords(), FeedError.FORBIDDEN);
+        var query =
+            new Query(
+                finalStep,
+                () ->
+                    ControlStateReader.encodeFirstRecordStep(
+                        applier.getBook(), request.argument()));
+        yield applier.getQueries().submitQuery(query);
+      }
       case FeedRequest.CONTROLS -> {
         var query =
             new Query(

@@ -6,6 +6,7 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedRecord;
+import dev.novara.protocol.feed.RecordChunks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -120,6 +121,10 @@ final class RecordDispatcher implements AutoCloseable {
   private void dispatchRecord(long position) {
     long header = ring.getWord(position, FeedRecord.HEADER_WORD);
     int topic = getFirmTopic(StepBatch.unpackFirm(header));
+    if (FeedRecord.unpackKind(header) == RecordChunks.KIND) {
+      addPosition(topic, position);
+      return;
+    }
     if (FeedRecord.unpackKind(header) != FeedRecord.KIND_STEP) {
       addPosition(getFirmTopic(FeedRecord.unpackMakerFirm(header)), position);
     } else if (StepBatch.unpackType(header) == OrderType.CONTROL) {

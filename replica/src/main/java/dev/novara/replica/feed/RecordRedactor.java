@@ -17,6 +17,7 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedStep;
+import dev.novara.protocol.feed.RecordChunks;
 import java.util.stream.IntStream;
 import org.agrona.MutableDirectBuffer;
 
@@ -26,6 +27,7 @@ final class RecordRedactor {
   private final boolean isOwnOnly;
   private final boolean includesPublicSteps;
   private final boolean includesRejections;
+  private final boolean includesChunks;
   private final MutableDirectBuffer buffer;
   private final FeedStep step = new FeedStep();
 
@@ -33,7 +35,9 @@ final class RecordRedactor {
     this.access = access;
     this.buffer = buffer;
     isOwnOnly = filter != FeedFilter.ALL;
-    includesPublicSteps = filter == FeedFilter.ALL || filter == FeedFilter.OWN_LANE_AND_VENUE;
+    includesChunks = filter == FeedFilter.GATEWAY;
+    includesPublicSteps =
+        includesChunks || filter == FeedFilter.ALL || filter == FeedFilter.OWN_LANE_AND_VENUE;
     includesRejections = filter == FeedFilter.OWN_LANE_AND_REJECTIONS;
   }
 
@@ -60,10 +64,20 @@ final class RecordRedactor {
   int copyRecord(FeedRecordRing ring, long position, int offset) {
     long header = ring.getWord(position, HEADER_WORD);
     boolean isVisible =
-        FeedRecord.unpackKind(header) == FeedRecord.KIND_STEP
-            ? copyStep(ring, position, header, offset)
-            : copyEvent(ring, position, header, offset);
+        switch (FeedRecord.unpackKind(header)) {
+          case FeedRecord.KIND_STEP -> copyStep(ring, position, header, offset);
+          case RecordChunks.KIND -> copyChunk(ring, position, header, offset);
+          default -> copyEvent(ring, position, header, offset);
+        };
     return isVisible ? FeedRecord.BYTES : 0;
+  }
+
+  private boolean copyChunk(FeedRecordRing ring, long position, long header, int offset) {
+    boolean isVisible = includesChunks && access.ownsFirm(StepBatch.unpackFirm(header));
+    if (isVisible) {
+      copyWords(ring, position, offset);
+    }
+    return isVisible;
   }
 
   private boolean copyStep(FeedRecordRing ring, long position, long header, int offset) {

@@ -9,6 +9,7 @@ import dev.novara.protocol.feed.FeedRecord;
 /** Joins a block's steps with their results, and appends the records to a ring. */
 final class RecordWriter implements ResultSink {
   private final FeedRecordRing ring;
+  private final ChunkWriter chunks;
 
   private StepBatch timedSteps = new StepBatch(0);
   private long[] stepWords = new long[0];
@@ -22,6 +23,7 @@ final class RecordWriter implements ResultSink {
 
   RecordWriter(FeedRecordRing ring) {
     this.ring = ring;
+    chunks = new ChunkWriter(ring);
   }
 
   /** {@code steps} must have times when the first step is added. */
@@ -30,10 +32,19 @@ final class RecordWriter implements ResultSink {
     stepWords = steps.getWords();
     firstStep = block.getFirstStep();
     epoch = block.getEpoch();
+    chunks.beginBlock(block);
+  }
+
+  /** Appends one chunk of the block's gateway records. Its first step appends all that remain. */
+  boolean tryAppendChunk() {
+    return chunks.tryAppendChunk(firstStep, timedSteps.getTimeMicros(0));
   }
 
   @Override
   public void addStep(int index, int resultCode, long resultDetail, int removedLevel) {
+    while (index == 0 && tryAppendChunk()) {
+      // The gateway records precede the block's first step.
+    }
     long[] words = stepWords;
     int offset = index * StepBatch.WORDS_PER_STEP;
     step = firstStep + index;

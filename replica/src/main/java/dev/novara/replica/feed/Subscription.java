@@ -13,6 +13,7 @@ import dev.novara.protocol.feed.FeedFilter;
 import dev.novara.protocol.feed.FeedMessages;
 import dev.novara.protocol.feed.FeedRecord;
 import dev.novara.protocol.feed.FeedRequest;
+import dev.novara.protocol.feed.RecordChunks;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -73,6 +74,8 @@ final class Subscription {
     this.heartbeatIntervalNanos = heartbeatIntervalNanos;
     requestId = request.requestId();
     filter = FeedMessages.decodeEnum(FeedFilter.class, request.option());
+    RequestRefusedException.refuseUnless(
+        filter != FeedFilter.GATEWAY || access.canReadGatewayRecords(), FeedError.FORBIDDEN);
     redactor = new RecordRedactor(access, filter, sender.getBuffer());
     nextStep = request.step();
     nextRecordIndex = request.argument();
@@ -240,6 +243,7 @@ final class Subscription {
     long step = nextStep;
     long recordIndex = nextRecordIndex;
     long scanPosition = findCandidate(member, position, scanLimit);
+    int stepIndex = RecordChunks.getStepIndex(filter);
     int length = RECORDS_OFFSET;
     for (int count = 0;
         scanPosition < scanLimit
@@ -251,8 +255,10 @@ final class Subscription {
         break;
       }
       long index =
-          FeedRecord.unpackRecordIndex(
-              source.getWord(scanPosition, HEADER_WORD), source.getWord(scanPosition, DETAIL_WORD));
+          RecordChunks.getPositionIndex(
+              source.getWord(scanPosition, HEADER_WORD),
+              source.getWord(scanPosition, DETAIL_WORD),
+              stepIndex);
       if (recordStep > step || (recordStep == step && index >= recordIndex)) {
         step = recordStep;
         recordIndex = index + 1;

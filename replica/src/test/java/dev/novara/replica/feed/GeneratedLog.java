@@ -10,12 +10,15 @@ import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
 import dev.novara.protocol.block.BlockEncoder;
 import dev.novara.protocol.block.BlockHeader;
+import dev.novara.protocol.block.GatewayRecords;
 import dev.novara.protocol.feed.FeedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A random chain of blocks, and the records that the operator must receive for it. */
@@ -30,10 +33,11 @@ final class GeneratedLog implements AutoCloseable {
 
   private final Random random;
   private final BlockEncoder encoder = new BlockEncoder(MAX_BLOCK_STEPS);
-  private final UnsafeBuffer buffer =
-      new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(MAX_BLOCK_STEPS)]);
+  private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[BlockHeader.MAX_BLOCK_BYTES]);
   private final StepBatch steps = new StepBatch(MAX_BLOCK_STEPS);
   private final long[] lastIds = new long[VENUE.firmCount()];
+  private final ExpandableArrayBuffer records = new ExpandableArrayBuffer();
+  private int recordBytes;
   private int epoch;
 
   /** A record as a client sees it. */
@@ -69,6 +73,8 @@ final class GeneratedLog implements AutoCloseable {
       int quantity)
       implements Row {}
 
+  record GatewayRow(long step, int firm, String hexBytes) implements Row {}
+
   GeneratedLog(long seed) {
     random = new Random(seed);
     startEpoch();
@@ -100,6 +106,16 @@ final class GeneratedLog implements AutoCloseable {
       }
       sealBlock();
     }
+  }
+
+  /** Adds a gateway record to the next block, which must then get a step. */
+  void addGatewayRecord(int firm, int length) {
+    byte[] record = new byte[length];
+    random.nextBytes(record);
+    records.putInt(recordBytes, GatewayRecords.packHeader(firm, length));
+    records.putBytes(recordBytes + GatewayRecords.HEADER_BYTES, record);
+    recordBytes += GatewayRecords.HEADER_BYTES + length;
+    rows.add(new GatewayRow(getLastStep() + 1, firm, HexFormat.of().formatHex(record)));
   }
 
   void addRestingOrders(int firm, int orderCount) {
@@ -276,7 +292,16 @@ final class GeneratedLog implements AutoCloseable {
 
   void sealBlock() {
     addBlock(
-        encoder.encodeSteps(steps, 0, steps.getCount(), GeneratedLog::getTimeMicros, buffer, 0));
+        encoder.encodeSteps(
+            steps,
+            0,
+            steps.getCount(),
+            GeneratedLog::getTimeMicros,
+            records,
+            recordBytes,
+            buffer,
+            0));
+    recordBytes = 0;
     steps.setCount(0);
   }
 

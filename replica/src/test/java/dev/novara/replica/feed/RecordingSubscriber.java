@@ -12,9 +12,11 @@ import dev.novara.replica.feed.GeneratedLog.EventRow;
 import dev.novara.replica.feed.GeneratedLog.Row;
 import dev.novara.replica.feed.GeneratedLog.StepRow;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.agrona.DirectBuffer;
 
 /** Records the callbacks of one client, and checks their order. */
 final class RecordingSubscriber implements FeedListener {
@@ -26,6 +28,15 @@ final class RecordingSubscriber implements FeedListener {
   long finalStep;
   EpochHistory history = EpochHistory.EMPTY;
   Runnable onRow = () -> {};
+
+  @Override
+  public void onGatewayRecord(
+      long step, long timeMicros, int firm, DirectBuffer buffer, int offset, int length) {
+    assertThat(timeMicros).isEqualTo(GeneratedLog.getTimeMicros(step));
+    byte[] record = new byte[length];
+    buffer.getBytes(offset, record);
+    addRow(new GeneratedLog.GatewayRow(step, firm, HexFormat.of().formatHex(record)));
+  }
 
   @Override
   public void onStep(FeedStep step) {

@@ -171,12 +171,16 @@ final class DisconnectMonitor {
    * of the venue is open, or the previous session's cancel is due.
    */
   boolean tryRegisterSession(
-      int firm, int epoch, long timeoutNanos, ControlSubmitter.CommitListener listener) {
+      int firm,
+      int epoch,
+      long timeoutNanos,
+      int operand,
+      ControlSubmitter.CommitListener listener) {
     if (isCancelDue(firm)) {
       return false;
     }
     gate.setRequestedTimeout(firm, timeoutNanos);
-    return trySubmitRegistration(firm, epoch, timeoutNanos, listener);
+    return trySubmitRegistration(firm, epoch, timeoutNanos, operand, listener);
   }
 
   /** Forgets the steps of an epoch that has ended. */
@@ -403,7 +407,7 @@ final class DisconnectMonitor {
   }
 
   private boolean tryRegister(LaneWatch watch, int firm, int epoch, long timeoutNanos) {
-    if (!trySubmitRegistration(firm, epoch, timeoutNanos, watch)) {
+    if (!trySubmitRegistration(firm, epoch, timeoutNanos, 0, watch)) {
       return false;
     }
     watch.nextFirm += lanes.length;
@@ -411,8 +415,13 @@ final class DisconnectMonitor {
   }
 
   private boolean trySubmitRegistration(
-      int firm, int epoch, long timeoutNanos, ControlSubmitter.CommitListener listener) {
-    var control = new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, firm, 0, timeoutNanos);
+      int firm,
+      int epoch,
+      long timeoutNanos,
+      int operand,
+      ControlSubmitter.CommitListener listener) {
+    var control =
+        new ControlStep(ControlKind.SET_CANCEL_ON_DISCONNECT, firm, operand, timeoutNanos);
     if (!submitter.trySubmit(control, listener)) {
       return false;
     }

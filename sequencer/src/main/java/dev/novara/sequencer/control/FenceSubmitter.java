@@ -1,16 +1,24 @@
 package dev.novara.sequencer.control;
 
+import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.sequencer.ingress.Fence;
 import dev.novara.sequencer.ingress.IngressExchange;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
-/** Tells the ingress threads the epoch and the final step, and logs the steps of their binds. */
+/**
+ * Tells the ingress threads the epoch and the final step, and logs the steps that their binds and
+ * gateway records need.
+ */
 final class FenceSubmitter {
+  private static final ControlStep NO_OP = ControlStep.create(ControlKind.NO_OP, 0);
+
   private final IngressExchange exchange;
   private final BooleanSupplier hasQuorum;
   private final ControlSubmitter submitter;
   private final DisconnectMonitor disconnectMonitor;
+  private long servedStepRequestCount;
 
   FenceSubmitter(
       IngressExchange exchange,
@@ -23,10 +31,25 @@ final class FenceSubmitter {
     this.disconnectMonitor = disconnectMonitor;
   }
 
-  /** Returns 1 if it took a request. {@code epoch} is 0 if it may request no step. */
+  /** Returns the count of requests that it took. {@code epoch} is 0 if it may request no step. */
   int poll(int epoch, long finalStep) {
     // An isolated leader ends its sessions, so that their clients try another gateway.
     exchange.publishEpoch(hasQuorum.getAsBoolean() ? epoch : 0, finalStep);
+    return submitFence(epoch) + submitNoOp(epoch);
+  }
+
+  private int submitNoOp(int epoch) {
+    long requestCount = exchange.getRecords().getStepRequestCount();
+    if (requestCount == servedStepRequestCount
+        || epoch == 0
+        || !submitter.trySubmit(NO_OP, (_, _) -> {})) {
+      return 0;
+    }
+    servedStepRequestCount = requestCount;
+    return 1;
+  }
+
+  private int submitFence(int epoch) {
     Queue<Fence> fences = exchange.getFences();
     Fence fence = fences.peek();
     if (fence == null || (fence.getEpoch() == epoch && !(submitter.isIdle() && trySubmit(fence)))) {
@@ -41,6 +64,7 @@ final class FenceSubmitter {
         fence.getFirm(),
         fence.getEpoch(),
         fence.getTimeoutNanos(),
+        fence.writesRecords() ? ControlStep.WRITES_RECORDS : 0,
         (step, _) -> fence.setCommittedStep(step));
   }
 }

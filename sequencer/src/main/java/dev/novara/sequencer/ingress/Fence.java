@@ -5,9 +5,11 @@ public final class Fence {
   private final int epoch;
   private final int firm;
   private final long timeoutNanos;
+  private final boolean writesRecords;
   private volatile long step = Long.MAX_VALUE;
 
-  Fence(int epoch, int firm, long timeoutNanos) {
+  Fence(int epoch, int firm, long timeoutNanos, boolean writesRecords) {
+    this.writesRecords = writesRecords;
     this.epoch = epoch;
     this.firm = firm;
     this.timeoutNanos = timeoutNanos;
@@ -24,6 +26,10 @@ public final class Fence {
   /** Returns the timeout of cancel on disconnect, or 0. */
   public long getTimeoutNanos() {
     return timeoutNanos;
+  }
+
+  public boolean writesRecords() {
+    return writesRecords;
   }
 
   public void setCommittedStep(long committedStep) {

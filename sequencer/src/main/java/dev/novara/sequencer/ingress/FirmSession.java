@@ -18,6 +18,9 @@ final class FirmSession {
   final int firm;
   final RequestQueue queue;
 
+  /** The gateway records that wait for their turn, in the format of a block. */
+  final ByteQueue records = new ByteQueue(IngressMessages.RECORD_WINDOW_BYTES);
+
   // The current bind, which the SessionBinder owns.
   State state = State.UNBOUND;
   @Nullable GatewayLink link;
@@ -26,12 +29,19 @@ final class FirmSession {
   long token;
   long timeoutNanos;
 
+  /** Such a session also has at most one request in the lane. */
+  boolean writesRecords;
+
   /** The last requested fence until it is final, even if its bind has ended. */
   @Nullable Fence fence;
 
   long challenge;
   long challengeNanos;
   boolean isBinding;
+
+  // The RecordScheduler owns these.
+  boolean hasRecordTurn;
+  int creditBytes;
 
   // The RequestScheduler owns these.
   boolean isScheduled;
@@ -46,7 +56,7 @@ final class FirmSession {
 
   FirmSession(int firm) {
     this.firm = firm;
-    queue = new RequestQueue(firm);
+    queue = new RequestQueue(firm, records);
   }
 
   /** Answers the oldest request. */
@@ -68,11 +78,13 @@ final class FirmSession {
     release();
   }
 
-  /** Invalidates the token, and discards the requests that are not in the lane. */
+  /** Invalidates the token, and discards the records and requests that were not passed on. */
   void release() {
     state = State.UNBOUND;
     link = null;
     queue.removeFirst(queue.getCount());
     busyCount = 0;
+    records.removeFirst(records.getSize());
+    creditBytes = 0;
   }
 }

@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngressAgent implements Agent {
   // A poll of the network takes as long as several batches. During a backlog, the next one
-  // therefore
-  // waits for a multiple of its duration, within these limits.
+  // therefore waits for a multiple of its duration, within these limits.
   private static final int NETWORK_DELAY_FACTOR = 3;
   private static final long MIN_NETWORK_DELAY_NANOS = 20_000;
   private static final long MAX_NETWORK_DELAY_NANOS = 200_000;
@@ -48,6 +47,7 @@ public final class IngressAgent implements Agent {
   private final GatewayLink[] links;
   private final SessionBinder binder;
   private final RequestScheduler scheduler;
+  private final RecordScheduler recordScheduler;
   private final EventForwarder forwarder;
   private final LinkHandler linkHandler = new LinkHandler();
   private long epochWord;
@@ -95,6 +95,7 @@ public final class IngressAgent implements Agent {
     long laneMask = setup.shards().getLaneMask(shard);
     scheduler =
         new RequestScheduler(lanes.control(), lanes.laneAddresses(), laneMask, clock, counters);
+    recordScheduler = new RecordScheduler(exchange.getRecords().getQueue(shard), counters);
     forwarder = new EventForwarder(lanes.eventFiles(), lanes.seat(), laneMask, binder);
   }
 
@@ -102,7 +103,7 @@ public final class IngressAgent implements Agent {
   public int doWork() {
     long nowNanos = clock.nanoTime();
     followEpoch();
-    int workCount = scheduler.pollResponses(nowNanos);
+    int workCount = scheduler.pollResponses(nowNanos) + recordScheduler.forwardRecords();
     boolean isNetworkDue = !scheduler.hasRequests() || nowNanos - networkNanos >= 0;
     if (scheduler.isBatchComplete()) {
       workCount += isNetworkDue ? forwardLog() : 0;
@@ -138,7 +139,8 @@ public final class IngressAgent implements Agent {
     if (idleMode == IdleMode.SPIN && (scheduler.hasRequests() || (isPinned && epochWord > 0))) {
       Thread.onSpinWait();
     } else {
-      boolean isUrgent = scheduler.hasRequests() || binder.hasOpenBinds();
+      boolean isUrgent =
+          scheduler.hasRequests() || recordScheduler.hasRecords() || binder.hasOpenBinds();
       pollNetwork(isUrgent ? IdleMode.SLEEP_NANOS : MAX_WAIT_NANOS);
     }
   }
@@ -252,7 +254,8 @@ public final class IngressAgent implements Agent {
       GatewayLink link = requireNonNull(frameLink);
       switch (type) {
         case IngressMessages.REQUESTS -> onRequests(link, firm, key, buffer, offset, length);
-        case IngressMessages.BIND ->
+        case IngressMessages.RECORD -> onRecord(link, firm, key, buffer, offset, length);
+        case IngressMessages.BIND, IngressMessages.BIND_WRITER ->
             binder.onBind(
                 link,
                 key,
@@ -260,6 +263,7 @@ public final class IngressAgent implements Agent {
                 getWord(buffer, offset, 0),
                 getWord(buffer, offset, 1),
                 getWord(buffer, offset, 2),
+                type == IngressMessages.BIND_WRITER,
                 frameNanos);
         case IngressMessages.RELEASE -> binder.onRelease(link, key, firm);
         case IngressMessages.LIVE_FIRMS -> {
@@ -281,6 +285,16 @@ public final class IngressAgent implements Agent {
         counters.requests.getAndAddRelease(length / IngressMessages.REQUEST_BYTES);
         scheduler.schedule(session);
       } else {
+        session.unbind(UnbindCause.TOO_MANY_REQUESTS);
+      }
+    }
+
+    private void onRecord(
+        GatewayLink link, int firm, long token, DirectBuffer buffer, int offset, int length) {
+      FirmSession session = binder.findBoundSession(firm);
+      if (session != null
+          && isCurrentToken(session, link, token)
+          && !recordScheduler.tryAdd(session, buffer, offset, length)) {
         session.unbind(UnbindCause.TOO_MANY_REQUESTS);
       }
     }

@@ -11,6 +11,7 @@ final class IngressCounters {
   final AtomicCounter requests;
   final AtomicCounter busyResponses;
   final AtomicCounter batches;
+  final AtomicCounter recordBytes;
 
   IngressCounters(Counters counters, int shard) {
     gateways = counters.getCounter("ingress_gateways", "shard", shard);
@@ -18,6 +19,7 @@ final class IngressCounters {
     binds = counters.getCounter("ingress_binds_total", "shard", shard);
     requests = counters.getCounter("ingress_requests_total", "shard", shard);
     busyResponses = counters.getCounter("ingress_busy_total", "shard", shard);
+    recordBytes = counters.getCounter("ingress_record_bytes_total", "shard", shard);
     batches = counters.getCounter("ingress_batches_total", "shard", shard);
   }
 }

@@ -27,17 +27,23 @@ public final class IngressExchange {
   private static final int CYCLE_COUNT = 2;
 
   private final IngressShards shards;
+  private final RecordExchange records;
   private final AtomicLongArray words;
   private final AtomicLongArray liveFirms = new AtomicLongArray(IngressMessages.FIRM_SET_WORDS);
   private final Queue<Fence> fences = new ConcurrentLinkedQueue<>();
   private final long[] cycleCounts;
   private final long[] advanceNanos;
 
-  public IngressExchange(IngressShards shards) {
+  public IngressExchange(IngressShards shards, RecordExchange records) {
+    this.records = records;
     this.shards = shards;
     words = new AtomicLongArray((shards.shardCount() + 3) * WORDS_PER_PADDED_LINE);
     cycleCounts = new long[shards.shardCount()];
     advanceNanos = new long[shards.shardCount()];
+  }
+
+  public RecordExchange getRecords() {
+    return records;
   }
 
   /** Returns one bit for each network lane. */

@@ -8,6 +8,7 @@ import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueSettings;
+import dev.novara.protocol.block.GatewayRecords;
 import dev.novara.protocol.ingress.IngressEndpoint;
 import dev.novara.protocol.ingress.IngressMessages;
 import dev.novara.protocol.ingress.IngressSession;
@@ -103,7 +104,8 @@ public final class IngressWarmUp {
 
     endpoint = new IngressEndpoint(gatewayNetwork, clock, TIMING);
     var shards = new IngressShards(VENUE.laneCount(), (1L << VENUE.laneCount()) - 1, 1);
-    exchange = new IngressExchange(shards);
+    exchange =
+        new IngressExchange(shards, new RecordExchange(1, GatewayRecords.MAX_SECTION_BYTES, 0));
     agent =
         new IngressAgent(
             0,

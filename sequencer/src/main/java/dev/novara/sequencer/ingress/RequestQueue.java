@@ -12,15 +12,20 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The unanswered requests of one firm, each with its deadline. It is outside the heap. */
 final class RequestQueue {
-  private static final int ENTRY_BYTES = REQUEST_BYTES + Long.BYTES;
+  /** The field with the position that the firm's records had when the request arrived. */
+  private static final int RECORD_POSITION_OFFSET = REQUEST_BYTES + Long.BYTES;
+
+  private static final int ENTRY_BYTES = RECORD_POSITION_OFFSET + Long.BYTES;
 
   private final int firm;
+  private final ByteQueue records;
   private final UnsafeBuffer entries =
       new UnsafeBuffer(ByteBuffer.allocateDirect(MAX_OPEN_REQUESTS * ENTRY_BYTES));
   private int headIndex;
   private int count;
 
-  RequestQueue(int firm) {
+  RequestQueue(int firm, ByteQueue records) {
+    this.records = records;
     this.firm = firm;
   }
 
@@ -34,6 +39,7 @@ final class RequestQueue {
     if (count + length / REQUEST_BYTES > MAX_OPEN_REQUESTS) {
       return false;
     }
+    long recordPosition = records.getWritePosition();
     for (int position = offset; position < offset + length; position += REQUEST_BYTES) {
       int entryOffset = getOffset(count++);
       long header = IngressMessages.getWord(buffer, position, 0);
@@ -47,6 +53,7 @@ final class RequestQueue {
       entries.putLong(
           entryOffset + REQUEST_BYTES,
           nowNanos + (slackNanos == 0 ? defaultSlackNanos : slackNanos));
+      entries.putLong(entryOffset + RECORD_POSITION_OFFSET, recordPosition);
     }
     return true;
   }
@@ -55,17 +62,18 @@ final class RequestQueue {
     return nowNanos - entries.getLong(getOffset(index) + REQUEST_BYTES) > 0;
   }
 
-  /** Returns false if the lane refuses request {@code index}. */
+  /** Returns false if request {@code index} waits for an earlier record, or the lane refuses it. */
   boolean tryStage(int index, RequestChannel channel, long nowNanos) {
     int offset = getOffset(index);
-    return channel.stage(
-            nowNanos,
-            entries.getLong(offset),
-            entries.getLong(offset + Long.BYTES),
-            entries.getLong(offset + 2 * Long.BYTES),
-            entries.getLong(offset + 3 * Long.BYTES),
-            0)
-        >= 0;
+    return entries.getLong(offset + RECORD_POSITION_OFFSET) <= records.getReadPosition()
+        && channel.stage(
+                nowNanos,
+                entries.getLong(offset),
+                entries.getLong(offset + Long.BYTES),
+                entries.getLong(offset + 2 * Long.BYTES),
+                entries.getLong(offset + 3 * Long.BYTES),
+                0)
+            >= 0;
   }
 
   void removeFirst(int removedCount) {

@@ -115,7 +115,7 @@ final class RequestScheduler {
     int laneIndex = session.firm % lanes.length;
     Lane lane = getLane(laneIndex);
     RequestQueue queue = session.queue;
-    int endIndex = Math.min(maxCount, queue.getCount());
+    int endIndex = Math.min(session.writesRecords ? 1 : maxCount, queue.getCount());
     int count = 0;
     while (count < endIndex
         && !queue.isExpired(count, nowNanos)

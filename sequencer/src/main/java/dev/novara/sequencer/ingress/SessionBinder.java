@@ -74,6 +74,7 @@ final class SessionBinder {
       long token,
       long clientId,
       long timeoutNanos,
+      boolean writesRecords,
       long nowNanos) {
     UnbindCause refusal = findRefusal(firm, clientId, timeoutNanos, nowNanos);
     if (refusal != null) {
@@ -95,6 +96,7 @@ final class SessionBinder {
     session.clientId = clientId;
     session.token = token;
     session.timeoutNanos = timeoutNanos;
+    session.writesRecords = writesRecords;
     if (!session.isBinding) {
       session.isBinding = true;
       bindingSessions.add(session);
@@ -131,7 +133,7 @@ final class SessionBinder {
       boolean isLastFenceFinal = session.fence == null || session.fence.isFinal(finalStep);
       if (session.state == State.DRAINING && isLastFenceFinal) {
         session.state = State.FENCING;
-        session.fence = new Fence(epoch, session.firm, session.timeoutNanos);
+        session.fence = new Fence(epoch, session.firm, session.timeoutNanos, session.writesRecords);
         fences.add(session.fence);
         workCount++;
       } else if (session.state == State.FENCING && isLastFenceFinal) {

@@ -7,8 +7,8 @@ import dev.novara.platform.process.StageTimer;
 import dev.novara.protocol.EventBatch;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.block.BlockEncoder;
-import dev.novara.protocol.block.BlockHeader;
 import dev.novara.protocol.block.LogPosition;
+import dev.novara.sequencer.ingress.RecordExchange;
 import dev.novara.sequencer.publish.EventPublisher;
 import dev.novara.sequencer.replication.PipelineQueues.Word;
 import dev.novara.sequencer.round.StepQueue;
@@ -31,6 +31,7 @@ public final class EncoderAgent implements Agent {
 
   private final long sealNanos;
   private final StepQueue stepQueue;
+  private final RecordExchange records;
   private final EventPublisher eventPublisher;
   private final PipelineQueues queues;
   private final NanoClock clock;
@@ -57,6 +58,7 @@ public final class EncoderAgent implements Agent {
   public EncoderAgent(
       ConsensusSettings settings,
       StepQueue stepQueue,
+      RecordExchange records,
       EventPublisher eventPublisher,
       PipelineQueues queues,
       NanoClock clock,
@@ -68,6 +70,7 @@ public final class EncoderAgent implements Agent {
     encodeTimer = new StageTimer(counters, "encode", settings.finalityBoundNanos());
     this.stepQueue = stepQueue;
     this.eventPublisher = eventPublisher;
+    this.records = records;
     this.queues = queues;
     this.clock = clock;
     stepClock = new StepClock(clock, utcClock, quorumClock);
@@ -76,7 +79,7 @@ public final class EncoderAgent implements Agent {
     encoder = new BlockEncoder(settings.maxBlockSteps(), settings.venue().laneCount(), saltSource);
     steps = new StepBatch(settings.maxBlockSteps());
     events = new EventBatch(settings.maxBlockSteps());
-    block = new UnsafeBuffer(new byte[BlockHeader.getMaxBlockBytes(settings.maxBlockSteps())]);
+    block = new UnsafeBuffer(new byte[settings.getMaxBlockBytes()]);
   }
 
   @Override
@@ -101,6 +104,9 @@ public final class EncoderAgent implements Agent {
     if (isSealDue(nowNanos, isStopped)) {
       return sealBlock(nowNanos);
     }
+    if (steps.getCount() == 0) {
+      records.requestStepIfDue(nowNanos);
+    }
     if (isStopped
         && drainedCount == 0
         && queues.getSealedRing().write(PipelineQueues.END_MESSAGE, block, 0, 0)) {
@@ -112,6 +118,8 @@ public final class EncoderAgent implements Agent {
 
   private void startEpoch(LogPosition epochStart) {
     epoch = epochStart.epoch();
+    // The ingress threads have acknowledged the end of the epoch whose records this discards.
+    records.drainRecords();
     encoder.getCursor().setPosition(epochStart);
     stepClock.startEpoch(epochStart.lastTimeMicros());
     eventPublisher.startEpoch(epoch, epochStart.lastStep() + 1);
@@ -149,7 +157,10 @@ public final class EncoderAgent implements Agent {
   private int sealBlock(long nowNanos) {
     servedRequestCount = queues.getWord(Word.BLOCK_REQUEST_COUNT);
     stepClock.update();
-    unsentBytes = encoder.encodeSteps(steps, 0, steps.getCount(), stepClock, block, 0);
+    int recordBytes = steps.getCount() == 0 ? 0 : records.drainRecords();
+    unsentBytes =
+        encoder.encodeSteps(
+            steps, 0, steps.getCount(), stepClock, records.getSection(), recordBytes, block, 0);
     if (steps.getCount() > 0) {
       sealTimer.recordDuration(
           stepClock.computeAgeNanos(steps.getWords()[0] >>> StepBatch.TIMESTAMP_SHIFT));

@@ -93,8 +93,7 @@ public final class PipelineQueues implements StepPipeline {
   private long ingressAdvanceNanos;
 
   public PipelineQueues(ConsensusSettings settings, long nowNanos) {
-    int maxMessageBytes =
-        BlockHeader.getMaxBlockBytes(settings.maxBlockSteps()) + RecordDescriptor.HEADER_LENGTH;
+    int maxMessageBytes = settings.getMaxBlockBytes() + RecordDescriptor.HEADER_LENGTH;
     int ringBytes =
         BitUtil.findNextPositivePowerOfTwo(RING_MESSAGES * maxMessageBytes)
             + RingBufferDescriptor.TRAILER_LENGTH;

@@ -6,7 +6,8 @@ import dev.novara.protocol.ingress.IngressShards;
 import org.junit.jupiter.api.Test;
 
 class IngressExchangeTest {
-  private final IngressExchange exchange = new IngressExchange(new IngressShards(4, 0b1100, 2));
+  private final IngressExchange exchange =
+      new IngressExchange(new IngressShards(4, 0b1100, 2), new RecordExchange(2, 64, 0));
 
   @Test
   void nextEpochWaitsUntilEveryThreadHasSeenTheEndOfTheLast() {
