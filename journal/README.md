@@ -106,6 +106,7 @@ Within a subsystem, entries are in reading order. The [bug notes](bugs/README.md
 - [What `status` believes](status.md)
 - [Runs on separate machines](separate-machines.md)
 - [Alerts that say whether firms can trade](alerts.md)
+- [Protocol versions and the pinned leader](protocol-versions.md)
 - [Bug notes](bugs/README.md#operations)
 
 ## Tests and measurement

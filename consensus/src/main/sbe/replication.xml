@@ -151,6 +151,8 @@
     <field name="syncedCount" id="11" type="uint8"/>
     <field name="state" id="12" type="SequencerState"/>
     <field name="stall" id="13" type="Stall"/>
+    <field name="pin" id="14" type="int64"/>
+    <field name="maxProtocolVersion" id="15" type="uint16"/>
   </sbe:message>
   <sbe:message name="ReportsEnd" id="7"/>
   <sbe:message name="ReportsRequest" id="16"/>
@@ -194,6 +196,7 @@
   <!-- Operator to replica, and from there to the active sequencer -->
   <sbe:message name="HandoverRequest" id="30">
     <field name="epoch" id="1" type="int32"/>
+    <field name="targetIndex" id="2" type="int32"/>
   </sbe:message>
   <sbe:message name="ControlRequest" id="31">
     <field name="requestId" id="1" type="int64"/>

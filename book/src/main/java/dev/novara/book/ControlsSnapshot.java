@@ -13,6 +13,7 @@ import static dev.novara.book.VenueControls.VENUE;
 import static dev.novara.book.VenueControls.isValidLimit;
 
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.ProtocolVersions;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -93,6 +94,10 @@ final class ControlsSnapshot {
     }
     if (index >= LANE_KEY_STEPS) {
       return index - LANE_KEY_STEPS < laneCount && value > 0;
+    }
+    if (index == VenueControls.PROTOCOL_VERSION) {
+      VenueControls.checkIsSupported(Math.clamp(value, 0, Integer.MAX_VALUE));
+      return value > ProtocolVersions.FIRST;
     }
     if (index == VenueControls.BAND_INTERVAL) {
       return value > 0 && value - 1 <= Integer.MAX_VALUE;

@@ -6,7 +6,9 @@ import static dev.novara.protocol.OrderFlags.SELL;
 import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
+import dev.novara.protocol.NovaraException;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.VenueLimit;
 import dev.novara.protocol.VenueSettings;
@@ -31,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * 32848 + firm     twice the step that added it, plus 1 if its ids may have been reset
  * 36944 + lane     the encoded LaneOwner
  * 37008 + lane     the first fence of a session that may write gateway records
+ * 32782            protocol version, unless it is the first
  * </pre>
  */
 public final class VenueControls {
@@ -44,6 +47,7 @@ public final class VenueControls {
   static final int KEY_STEP = 7;
   static final int VENUE = Limits.MAX_FIRMS * FIRM_WORDS;
   static final int HALTED = VENUE;
+  static final int PROTOCOL_VERSION = VENUE + 14;
   static final int BAND_INTERVAL = VENUE + 15;
   static final int LANE_KEY_STEPS = VENUE + 16;
 
@@ -107,6 +111,11 @@ public final class VenueControls {
 
   public boolean isHalted() {
     return words.get(HALTED) != 0;
+  }
+
+  /** Returns the version whose formats and rules hold after the last applied step. */
+  public int getProtocolVersion() {
+    return (int) Math.max(ProtocolVersions.FIRST, words.get(PROTOCOL_VERSION));
   }
 
   public boolean isSuspended(int firm) {
@@ -375,6 +384,7 @@ public final class VenueControls {
       case SET_CANCEL_ON_DISCONNECT -> setDisconnectTimeout(firm, value, operand, step);
       case REVOKE_FIRM_KEY -> revokeKey(firmIndex + KEY_STEP, Math.max(step, value));
       case GRANT_LANE, END_LANE_GRANT -> changeLaneOwner(kind, operand, value);
+      case START_VERSION -> startVersion(operand, value);
       case REVOKE_LANE_KEY ->
           operand < 0 || operand >= settings.laneCount()
               ? ResultCode.INVALID_QUANTITY
@@ -393,6 +403,26 @@ public final class VenueControls {
     setWord(ADDED_FIRM_COUNT, words.get(ADDED_FIRM_COUNT) + 1);
     setWord(FIRM_ORIGINS + firm, step << 1);
     return setWord(firm * FIRM_WORDS + ADDED, 1);
+  }
+
+  /** Accepts a version that has started, so that a command can be repeated. */
+  private int startVersion(int version, long marker) {
+    if (marker != ControlStep.VERSION_MARKER) {
+      return ResultCode.INVALID_QUANTITY;
+    }
+    checkIsSupported(version);
+    return version > getProtocolVersion()
+        ? setWord(PROTOCOL_VERSION, version)
+        : ResultCode.ACCEPTED;
+  }
+
+  /** Later steps can follow rules that this build lacks, so it must not apply them. */
+  static void checkIsSupported(int version) {
+    if (version > ProtocolVersions.SUPPORTED.max()) {
+      throw new NovaraException(
+          "the log has started protocol version %d, but this release supports only %s: install the newer release"
+              .formatted(version, ProtocolVersions.SUPPORTED));
+    }
   }
 
   private int changeLaneOwner(ControlKind kind, int lane, long grant) {

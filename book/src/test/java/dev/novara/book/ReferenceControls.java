@@ -4,6 +4,7 @@ import static dev.novara.protocol.OrderFlags.BUY;
 import static dev.novara.protocol.OrderFlags.SELL;
 
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.LaneOwner;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
@@ -69,7 +70,7 @@ final class ReferenceControls {
       case ADD_FIRM -> firms.add(step.firm());
       case SUSPEND_FIRM -> suspendedFirms.add(step.firm());
       case RESUME_FIRM -> suspendedFirms.remove(step.firm());
-      case CANCEL_ALL, RESET_IDS, NO_OP -> {}
+      case CANCEL_ALL, RESET_IDS, NO_OP, START_VERSION -> {}
       case SET_FIRM_LIMIT -> setLimit(step.firm(), step);
       case SET_VENUE_LIMIT -> setLimit(VENUE, step);
       case SET_PRICE_BAND -> setBand(step.targetId());
@@ -229,6 +230,7 @@ final class ReferenceControls {
       case MOVE_PRICE_BAND ->
           hasBandInterval && step.targetId() > 0 && step.targetId() <= Integer.MAX_VALUE;
       case SET_CANCEL_ON_DISCONNECT -> step.targetId() >= 0;
+      case START_VERSION -> step.targetId() == ControlStep.VERSION_MARKER;
       case REVOKE_LANE_KEY -> step.quantity() >= 0 && step.quantity() < LANE_COUNT;
       case ADD_FIRM ->
           firms.contains(step.firm()) || admitsUser(step.firm() % LANE_COUNT, step.targetId());

@@ -5,11 +5,14 @@ import static dev.novara.protocol.OrderFlags.KEEP_QUANTITY;
 import static dev.novara.protocol.OrderFlags.POST_ONLY;
 import static dev.novara.protocol.OrderFlags.SELL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.novara.protocol.ControlKind;
+import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.ExpectedToFail;
 import dev.novara.protocol.OrderFlags;
 import dev.novara.protocol.OrderType;
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.VenueLimit;
@@ -36,6 +39,30 @@ class VenueControlsTest {
     assertThat(book.getOpenOrders(1)).containsExactly(new RestingOrder(1, 1, SELL, 101, 5));
     driver.applyStep(new Step(1, OrderType.REPLACE, POST_ONLY, 3, 100, 5, 1));
     assertThat(book.getOpenOrders(1)).containsExactly(new RestingOrder(1, 3, SELL, 100, 5));
+  }
+
+  @Test
+  void onlyAMarkedStepOfAnUnsupportedVersionStopsTheBook() {
+    int version = ProtocolVersions.SUPPORTED.max();
+    assertThat(
+            driver
+                .applyStep(Step.createControl(ControlKind.START_VERSION, 0, version + 1, 0))
+                .code())
+        .isEqualTo(ResultCode.INVALID_QUANTITY);
+    assertThat(
+            driver
+                .applyStep(
+                    Step.createControl(
+                        ControlKind.START_VERSION, 0, version, ControlStep.VERSION_MARKER))
+                .code())
+        .isEqualTo(ResultCode.ACCEPTED);
+    assertThat(book.getControls().getProtocolVersion()).isEqualTo(version);
+    assertThatThrownBy(
+            () ->
+                driver.applyStep(
+                    Step.createControl(
+                        ControlKind.START_VERSION, 0, version + 1, ControlStep.VERSION_MARKER)))
+        .hasMessageContaining("install the newer release");
   }
 
   @Test

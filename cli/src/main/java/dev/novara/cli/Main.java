@@ -26,6 +26,7 @@ import dev.novara.cli.servers.GuardCommand;
 import dev.novara.cli.servers.HandoverCommand;
 import dev.novara.cli.servers.InitCommand;
 import dev.novara.cli.servers.TrainCommand;
+import dev.novara.cli.servers.UpgradeCommand;
 import dev.novara.cli.status.MetricsCommand;
 import dev.novara.cli.status.StatusCommand;
 import dev.novara.cli.trading.BookCommand;
@@ -77,6 +78,7 @@ public final class Main {
           TrainCommand.class,
           GuardCommand.class,
           HandoverCommand.class,
+          UpgradeCommand.class,
           HaltCommand.class,
           CloseCommand.class,
           ResumeCommand.class,

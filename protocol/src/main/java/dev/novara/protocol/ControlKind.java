@@ -58,7 +58,12 @@ public enum ControlKind {
   /** Removes those hosts from that grant, unless it is another user's. */
   END_LANE_GRANT(17),
   /** Changes nothing. It carries gateway records to which no other step follows in time. */
-  NO_OP(18);
+  NO_OP(18),
+  /**
+   * Raises the cluster's protocol version to the quantity field. The target field must be {@link
+   * ControlStep#VERSION_MARKER}. A build that lacks that version cannot apply the step.
+   */
+  START_VERSION(19);
 
   private static final ControlKind[] VALUES = values();
 
@@ -83,7 +88,8 @@ public enum ControlKind {
         && this != REVOKE_LANE_KEY
         && this != GRANT_LANE
         && this != END_LANE_GRANT
-        && this != NO_OP;
+        && this != NO_OP
+        && this != START_VERSION;
   }
 
   /** Returns whether the step concerns all firms, so that each may see it. */

@@ -17,6 +17,9 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
   /** The operand of the fence of a session that may write gateway records. */
   public static final int WRITES_RECORDS = 1;
 
+  /** A version step can stop every process, so no step of other random fields may be one. */
+  public static final long VERSION_MARKER = 0x4E56_5241_5645_5253L;
+
   public ControlStep {
     Ranges.checkRange("firm", firm, 0, Limits.MAX_FIRMS - 1);
   }
@@ -24,6 +27,10 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
   /** Returns a control without operands. */
   public static ControlStep create(ControlKind kind, int firm) {
     return new ControlStep(kind, firm, 0, 0);
+  }
+
+  public static ControlStep createVersionStart(int version) {
+    return new ControlStep(ControlKind.START_VERSION, 0, version, VERSION_MARKER);
   }
 
   public static ControlStep createFirmLimit(int firm, VenueLimit limit, long value) {
@@ -71,6 +78,7 @@ public record ControlStep(ControlKind kind, int firm, int operand, long value) {
           name + " price_band_bps=" + VenueLimit.formatValue(value) + " interval_ms=" + operand;
       case MOVE_PRICE_BAND -> name + " price=" + value;
       case REVOKE_LANE_KEY, GRANT_LANE, END_LANE_GRANT -> name + " lane=" + operand;
+      case START_VERSION -> name + " version=" + operand;
       default -> name;
     };
   }

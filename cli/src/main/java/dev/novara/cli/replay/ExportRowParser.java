@@ -106,7 +106,8 @@ final class ExportRowParser {
               REVOKE_LANE_KEY,
               GRANT_LANE,
               END_LANE_GRANT,
-              NO_OP ->
+              NO_OP,
+              START_VERSION ->
               false;
           case SET_FIRM_LIMIT, SET_VENUE_LIMIT ->
               operand != VenueLimit.MAX_REQUEST_RATE.getCode()

@@ -2,11 +2,17 @@ package dev.novara.cli.servers;
 
 import dev.novara.cluster.command.ConfigOption;
 import dev.novara.cluster.command.ControlSender;
+import dev.novara.cluster.config.Member;
+import dev.novara.cluster.config.Members;
+import dev.novara.cluster.config.Role;
 import dev.novara.consensus.ConsensusSettings;
 import dev.novara.protocol.ClusterConfig;
+import dev.novara.protocol.NovaraException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "handover",
@@ -19,9 +25,20 @@ public final class HandoverCommand implements Callable<Integer> {
 
   @Mixin private ConfigOption configOption = new ConfigOption();
 
+  @Option(
+      names = "--to",
+      paramLabel = "NAME",
+      description =
+          "The sequencer that is to lead, such as sequencer1. It keeps the lead while it is healthy, whichever host has the lane clients, until the next handover.")
+  private @Nullable String targetName;
+
   @Override
   public Integer call() {
     ClusterConfig config = configOption.readConfig();
+    if (targetName != null) {
+      pinSequencer(config, Members.getMember(config, targetName));
+      return 0;
+    }
     var settings = ConsensusSettings.from(config);
     try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
       ControlSender.Handover result = sender.sendHandover();
@@ -37,6 +54,17 @@ public final class HandoverCommand implements Callable<Integer> {
           "sequencer%d took over from sequencer%d, in epoch %d.%n",
           newIndex, oldIndex, result.newEpoch());
       return 0;
+    }
+  }
+
+  private static void pinSequencer(ClusterConfig config, Member target) {
+    if (target.role() != Role.SEQUENCER) {
+      throw new NovaraException("--to must name a sequencer, but is " + target.getName());
+    }
+    try (var sender = new ControlSender(config, TIMEOUT_SECONDS)) {
+      System.out.printf(
+          "%s leads in epoch %d, and keeps the lead while it is healthy.%n",
+          target.getName(), sender.sendPin(target.index()));
     }
   }
 }

@@ -179,6 +179,13 @@ public final class FeedQueries implements AutoCloseable {
     return queryAny(new FeedRequest(FeedRequest.CONTROLS, 0, 0, minStep, 0), ControlState::decode);
   }
 
+  /** Returns the protocol version that the log has started. */
+  public long getProtocolVersion() {
+    return queryAny(
+        new FeedRequest(FeedRequest.PROTOCOL_VERSION, 0, 0, 0, 0),
+        bytes -> FeedMessages.decodeFully("protocol version", bytes, ByteBuffer::getLong));
+  }
+
   /** Returns the owners by lane index. It needs the key of the operator or of a lane. */
   public List<LaneOwner> getLaneOwners() {
     Function<ByteBuffer, List<LaneOwner>> decoder =

@@ -1,16 +1,23 @@
 package dev.novara.cluster.command;
 
 import dev.novara.consensus.ConsensusSettings;
+import dev.novara.consensus.codec.SequencerState;
+import dev.novara.consensus.messages.SequencerReport;
+import dev.novara.consensus.session.ClusterObserver;
 import dev.novara.consensus.session.ControlClient;
 import dev.novara.protocol.ClusterConfig;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.Limits;
 import dev.novara.protocol.NovaraException;
+import dev.novara.protocol.net.Credentials;
 import dev.novara.protocol.net.KeyDirectory;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Principal;
 import dev.novara.protocol.net.TcpNetwork;
 import dev.novara.protocol.net.TcpSettings;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -22,6 +29,8 @@ import org.agrona.concurrent.SystemNanoClock;
  */
 public final class ControlSender implements AutoCloseable {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** The epochs before and after a handover. Without a standby, one sequencer owns both. */
   public record Handover(int oldEpoch, int newEpoch) {}
@@ -29,14 +38,15 @@ public final class ControlSender implements AutoCloseable {
   private final Network network;
   private final ControlClient client;
   private final int timeoutSeconds;
+  private final ConsensusSettings settings;
+  private final Credentials credentials;
 
   public ControlSender(ClusterConfig config, int timeoutSeconds) {
     this.timeoutSeconds = timeoutSeconds;
-    network =
-        new TcpNetwork(
-            KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR),
-            TcpSettings.REPLICATION);
-    client = new ControlClient(ConsensusSettings.from(config), network, SystemNanoClock.INSTANCE);
+    settings = ConsensusSettings.from(config);
+    credentials = KeyDirectory.open(config.keyDirectory()).loadCredentials(Principal.OPERATOR);
+    network = new TcpNetwork(credentials, TcpSettings.REPLICATION);
+    client = new ControlClient(settings, network, SystemNanoClock.INSTANCE);
   }
 
   /** Blocks until {@code control} is final. It may have been rejected. */
@@ -58,9 +68,50 @@ public final class ControlSender implements AutoCloseable {
   /** Blocks until the start of a later epoch is final. */
   public Handover sendHandover() {
     int oldEpoch = waitForEpochAbove(0, "no sequencer is active");
-    client.requestHandover(oldEpoch);
+    client.requestHandover(oldEpoch, -1);
     return new Handover(
         oldEpoch, waitForEpochAbove(oldEpoch, "no sequencer took over from epoch " + oldEpoch));
+  }
+
+  /** Blocks until the sequencer {@code targetIndex} is pinned and serves, and returns its epoch. */
+  public int sendPin(int targetIndex) {
+    String name = Principal.ofSequencer(targetIndex).getName();
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    boolean isSent = false;
+    do {
+      int epoch = waitForEpochAbove(0, "no sequencer is active");
+      for (SequencerReport report : readReports()) {
+        boolean isActive = report.getState() == SequencerState.ACTIVE;
+        if (report.getSequencerIndex() == targetIndex && isActive && report.isPinned()) {
+          return report.getEpoch();
+        }
+        if (report.getSequencerIndex() == targetIndex && (isActive || report.canTakeOver())) {
+          client.requestHandover(epoch, targetIndex);
+          isSent = true;
+        }
+      }
+      long resendNanos = System.nanoTime() + RESEND_NANOS;
+      pollUntil(() -> System.nanoTime() - resendNanos > 0);
+    } while (System.nanoTime() - deadlineNanos < 0);
+    throw new NovaraException(
+        isSent
+            ? "%s does not lead after %d s, but takes over once it is ready and reaches the gateways; 'novara handover' ends that"
+                .formatted(name, timeoutSeconds)
+            : "%s was not ready to take over within %d s, so nothing has changed; see 'novara status'"
+                .formatted(name, timeoutSeconds));
+  }
+
+  /** Returns the report of each sequencer process that a replica has heard recently. */
+  public List<SequencerReport> readReports() {
+    pollUntil(() -> client.listPresentReplicas().size() >= Limits.QUORUM_SIZE);
+    try (var reportNetwork = new TcpNetwork(credentials, TcpSettings.MONITOR)) {
+      return ClusterObserver.readReports(
+          settings,
+          reportNetwork,
+          SystemNanoClock.INSTANCE,
+          client.listPresentReplicas(),
+          REPORT_TIMEOUT);
+    }
   }
 
   private int waitForEpochAbove(int epoch, String failure) {

@@ -38,6 +38,21 @@ public final class Members {
     return IntStream.range(0, count).mapToObj(index -> new Member(role, index)).toList();
   }
 
+  /** Refuses a {@code name}, such as {@code replica0}, for which the cluster file has no table. */
+  public static Member getMember(ClusterConfig config, String name) {
+    List<Member> members = listAll(config);
+    return members.stream()
+        .filter(member -> member.getName().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new NovaraException(
+                    "the cluster file has no %s, but only %s"
+                        .formatted(
+                            name,
+                            String.join(", ", members.stream().map(Member::getName).toList()))));
+  }
+
   /** Refuses an {@code index} for which the cluster file has no table. */
   public static Member getMember(ClusterConfig config, Role role, int index) {
     List<Member> members = listByRole(config, role);

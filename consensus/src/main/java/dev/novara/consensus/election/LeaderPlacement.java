@@ -17,6 +17,7 @@ public final class LeaderPlacement {
   private long delayNanos;
   private long handoverNanos;
   private long preferredNanos;
+  private boolean isOperatorWaiting;
 
   public LeaderPlacement(
       ConsensusSettings settings, SequencerReport own, SequencerReports reports, long nowNanos) {
@@ -29,10 +30,20 @@ public final class LeaderPlacement {
     preferredNanos = nowNanos;
   }
 
+  /** Makes the handover to the pinned standby due as soon as that standby knows of its pin. */
+  public void onPinRequested() {
+    isOperatorWaiting = true;
+  }
+
   /** Call it on every duty cycle. It returns true once for each handover. */
   public boolean isHandoverDue(boolean isServing, long nowNanos) {
     if (nowNanos - handoverNanos > 2 * MAX_DELAY_FACTOR * settleNanos) {
       delayNanos = settleNanos;
+    }
+    isOperatorWaiting &= isServing;
+    if (isOperatorWaiting && hasPinnedStandby(nowNanos)) {
+      isOperatorWaiting = false;
+      return true;
     }
     boolean isUnused = hasStandbyWithAllSenders(nowNanos);
     if (!isServing || !(isUnused || hasPreferredStandby(nowNanos))) {
@@ -71,6 +82,19 @@ public final class LeaderPlacement {
           && other.canTakeOver()
           && (other.getSenderLaneMask() != 0 || (other.reachesGateway() && !own.reachesGateway()))
           && other.compareDemand(own) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasPinnedStandby(long nowNanos) {
+    for (int index = 0; index < reports.getCount(); index++) {
+      SequencerReport other = reports.getReport(index);
+      if (other.isPresent(nowNanos)
+          && other.canTakeOver()
+          && other.isPinnedOver(own)
+          && other.getPin() == own.getPin()) {
         return true;
       }
     }

@@ -37,19 +37,21 @@ public final class MessageReader {
     if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
       throw new MalformedDataException("message has the unknown schema id " + header.schemaId());
     }
-    if (header.version() != MessageHeaderDecoder.SCHEMA_VERSION) {
+    if (header.version() < MessageHeaderDecoder.SCHEMA_VERSION) {
       throw new UnsupportedVersionException(
           "replication message", header.version(), MessageHeaderDecoder.SCHEMA_VERSION);
     }
     return header.templateId();
   }
 
-  /** Points {@code decoder} at the fixed-length fields. */
+  /** Points {@code decoder} at the fixed-length fields. It skips those of a later version. */
   public <T extends MessageDecoderFlyweight> T readFields(T decoder) {
     position = MessageHeaderDecoder.ENCODED_LENGTH;
-    checkAvailable(position, decoder.sbeBlockLength(), frame.capacity());
-    decoder.wrap(frame, position, decoder.sbeBlockLength(), header.version());
-    dataEnd = position + decoder.sbeBlockLength();
+    int blockLength = header.blockLength();
+    checkAvailable(0, decoder.sbeBlockLength(), blockLength);
+    checkAvailable(position, blockLength, frame.capacity());
+    decoder.wrap(frame, position, blockLength, header.version());
+    dataEnd = position + blockLength;
     return decoder;
   }
 

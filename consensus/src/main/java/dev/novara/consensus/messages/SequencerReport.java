@@ -4,6 +4,7 @@ import dev.novara.consensus.codec.ReportDecoder;
 import dev.novara.consensus.codec.SequencerState;
 import dev.novara.consensus.codec.Stall;
 import dev.novara.protocol.MalformedDataException;
+import dev.novara.protocol.ProtocolVersions;
 
 /** The last known state of one sequencer. It affects timing and {@code status}, never safety. */
 public final class SequencerReport {
@@ -26,6 +27,14 @@ public final class SequencerReport {
   private long networkLaneMask;
   private int priority;
   private int syncedCount;
+  private int maxProtocolVersion = ProtocolVersions.SUPPORTED.max();
+
+  /** The newest pin that the sequencer itself knows. */
+  private long pin;
+
+  /** Whether the newest pin that this process knows names the sequencer. */
+  private boolean isPinned;
+
   private SequencerState state = SequencerState.STARTING;
   private Stall stall = Stall.NONE;
 
@@ -53,6 +62,8 @@ public final class SequencerReport {
     laneDirectoryId = report.laneDirectoryId();
     setLanes(report.clientLaneMask(), report.senderLaneMask(), report.stall());
     priority = report.priority();
+    pin = report.pin();
+    maxProtocolVersion = report.maxProtocolVersion();
     return true;
   }
 
@@ -71,7 +82,9 @@ public final class SequencerReport {
         .priority((short) priority)
         .syncedCount((short) syncedCount)
         .state(state)
-        .stall(stall);
+        .stall(stall)
+        .pin(pin)
+        .maxProtocolVersion(maxProtocolVersion);
   }
 
   public void setReportNanos(long nowNanos) {
@@ -123,8 +136,14 @@ public final class SequencerReport {
         : priority - other.priority;
   }
 
-  /** Compares sequencers by their lane clients, and then by whether they reach a gateway. */
+  /**
+   * Compares sequencers by the operator's pin, by their lane clients, and then by whether they
+   * reach a gateway.
+   */
   public int compareDemand(SequencerReport other) {
+    if (isPinnedOver(other) != other.isPinnedOver(this)) {
+      return isPinnedOver(other) ? 1 : -1;
+    }
     int localOrder = compareLocalDemand(other);
     return localOrder != 0 ? localOrder : Boolean.compare(reachesGateway(), other.reachesGateway());
   }
@@ -134,6 +153,31 @@ public final class SequencerReport {
    */
   public boolean reachesGateway() {
     return (clientLaneMask & networkLaneMask) != 0;
+  }
+
+  /** A pinned sequencer that has lost its gateways is not healthy. */
+  public boolean isPinnedOver(SequencerReport other) {
+    return isPinned && !other.isPinned && (reachesGateway() || !other.reachesGateway());
+  }
+
+  public boolean isPinned() {
+    return isPinned;
+  }
+
+  void setPinned(boolean isPinned) {
+    this.isPinned = isPinned;
+  }
+
+  public long getPin() {
+    return pin;
+  }
+
+  void setPin(long pin) {
+    this.pin = pin;
+  }
+
+  public int getMaxProtocolVersion() {
+    return maxProtocolVersion;
   }
 
   void setNetworkLaneMask(long laneMask) {

@@ -17,6 +17,12 @@ public final class SequencerReports {
   private final ReportDecoder decoder = new ReportDecoder();
   private @Nullable SequencerReport own;
 
+  /**
+   * The operator's newest choice of a leader: the epoch that received it in the high half, then a
+   * count of choices, and in the low byte the sequencer's index plus 1, or 0 for none.
+   */
+  private long pin;
+
   public SequencerReports(ConsensusSettings settings) {
     this.settings = settings;
     int count = settings.sequencerCount();
@@ -57,7 +63,31 @@ public final class SequencerReports {
         target = report;
       }
     }
+    raisePin(decoder.pin());
     return target != null && target != own && target.update(decoder, nowNanos) ? target : null;
+  }
+
+  /** For the sequencer of {@code epoch}. A negative {@code sequencerIndex} pins none. */
+  public void pinSequencer(int sequencerIndex, int epoch) {
+    if (getPinnedIndex() != sequencerIndex) {
+      raisePin(Math.max((pin | 0xFF) + 1, (long) epoch << Integer.SIZE) | (sequencerIndex + 1));
+    }
+  }
+
+  private int getPinnedIndex() {
+    return (int) (pin & 0xFF) - 1;
+  }
+
+  private void raisePin(long newPin) {
+    if (newPin > pin) {
+      pin = newPin;
+      for (SequencerReport report : reports) {
+        report.setPinned(report.getSequencerIndex() == getPinnedIndex());
+      }
+      if (own != null) {
+        own.setPin(pin);
+      }
+    }
   }
 
   /** Sends the report of each present sequencer, except that of the receiver. */

@@ -147,6 +147,19 @@ public final class Proposer implements QuorumBarrier {
     isHandingOver = role != Role.STANDBY;
   }
 
+  /** Pins the lead to the sequencer {@code targetIndex}, or with -1 hands over and ends a pin. */
+  public void onHandoverRequest(int targetIndex) {
+    if (role == Role.STANDBY || targetIndex < -1 || targetIndex >= settings.sequencerCount()) {
+      return;
+    }
+    reports.pinSequencer(targetIndex, epoch);
+    if (targetIndex < 0) {
+      requestHandover();
+    } else {
+      placement.onPinRequested();
+    }
+  }
+
   /**
    * While it warms up, a sequencer starts an election only to replace another, and after those that
    * are ready.
@@ -228,7 +241,8 @@ public final class Proposer implements QuorumBarrier {
         !isRetired && !candidacy.isPostponed(nowNanos) && monitor.hasElectionQuorum(),
         nowNanos);
     if (placement.isHandoverDue(isServing(), nowNanos)) {
-      eventLog.log("handing over to a standby with more requests, clients or pinned threads");
+      eventLog.log(
+          "handing over to a standby that the operator chose, or that has more requests, clients or pinned threads");
       requestHandover();
     }
     int workCount = pipeline.pollSealedBlocks(sealedBlockConsumer);

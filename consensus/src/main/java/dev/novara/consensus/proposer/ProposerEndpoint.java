@@ -184,7 +184,7 @@ public final class ProposerEndpoint implements Network.Handler {
       }
       case HandoverRequestDecoder.TEMPLATE_ID -> {
         if (reader.readFields(handoverRequest).epoch() == proposer.getEpoch()) {
-          proposer.requestHandover();
+          proposer.onHandoverRequest(handoverRequest.targetIndex());
         }
       }
       default -> throw reader.createUnexpectedMessageException();

@@ -23,6 +23,7 @@ final class ReportPublisher {
   private long sentClientLaneMask;
   private long sentSenderLaneMask;
   private int sentReplicaCount;
+  private long sentPin;
   private long sentAppliedStep;
   private long sentNanos;
 
@@ -44,12 +45,14 @@ final class ReportPublisher {
             || report.getClientLaneMask() != sentClientLaneMask
             || report.getSenderLaneMask() != sentSenderLaneMask
             || report.getSyncedCount() != sentReplicaCount
+            || report.getPin() != sentPin
             || nowNanos - sentNanos >= settings.electionTimeoutNanos() / 2;
     if (isForAll) {
       sentState = report.getState();
       sentClientLaneMask = report.getClientLaneMask();
       sentSenderLaneMask = report.getSenderLaneMask();
       sentReplicaCount = report.getSyncedCount();
+      sentPin = report.getPin();
       sentNanos = nowNanos;
     } else if (report.getAppliedStep() - sentAppliedStep
         <= settings.getMaxStandbyLagSteps() / REPORTS_PER_MAX_LAG) {

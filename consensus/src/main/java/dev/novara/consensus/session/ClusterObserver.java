@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 
@@ -103,6 +104,29 @@ public final class ClusterObserver implements Network.Handler {
       NanoClock clock,
       List<Integer> replicaIndexes,
       Duration timeout) {
+    return observe(settings, network, clock, replicaIndexes, timeout).createView();
+  }
+
+  /** As {@link #readView}, but returns the whole report of each present sequencer process. */
+  public static List<SequencerReport> readReports(
+      ConsensusSettings settings,
+      Network network,
+      NanoClock clock,
+      List<Integer> replicaIndexes,
+      Duration timeout) {
+    ClusterObserver observer = observe(settings, network, clock, replicaIndexes, timeout);
+    return IntStream.range(0, observer.reports.getCount())
+        .mapToObj(observer.reports::getReport)
+        .filter(report -> report.isPresent(observer.nowNanos))
+        .toList();
+  }
+
+  private static ClusterObserver observe(
+      ConsensusSettings settings,
+      Network network,
+      NanoClock clock,
+      List<Integer> replicaIndexes,
+      Duration timeout) {
     var observer = new ClusterObserver(settings, clock.nanoTime());
     Arrays.setAll(
         observer.sessions,
@@ -113,7 +137,7 @@ public final class ClusterObserver implements Network.Handler {
       network.poll(observer, POLL_NANOS);
     }
     Arrays.stream(observer.sessions).forEach(session -> session.disconnect(observer.nowNanos));
-    return observer.createView();
+    return observer;
   }
 
   private View createView() {

@@ -10,6 +10,8 @@ import dev.novara.protocol.ControlStep;
 import dev.novara.protocol.Limits;
 import dev.novara.protocol.net.Network;
 import dev.novara.protocol.net.Network.Connection;
+import java.util.Arrays;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +85,20 @@ public final class ControlClient implements Network.Handler {
     return 0;
   }
 
-  /** Asks the sequencer of {@code servedEpoch} to hand over to a standby. It is not resent. */
-  public void requestHandover(int servedEpoch) {
-    writer.beginHandoverRequest().epoch(servedEpoch);
+  /** Returns the indexes of the replicas that have sent a status on their current connection. */
+  public List<Integer> listPresentReplicas() {
+    return Arrays.stream(sessions)
+        .filter(session -> session.getConnection() != null)
+        .map(ReplicaSession::getReplicaIndex)
+        .toList();
+  }
+
+  /**
+   * Asks the sequencer of {@code servedEpoch} to hand over to the sequencer {@code targetIndex}, or
+   * with -1 to any standby. It is not resent.
+   */
+  public void requestHandover(int servedEpoch, int targetIndex) {
+    writer.beginHandoverRequest().epoch(servedEpoch).targetIndex(targetIndex);
     ReplicaSession.sendToAll(sessions, writer);
   }
 

@@ -353,9 +353,9 @@ public final class Voter {
     }
   }
 
-  void onHandoverRequest() {
+  void onHandoverRequest(int targetIndex) {
     if (sequencer != null) {
-      writer.beginHandoverRequest().epoch(promisedEpoch);
+      writer.beginHandoverRequest().epoch(promisedEpoch).targetIndex(targetIndex);
       writer.sendTo(sequencer);
     }
   }

@@ -376,7 +376,7 @@ public final class VoterEndpoint implements Network.Handler {
     switch (templateId) {
       case HandoverRequestDecoder.TEMPLATE_ID -> {
         if (reader.readFields(handoverRequest).epoch() == voter.getPromisedEpoch()) {
-          voter.onHandoverRequest();
+          voter.onHandoverRequest(handoverRequest.targetIndex());
         }
       }
       case ReportsRequestDecoder.TEMPLATE_ID -> {

@@ -117,6 +117,13 @@ class MessageTest {
   }
 
   @Test
+  void fieldsThatALaterVersionHasAppendedAreSkipped() {
+    String frame = "0700010001000900" + "00000000" + "01" + "abcd" + HISTORY_FRAME.substring(26);
+
+    assertThat(readHistory(frame)).isEqualTo(HISTORY);
+  }
+
+  @Test
   void anotherVersionIsRefusedByName() {
     assertThatThrownBy(() -> wrapFrame("04000c0001000100"))
         .isInstanceOf(UnsupportedVersionException.class)

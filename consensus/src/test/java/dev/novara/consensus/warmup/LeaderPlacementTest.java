@@ -80,6 +80,58 @@ class LeaderPlacementTest {
     assertThat(second.getElectionCount()).isZero();
   }
 
+  @Test
+  void aPinnedSequencerLeadsWithoutClientsUntilTheNextHandover() {
+    first.onHandoverRequest(1);
+    cluster.runTimeouts(2);
+    assertThat(second.isServing()).isTrue();
+    cluster.runTimeouts(200);
+    assertThat(first.getElectionCount()).isOne();
+
+    second.onHandoverRequest(-1);
+    cluster.runTimeouts(200);
+    assertThat(first.isServing()).isTrue();
+    assertThat(second.getElectionCount()).isOne();
+  }
+
+  @Test
+  void aPinOutlivesTheRestartOfEachSequencer() {
+    first.onHandoverRequest(1);
+    cluster.runUntil(second::isServing);
+    cluster.killSequencer(0);
+    Proposer restartedFirst = cluster.startSequencer(0);
+    cluster.runTimeouts(100);
+    assertThat(restartedFirst.getElectionCount()).isZero();
+
+    cluster.killSequencer(1);
+    cluster.runUntil(restartedFirst::isServing);
+    Proposer restartedSecond = cluster.startSequencer(1);
+    restartedSecond.getOwnReport().setLaneDirectoryId(2);
+    setLanes(restartedSecond, 0, 0);
+    cluster.runTimeouts(100);
+    assertThat(restartedSecond.isServing()).isTrue();
+  }
+
+  @Test
+  void aPinOfTheLeaderKeepsTheLeadFromMoreSenders() {
+    first.onHandoverRequest(0);
+    setLanes(first, 0, 0);
+    setLanes(second, 0b11, 0b11);
+    cluster.runTimeouts(100);
+    assertThat(second.getElectionCount()).isZero();
+  }
+
+  @Test
+  void aPinnedSequencerThatLosesTheGatewaysHandsOver() {
+    first.getReports().setNetworkLaneMask(0b10);
+    second.getReports().setNetworkLaneMask(0b10);
+    first.onHandoverRequest(0);
+    setLanes(first, 0, 0);
+    setLanes(second, 0b10, 0);
+    cluster.runTimeouts(5);
+    assertThat(second.isServing()).isTrue();
+  }
+
   private static void setLanes(Proposer proposer, long clientLaneMask, long senderLaneMask) {
     proposer.getOwnReport().setLanes(clientLaneMask, senderLaneMask, Stall.NONE);
   }

@@ -76,6 +76,9 @@ public record FeedRequest(int type, int option, int requestId, long step, long a
    */
   public static final int FIRST_RECORD_STEP = 14;
 
+  /** Returns, as i64, the protocol version at {@code step} or later. */
+  public static final int PROTOCOL_VERSION = 20;
+
   public static FeedRequest decode(DirectBuffer buffer, int offset, int length) {
     int type = FeedMessages.decodeType(buffer, offset, length);
     FeedMessages.checkLength(length == BYTES, length);

@@ -3,6 +3,7 @@ package dev.novara.protocol.net;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
 
+import dev.novara.protocol.ProtocolVersions;
 import dev.novara.protocol.net.Principal.Role;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -19,23 +20,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * preamble   magic u32, version u16, status u16
+ * extension  lowest and highest protocol version u16, 4 zero bytes, members version i64
  * hello      preamble, client role u16, index u16, server role u16, index u16, cluster id 16, nonce 32,
- *            key step i64
- * challenge  preamble, nonce 32, HMAC(pair key, hello | preamble | nonce | 1) 32
- * proof      HMAC(pair key, hello | preamble | nonce | 2) 32
+ *            key step i64, extension
+ * challenge  preamble, nonce 32, extension, HMAC(pair key, hello | all before | 1) 32
+ * proof      HMAC(pair key, hello | challenge without its HMAC | 2) 32
  * </pre>
  *
  * The labels 3 to 6 in place of 1 and 2 give the keys of the frames. A server that refuses a hello
- * sends a preamble with a nonzero status.
+ * sends a preamble with a nonzero status. Version 2, which the feed clients of release 0.5.0 use,
+ * has no extensions.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from ByteBuffer.allocate.
 final class Handshake {
   static final int NONCE_BYTES = 32;
-  static final int HELLO_BYTES = 72;
-  static final int CHALLENGE_BYTES = 72;
+  static final int HELLO_BYTES = 88;
+  static final int CHALLENGE_BYTES = 88;
 
   private static final int MAGIC = 0x4152564E;
-  private static final short VERSION = 2;
+  private static final short VERSION = 3;
+  private static final short BASIC_VERSION = 2;
+  private static final int EXTENSION_BYTES = 16;
   private static final int PREAMBLE_BYTES = 8;
   private static final int CLUSTER_ID_OFFSET = 16;
   private static final int KEY_STEP_OFFSET = 64;
@@ -72,11 +77,14 @@ final class Handshake {
   private final Set<Role> acceptedRoles;
   private final boolean isClient;
   private final ByteBuffer input = allocateBuffer(CHALLENGE_BYTES).limit(PREAMBLE_BYTES);
-  private final ByteBuffer transcript = allocateBuffer(HELLO_BYTES + PREAMBLE_BYTES + NONCE_BYTES);
+  private final ByteBuffer transcript = allocateBuffer(HELLO_BYTES + CHALLENGE_BYTES - TAG_BYTES);
   private ByteBuffer output = allocateBuffer(0);
   private State state = State.AWAITING_PREAMBLE;
   private @Nullable Principal peer;
   private long peerKeyStep;
+  private short version = VERSION;
+  private ProtocolVersions peerVersions =
+      new ProtocolVersions(ProtocolVersions.FIRST, ProtocolVersions.FIRST);
   private byte @Nullable [] pairKey;
 
   private Handshake(Credentials credentials, Set<Role> acceptedRoles, @Nullable Principal peer) {
@@ -88,11 +96,11 @@ final class Handshake {
 
   static Handshake startClient(Credentials credentials, Principal server) {
     var handshake = new Handshake(credentials, Set.of(), server);
-    ByteBuffer hello = putPreamble(allocateBuffer(HELLO_BYTES), ACCEPTED);
+    ByteBuffer hello = handshake.putPreamble(allocateBuffer(HELLO_BYTES), ACCEPTED);
     putPrincipal(hello, credentials.getSelf());
     putPrincipal(hello, server);
     hello.put(credentials.getClusterId()).put(credentials.generateNonce());
-    hello.putLong(credentials.getKeyStep());
+    handshake.putExtension(hello.putLong(credentials.getKeyStep()));
     handshake.pairKey = credentials.getPairKey(server, 0);
     handshake.transcript.put(hello.array());
     handshake.output = hello.flip();
@@ -129,6 +137,11 @@ final class Handshake {
     return peerKeyStep;
   }
 
+  /** A client may call it once it has verified the challenge, even if no version is common. */
+  ProtocolVersions getPeerVersions() {
+    return peerVersions;
+  }
+
   /** The handshake must be complete. Call it once: a second cipher would repeat the key stream. */
   FrameCipher createSendCipher() {
     return createCipher(isClient ? CLIENT_FRAMES_LABEL : SERVER_FRAMES_LABEL);
@@ -147,35 +160,54 @@ final class Handshake {
         if (pairKey == null) {
           throw new ProtocolException("there is no public key for " + getPeer().getName());
         }
-        transcript.put(input.array(), 0, PREAMBLE_BYTES + NONCE_BYTES);
-        verifyTag(PREAMBLE_BYTES + NONCE_BYTES, SERVER_LABEL);
+        transcript.put(input.array(), 0, CHALLENGE_BYTES - TAG_BYTES);
+        verifyTag(CHALLENGE_BYTES - TAG_BYTES, SERVER_LABEL);
+        readExtension(PREAMBLE_BYTES + NONCE_BYTES);
         output = ByteBuffer.wrap(computeTag(CLIENT_LABEL));
         state = State.COMPLETE;
       }
       case AWAITING_PROOF -> {
         verifyTag(0, CLIENT_LABEL);
+        if (!acceptedRoles.contains(getPeer().role())) {
+          throw new ProtocolException(describeStatus(UNKNOWN_CLIENT));
+        }
         state = State.COMPLETE;
       }
       case COMPLETE -> throw new IllegalStateException("the handshake is complete");
     }
   }
 
+  /** Call it once the handshake is complete, before the first frame. */
+  void checkCommonVersion() throws ProtocolException {
+    if (getCommonVersion() == 0) {
+      throw new ProtocolException(
+          "%s supports protocol %s, but this release supports %s"
+              .formatted(getPeer().getName(), peerVersions, ProtocolVersions.SUPPORTED));
+    }
+  }
+
+  int getCommonVersion() {
+    return ProtocolVersions.SUPPORTED.findCommonVersion(peerVersions);
+  }
+
   private void receivePreamble() throws ProtocolException {
     if (input.getInt(0) != MAGIC) {
       throw new ProtocolException("the peer does not use the Novara protocol");
     }
-    int version = input.getChar(4);
-    if (version != VERSION) {
+    int peerVersion = input.getChar(4);
+    if (peerVersion == BASIC_VERSION && !isClient) {
+      version = BASIC_VERSION;
+    } else if (peerVersion != VERSION) {
       if (!isClient) {
         prepareRefusal(WRONG_VERSION);
       }
       throw new ProtocolException(
-          "the peer uses transport version " + version + ", but this release uses " + VERSION);
+          "the peer uses transport version " + peerVersion + ", but this release uses " + VERSION);
     }
     if (input.getShort(6) != ACCEPTED) {
       throw new ProtocolException(describeStatus(input.getShort(6)));
     }
-    input.limit(isClient ? CHALLENGE_BYTES : HELLO_BYTES);
+    input.limit(isClient ? CHALLENGE_BYTES : HELLO_BYTES - (hasExtensions() ? 0 : EXTENSION_BYTES));
     state = isClient ? State.AWAITING_CHALLENGE : State.AWAITING_HELLO;
   }
 
@@ -190,7 +222,11 @@ final class Handshake {
     }
     ByteBuffer challenge = putPreamble(allocateBuffer(CHALLENGE_BYTES), ACCEPTED);
     challenge.put(credentials.generateNonce());
-    transcript.put(input.array(), 0, HELLO_BYTES).put(challenge.array(), 0, challenge.position());
+    if (hasExtensions()) {
+      readExtension(HELLO_BYTES - EXTENSION_BYTES);
+      putExtension(challenge);
+    }
+    transcript.put(input.array(), 0, input.limit()).put(challenge.array(), 0, challenge.position());
     output = challenge.put(computeTag(SERVER_LABEL)).flip();
     input.clear().limit(TAG_BYTES);
     state = State.AWAITING_PROOF;
@@ -204,8 +240,26 @@ final class Handshake {
     if (!credentials.getSelf().equals(getPrincipal(PREAMBLE_BYTES + 4))) {
       return WRONG_SERVER;
     }
-    boolean isKnown = peer != null && acceptedRoles.contains(peer.role()) && pairKey != null;
+    // The operator gets a challenge on every port, because that shows the versions.
+    boolean isKnown =
+        peer != null
+            && (acceptedRoles.contains(peer.role()) || peer.role() == Role.OPERATOR)
+            && pairKey != null;
     return isKnown ? ACCEPTED : UNKNOWN_CLIENT;
+  }
+
+  boolean hasExtensions() {
+    return version != BASIC_VERSION;
+  }
+
+  private void putExtension(ByteBuffer buffer) {
+    buffer.putShort((short) ProtocolVersions.SUPPORTED.min());
+    buffer.putShort((short) ProtocolVersions.SUPPORTED.max());
+    buffer.putInt(0).putLong(0);
+  }
+
+  private void readExtension(int offset) {
+    peerVersions = new ProtocolVersions(input.getChar(offset), input.getChar(offset + Short.BYTES));
   }
 
   private void prepareRefusal(short status) {
@@ -233,7 +287,7 @@ final class Handshake {
 
   private byte[] computeTag(byte label) {
     Mac mac = Credentials.createMac(requireNonNull(pairKey));
-    mac.update(transcript.array());
+    mac.update(transcript.array(), 0, transcript.position());
     mac.update(label);
     return mac.doFinal();
   }
@@ -254,8 +308,8 @@ final class Handshake {
     buffer.putShort((short) principal.index());
   }
 
-  private static ByteBuffer putPreamble(ByteBuffer buffer, short status) {
-    return buffer.putInt(MAGIC).putShort(VERSION).putShort(status);
+  private ByteBuffer putPreamble(ByteBuffer buffer, short status) {
+    return buffer.putInt(MAGIC).putShort(version).putShort(status);
   }
 
   private static ByteBuffer allocateBuffer(int capacity) {

@@ -134,6 +134,7 @@ final class TcpConnection implements Network.Connection {
           writeHandshakeOutput();
         }
       }
+      handshake.checkCommonVersion();
       return true;
     } catch (IOException exception) {
       abort(exception);

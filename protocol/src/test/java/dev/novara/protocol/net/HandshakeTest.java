@@ -17,6 +17,8 @@ import javax.crypto.Mac;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HandshakeTest {
   static final Principal CLIENT = Principal.ofSequencer(1);
@@ -50,15 +52,16 @@ class HandshakeTest {
   void matchesTheSpecifiedLayoutAndTags() throws ProtocolException {
     byte[] hello = takeOutput(client);
     assertThat(HexFormat.of().formatHex(hello, 0, 32))
-        .isEqualTo("4e56524102000000" + "0100010000000200" + "07" + "00".repeat(15));
+        .isEqualTo("4e56524103000000" + "0100010000000200" + "07" + "00".repeat(15));
+    assertThat(HexFormat.of().formatHex(hello, 72, 88)).isEqualTo("01000100" + "00".repeat(12));
     deliverBytes(server, hello);
     byte[] challenge = takeOutput(server);
     deliverBytes(client, challenge);
     byte[] pairKey = {1};
     byte[] message =
-        ByteBuffer.allocate(113).put(hello).put(challenge, 0, 40).put((byte) 1).array();
+        ByteBuffer.allocate(145).put(hello).put(challenge, 0, 56).put((byte) 1).array();
     assertThat(challenge).endsWith(Credentials.createMac(pairKey).doFinal(message));
-    message[112] = 2;
+    message[144] = 2;
     assertThat(takeOutput(client)).isEqualTo(Credentials.createMac(pairKey).doFinal(message));
   }
 
@@ -69,7 +72,7 @@ class HandshakeTest {
     byte[] challenge = takeOutput(server);
     deliverBytes(client, challenge);
     deliverBytes(server, takeOutput(client));
-    byte[] transcript = ByteBuffer.allocate(112).put(hello).put(challenge, 0, 40).array();
+    byte[] transcript = ByteBuffer.allocate(144).put(hello).put(challenge, 0, 56).array();
 
     assertFramesMatchSpecification(server.createSendCipher(), transcript, 3);
     assertFramesMatchSpecification(client.createSendCipher(), transcript, 5);
@@ -77,7 +80,7 @@ class HandshakeTest {
 
   @Test
   void everyFlippedBitFails() {
-    for (int bitIndex = 0; bitIndex < 8 * (72 + 72 + 32); bitIndex++) {
+    for (int bitIndex = 0; bitIndex < 8 * (88 + 88 + 32); bitIndex++) {
       Handshake receiver = startServer();
       int flippedBit = bitIndex;
       assertThatThrownBy(
@@ -98,7 +101,7 @@ class HandshakeTest {
 
     deliverBytes(
         server, takeOutput(Handshake.startClient(createCredentials(CLIENT, SERVER, 2), SERVER)));
-    byte[] reflectedTag = Arrays.copyOfRange(takeOutput(server), 40, 72);
+    byte[] reflectedTag = Arrays.copyOfRange(takeOutput(server), 56, 88);
     assertThatThrownBy(() -> deliverBytes(server, reflectedTag))
         .hasMessageContaining("authentication as sequencer1");
   }
@@ -119,12 +122,64 @@ class HandshakeTest {
   }
 
   @Test
+  void version2CompletesWithoutExtensions() throws Exception {
+    byte[] hello = Arrays.copyOf(takeOutput(client), 72);
+    hello[4] = 2;
+    deliverBytes(server, hello);
+    byte[] challenge = takeOutput(server);
+    byte[] transcript = ByteBuffer.allocate(112).put(hello).put(challenge, 0, 40).array();
+    deliverBytes(server, deriveKey(transcript, 2));
+
+    assertThat(challenge)
+        .hasSize(72)
+        .startsWith(Arrays.copyOf(hello, 8))
+        .endsWith(deriveKey(transcript, 1));
+    assertThat(server.isComplete()).isTrue();
+    assertThat(server.getCommonVersion()).isOne();
+    assertFramesMatchSpecification(server.createSendCipher(), transcript, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "1, 9, 1", "8, 9, 0"})
+  void peersAgreeOnTheirHighestCommonVersion(byte min, byte max, int expectedVersion)
+      throws ProtocolException {
+    byte[] hello = takeOutput(client);
+    hello[72] = min;
+    hello[74] = max;
+    deliverBytes(server, hello);
+    deliverBytes(
+        server,
+        deriveKey(ByteBuffer.allocate(144).put(hello).put(takeOutput(server), 0, 56).array(), 2));
+
+    assertThat(server.getCommonVersion()).isEqualTo(expectedVersion);
+    if (expectedVersion == 0) {
+      assertThatThrownBy(server::checkCommonVersion)
+          .hasMessage(
+              "sequencer1 supports protocol versions 8 to 9, but this release supports version 1");
+    }
+  }
+
+  @Test
+  void operatorGetsAChallengeButNoConnectionOnAPortOfOtherRoles() {
+    Handshake prober =
+        Handshake.startClient(createCredentials(Principal.OPERATOR, SERVER, 1), SERVER);
+    Handshake receiver =
+        Handshake.startServer(
+            createCredentials(SERVER, Principal.OPERATOR, 1), Set.of(Role.SEQUENCER));
+
+    assertThatThrownBy(() -> runHandshake(prober, receiver, -1))
+        .hasMessageContaining("does not accept");
+    assertThat(prober.isComplete()).isTrue();
+    assertThat(receiver.isComplete()).isFalse();
+  }
+
+  @Test
   void version1IsRefusedNamingBoth() {
     byte[] hello = takeOutput(client);
     hello[4] = 1;
     assertThatThrownBy(() -> deliverBytes(server, hello))
-        .hasMessageContainingAll("version 1", "uses 2");
-    assertThat(HexFormat.of().formatHex(takeOutput(server))).isEqualTo("4e56524102000100");
+        .hasMessageContainingAll("version 1", "uses 3");
+    assertThat(HexFormat.of().formatHex(takeOutput(server))).isEqualTo("4e56524103000100");
   }
 
   private static void assertFramesMatchSpecification(

@@ -47,6 +47,12 @@ final class ControlStateReader {
     return bytes;
   }
 
+  static byte[] encodeProtocolVersion(OrderBook book) {
+    byte[] bytes = new byte[Long.BYTES];
+    FeedMessages.wrapBytes(bytes).putLong(book.getControls().getProtocolVersion());
+    return bytes;
+  }
+
   private static Map<VenueLimit, Long> readLimits(ToLongFunction<VenueLimit> reader) {
     Map<VenueLimit, Long> values = new EnumMap<>(VenueLimit.class);
     for (VenueLimit limit : VenueLimit.values()) {

@@ -196,6 +196,13 @@ final class QueryService implements Agent, AutoCloseable {
                 finalStep, () -> ControlStateReader.encodeLaneOwners(applier.getBook(), access));
         yield applier.getQueries().submitQuery(query);
       }
+      case FeedRequest.PROTOCOL_VERSION ->
+          applier
+              .getQueries()
+              .submitQuery(
+                  new Query(
+                      finalStep,
+                      () -> ControlStateReader.encodeProtocolVersion(applier.getBook())));
       case FeedRequest.VOTE -> {
         refuseUnless(request.step() >= 1, FeedError.INVALID_REQUEST);
         // Only the applied steps show whether the key was revoked before this one.

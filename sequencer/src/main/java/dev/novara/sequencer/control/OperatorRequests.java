@@ -1,6 +1,8 @@
 package dev.novara.sequencer.control;
 
+import dev.novara.protocol.ControlKind;
 import dev.novara.protocol.ControlStep;
+import dev.novara.protocol.ProtocolVersions;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -40,6 +42,12 @@ final class OperatorRequests {
   }
 
   void addRequest(long requestId, int epoch, ControlStep control) {
+    // The step would stop this sequencer's own book.
+    if (control.kind() == ControlKind.START_VERSION
+        && control.value() == ControlStep.VERSION_MARKER
+        && control.operand() > ProtocolVersions.SUPPORTED.max()) {
+      return;
+    }
     Request request = requestsById.get(requestId);
     if (request != null) {
       if (request.isFinal) {

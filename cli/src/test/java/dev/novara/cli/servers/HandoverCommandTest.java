@@ -1,0 +1,34 @@
+package dev.novara.cli.servers;
+
+import static dev.novara.cli.CommandResult.runNovara;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.novara.cli.client.ClusterLoad;
+import dev.novara.cluster.launch.CpuLayout;
+import dev.novara.cluster.launch.LocalCluster;
+import dev.novara.cluster.launch.LocalClusterOptions;
+import dev.novara.protocol.VenueSettings;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class HandoverCommandTest {
+  @Test
+  void leadMovesToTheNamedSequencerWithoutARevocation() {
+    var options =
+        new LocalClusterOptions(new VenueSettings(1, 1, 1_000), CpuLayout.createSleeping());
+    try (var cluster = LocalCluster.start(options);
+        var load = new ClusterLoad(cluster)) {
+      Path file = cluster.getConfigFile();
+      runNovara("handover", "--to", "replica0", "-c", file)
+          .assertUserError("must name a sequencer");
+      runNovara("handover", "--to", "sequencer2", "-c", file).assertUserError("has no sequencer2");
+
+      for (int index : new int[] {1, 1, 0}) {
+        assertThat(runNovara("handover", "--to", "sequencer" + index, "-c", file).assertSuccess())
+            .startsWith("sequencer" + index + " leads");
+        assertThat(cluster.findActiveSequencer()).hasValue(index);
+      }
+      load.assertNothingIsRevoked();
+    }
+  }
+}
