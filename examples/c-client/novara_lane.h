@@ -331,10 +331,11 @@ static inline enum novara_status novara_offer(struct novara_lane *lane,
       request->firm | (request->type & 15u) << 16 | (request->flags & 15u) << 20 | sequence << 40,
       request->client_order_id, request->target_order_id,
       (uint32_t)request->price | (uint64_t)(uint32_t)request->quantity << 32};
+  static const uint64_t weights[] = {0x6A09E667, 0x5DB3D743, 0x478DDE6F, 0x54A9FEA7};
   uint64_t sum = 0;
   for (uint64_t index = 0; index < 4; index++) {
     novara_internal_store(slot, 8 * index, words[index]);
-    sum = novara_internal_mix(sum, words[index]);
+    sum += words[index] * weights[index];
   }
   novara_internal_store(slot, 40, sequence << 40 | 0x80);
   uint64_t is_cancel = request->type == NOVARA_CANCEL || request->type == NOVARA_REDUCE ||
@@ -347,7 +348,7 @@ static inline enum novara_status novara_offer(struct novara_lane *lane,
   atomic_thread_fence(memory_order_seq_cst);
   uint64_t timestamp = (uint64_t)novara_read_clock();
   novara_internal_store(slot, 32, timestamp);
-  novara_internal_store(slot, 48, novara_internal_mix(sum, 2 * timestamp) >> 1 | UINT64_C(1) << 63);
+  novara_internal_store(slot, 48, (sum + 2 * timestamp) >> 1 | UINT64_C(1) << 63);
   lane->tail_word = (timestamp >> lane->stamp_shift & 0x7F) << 56 |
                     (lane->tail_word >> 8 & ~NOVARA_INTERNAL_TAG_MASK) |
                     ((sequence + 1) & NOVARA_INTERNAL_TAG_MASK);

@@ -167,7 +167,7 @@ public final class RoundRig implements BiFunction<Integer, long[], long[]> {
 
   private void runAgent(Agent agent, long endNanos) {
     try {
-      while (stoppedTurnNanos != endNanos) {
+      while (stoppedTurnNanos < endNanos) {
         agent.doWork();
       }
     } catch (Exception exception) {

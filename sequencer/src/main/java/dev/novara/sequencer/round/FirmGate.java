@@ -1,7 +1,8 @@
 package dev.novara.sequencer.round;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static org.agrona.UnsafeApi.getByte;
 import static org.agrona.UnsafeApi.getInt;
+import static org.agrona.UnsafeApi.putByte;
 import static org.agrona.UnsafeApi.putInt;
 
 import dev.novara.book.VenueControls;
@@ -11,8 +12,6 @@ import dev.novara.protocol.OrderType;
 import dev.novara.protocol.ResultCode;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -31,17 +30,10 @@ final class FirmGate {
   static final int SHED = -1;
   static final int EXEMPT = -2;
 
-  /**
-   * Has a bit for each type, and the flags that are valid for all types, with which a request needs
-   * only a permit.
-   */
-  static final long PLAIN_OPERATIONS = findPlainOperations();
+  private static final int OPERATION_SHIFT = 16;
 
-  static final int OPERATION_SHIFT = 16;
-
-  /** A header with one of these bits names no firm or has a replace's options. */
-  static final int SPECIAL_BITS =
-      (int) StepBatch.packHeader(0xFFFF & -Limits.MAX_FIRMS, 0, OrderFlags.REPLACE_OPTIONS);
+  /** A header with one of these bits names no firm or has a slack. */
+  private static final long SPECIAL_BITS = (0xFFFF & -Limits.MAX_FIRMS) | LaneLayout.SLACK_MASK;
 
   /** An entry has the lane in its low bits, and above them the count of permits minus 1. */
   private static final int ONE_PERMIT = 1 << 8;
@@ -55,13 +47,13 @@ final class FirmGate {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   /** A cancel with this id, as a gateway's log marker is, takes none of its firm's tokens. */
-  static final long MARKER_ID = 1;
+  private static final long MARKER_ID = 1;
 
   private final VenueControls controls;
   private final LongOrderPenalties penalties;
   private final RegistrationGate registrationGate = new RegistrationGate();
-  private final MemorySegment entries = Arena.ofAuto().allocate(JAVA_INT, Limits.MAX_FIRMS);
-  private final long permitsAddress = entries.address();
+  private final RoundMemory tables;
+  private final long base;
 
   /** For each firm, the time up to which it has taken the tokens of its bucket. */
   private final long[] refillNanos = new long[Limits.MAX_FIRMS];
@@ -69,34 +61,45 @@ final class FirmGate {
   /** The firms that can have permits. */
   private final BitSet grantedFirms = new BitSet(Limits.MAX_FIRMS);
 
-  FirmGate(VenueControls controls, int boundNanos) {
+  FirmGate(VenueControls controls, RoundMemory tables, int boundNanos) {
     this.controls = controls;
+    this.tables = tables;
+    base = tables.getBase();
     penalties = new LongOrderPenalties(boundNanos);
     Arrays.fill(refillNanos, Long.MIN_VALUE);
-    entries.fill((byte) NO_PERMITS);
+    for (int firm = 0; firm < Limits.MAX_FIRMS; firm++) {
+      putInt(getEntryAddress(base, firm), NO_PERMITS);
+    }
+    for (long operation = 0; operation <= 0xFF; operation++) {
+      boolean isPlain = isPlainOperation(operation << OPERATION_SHIFT);
+      putByte(base + operation + RoundMemory.OPERATIONS, (byte) (isPlain ? 0 : 1));
+    }
   }
 
   RegistrationGate getRegistrationGate() {
     return registrationGate;
   }
 
-  /** Returns the first argument of {@link #tryUsePermit}, which a loop keeps in a register. */
-  long getPermitsAddress() {
-    return permitsAddress;
+  RoundMemory getTables() {
+    return tables;
   }
 
-  /** Returns whether a request needs only a permit. Otherwise {@link #checkRequest} decides. */
-  static boolean isPlainRequest(long header, long clientOrderId) {
-    return clientOrderId > MARKER_ID
-        && ((int) header & SPECIAL_BITS) == 0
-        && (PLAIN_OPERATIONS >>> (header >>> OPERATION_SHIFT) & 1) != 0;
-  }
-
-  /** Returns true if a plain request passes. Otherwise {@link #checkRequest} decides. */
-  static boolean tryUsePermit(long permitsAddress, long header, int lane) {
-    long address = getEntryAddress(permitsAddress, header);
+  /**
+   * Returns true if a request needs only a permit, and has used one. Otherwise {@link
+   * #checkRequest} decides.
+   *
+   * @param request its {@link RequestWord}, whose tag must be that of {@code header}
+   */
+  static boolean tryUsePermit(long base, long header, long clientOrderId, long request) {
+    if (clientOrderId <= MARKER_ID
+        || (header & SPECIAL_BITS) != 0
+        || getByte(base + (header >>> OPERATION_SHIFT & 0xFF) + RoundMemory.OPERATIONS) != 0) {
+      return false;
+    }
+    long address = getEntryAddress(base, header);
     int entry = getInt(address);
-    if ((entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) != lane) {
+    // The right side is the lane, unless the tags differ or the request has a flag.
+    if ((entry & (Integer.MIN_VALUE | (ONE_PERMIT - 1))) != (header ^ request) >>> Integer.SIZE) {
       return false;
     }
     putInt(address, entry - ONE_PERMIT);
@@ -104,7 +107,7 @@ final class FirmGate {
   }
 
   boolean hasPermit(int firm) {
-    return getInt(getEntryAddress(permitsAddress, firm)) >= 0;
+    return getInt(getEntryAddress(base, firm)) >= 0;
   }
 
   /**
@@ -113,7 +116,7 @@ final class FirmGate {
    */
   void returnPermit(long header) {
     int firm = StepBatch.unpackFirm(header);
-    long address = getEntryAddress(permitsAddress, firm);
+    long address = getEntryAddress(base, firm);
     int entry = getInt(address) + ONE_PERMIT;
     putInt(address, entry);
     long rate = controls.getMaxRequestRate(firm);
@@ -126,7 +129,7 @@ final class FirmGate {
   int checkRequest(long header, long clientOrderId, int lane, long nowNanos) {
     int type = StepBatch.unpackType(header);
     int firm = StepBatch.unpackFirm(header);
-    if ((type < OrderType.LIMIT || type > OrderType.MASS_CANCEL) && type != OrderType.AMEND) {
+    if (!isRequestType(type)) {
       return ResultCode.INVALID_TYPE;
     }
     if ((StepBatch.unpackFlags(header) & ~OrderFlags.getValidFlags(type)) != 0) {
@@ -145,7 +148,7 @@ final class FirmGate {
         && penalties.hasUncappedPenalty(firm, nowNanos)) {
       return SHED;
     }
-    long address = getEntryAddress(permitsAddress, firm);
+    long address = getEntryAddress(base, firm);
     if (getInt(address) < 0) {
       // A registration ends only in a step of the venue or in another epoch, which revoke permits.
       boolean isShed =
@@ -180,7 +183,7 @@ final class FirmGate {
 
   /** Makes the unused permits of {@code firm} tokens of its bucket again. */
   private void revokeFirmPermits(int firm) {
-    long address = getEntryAddress(permitsAddress, firm);
+    long address = getEntryAddress(base, firm);
     long rate = controls.getMaxRequestRate(firm);
     // The permits of an unlimited firm took no tokens, so the difference could overflow.
     long returnedNanos = countPermits(getInt(address)) * NANOS_PER_SECOND / rate;
@@ -192,24 +195,25 @@ final class FirmGate {
     return Math.floorDiv(entry, ONE_PERMIT) + 1L;
   }
 
-  private static long getEntryAddress(long permitsAddress, long header) {
-    return permitsAddress + (header & (Limits.MAX_FIRMS - 1)) * Integer.BYTES;
+  private static long getEntryAddress(long base, long header) {
+    return base + (header & (Limits.MAX_FIRMS - 1)) * Integer.BYTES + RoundMemory.PERMITS;
   }
 
   private static boolean isRepeatableLongOrder(int type, int flags) {
     return type == OrderType.FOK && (flags & OrderFlags.SELF_TRADE_PREVENTION) != 0;
   }
 
-  private static long findPlainOperations() {
-    long operations = 0;
-    for (int type = OrderType.LIMIT; type <= OrderType.MASS_CANCEL; type++) {
-      for (int flags = 0; flags <= OrderFlags.ALL; flags++) {
-        if (!isRepeatableLongOrder(type, flags)) {
-          operations |= 1L << (StepBatch.packHeader(0, type, flags) >>> OPERATION_SHIFT);
-        }
-      }
-    }
-    return operations;
+  /** Returns whether a request with the type and flags of {@code header} needs only a permit. */
+  private static boolean isPlainOperation(long header) {
+    int type = StepBatch.unpackType(header);
+    int flags = StepBatch.unpackFlags(header);
+    return isRequestType(type)
+        && (flags & ~OrderFlags.getValidFlags(type)) == 0
+        && !isRepeatableLongOrder(type, flags);
+  }
+
+  private static boolean isRequestType(int type) {
+    return (type >= OrderType.LIMIT && type <= OrderType.MASS_CANCEL) || type == OrderType.AMEND;
   }
 
   /** The rate is a token bucket that holds the requests of one second. */

@@ -1,18 +1,25 @@
 package dev.novara.sequencer.round;
 
+import static dev.novara.protocol.lane.LaneLayout.CANCEL_FLAGS_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TAG_MASK;
-import static dev.novara.protocol.runtime.UncheckedArrays.getLong;
-import static dev.novara.protocol.runtime.UncheckedArrays.putLong;
+import static dev.novara.sequencer.round.RoundMemory.CURSORS;
+import static dev.novara.sequencer.round.RoundMemory.OPEN_COUNTS;
+import static dev.novara.sequencer.round.RoundMemory.POSITIONS;
+import static dev.novara.sequencer.round.RoundMemory.REQUESTS;
+import static dev.novara.sequencer.round.RoundMemory.RINGS;
+import static dev.novara.sequencer.round.RoundMemory.TAIL_ADDRESSES;
+import static dev.novara.sequencer.round.RoundMemory.getCopyAddress;
+import static dev.novara.sequencer.round.RoundMemory.getWord;
+import static dev.novara.sequencer.round.RoundMemory.putWord;
 import static java.util.Objects.requireNonNull;
 
-import dev.novara.book.OrderBook;
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.lane.ControlBlock;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.TailWord;
 import java.util.Arrays;
+import org.agrona.UnsafeApi;
 
 /**
  * Reads the lanes' tails, and lists the {@link RequestWord}s of the new requests that a round
@@ -31,28 +38,24 @@ final class LaneSweeper {
 
   private static final int GOLDEN_RATIO_INCREMENT = 0x9E3779B9;
 
+  /** The summary of a sweep. */
+  static final class OpenLanes {
+    long lanes;
+    long heavyLanes;
+    int requestCount;
+  }
+
   private final SharedMemory memory;
+  private final RoundMemory tables;
+  private final long base;
   private final long lanesAddress;
+  private final int laneCount;
   private final int ringCapacity;
   private final int stampShift;
-  private final long[] tailAddresses;
-  private final long[] ringWords;
   private final long[] receivedCounts;
   private final long[] countedTails;
 
-  /** The positions of two laps of a ring, so that those of a lane's open requests are adjacent. */
-  private final long[] positions;
-
-  /** By lane, the count of new requests that are probably open. */
-  private final long[] openCounts = new long[RoundVectors.COUNTS_LENGTH];
-
-  private final long[] requests = new long[OrderBook.MAX_STEPS_PER_ROUND + 4 * GROUP_SIZE];
-
-  private long[] tailWords = new long[Limits.MAX_LANES];
-  private long[] previousTailWords = new long[Limits.MAX_LANES];
-  private long openLanes;
-  private long heavyLanes;
-  private int openCount;
+  private final OpenLanes open = new OpenLanes();
   private boolean usesVectors;
   private long floodingLanes;
   private long zeroedLanes;
@@ -67,17 +70,16 @@ final class LaneSweeper {
   LaneSweeper(ControlBlock control, long[] laneAddresses, int seat) {
     memory = control.getMemory();
     LaneSettings settings = control.getSettings();
-    int laneCount = laneAddresses.length;
+    tables = new RoundMemory(settings);
+    base = tables.getBase();
+    laneCount = laneAddresses.length;
     lanesAddress = Arrays.stream(laneAddresses).min().orElseThrow();
     ringCapacity = settings.ringCapacity();
     stampShift = TailWord.getStampShift(settings.boundNanos());
-    positions = new long[2 * ringCapacity + 4 * GROUP_SIZE];
-    Arrays.setAll(
-        positions,
-        sequence ->
-            RequestWord.packPosition(sequence, LaneLayout.getSlotOffset(settings, sequence)));
-    tailAddresses = new long[laneCount];
-    ringWords = new long[Limits.MAX_LANES];
+    for (int sequence = 0; sequence < 2 * ringCapacity; sequence++) {
+      int slotOffset = LaneLayout.getSlotOffset(settings, sequence);
+      putWord(base, POSITIONS, sequence, RequestWord.packPosition(sequence, slotOffset));
+    }
     receivedCounts = new long[laneCount];
     countedTails = new long[laneCount];
     for (int lane = 0; lane < laneCount; lane++) {
@@ -85,10 +87,9 @@ final class LaneSweeper {
       if (distanceBytes + LaneLayout.getSizeBytes(settings) > Integer.MAX_VALUE) {
         throw new IllegalArgumentException("lane " + lane + " is over 2 GiB from another lane");
       }
-      tailAddresses[lane] = laneAddresses[lane] + LaneLayout.getTailOffset(lane);
-      ringWords[lane] =
-          RequestWord.packRing(
-              lane, (int) (distanceBytes + LaneLayout.getRingOffset(settings, seat)));
+      putWord(base, TAIL_ADDRESSES, lane, laneAddresses[lane] + LaneLayout.getTailOffset(lane));
+      int ringDistance = (int) (distanceBytes + LaneLayout.getRingOffset(settings, seat));
+      putWord(base, RINGS, lane, RequestWord.packRing(lane, ringDistance));
     }
   }
 
@@ -103,13 +104,8 @@ final class LaneSweeper {
     usesVectors = isEnabled && memory == SharedMemory.DIRECT;
   }
 
-  boolean usesVectors() {
-    return usesVectors;
-  }
-
-  /** Returns the list of {@link #selectRequests}. */
-  long[] getRequests() {
-    return requests;
+  RoundMemory getTables() {
+    return tables;
   }
 
   /** Gives {@code lanes} only what the other lanes leave of a round. */
@@ -120,85 +116,101 @@ final class LaneSweeper {
   /** Ignores every request that is enqueued now. */
   void skipToTails() {
     readTails();
-    System.arraycopy(tailWords, 0, countedTails, 0, countedTails.length);
+    for (int lane = 0; lane < laneCount; lane++) {
+      countedTails[lane] = UnsafeApi.getLong(getCopyAddress(base, lane));
+      putWord(base, CURSORS, lane, countedTails[lane]);
+    }
   }
 
-  /** Moves every cursor to its lane's tail. */
+  /** Reads every lane's tail. A call of {@link #findOpenLanes} must follow. */
   void readTails() {
-    SharedMemory lanes = requireNonNull(memory);
-    long[] addresses = tailAddresses;
-    long[] words = requireNonNull(previousTailWords);
-    previousTailWords = tailWords;
-    tailWords = words;
-    // Nothing else is done in this pass, so that all its cache misses fit in the reorder buffer.
-    for (int lane = 0; lane < addresses.length; lane++) {
-      putLong(words, lane, lanes.getLong(addresses[lane]));
+    if (usesVectors) {
+      RoundVectors.copyTails(base, laneCount);
+      memory.acquireFence();
+    } else {
+      readTails(-1L >>> -laneCount);
     }
-    lanes.acquireFence();
+  }
+
+  /** Reads the tails of {@code lanes}. The other lanes have no new requests in this sweep. */
+  void readTails(long lanes) {
+    SharedMemory shared = requireNonNull(memory);
+    long address = base;
+    for (; lanes != 0; lanes &= lanes - 1) {
+      int lane = Long.numberOfTrailingZeros(lanes);
+      long tailAddress = getWord(address, TAIL_ADDRESSES, lane);
+      long copy = getCopyAddress(address, lane);
+      UnsafeApi.putLong(copy, shared.getLong(tailAddress));
+      // A busy client would take the line back before the selection could read its flags.
+      UnsafeApi.putLong(
+          copy + CANCEL_FLAGS_OFFSET, shared.getLong(tailAddress + CANCEL_FLAGS_OFFSET));
+    }
+    shared.acquireFence();
   }
 
   /**
-   * Returns whether any tail has advanced to a request after {@code cutoffNanos}.
+   * Moves every cursor to its lane's tail, and returns whether any has passed a request after
+   * {@code cutoffNanos}.
    *
    * @param openFraction which part of a lane's new requests without a stamp are taken to be open
    */
   boolean findOpenLanes(long cutoffNanos, int openFraction) {
     long cutoff = TailWord.packCutoff(cutoffNanos, stampShift);
     if (usesVectors) {
-      openCount =
-          RoundVectors.countOpenRequests(
-              tailWords,
-              previousTailWords,
-              ringWords,
-              openCounts,
-              tailAddresses.length,
-              cutoff,
-              openFraction,
-              ringCapacity);
-      openLanes = openCounts[RoundVectors.OPEN_LANES_INDEX];
-      heavyLanes = openCounts[RoundVectors.HEAVY_LANES_INDEX];
+      RoundVectors.countOpenRequests(open, base, laneCount, cutoff, openFraction, ringCapacity);
     } else {
       countOpenRequests(cutoff, openFraction);
     }
-    return openLanes != 0;
+    return open.lanes != 0;
   }
 
+  /**
+   * Returns what an estimate adds to the product of the new requests and {@code openFraction}, so
+   * that the requests with a stamp count in full.
+   */
+  static long getRoundingTerm(long openFraction) {
+    return TailWord.STAMP_COUNT * ((1 << FRACTION_BITS) - openFraction)
+        + (1 << (FRACTION_BITS - 1));
+  }
+
+  /** Stores each lane's count of open requests, and their summary. */
   private void countOpenRequests(long cutoff, int openFraction) {
-    long[] words = requireNonNull(tailWords);
-    long[] previousWords = requireNonNull(previousTailWords);
-    long[] counts = requireNonNull(openCounts);
-    long open = 0;
+    long address = base;
+    long roundingTerm = getRoundingTerm(openFraction);
+    long lanes = 0;
     long heavy = 0;
     long sum = 0;
     // The loop has no data-dependent branch, because a misprediction costs half of a request.
-    for (int lane = tailAddresses.length - 1; lane >= 0; lane--) {
-      long word = getLong(words, lane);
+    for (int lane = laneCount - 1; lane >= 0; lane--) {
+      long word = UnsafeApi.getLong(getCopyAddress(address, lane));
       // No slot is listed twice, whatever a client writes.
-      int newCount = Math.min((int) (word - getLong(previousWords, lane)) & TAG_MASK, ringCapacity);
+      int newCount =
+          Math.min((int) (word - getWord(address, CURSORS, lane)) & TAG_MASK, ringCapacity);
+      putWord(address, CURSORS, lane, word);
       int stampedCount = TailWord.countOpen(word, cutoff);
-      int estimate =
-          (Math.max(newCount - TailWord.STAMP_COUNT, 0) * openFraction + (1 << (FRACTION_BITS - 1)))
-              >> FRACTION_BITS;
+      int estimate = (newCount * openFraction + (int) roundingTerm) >> FRACTION_BITS;
       int estimateMask = (TailWord.STAMP_COUNT - 1 - stampedCount) >> 31;
-      long count = Math.min(newCount, stampedCount + (estimate & estimateMask));
-      putLong(counts, lane, count);
+      long count = Math.min(newCount, stampedCount + ((estimate - stampedCount) & estimateMask));
+      putWord(address, OPEN_COUNTS, lane, count);
       sum += count;
-      open = 2 * open + (-count >>> 63);
+      lanes = 2 * lanes + (-count >>> 63);
       heavy = 2 * heavy + ((MAX_LIGHT_COUNT - count) >>> 63);
     }
-    openLanes = open;
-    heavyLanes = heavy;
-    openCount = (int) sum;
+    open.lanes = lanes;
+    open.heavyLanes = heavy;
+    open.requestCount = (int) sum;
   }
 
   /** Lists at most {@code maxCount} requests, and returns their count. */
   int selectRequests(int maxCount) {
     // The first lane rotates, so that no lane index is favoured in a round that ends early.
     rotation += GOLDEN_RATIO_INCREMENT;
-    int firstLane = scaleFraction(rotation, tailAddresses.length);
+    int firstLane = scaleFraction(rotation, laneCount);
     int count =
-        openCount <= maxCount ? listLanes(openLanes, firstLane) : listShares(maxCount, firstLane);
-    limitedCount = openCount - count;
+        open.requestCount <= maxCount
+            ? listLanes(open.lanes, firstLane)
+            : listShares(maxCount, firstLane);
+    limitedCount = open.requestCount - count;
     padList(count);
     return count;
   }
@@ -208,10 +220,9 @@ final class LaneSweeper {
    * lane. A burst on a few lanes therefore sheds few requests of the others.
    */
   int getDemand(int maxLaneCount) {
-    long count = openCount;
-    for (long lanes = heavyLanes; lanes != 0; lanes &= lanes - 1) {
-      count -=
-          Math.max((int) getLong(openCounts, Long.numberOfTrailingZeros(lanes)) - maxLaneCount, 0);
+    long count = open.requestCount;
+    for (long lanes = open.heavyLanes; lanes != 0; lanes &= lanes - 1) {
+      count -= Math.max(getOpenCount(Long.numberOfTrailingZeros(lanes)) - maxLaneCount, 0);
     }
     return (int) count;
   }
@@ -229,23 +240,25 @@ final class LaneSweeper {
     long sum = 0;
     for (long request : warmRequests) {
       int lane = RequestWord.getLane(request);
-      openLanes |= 1L << lane;
-      openCounts[lane] = 1;
+      open.lanes |= 1L << lane;
+      putWord(base, OPEN_COUNTS, lane, 1);
       // A slot that is a fraction of a lap ahead has the same page, and its line is not in use.
-      long sequence = tailWords[lane] + (rotation >>> 30) + ringCapacity / 8;
-      long position = positions[(int) sequence & (ringCapacity - 1)];
-      sum += memory.getLong(lanesAddress + (int) (ringWords[lane] + position));
+      long sequence = getWord(base, CURSORS, lane) + (rotation >>> 30) + ringCapacity / 8;
+      long position = getWord(base, POSITIONS, (int) sequence & (ringCapacity - 1));
+      sum += memory.getLong(lanesAddress + (int) (getWord(base, RINGS, lane) + position));
     }
     prefetchSink = sum;
-    openCount = Long.bitCount(openLanes);
-    selectRequests(openCount);
-    System.arraycopy(warmRequests, 0, requests, 0, warmRequests.length);
+    open.requestCount = Long.bitCount(open.lanes);
+    selectRequests(open.requestCount);
+    for (int index = 0; index < warmRequests.length; index++) {
+      putWord(base, REQUESTS, index, warmRequests[index]);
+    }
     padList(warmRequests.length);
   }
 
   /** Returns the lane's swept requests. Call it before the lane's 24-bit tail has wrapped. */
   long updateReceivedCount(int laneIndex) {
-    long word = tailWords[laneIndex];
+    long word = getWord(base, CURSORS, laneIndex);
     long laneBit = 1L << laneIndex;
     if (word == 0) {
       zeroedLanes |= laneBit;
@@ -262,8 +275,10 @@ final class LaneSweeper {
 
   /** The entries after the list are loaded too, and could name slots that a client is writing. */
   private void padList(int count) {
-    for (int index = 0; index < GROUP_SIZE; index++) {
-      putLong(requests, count + index, getLong(requests, 0));
+    long first = getWord(base, REQUESTS, 0);
+    long end = RoundMemory.getAddress(base, REQUESTS, count);
+    for (int index = 0; index < RoundBuffer.LOAD_GROUP_SIZE - 1; index++) {
+      putWord(end, 0, index, first);
     }
   }
 
@@ -271,17 +286,17 @@ final class LaneSweeper {
   private int listLanes(long lanes, int firstLane) {
     if (usesVectors) {
       return RoundVectors.listLanes(
-          requests, lanes & ~heavyLanes, lanes & heavyLanes, firstLane, openCounts, positions);
+          base, lanes & ~open.heavyLanes, lanes & open.heavyLanes, firstLane);
     }
-    int end = appendLanes(0, lanes & ~heavyLanes, firstLane);
-    return appendLanes(end, lanes & heavyLanes, firstLane);
+    int end = appendLanes(0, lanes & ~open.heavyLanes, firstLane);
+    return appendLanes(end, lanes & open.heavyLanes, firstLane);
   }
 
   private int appendLanes(int start, long selectedLanes, int firstLane) {
     long end = start;
     for (long lanes = Long.rotateRight(selectedLanes, firstLane); lanes != 0; lanes &= lanes - 1) {
       long lane = findLane(lanes, firstLane);
-      long count = getLong(openCounts, lane);
+      long count = getOpenCount(lane);
       appendNewest(end, lane, count);
       end += count;
     }
@@ -290,17 +305,27 @@ final class LaneSweeper {
 
   /** Writes the newest {@code count} requests of {@code lane} to the list from {@code index} on. */
   private void appendNewest(long index, long lane, long count) {
-    long[] list = requireNonNull(requests);
-    long[] table = requireNonNull(positions);
-    long sequence = getLong(tailWords, lane) - count;
+    long sequence = getWord(base, CURSORS, lane) - count;
     long position = sequence & (ringCapacity - 1);
-    long ring = getLong(ringWords, lane) + RequestWord.packPosition(sequence - position, 0);
+    long ring = getWord(base, RINGS, lane) + RequestWord.packPosition(sequence - position, 0);
     long offset = 0;
     do {
-      putLong(list, index + offset, ring + getLong(table, position + offset));
-      putLong(list, index + offset + 1, ring + getLong(table, position + offset + 1));
-      putLong(list, index + offset + 2, ring + getLong(table, position + offset + 2));
-      putLong(list, index + offset + 3, ring + getLong(table, position + offset + 3));
+      putWord(base, REQUESTS, index + offset, ring + getWord(base, POSITIONS, position + offset));
+      putWord(
+          base,
+          REQUESTS,
+          index + offset + 1,
+          ring + getWord(base, POSITIONS, position + offset + 1));
+      putWord(
+          base,
+          REQUESTS,
+          index + offset + 2,
+          ring + getWord(base, POSITIONS, position + offset + 2));
+      putWord(
+          base,
+          REQUESTS,
+          index + offset + 3,
+          ring + getWord(base, POSITIONS, position + offset + 3));
       offset += GROUP_SIZE;
     } while (offset < count);
   }
@@ -310,27 +335,37 @@ final class LaneSweeper {
     long limitedLanes;
     int share = 0;
     int freeCount = maxCount;
-    long openFloodingLanes = openLanes & floodingLanes;
-    int otherCount = openCount;
+    long openFloodingLanes = open.lanes & floodingLanes;
+    int otherCount = open.requestCount;
     for (long lanes = openFloodingLanes; lanes != 0; lanes &= lanes - 1) {
-      otherCount -= (int) getLong(openCounts, Long.numberOfTrailingZeros(lanes));
+      otherCount -= getOpenCount(Long.numberOfTrailingZeros(lanes));
     }
     if (otherCount <= maxCount) {
       limitedLanes = openFloodingLanes;
       freeCount -= otherCount;
     } else {
-      openLanes &= ~floodingLanes;
-      limitedLanes = openLanes;
+      open.lanes &= ~floodingLanes;
+      limitedLanes = open.lanes;
+      // Usually every light lane fits, and then only the few heavy ones need a pass.
+      int lightCount = otherCount;
+      for (long lanes = open.lanes & open.heavyLanes; lanes != 0; lanes &= lanes - 1) {
+        lightCount -= getOpenCount(Long.numberOfTrailingZeros(lanes)) - MAX_LIGHT_COUNT;
+      }
+      if (lightCount <= maxCount) {
+        limitedLanes &= open.heavyLanes;
+        share = MAX_LIGHT_COUNT;
+        freeCount -= lightCount;
+      }
     }
     for (int increase; (increase = freeCount / Long.bitCount(limitedLanes)) > 0; ) {
       for (long lanes = limitedLanes; lanes != 0; lanes &= lanes - 1) {
-        int unservedCount = (int) getLong(openCounts, Long.numberOfTrailingZeros(lanes)) - share;
+        int unservedCount = getOpenCount(Long.numberOfTrailingZeros(lanes)) - share;
         freeCount -= Math.min(unservedCount, increase);
         limitedLanes &= ~(lanes & -lanes & (unservedCount - increase - 1) >> 31);
       }
       share += increase;
     }
-    int end = listLanes(openLanes & ~limitedLanes, firstLane);
+    int end = listLanes(open.lanes & ~limitedLanes, firstLane);
     for (long lanes = Long.rotateRight(limitedLanes, firstLane);
         end < maxCount;
         lanes &= lanes - 1, freeCount--) {
@@ -351,16 +386,23 @@ final class LaneSweeper {
       return;
     }
     // Bit 63 of these sets stands for the newest request.
-    long tail = tailWords[lane];
-    long open = -1L << (Long.SIZE - Math.min(openCounts[lane], Long.SIZE));
-    long flags = memory.getLong(tailAddresses[lane] + LaneLayout.CANCEL_FLAGS_OFFSET);
-    long cancels = keepHighestBits(Long.rotateRight(flags, (int) tail) & open, count);
-    long selected = cancels | keepHighestBits(open & ~cancels, count - Long.bitCount(cancels));
-    for (int index = start; selected != 0; selected &= selected - 1, index++) {
+    long tail = getWord(base, CURSORS, lane);
+    long openBits = -1L << (Long.SIZE - Math.min(getOpenCount(lane), Long.SIZE));
+    long flags = UnsafeApi.getLong(getCopyAddress(base, lane) + CANCEL_FLAGS_OFFSET);
+    long cancels = keepHighestBits(Long.rotateRight(flags, (int) tail) & openBits, count);
+    long selected = cancels | keepHighestBits(openBits & ~cancels, count - Long.bitCount(cancels));
+    long address = base;
+    long ring = getWord(address, RINGS, lane);
+    long indexMask = ringCapacity - 1L;
+    for (long index = start; selected != 0; selected &= selected - 1, index++) {
       long sequence = tail - Long.SIZE + Long.numberOfTrailingZeros(selected);
-      int slotOffset = (int) positions[(int) sequence & (ringCapacity - 1)];
-      requests[index] = ringWords[lane] + RequestWord.packPosition(sequence, slotOffset);
+      int slotOffset = (int) getWord(address, POSITIONS, sequence & indexMask);
+      putWord(address, REQUESTS, index, ring + RequestWord.packPosition(sequence, slotOffset));
     }
+  }
+
+  private int getOpenCount(long lane) {
+    return (int) getWord(base, OPEN_COUNTS, lane);
   }
 
   /** Returns the highest {@code count} set bits of {@code bits}, or all if it has fewer. */

@@ -8,13 +8,11 @@ import dev.novara.protocol.lane.LaneLayout;
  * <pre>
  * bits  0-31  distance of its slot from the lowest lane address
  * bits 32-37  lane index
- * bit  38     set if a vector check has left it to the scalar one
  * bit  39     set if it uses no permit of the FirmGate
  * bits 40-63  tag, as in the slot's header and response
  * </pre>
  */
 final class RequestWord {
-  static final long NOT_PLAIN = 1L << 38;
   static final long NO_PERMIT = 1L << 39;
   static final long TAG_BITS = -1L << LaneLayout.TAG_SHIFT;
 
@@ -28,11 +26,6 @@ final class RequestWord {
   /** Returns the <i>position</i> of a request: its tag, and its slot's offset in the ring. */
   static long packPosition(long sequence, int slotOffset) {
     return sequence << LaneLayout.TAG_SHIFT | slotOffset;
-  }
-
-  /** Returns the lane, or a number that is no lane if the request has a flag. */
-  static int getPermitLane(long request) {
-    return (int) (request >>> Integer.SIZE) & 0xFF;
   }
 
   static int getLane(long request) {

@@ -7,20 +7,21 @@ import static dev.novara.protocol.lane.LaneLayout.STEP_HEADER_MASK;
 import static dev.novara.protocol.lane.LaneLayout.TARGET_ORDER_ID_OFFSET;
 import static dev.novara.protocol.lane.LaneLayout.TIMESTAMP_OFFSET;
 import static dev.novara.sequencer.round.RequestWord.TAG_BITS;
+import static dev.novara.sequencer.round.RoundMemory.APPLIED_COUNTS;
+import static dev.novara.sequencer.round.RoundMemory.OPEN_REQUESTS;
+import static dev.novara.sequencer.round.RoundMemory.REQUESTS;
+import static dev.novara.sequencer.round.RoundMemory.getAddress;
+import static dev.novara.sequencer.round.RoundMemory.getWord;
+import static dev.novara.sequencer.round.RoundMemory.putWord;
 import static java.util.Objects.requireNonNull;
 
-import dev.novara.book.OrderBook;
 import dev.novara.book.StepRecords;
-import dev.novara.protocol.Limits;
 import dev.novara.protocol.OrderType;
 import dev.novara.protocol.RejectionTag;
 import dev.novara.protocol.StepBatch;
 import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.SharedMemory;
 import dev.novara.protocol.lane.SlotChecksum;
-import dev.novara.protocol.runtime.UncheckedArrays;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import org.agrona.UnsafeApi;
 
 /**
@@ -29,32 +30,20 @@ import org.agrona.UnsafeApi;
  * checked, matched or logged.
  */
 final class RoundBuffer {
+  /** Slots are loaded this many at a time, also beyond the end of the list. */
+  static final int LOAD_GROUP_SIZE = 8;
+
   private static final int RECORD_BYTES = StepRecords.RECORD_BYTES;
 
   private final SharedMemory memory;
   private final FirmGate firmGate;
   private final long firstRecord;
-  private final long[] requests;
+  private final long base;
 
-  /** The copies of the listed slots, which only the vector code uses. */
-  private final MemorySegment copies =
-      Arena.ofAuto()
-          .allocate(
-              (OrderBook.MAX_STEPS_PER_ROUND + RoundVectors.LENGTH) * (long) LaneLayout.SLOT_BYTES,
-              LaneLayout.SLOT_BYTES);
-
-  private final long copiesAddress = copies.address();
-
-  /** The {@link RequestWord} of each record. */
-  private final long[] admittedRequests = new long[OrderBook.MAX_STEPS_PER_ROUND];
-
-  private final long[] appliedCounts = new long[Limits.MAX_LANES];
-
-  private boolean usesVectors;
   private long lanesAddress;
-  private long slackEndNanos = Long.MAX_VALUE;
 
-  // The counts of the records that have a request, and of those that have a response too.
+  // The counts of the open requests, of those with a record, and of those with a response too.
+  private int openCount;
   private int admittedCount;
   private int answeredCount;
 
@@ -62,88 +51,97 @@ final class RoundBuffer {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
-  RoundBuffer(SharedMemory memory, StepRecords records, LaneSweeper sweeper, FirmGate firmGate) {
+  RoundBuffer(SharedMemory memory, StepRecords records, FirmGate firmGate) {
     this.memory = memory;
     this.firmGate = firmGate;
     firstRecord = records.getRecord(0);
-    requests = sweeper.getRequests();
+    base = firmGate.getTables().getBase();
   }
 
-  void setUsesVectors(boolean isEnabled) {
-    usesVectors = isEnabled;
-  }
-
-  /** Returns for each lane the count of its responses that were not taken back. */
-  long[] getAppliedCounts() {
-    return appliedCounts;
+  /** Returns the count of the lane's responses that were not taken back. */
+  long getAppliedCount(int lane) {
+    return getWord(base, APPLIED_COUNTS, lane);
   }
 
   /**
-   * Copies the first {@code count} requests of the sweeper's list to the records, and returns how
-   * many it kept. It drops those that {@code cutoffNanos} has answered, those whose own slack ends
-   * before {@code commitNanos}, those that do not match their checksum, and those that the {@link
-   * FirmGate} sheds.
+   * Loads the slots of the first {@code count} listed requests, and returns how many of them {@code
+   * cutoffNanos} has not answered.
    *
    * @param address the address from which the list measures the slots
    */
-  int admitRequests(long address, int count, long cutoffNanos, long nowNanos, long commitNanos) {
+  int loadRequests(long address, int count, long cutoffNanos) {
     lanesAddress = address;
-    slackEndNanos = Long.MAX_VALUE;
-    long timeBits = StepBatch.packTimestamp(nowNanos);
-    if (usesVectors) {
-      RoundVectors.copySlots(address, requests, count, copiesAddress);
-      for (int index = 0; index < count; index += Long.SIZE) {
-        admitCopies(index, Math.min(count - index, Long.SIZE), cutoffNanos, nowNanos, commitNanos);
-      }
-      return admittedCount;
-    }
     loadSlots(count);
-    for (int index = 0;
-        (index = copyRequests(index, count, cutoffNanos, timeBits)) != count;
-        index++) {
-      checkRequest(requests[index], cutoffNanos, nowNanos, commitNanos);
+    SharedMemory slots = requireNonNull(memory);
+    long tables = base;
+    long keptCount = 0;
+    long end = getAddress(tables, REQUESTS, count);
+    for (long entry = tables + REQUESTS; entry != end; entry += Long.BYTES) {
+      long timestamp = slots.getLongAcquire(address + UnsafeApi.getInt(entry) + TIMESTAMP_OFFSET);
+      putWord(tables, OPEN_REQUESTS, keptCount, UnsafeApi.getLong(entry));
+      // A branch would be mispredicted for each expired request.
+      keptCount += ((cutoffNanos - timestamp) & ~timestamp) >>> 63;
     }
-    return admittedCount;
+    openCount = (int) keptCount;
+    return openCount;
   }
 
-  /** Returns the earliest time at which the slack of an admitted request ends. */
-  long getSlackEndNanos() {
-    return slackEndNanos;
+  /**
+   * Copies loaded requests to the records, and returns how many it kept, at most {@code maxCount}.
+   * It drops those whose own slack ends before {@code commitNanos}, those that do not match their
+   * checksum, and those that the {@link FirmGate} sheds.
+   */
+  int admitRequests(int maxCount, long nowNanos, long commitNanos) {
+    long timeBits = StepBatch.packTimestamp(nowNanos);
+    int count = 0;
+    while (true) {
+      int endIndex = Math.min(openCount, maxCount);
+      count = copyRequests(count, endIndex, timeBits);
+      if (count == endIndex) {
+        admittedCount = count;
+        return count;
+      }
+      if (tryAdmitRequest(count, nowNanos, commitNanos)) {
+        count++;
+      } else {
+        long entry = getAddress(base, OPEN_REQUESTS, count);
+        openCount--;
+        UnsafeApi.copyMemory(entry + Long.BYTES, entry, (long) (openCount - count) * Long.BYTES);
+      }
+    }
   }
 
-  /** Gives the admitted requests the step time {@code nowNanos}. */
-  void replaceTimestamps(long nowNanos) {
-    for (int index = 0; index < admittedCount; index++) {
-      long header = StepRecords.getHeader(getRecord(index)) & STEP_HEADER_MASK;
-      UnsafeApi.putLong(getRecord(index), header | StepBatch.packTimestamp(nowNanos));
-    }
+  /** Returns how many loaded requests were neither answered nor dropped. */
+  int getOpenCount() {
+    return openCount;
   }
 
   /** Answers the first {@code count} admitted requests, the steps from {@code firstStep} on. */
   void writeResponses(int count, int epoch, long firstStep) {
+    answeredCount = count;
     SharedMemory slots = requireNonNull(memory);
-    long[] admitted = requireNonNull(admittedRequests);
     long address = lanesAddress;
     long epochBits = LaneLayout.packResponse(epoch, 0, 0);
     long record = firstRecord;
-    for (long index = 0; index != count; index++, record += RECORD_BYTES) {
-      long request = UncheckedArrays.getLong(admitted, index);
-      long slot = address + (int) request;
-      int code = StepRecords.getResultCode(record);
+    long step = firstStep;
+    long end = getAddress(base, OPEN_REQUESTS, count);
+    for (long entry = base + OPEN_REQUESTS; entry != end; entry += Long.BYTES) {
+      long slot = address + UnsafeApi.getInt(entry);
       long detail = StepRecords.getDetail(record);
-      long response = (request & TAG_BITS) | epochBits | code;
-      long stepWord = SlotChecksum.convertStep(firstStep + index, response, detail);
+      long response =
+          (UnsafeApi.getLong(entry) & TAG_BITS) + epochBits + StepRecords.getResultCode(record);
+      long stepWord = SlotChecksum.convertStep(step++, response, detail);
       slots.putLong(slot + LaneLayout.DETAIL_OFFSET, detail);
       slots.putLong(slot + LaneLayout.STEP_OFFSET, stepWord);
       slots.putLongRelease(slot + LaneLayout.RESPONSE_OFFSET, response);
+      record += RECORD_BYTES;
     }
-    answeredCount = count;
   }
 
   /** Takes back the responses of a lost round, before the next commit reuses their steps. */
   void clearResponses() {
     while (answeredCount != 0) {
-      long request = admittedRequests[--answeredCount];
+      long request = getWord(base, OPEN_REQUESTS, --answeredCount);
       memory.putLong(
           lanesAddress + (int) request + LaneLayout.RESPONSE_OFFSET,
           LaneLayout.packNoResponse(LaneLayout.getTag(request)));
@@ -152,14 +150,13 @@ final class RoundBuffer {
 
   /** Ends the round. The admitted requests that have no response count against no rate. */
   void endRound() {
-    long[] admitted = requireNonNull(admittedRequests);
-    long[] counts = requireNonNull(appliedCounts);
+    long tables = base;
     for (long index = 0, end = answeredCount; index != end; index++) {
-      long lane = RequestWord.getLane(UncheckedArrays.getLong(admitted, index));
-      UncheckedArrays.putLong(counts, lane, UncheckedArrays.getLong(counts, lane) + 1);
+      long lane = RequestWord.getLane(getWord(tables, OPEN_REQUESTS, index));
+      putWord(tables, APPLIED_COUNTS, lane, getWord(tables, APPLIED_COUNTS, lane) + 1);
     }
     for (int index = answeredCount; index != admittedCount; index++) {
-      if ((admitted[index] & RequestWord.NO_PERMIT) == 0) {
+      if ((getWord(base, OPEN_REQUESTS, index) & RequestWord.NO_PERMIT) == 0) {
         firmGate.returnPermit(StepRecords.getHeader(getRecord(index)));
       }
     }
@@ -170,7 +167,7 @@ final class RoundBuffer {
   /** Records the latency of each response, which became visible at {@code commitNanos}. */
   void recordLatencies(long commitNanos, int boundNanos, RoundCounters counters) {
     for (int index = 0; index != answeredCount; index++) {
-      long slot = lanesAddress + (int) admittedRequests[index];
+      long slot = lanesAddress + (int) getWord(base, OPEN_REQUESTS, index);
       counters.recordResponse(commitNanos - memory.getLong(slot + TIMESTAMP_OFFSET), boundNanos);
     }
   }
@@ -179,103 +176,71 @@ final class RoundBuffer {
     return firstRecord + index * RECORD_BYTES;
   }
 
-  /** Admits or drops the {@code count} copied requests from {@code firstIndex} on, at most 64. */
-  private void admitCopies(
-      int firstIndex, int count, long cutoffNanos, long nowNanos, long commitNanos) {
-    long openBits =
-        RoundVectors.checkCopies(copiesAddress, requests, firstIndex, count, cutoffNanos);
-    while (true) {
-      long remainingBits =
-          RoundVectors.copyRecords(
-              copiesAddress,
-              requests,
-              firstIndex,
-              openBits,
-              firmGate.getPermitsAddress(),
-              StepBatch.packTimestamp(nowNanos),
-              getRecord(admittedCount),
-              admittedRequests,
-              admittedCount);
-      admittedCount += Long.bitCount(openBits ^ remainingBits);
-      if (remainingBits == 0) {
-        return;
-      }
-      long request = requests[firstIndex + Long.numberOfTrailingZeros(remainingBits)];
-      checkRequest(request, cutoffNanos, nowNanos, commitNanos);
-      openBits = remainingBits & (remainingBits - 1);
-    }
-  }
-
-  /** The loop has so few instructions that all its misses overlap. */
+  /** At two instructions for each slot, all the cache misses fit in the reorder buffer. */
   private void loadSlots(int count) {
     SharedMemory slots = requireNonNull(memory);
-    long[] list = requireNonNull(requests);
     long address = lanesAddress;
     long sum = 0;
-    for (long index = 0; index < count; index += 4) {
-      sum +=
-          slots.getLong(address + (int) UncheckedArrays.getLong(list, index))
-              + slots.getLong(address + (int) UncheckedArrays.getLong(list, index + 1))
-              + slots.getLong(address + (int) UncheckedArrays.getLong(list, index + 2))
-              + slots.getLong(address + (int) UncheckedArrays.getLong(list, index + 3));
+    long end = getAddress(base, REQUESTS, (count + LOAD_GROUP_SIZE - 1) & -LOAD_GROUP_SIZE);
+    for (long entry = base + REQUESTS; entry != end; entry += LOAD_GROUP_SIZE * Long.BYTES) {
+      sum += loadGroup(slots, address, entry) + loadGroup(slots, address, entry + 4 * Long.BYTES);
     }
     prefetchSink = sum;
   }
 
-  /**
-   * Admits or drops the listed requests, and returns the index of the first that needs {@link
-   * #checkRequest}. If the client reuses a slot after its timestamp was read, a guard has won, and
-   * this round loses.
-   */
-  private int copyRequests(int firstIndex, int endIndex, long cutoffNanos, long timeBits) {
-    SharedMemory slots = requireNonNull(memory);
-    long permits = firmGate.getPermitsAddress();
-    long address = lanesAddress;
-    long[] list = requireNonNull(requests);
-    long[] admitted = requireNonNull(admittedRequests);
-    long count = admittedCount;
-    long index = firstIndex;
-    for (; index != endIndex; index++) {
-      long request = UncheckedArrays.getLong(list, index);
-      long slot = address + (int) request;
-      long timestamp = slots.getLongAcquire(slot + TIMESTAMP_OFFSET);
-      if (timestamp <= cutoffNanos) {
-        continue;
-      }
-      long header = slots.getLong(slot + HEADER_OFFSET);
-      long orderId = slots.getLong(slot + CLIENT_ORDER_ID_OFFSET);
-      if (!tryCopyRequest(slots, slot, header, timestamp, orderId, timeBits, getRecord(count))
-          || ((header ^ (request & TAG_BITS)) & (TAG_BITS | LaneLayout.SLACK_MASK)) != 0
-          || !FirmGate.isPlainRequest(header, orderId)
-          || !FirmGate.tryUsePermit(permits, header, RequestWord.getPermitLane(request))) {
-        break;
-      }
-      UncheckedArrays.putLong(admitted, count++, request);
-    }
-    admittedCount = (int) count;
-    return (int) index;
+  private static long loadGroup(SharedMemory slots, long address, long entry) {
+    return slots.getLong(address + UnsafeApi.getInt(entry))
+        + slots.getLong(address + UnsafeApi.getInt(entry + Long.BYTES))
+        + slots.getLong(address + UnsafeApi.getInt(entry + 2 * Long.BYTES))
+        + slots.getLong(address + UnsafeApi.getInt(entry + 3 * Long.BYTES));
   }
 
-  private void checkRequest(long request, long cutoffNanos, long nowNanos, long commitNanos) {
+  /**
+   * Admits the listed requests from {@code firstIndex} on, and returns the index of the first that
+   * needs {@link #tryAdmitRequest}. If the client reuses a slot after its timestamp was read, a
+   * guard has won, and this round loses.
+   */
+  private int copyRequests(int firstIndex, int endIndex, long timeBits) {
+    SharedMemory slots = requireNonNull(memory);
+    long tables = base;
+    long address = lanesAddress;
+    long records = firstRecord;
+    int index = firstIndex;
+    for (; index < endIndex; index++) {
+      long record = records + (long) index * RECORD_BYTES;
+      long request = getWord(tables, OPEN_REQUESTS, index);
+      long slot = address + (int) request;
+      long timestamp = slots.getLong(slot + TIMESTAMP_OFFSET);
+      long header = slots.getLong(slot + HEADER_OFFSET);
+      long orderId = slots.getLong(slot + CLIENT_ORDER_ID_OFFSET);
+      if (!tryCopyRequest(slots, slot, header, timestamp, orderId, timeBits, record)
+          || !FirmGate.tryUsePermit(tables, header, orderId, request)) {
+        break;
+      }
+    }
+    return index;
+  }
+
+  private boolean tryAdmitRequest(int index, long nowNanos, long commitNanos) {
+    long request = getWord(base, OPEN_REQUESTS, index);
     long slot = lanesAddress + (int) request;
     long timestamp = memory.getLongAcquire(slot + TIMESTAMP_OFFSET);
     long header = memory.getLong(slot + HEADER_OFFSET);
     long orderId = memory.getLong(slot + CLIENT_ORDER_ID_OFFSET);
     long slackNanos = LaneLayout.getSlackNanos(header);
-    long record = getRecord(admittedCount);
+    long record = getRecord(index);
     long timeBits = StepBatch.packTimestamp(nowNanos);
-    if (timestamp <= cutoffNanos
-        || ((header ^ request) & TAG_BITS) != 0
+    if (((header ^ request) & TAG_BITS) != 0
         || (slackNanos != 0 && commitNanos - timestamp > slackNanos)
         || !tryCopyRequest(memory, slot, header, timestamp, orderId, timeBits, record)) {
-      return;
+      return false;
     }
     int code =
         (request & RequestWord.NO_PERMIT) != 0
             ? FirmGate.EXEMPT
             : firmGate.checkRequest(header, orderId, RequestWord.getLane(request), nowNanos);
     if (code == FirmGate.SHED) {
-      return;
+      return false;
     }
     if (code > 0) {
       long malformedHeader = StepBatch.packHeader(0, OrderType.MALFORMED, 0) | timeBits;
@@ -283,11 +248,10 @@ final class RoundBuffer {
       long tag = RejectionTag.computeTag(RequestWord.getLane(request), header, orderId, targetId);
       StepRecords.setInput(record, malformedHeader, tag, 0, StepBatch.packPriceQuantity(0, code));
     }
-    if (slackNanos != 0) {
-      slackEndNanos = Math.min(slackEndNanos, Math.min(timestamp, commitNanos) + slackNanos);
+    if (code != FirmGate.PERMITTED) {
+      putWord(base, OPEN_REQUESTS, index, request | RequestWord.NO_PERMIT);
     }
-    admittedRequests[admittedCount++] =
-        code == FirmGate.PERMITTED ? request : request | RequestWord.NO_PERMIT;
+    return true;
   }
 
   /** Fills {@code record}, and returns false if the request does not match its checksum. */
@@ -301,11 +265,14 @@ final class RoundBuffer {
       long record) {
     long targetId = slots.getLong(slot + TARGET_ORDER_ID_OFFSET);
     long priceQuantity = slots.getLong(slot + PRICE_QUANTITY_OFFSET);
-    long checksum = slots.getLong(slot + LaneLayout.CHECKSUM_OFFSET);
     StepRecords.setInput(
         record, (header & STEP_HEADER_MASK) | timeBits, orderId, targetId, priceQuantity);
-    return SlotChecksum.compareRequest(
-            checksum, header, orderId, targetId, priceQuantity, timestamp)
-        == 0;
+    return SlotChecksum.matchesRequest(
+        slots.getLong(slot + LaneLayout.CHECKSUM_OFFSET),
+        header,
+        orderId,
+        targetId,
+        priceQuantity,
+        timestamp);
   }
 }

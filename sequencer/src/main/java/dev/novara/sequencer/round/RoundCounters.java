@@ -114,11 +114,11 @@ public final class RoundCounters {
   /**
    * Publishes the counters of one lane. After the last it publishes the totals, and returns true.
    */
-  boolean publishNext(LaneSweeper sweeper, long[] appliedCounts, FloodDetector detector) {
+  boolean publishNext(LaneSweeper sweeper, RoundBuffer buffer, FloodDetector detector) {
     int lane = nextIndex++;
     if (lane < laneRequestCounters.length) {
       long receivedCount = sweeper.updateReceivedCount(lane);
-      publishLane(lane, receivedCount, appliedCounts[lane]);
+      publishLane(lane, receivedCount, buffer.getAppliedCount(lane));
       detector.recordLane(lane, receivedCount);
     } else {
       nextIndex = 0;

@@ -33,9 +33,6 @@ public final class RoundEngine implements Agent {
 
   private static final int COUNTER_INTERVAL_NANOS = 200_000;
 
-  /** A round that takes longer to stage may have read requests that were sent after its start. */
-  private static final long MAX_TIMESTAMP_AGE_NANOS = 5000;
-
   private final OrderBook book;
   private final StepQueue queue;
   private final AdmissionGate gate;
@@ -105,8 +102,8 @@ public final class RoundEngine implements Agent {
     sweeper = new LaneSweeper(control, laneAddresses, seat);
     planner = new RoundPlanner(timing);
     floodDetector = new FloodDetector(laneAddresses.length);
-    firmGate = new FirmGate(book.getControls(), boundNanos);
-    buffer = new RoundBuffer(control.getMemory(), book.getRecords(), sweeper, firmGate);
+    firmGate = new FirmGate(book.getControls(), sweeper.getTables(), boundNanos);
+    buffer = new RoundBuffer(control.getMemory(), book.getRecords(), firmGate);
     warmer = new CacheWarmer(book, sweeper, firmGate);
   }
 
@@ -176,12 +173,7 @@ public final class RoundEngine implements Agent {
   /** Makes a warm-up's engine run the vector code before it is compiled. */
   void setWarmingVectors(boolean isWarming) {
     isWarmingVectors = isWarming;
-    setUsesVectors(isWarming);
-  }
-
-  private void setUsesVectors(boolean isEnabled) {
-    sweeper.setUsesVectors(isEnabled);
-    buffer.setUsesVectors(sweeper.usesVectors() && VectorSwitch.CAN_CHECK_SLOTS);
+    sweeper.setUsesVectors(isWarming);
   }
 
   @Override
@@ -237,8 +229,8 @@ public final class RoundEngine implements Agent {
     }
     if (startNanos >= nextCounterNanos) {
       nextCounterNanos = startNanos + COUNTER_INTERVAL_NANOS;
-      setUsesVectors(isWarmingVectors || VectorSwitch.isOn());
-      if (counters.publishNext(sweeper, buffer.getAppliedCounts(), floodDetector)) {
+      sweeper.setUsesVectors(isWarmingVectors || VectorSwitch.isOn());
+      if (counters.publishNext(sweeper, buffer, floodDetector)) {
         long lanes = floodDetector.findFloodingLanes(startNanos, planner.getLosslessRate());
         sweeper.setFloodingLanes(lanes);
         planner.setLossless(lanes != 0);
@@ -254,19 +246,16 @@ public final class RoundEngine implements Agent {
     long lanesAddress = isDryRun ? warmer.selectRequests(startNanos) : sweeper.getLanesAddress();
     int selectedCount =
         isDryRun ? Math.min(maxCount, CacheWarmer.REQUEST_COUNT) : sweeper.selectRequests(maxCount);
-    int stagedCount = stageRequests(lanesAddress, selectedCount, startNanos);
-    long stagedNanos = clock.nanoTime();
-    if (stagedNanos - startNanos > MAX_TIMESTAMP_AGE_NANOS) {
-      if (stagedNanos > buffer.getSlackEndNanos()) {
-        buffer.endRound();
-        stagedCount = stageRequests(lanesAddress, selectedCount, stagedNanos);
-      }
-      buffer.replaceTimestamps(stagedNanos);
-    }
-    int stepCount = applyRequests(stagedCount, planner.getStepCapacity(stagedNanos - cutoffNanos));
+    int openCount = buffer.loadRequests(lanesAddress, selectedCount, cutoffNanos);
+    // This read follows the sweep, so no step's time precedes its request, even after a preemption.
+    long loadedNanos = clock.nanoTime();
+    int stepCapacity = planner.getStepCapacity(loadedNanos - cutoffNanos);
+    long commitNanos = loadedNanos + planner.predictApplyNanos(Math.min(openCount, stepCapacity));
+    int stagedCount = buffer.admitRequests(stepCapacity, loadedNanos, commitNanos);
+    int stepCount = applyRequests(stagedCount, stepCapacity);
     long endNanos = clock.nanoTime();
 
-    int shedCount = sweeper.getLimitedCount() + stagedCount - stepCount;
+    int shedCount = sweeper.getLimitedCount() + buffer.getOpenCount() - stepCount;
     boolean isGated = allowance < Math.min(capacity, maxRoundSteps);
     BusyCause cause = isGated ? BusyCause.FINALITY : BusyCause.OVERLOAD;
     if (isDryRun) {
@@ -289,22 +278,15 @@ public final class RoundEngine implements Agent {
       counters.recordRound(isWon, stepCount);
       counters.addBusy(cause, shedCount);
       planner.recordCosts(
-          stagedNanos - startNanos, decision.getCommitNanos() - stagedNanos, stepCount, isWon);
+          loadedNanos - startNanos, decision.getCommitNanos() - loadedNanos, stepCount, isWon);
       respondedNanos = endNanos;
     }
   }
 
-  /** Stages the listed requests that are admitted, and returns their count. */
-  private int stageRequests(long lanesAddress, int count, long startNanos) {
-    long commitNanos = startNanos + planner.predictRoundNanos(count);
-    return buffer.admitRequests(
-        lanesAddress, count, decision.getCutoffNanos(), startNanos, commitNanos);
-  }
-
-  /** Applies and answers at most {@code capacity} staged requests, and returns their count. */
+  /** Applies and answers a prefix of the staged requests, and returns its length. */
   private int applyRequests(int stagedCount, int capacity) {
     long firstStep = book.getLastStep() + 1;
-    int count = book.applyBatch(Math.min(stagedCount, capacity), capacity);
+    int count = book.applyBatch(stagedCount, capacity);
     buffer.writeResponses(count, seatWriter.getEpoch(), firstStep);
     return count;
   }

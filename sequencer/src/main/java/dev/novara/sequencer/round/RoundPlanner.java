@@ -3,8 +3,8 @@ package dev.novara.sequencer.round;
 import dev.novara.book.OrderBook;
 
 /**
- * The admission rule. A round takes {@code loadNanos} until its requests are staged, and then
- * {@code stepNanos} for each step and for {@link #FIXED_STEP_COUNT} more until its commit. The
+ * The admission rule. A round takes {@code loadNanos} until its slots are loaded, and then {@code
+ * stepNanos} for each step and for {@link #FIXED_STEP_COUNT} more until its commit. The
  * <i>window</i> is the age of the cutoff at a sweep for which the open requests just fit.
  *
  * <p>A sample can at most double an average's input, and a round always applies a few requests, so
@@ -116,7 +116,7 @@ final class RoundPlanner {
     return Math.max(MIN_LIST_CAPACITY, isLossless ? capacity : capacity * 5 / 4);
   }
 
-  /** Returns how many staged requests can be committed in time at a cutoff of {@code ageNanos}. */
+  /** Returns how many loaded requests can be committed in time at a cutoff of {@code ageNanos}. */
   int getStepCapacity(long ageNanos) {
     int count = (int) ((commitAgeNanos - marginNanos - ageNanos) * stepsPerNano - FIXED_STEP_COUNT);
     if (isLossless) {
@@ -125,8 +125,13 @@ final class RoundPlanner {
     return Math.clamp(count, MIN_STEP_CAPACITY, 2 * OrderBook.MAX_STEPS_PER_ROUND);
   }
 
-  long predictRoundNanos(int stepCount) {
-    return (long) (loadNanos + (FIXED_STEP_COUNT + stepCount) * stepNanos);
+  /** Returns the time from the arrival of a round's slots to its commit. */
+  long predictApplyNanos(int stepCount) {
+    return (long) ((FIXED_STEP_COUNT + stepCount) * stepNanos);
+  }
+
+  private long predictRoundNanos(int stepCount) {
+    return (long) loadNanos + predictApplyNanos(stepCount);
   }
 
   /**
@@ -138,7 +143,7 @@ final class RoundPlanner {
     return Math.max(losslessNanos, respondedNanos + (long) finishNanos - windowNanos);
   }
 
-  /** Records a round's time from its start to the end of its staging, and then to its commit. */
+  /** Records a round's time from its start to the arrival of its slots, and then to its commit. */
   void recordCosts(long loadSampleNanos, long applySampleNanos, int stepCount, boolean isWon) {
     loadNanos = smoothCost(loadNanos, loadSampleNanos + 1f, 1f / 16);
     // The weight grows with the round, because only a large one can miss its deadline.

@@ -11,8 +11,6 @@ final class VectorSwitch {
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
           && RoundVectors.isSupported();
 
-  static final boolean CAN_CHECK_SLOTS = IS_SUPPORTED && RoundVectors.canCheckSlots();
-
   private static volatile boolean isOn;
 
   private VectorSwitch() {}

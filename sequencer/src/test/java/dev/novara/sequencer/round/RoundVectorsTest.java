@@ -10,13 +10,12 @@ import dev.novara.protocol.lane.LaneLayout;
 import dev.novara.protocol.lane.LaneSettings;
 import dev.novara.protocol.lane.SharedMemory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The vector code selects and admits exactly what the scalar code does, whatever a lane holds. */
+/** The vector code selects exactly what the scalar code does, whatever a lane holds. */
 final class RoundVectorsTest {
   private static final int BOUND_NANOS = 5000;
 
@@ -67,7 +66,7 @@ final class RoundVectorsTest {
       long changedHeader = memory.getLong(slot) ^ 1L << random.nextInt(24, Long.SIZE);
       LaneLayout.writeRequest(memory, slot, changedHeader, timestamp, orderId, 1, 1);
     } else if (kind == 5) {
-      flipBit(slot + (long) random.nextInt(RoundVectors.SLOT_WORDS) * Long.BYTES);
+      flipBit(slot + (long) random.nextInt(LaneLayout.SLOT_BYTES / Long.BYTES) * Long.BYTES);
     } else if (kind == 6 && random.nextInt(8) == 0) {
       flipBit(lanes.getLaneAddresses()[lane] + LaneLayout.getTailOffset(lane));
     }
@@ -91,9 +90,8 @@ final class RoundVectorsTest {
       book = new OrderBook(lanes.getControl().getSettings().venue());
       sweeper = new LaneSweeper(lanes.getControl(), lanes.getLaneAddresses(), 0);
       sweeper.setUsesVectors(usesVectors);
-      var gate = new FirmGate(book.getControls(), BOUND_NANOS);
-      buffer = new RoundBuffer(SharedMemory.DIRECT, book.getRecords(), sweeper, gate);
-      buffer.setUsesVectors(usesVectors);
+      var gate = new FirmGate(book.getControls(), sweeper.getTables(), BOUND_NANOS);
+      buffer = new RoundBuffer(SharedMemory.DIRECT, book.getRecords(), gate);
     }
 
     /** Returns the listed requests, and then the words of the records. */
@@ -102,10 +100,11 @@ final class RoundVectorsTest {
       sweeper.findOpenLanes(cutoffNanos, fraction);
       int listedCount = sweeper.selectRequests(maxCount);
       List<Long> words = new ArrayList<>();
-      Arrays.stream(sweeper.getRequests(), 0, listedCount).forEach(words::add);
-      int count =
-          buffer.admitRequests(
-              sweeper.getLanesAddress(), listedCount, cutoffNanos, nowNanos, nowNanos);
+      for (int index = 0; index < listedCount; index++) {
+        words.add(RoundMemory.getWord(sweeper.getTables().getBase(), RoundMemory.REQUESTS, index));
+      }
+      buffer.loadRequests(sweeper.getLanesAddress(), listedCount, cutoffNanos);
+      int count = buffer.admitRequests(listedCount, nowNanos, nowNanos);
       for (int index = 0; index < count * StepBatch.WORDS_PER_STEP; index++) {
         words.add(
             SharedMemory.DIRECT.getLong(
